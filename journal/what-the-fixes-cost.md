@@ -1,7 +1,6 @@
 # What the fixes cost
 
-Each bug's file gives its own cost. This is their sum on live blocks: 702784d beside b08c37e, simulated, on 12 paired seeds of three blocks.
-Two later fixes are left out: one for networks of up to 11 validators, and one for a proposer that has just restarted.
+Each bug's file gives its own cost. This is their sum on live blocks: 702784d beside 0ab4f14, simulated, on paired seeds of three blocks: 12 for the first two rows, and 6 for the others.
 
     scripts/paired.py old=… new=… -n 12 -s scenarios/{scaled,scaled-storm,brief-storm,attack-third-100}.toml
 
@@ -9,8 +8,8 @@ Two later fixes are left out: one for networks of up to 11 validators, and one f
 |---|--:|--:|--:|--:|
 | `scaled` | 1,592 | 1,592 | 0 ± 2 | 1,628 and 1,622 |
 | `scaled-storm` | 1,705 | 1,705 | 0 ± 11 | 1,756 and 1,748 |
-| `brief-storm` | 1,975 | 1,973 | -2 ± 5 | 2,010 and 1,990 |
-| `attack-third-100` | 2,280 | 2,255 | -25 ± 45 | 2,532 and 2,446 |
+| `brief-storm` | 1,973 | 1,971 | -2 ± 9 | 1,988 and 1,984 |
+| `attack-third-100` | 2,285 | 2,257 | -28 ± 77 | 2,532 and 2,446 |
 
 No block was lost. One block of `tidewater-storm`, with 1,000 validators, took 1.738 s before and 1.744 s after.
 
@@ -24,3 +23,5 @@ On real processes, only the earlier fixes were measured: 702784d beside c9f435f,
 The real costs are in availability. A node that cannot be sure now says "ask again" or gives up a turn, where it used to say *missing* or sign (W2, W5, W6).
 So while over a third of the stake is away, behind NAT or on wrong clocks, a proposer that has just started can lose a turn that it used to keep. With over a third of the clocks far ahead, a node whose own is right believes them, and calls its slot expired.
 A new network with told slots and its own keys needs two thirds up to begin. Custody can take twice the disk for a while after a long stop (L11).
+
+Two fixes of fetching have opened smaller bugs, and stay because the old ones were worse. The fix of N-trace4 lets slow askers draw more from a proposer (N-trace5). Giving way to live blocks lets decoys hold an old one for 13.6 s (M5).
