@@ -30,34 +30,16 @@ impl Outcome {
 
 #[test]
 fn the_download_is_spread_over_the_upstreams_and_little_comes_twice() {
-    // What is in flight at a Stop grows with rate and distance, so the bound is for this network.
-    let mbps = [
-        10, 33, 21, 13, 30, 19, 15, 14, 20, 31, 12, 31, 17, 38, 37, 38, 16, 32, 40, 39, 12, 15, 25,
-        29,
-    ];
-    let regions = [3, 3, 5, 0, 5, 1, 3, 4, 3, 0, 0, 6, 0, 2, 3, 0, 3, 0, 0, 4, 6, 1, 3, 3];
-    const RUNS: u64 = 4;
-    let (mut useful_bytes, mut downloads) = ([0; 8 * 4], 0.0);
-    for run_number in 0..RUNS {
+    // Each draw has the same network, and other choices by the protocol.
+    for draw in 0..4 {
         let mut plan = followed(FOUR, &format!("loss = {{ rate = 0.03 }}\n{BLOCKS}"));
-        plan.seed += run_number;
-        for ((node, mbps), region) in plan.validators.iter_mut().zip(mbps).zip(regions) {
-            (node.link.up_bps, node.link.down_bps) = (mbps * 1_000_000, mbps * 1_000_000);
-            node.region = region;
-        }
+        plan.seed += draw;
         let outcome = served(plan);
-        let upstreams =
-            outcome.remains.range(VALIDATORS..).flat_map(|(_, it)| &it.status.upstreams);
-        for (sum, upstream) in useful_bytes.iter_mut().zip(upstreams) {
-            assert!(run_number > 0 || upstream.useful_bytes > 150_000);
-            *sum += upstream.useful_bytes;
+        for remains in outcome.remains.range(VALIDATORS..).map(|(_, remains)| remains) {
+            assert!(remains.status.upstreams.iter().all(|it| it.useful_bytes > 150_000), "{draw}");
         }
-        let download = outcome.followers().download_mean.unwrap();
-        assert!(run_number > 0 || download < 1.7, "{download}");
-        downloads += download;
+        assert!(outcome.followers().download_mean.unwrap() < 1.7, "{draw}");
     }
-    assert!(useful_bytes.iter().all(|&sum| sum > RUNS * 150_000), "{useful_bytes:?}");
-    assert!(downloads < RUNS as f64 * 1.7, "{downloads}");
 }
 
 #[test]

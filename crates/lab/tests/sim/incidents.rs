@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use swell_lab::history::{Answer, Event};
-use swell_lab::plan::{Action, DiskState, Link, Plan};
+use swell_lab::plan::{Action, DiskState, Plan};
 use swell_protocol::wire::{Hop, Packet, PieceId};
 use swell_protocol::{Dropped, Engine, Incident, Input, Offence, PeerId, Purpose, Time};
 
@@ -94,32 +94,57 @@ fn a_healthy_network_repairs_nothing() {
     assert!(sent(&outcome, &[Purpose::Repair, Purpose::Resend]) < 0.02);
 }
 
+const MOST_REPAIR_BYTES: f64 = 1.6 * 3.0 * BLOCK_BYTES;
+/// Half a second at 10 Mbps.
+const MOST_TRAIN_BYTES: f64 = 625_000.0;
+
+/// What a validator that has missed three blocks receives besides trains, and in trains. Each `draw`
+/// has the same network, and other choices by the protocol.
+fn received_in_repair(draw: u64) -> (f64, f64) {
+    let mut plan = plan(24, THREE_BLOCKS);
+    plan.seed += draw;
+    let absent = (0..24).find(|&v| plan.blocks.iter().all(|block| block.proposer != v)).unwrap();
+    add_step(&mut plan, 0.0, absent, Action::Kill);
+    add_step(&mut plan, 17.0, absent, Action::Restart(DiskState::Kept));
+    let outcome = run(plan).holds(&["P2c"]).delivers_everything();
+    let received = &outcome.remains[&absent].counters.received_bytes;
+    let bytes = received.iter().map(|(_, bytes)| bytes).sum::<u64>() - received.get(Purpose::Train);
+    (bytes as f64, received.get(Purpose::Train) as f64)
+}
+
 /// Agave: 3% of repaired shreds were new.
 #[test]
-#[ignore = "long: .ci/run runs it"]
 fn repair_asks_for_little_more_than_it_lacks() {
-    // Both sums vary by chance from run to run, so the bounds are on their means.
-    const RUNS: u64 = 16;
-    let (mut bytes, mut train_bytes) = (0, 0);
-    for run_number in 0..RUNS {
-        let mut plan = plan(24, THREE_BLOCKS);
-        plan.seed += run_number;
-        let absent = (0..24).find(|&v| plan.blocks.iter().all(|it| it.proposer != v)).unwrap();
-        // Trains grow with the link, so that is not left to the draw.
-        let link = Link { up_bps: 13_500_000, down_bps: 13_500_000 };
-        let validator = &mut plan.validators[absent];
-        (validator.link, validator.declared) = (link, validator.declared.and(Some(link)));
-        add_step(&mut plan, 0.0, absent, Action::Kill);
-        add_step(&mut plan, 17.0, absent, Action::Restart(DiskState::Kept));
-        let outcome = run(plan).holds(&["P2c"]).delivers_everything();
-        let received = &outcome.remains[&absent].counters.received_bytes;
-        bytes +=
-            received.iter().map(|(_, bytes)| bytes).sum::<u64>() - received.get(Purpose::Train);
-        train_bytes += received.get(Purpose::Train);
+    let (bytes, train_bytes) = received_in_repair(0);
+    assert!(bytes < MOST_REPAIR_BYTES && train_bytes < MOST_TRAIN_BYTES, "{bytes}, {train_bytes}");
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn so_does_the_mean_of_sixteen_repairs() {
+    let (bytes, train_bytes): (Vec<_>, Vec<_>) = (0..16).map(received_in_repair).unzip();
+    assert!(bytes.iter().sum::<f64>() < 16.0 * MOST_REPAIR_BYTES, "{bytes:?}");
+    assert!(train_bytes.iter().sum::<f64>() < 16.0 * MOST_TRAIN_BYTES, "{train_bytes:?}");
+}
+
+/// About one draw in eight fails, by chunks that come when it has enough.
+#[test]
+#[ignore = "long: .ci/run runs it"]
+#[should_panic(expected = "a repair took too much")]
+fn known_issue_x2_every_repair_asks_for_little_more_than_it_lacks() {
+    for (bytes, _) in (0..150).map(received_in_repair) {
+        assert!(bytes < MOST_REPAIR_BYTES, "a repair took too much: {bytes}");
     }
-    assert!(((bytes / RUNS) as f64) < 1.6 * 3.0 * BLOCK_BYTES, "{}", bytes / RUNS);
-    let half_a_second_at_10_mbps = 625_000;
-    assert!(train_bytes / RUNS < half_a_second_at_10_mbps, "{}", train_bytes / RUNS);
+}
+
+/// About two draws in five fail.
+#[test]
+#[ignore = "long: .ci/run runs it"]
+#[should_panic(expected = "the trains took too much")]
+fn known_issue_x2_every_node_that_returns_measures_its_link_with_few_trains() {
+    for (_, bytes) in (0..150).map(received_in_repair) {
+        assert!(bytes < MOST_TRAIN_BYTES, "the trains took too much: {bytes}");
+    }
 }
 
 /// Loses every piece that is pushed to one validator, until it starts to repair.

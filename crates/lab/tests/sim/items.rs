@@ -106,7 +106,11 @@ fn a_validator_that_missed_every_blob_is_little_later_than_with_the_plain_block(
     let plan = blocks(AHEAD, "", "");
     let proposers = Vec::from_iter(plan.blocks.iter().map(|block| block.proposer));
     let outcome = run_meddled(plan, |v| MissesItems(v % 10 == 0)).holds(&["P4"]);
-    assert!(outcome.p99_s() < plain_s + 0.3, "{plain_s}\n{}", outcome.summary);
+    assert!(
+        (0.7 * plain_s..plain_s + 0.3).contains(&outcome.p99_s()),
+        "{plain_s}\n{}",
+        outcome.summary
+    );
     // They did miss them, since what came unasked was too little for each block.
     for v in [0, 10] {
         let blocks = proposers.iter().filter(|&&proposer| proposer != v).count() as u64;

@@ -63,9 +63,19 @@ fn fewer_than_k_is_missing_until_another_keeper_returns() {
     let outcome = run_on_lanes_only(plan).holds(&["P2b", "P2c"]);
     let meanwhile = outcome.answers(asker, 0).into_iter().filter(|a| (6.0..30.0).contains(&a.0));
     let meanwhile: Vec<_> = meanwhile.map(|(_, answer)| answer).collect();
-    // Its first call began before it had heard from anybody.
+    // Its first call began before it had heard from anybody, so that one must not say "missing".
     let own = outcome.history.records.iter().filter(|record| record.node == asker);
-    assert_eq!(own.filter(|record| matches!(record.event, Event::GetRefused { .. })).count(), 1);
+    let refusals = own.filter_map(|record| match record.event {
+        Event::GetRefused { is_catching_up, .. } => Some((record.t_s, is_catching_up)),
+        _ => None,
+    });
+    let plan = &outcome.history.run.plan;
+    let first_ends_s = plan.slot_start(plan.first_slot).as_secs_f64() + 6.0 + 4.0;
+    let refusals = Vec::from_iter(refusals);
+    assert!(
+        matches!(refusals[..], [(t_s, true)] if (t_s - first_ends_s).abs() < 0.1),
+        "{refusals:?}"
+    );
     assert_eq!(meanwhile, [Answer::Missing; 4]);
     assert!(outcome.held_at(asker, 0).unwrap() > 30.0);
 }
