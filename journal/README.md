@@ -140,7 +140,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [X1: tests asserted that a recipe wins a race](bug-X1-tests-that-race-a-recipe.md)
 - [X2: three simulated tests depended on their seed](bug-X2-tests-that-depend-on-their-seed.md)
 - [X3: nothing ran most of the scenarios](bug-X3-scenarios-that-nothing-ran.md)
-- [X4: the checker blamed a new proposer that the guarantees excuse](bug-X4-a-new-proposer-behind-tcp.md)
+- [X4: a new proposer behind TCP's queue signs late](bug-X4-a-new-proposer-behind-tcp.md)
 - [X4: the checker blamed honest nodes, and the guard's syncs were free](bug-X4-errors-of-the-checker.md)
 - [X5: the search fails some seeds, and cannot see some bugs](bug-X5-what-the-search-misses.md)
 

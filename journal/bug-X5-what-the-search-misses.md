@@ -19,7 +19,7 @@ Later 4 of the 48 still failed, and 8 of 11,075 fresh seeds of every small kind;
 | Of four, one was down and one lied, and seeds were lost | | 6912651 | T1 |
 | An uplink of 0.6 or 0.7 Mbps was offered too much, and dropped many seeds | 5302207, 5308597 | | open |
 | The only holder had restarted, kept its block for 6 s, and shared its uplink with bulk TCP: 12.3 to 12.7 s | 6300737 | | [N-red1](bug-N-red1-a-restarted-holder-yields-to-tcp.md); open on an uplink that is too slow |
-| The checker blamed a follower for `catching_up`, although its only upstream was hostile and had last named an old set | | 9102884 | it now excuses a follower that has no honest upstream |
+| The checker blamed a follower for `catching_up`, although its only upstream was hostile and had last named an old set | | 9102884 | it now excuses a follower whose upstreams all tell lies that can touch that word |
 
 The search now draws lone holders among 70 to 160 validators, and the fuzzer [checks progress](bug-N-bounds5-an-expired-record-hides-its-block.md) at the end of each run.
 

@@ -1,7 +1,7 @@
 //! Checks made apart from the node's own: that nobody sends it poison, and what it sends for a block.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustc_hash::FxHashMap;
@@ -44,13 +44,16 @@ pub struct Probe {
     /// For each slot, the wire bytes of the pieces that it has sent of that slot's blobs.
     blob_bytes: Arc<Mutex<BTreeMap<Slot, u64>>>,
     most_links: Arc<AtomicUsize>,
+    all_bytes: Arc<AtomicU64>,
+    /// For each root that is watched, the chunks that have come.
+    reached: Arc<Mutex<BTreeMap<Root, BTreeSet<u32>>>>,
 }
 
 impl Probe {
     /// A probe that checks every proof, and one chunk in `one_in`.
     pub fn new(one_in: u32) -> Self {
-        let (findings, sent, blob_bytes, most_links) = Default::default();
-        Self { one_in, findings, sent, blob_bytes, most_links }
+        let (findings, sent, blob_bytes, most_links, all_bytes, reached) = Default::default();
+        Self { one_in, findings, sent, blob_bytes, most_links, all_bytes, reached }
     }
 
     /// Watches what arrives at this engine, and changes nothing.
@@ -75,6 +78,21 @@ impl Probe {
         let mut sent = locked(&self.sent).get(&block).copied().unwrap_or_default();
         sent.piece_bytes += locked(&self.blob_bytes).get(&block.slot).unwrap_or(&0);
         sent
+    }
+
+    /// The wire bytes of every packet that the engine has sent.
+    pub fn all_bytes(&self) -> u64 {
+        self.all_bytes.load(Relaxed)
+    }
+
+    /// Notes from now on which of this root's chunks come.
+    pub fn watch(&self, root: Root) {
+        locked(&self.reached).entry(root).or_default();
+    }
+
+    /// Gives those, if the root was watched, and watches it no longer.
+    pub fn take_reached(&self, root: Root) -> Option<BTreeSet<u32>> {
+        locked(&self.reached).remove(&root)
     }
 
     /// The most links that the validator has had at one time.
@@ -119,6 +137,14 @@ impl Probed {
             aliases.truncate(RECENT - 1);
             aliases.push_front(announced);
         }
+        if let Some(&Piece { alias, id: PieceId::Chunk(index), .. }) = packet.piece.as_ref() {
+            for (root, reached) in locked(&self.probe.reached).iter_mut() {
+                let named = self.aliases.get(&peer).into_iter().flatten().find(|it| it.0 == alias);
+                if named.is_some_and(|(_, commitment)| commitment.root() == *root) {
+                    reached.insert(index.into());
+                }
+            }
+        }
         if let Some(is_good) = packet.piece.as_ref().and_then(|piece| self.check(peer, piece)) {
             let mut findings = locked(&self.probe.findings);
             let found = findings.entry(peer.index()).or_default();
@@ -145,6 +171,7 @@ impl Probed {
     }
 
     fn count(&mut self, packet: &Packet) {
+        self.probe.all_bytes.fetch_add(packet.wire_bytes() as u64, Relaxed);
         if !self.given.is_empty() {
             self.count_blob(packet);
         }

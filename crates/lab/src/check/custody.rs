@@ -72,7 +72,7 @@ pub(super) fn acknowledged_in_time(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P5c", "within 5 s, others have acknowledged k chunks");
     for (index, delivery) in facts.deliveries.iter().enumerate() {
         let start_s = facts.publishes[index].start_s;
-        let due_s = facts.due_from_s(index) + ACKNOWLEDGE_S;
+        let due_s = start_s + ACKNOWLEDGE_S;
         let members = facts.plan.members(facts.plan.blocks[index].slot);
         let lives = members.iter().map(|&member| &facts.lives[member]);
         let unable =

@@ -85,8 +85,9 @@ impl<'a> Repair<'a> {
         verdict
     }
 
-    /// When an inconsistent block can be found invalid: until its proposer's process ends, and whenever
-    /// live nodes hold k chunks. A verdict from before the proposer is back shows that it got out.
+    /// When an inconsistent block can be found invalid. That is until it expires, unless the harness saw
+    /// that under k chunks had reached live nodes when its proposer's process ended. It is then owed again
+    /// whenever they have k. A verdict from before the proposer is back also shows that it got out.
     fn checkable(&self, origin: Origin, said: &RootFacts) -> Vec<Span> {
         let facts = self.facts;
         let proposer = facts.plan.blocks[origin.block].proposer;
@@ -95,10 +96,21 @@ impl<'a> Repair<'a> {
         let mut returns = life.spans(Condition::is_live).into_iter().map(|span| span.start);
         let back_s = returns.find(|&t_s| t_s > exit_s).unwrap_or(f64::INFINITY);
         let others = said.dialogues.iter().filter(|&(&node, _)| node != proposer);
-        let mut reports = others.flat_map(|(_, dialogue)| &dialogue.reports);
+        let mut reports = others.clone().flat_map(|(_, dialogue)| &dialogue.reports);
         let got_out = reports.any(|it| it.answer == Answer::Invalid && it.t_s < back_s);
-        let until_s = if got_out { expiry_s } else { exit_s };
+        let was_watched = others.clone().any(|(_, dialogue)| dialogue.reached.is_some());
+        let until_s = if got_out || !was_watched { expiry_s } else { exit_s };
+        let mut reached = Vec::new();
+        for (&node, dialogue) in others.filter(|&(&node, _)| !facts.plan.is_follower(node)) {
+            let up = exit_s..facts.lives[node].next_exit_s(exit_s);
+            for span in facts.in_touch(node, origin.block).iter().filter_map(|it| overlap(it, &up))
+            {
+                let chunks = dialogue.reached.into_iter().flatten();
+                reached.extend(chunks.map(|chunks| (span.clone(), chunks.clone())));
+            }
+        }
         let spans = self.recoverable(origin, said).into_iter().chain(Some(start_s..until_s));
+        let spans = spans.chain(covered(reached, origin.k, expiry_s));
         covered(spans.map(|span| (span, 0..1)).collect(), 1, expiry_s)
     }
 

@@ -362,12 +362,20 @@ fn a_node_that_never_finds_a_block_invalid_breaks_p3c_and_p3d() {
 
 #[test]
 fn invalid_is_owed_after_its_proposer_has_gone_only_if_the_block_got_out() {
-    let script = || {
+    let unwatched = || {
         let mut script = Script::inconsistent();
         script.ask(3, T0, 40.0, Answer::Missing).apply(T0 + 6.0, 0, Action::PowerLoss);
         script
     };
-    let k = script().k;
+    let reaching = |indexes: Range<u32>| {
+        let mut script = unwatched();
+        script.add(T0 + 6.0, 1, Event::Reached { root: script.root, indexes: vec![indexes] });
+        script
+    };
+    let k = unwatched().k;
+    let script = || reaching(0..k - 1);
+    assert_eq!(unwatched().broken(), ["P3c"]);
+    assert_eq!(reaching(0..k).broken(), ["P3c"], "though nobody acknowledged them");
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).broken(), NONE);
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).ack(T0 + 1.0, 2, k..k + 1).broken(), ["P3c"]);
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k).apply(T0 + 7.0, 1, Action::Kill).broken(), NONE);

@@ -3,7 +3,7 @@
 use super::Verdict;
 use crate::facts::{CATCH_UP_S, Facts, GRACE_S, Get, LIVE_BEFORE_S, Pair};
 use crate::history::Runner;
-use crate::plan::{Condition, Epoch};
+use crate::plan::{Behaviour, Condition, Epoch};
 
 /// A node searches for this many unannounced roots at once, and may refuse a get for another.
 const MAX_SEARCHES: usize = 256;
@@ -62,7 +62,7 @@ pub(super) fn certified(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P2e", "with half the stake live, a certificate comes in 5 s");
     for (block, publish) in facts.publishes.iter().enumerate() {
         let Some(limit_s) = certificate_limit_s(facts, block) else { continue };
-        let took_s = publish.dispersed_s.map(|done_s| done_s - facts.due_from_s(block));
+        let took_s = publish.dispersed_s.map(|done_s| done_s - publish.start_s);
         verdict.case(took_s.is_some_and(|took_s| took_s <= limit_s), || match took_s {
             Some(s) => format!("block {block} was certified after {s:.2} s, not {limit_s:.2} s"),
             None => {
@@ -141,15 +141,38 @@ fn may_refuse(facts: &Facts, node: usize, get: &Get, due_s: f64) -> bool {
     };
     let dialogues = facts.roots.values().filter_map(|said| said.dialogues.get(&node));
     let mut sought = dialogues.filter(|dialogue| dialogue.gets.iter().any(overlaps));
+    // `catching_up` may stand only where "missing" would: after a search for the whole timeout.
+    let has_searched = get.end.is_some_and(|(end_s, _)| end_s >= due_s - 2.0 * GRACE_S);
     conditions.any(|condition| !condition.is_up() || condition.disk_fault.is_some())
         || sought.nth(MAX_SEARCHES).is_some()
-        || (get.is_catching_up && may_be_catching_up(facts, node, get.start_s - CATCH_UP_S, due_s))
+        || (get.is_catching_up
+            && has_searched
+            && may_be_catching_up(facts, node, get.start_s - CATCH_UP_S, due_s))
+}
+
+/// Whether an upstream's lies can keep the true slot or set from a follower: by false or missing words,
+/// by clogging the link, or by earning a ban. One that lies only with its data or its receipts cannot.
+fn garbles(facts: &Facts, upstream: usize, follower: usize) -> bool {
+    use Behaviour::*;
+    let is_of_data = |behaviour| match behaviour {
+        Honest | Withhold | WithholdOnly(_) | Repeat(_) | DelayMs(_) | Drip(_) => true,
+        other => matches!(other, FalseHoldings | FalseLoad | FalseReceipts),
+    };
+    facts.plan.validators[upstream].adversary.as_ref().is_some_and(|liar| {
+        (liar.attacks(follower) && !is_of_data(liar.behaviour)) || !liar.tactics.is_empty()
+    })
+}
+
+fn hears_only_liars(facts: &Facts, node: usize) -> bool {
+    let misleads =
+        |&v: &usize| garbles(facts, v, node) || (!facts.honest[v] && hears_only_liars(facts, v));
+    facts.plan.is_follower(node) && facts.plan.validators[node].upstreams.iter().all(misleads)
 }
 
 /// Whether the harness had given a node cause to doubt its slot or its validator set in this time: it
 /// was new, cut off or out of step; or so were others, who with the liars have over a third of the
-/// stake; or it was outside the set, or that came late; or it follows only liars and nodes that had
-/// such cause. What liars say is no cause by itself, unless they are all that a follower can hear.
+/// stake; or it was outside the set, or that came late; or it follows only nodes that had such cause,
+/// and liars that garble. What liars say is no other cause.
 fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> bool {
     let plan = facts.plan;
     let is_troubled = |&v: &usize| !facts.lives[v].live(from_s, to_s);
@@ -174,13 +197,11 @@ fn may_be_catching_up(facts: &Facts, node: usize, from_s: f64, to_s: f64) -> boo
         let is_unsure = |&v: &usize| may_be_catching_up(facts, v, from_s, to_s);
         (0..facts.lives.len()).any(|v| is_troubled(&v))
             && upstreams.iter().any(is_unsure)
-            && upstreams.iter().all(|v| is_unsure(v) || !facts.honest[*v])
+            && upstreams.iter().all(|v| is_unsure(v) || garbles(facts, *v, node))
     };
-    let hears_only_liars =
-        plan.is_follower(node) && plan.validators[node].upstreams.iter().all(|&v| !facts.honest[v]);
     from_s < 0.0
         || is_troubled(&node)
-        || hears_only_liars
+        || hears_only_liars(facts, node)
         || upstreams_are_troubled()
         || plan.epochs.iter().any(is_late)
         || plan.epochs.iter().any(|it| is_in_force(it) && (is_outnumbered(it) || is_outside(it)))

@@ -60,8 +60,6 @@ pub(crate) struct Publish {
     /// The length of those that it took, and that are not in the block.
     pub unused_bytes: u64,
     pub error: Option<String>,
-    /// When its proposer signed, where the history says.
-    pub signed_s: Option<f64>,
     /// The root of its first variant.
     pub root: Option<Digest>,
     /// Egress and ingress in its window, by validator.
@@ -98,6 +96,8 @@ pub(crate) struct Dialogue<'a> {
     pub gets: Vec<Get>,
     pub reports: Vec<Report>,
     pub acks: Vec<(f64, &'a [Range<u32>])>,
+    /// See [`Event::Reached`].
+    pub reached: Option<&'a [Range<u32>]>,
 }
 
 pub(crate) struct Get {
@@ -193,7 +193,6 @@ impl<'a> Facts<'a> {
             Event::PubStart { block } => self.publishes[block].start_s = t_s,
             Event::PubRoot { block, variant, root, n, k, digest } => {
                 self.publishes[block].root.get_or_insert(root);
-                self.publishes[block].signed_s.get_or_insert(t_s);
                 let consistent =
                     !matches!(self.plan.blocks[block].conduct, Conduct::Inconsistent(_));
                 self.roots.entry(root).or_default().origin =
@@ -253,6 +252,9 @@ impl<'a> Facts<'a> {
             Event::CustodyAck { root, ref indexes } if self.honest[node] => {
                 self.dialogue(root, node).acks.push((t_s, indexes));
             }
+            Event::Reached { root, ref indexes } if self.honest[node] => {
+                self.dialogue(root, node).reached.get_or_insert(indexes);
+            }
             _ => {}
         }
     }
@@ -275,15 +277,6 @@ impl<'a> Facts<'a> {
     pub fn is_honest_block(&self, block: usize) -> bool {
         let block = &self.plan.blocks[block];
         block.conduct.is_honest() && self.plan.validators[block.proposer].adversary.is_none()
-    }
-
-    /// From when a block's deadlines count. That is the publish call, unless its proposer is new and
-    /// has bulk traffic on its link. It then need not be ready, until it has run for [`CATCH_UP_S`].
-    pub fn due_from_s(&self, block: usize) -> f64 {
-        let (publish, proposer) = (&self.publishes[block], self.plan.blocks[block].proposer);
-        let ready_s = self.lives[proposer].last_start_s(publish.start_s).max(0.0) + CATCH_UP_S;
-        let signed_s = publish.signed_s.filter(|_| self.plan.validators[proposer].bulk.is_some());
-        signed_s.map_or(publish.start_s, |t_s| t_s.min(ready_s).max(publish.start_s))
     }
 
     /// From when a validator can be expected to get a block. It is infinite for an outsider.

@@ -69,7 +69,6 @@ impl Facts<'_> {
 
         let dialogues = self.root_of(index).map(|root| &root.dialogues);
         let usual_s = self.plan.expect.deadline_s_in(block.slot - self.plan.first_slot);
-        let unready_s = self.due_from_s(index) - start_s;
         let before_s = self.plan.expect.live_before_s.unwrap_or(LIVE_BEFORE_S);
         let counts = |&v: &usize| {
             let steady = self.lives[v].live(start_s - before_s, until_s);
@@ -89,7 +88,7 @@ impl Facts<'_> {
                 validator,
                 latency_s: held_s.map_or(f64::INFINITY, |t_s| (t_s - start_s).max(0.0)),
                 floor_s,
-                deadline_s: unready_s + plain_s + if is_empty { EMPTY_CACHE_S } else { 0.0 },
+                deadline_s: plain_s + if is_empty { EMPTY_CACHE_S } else { 0.0 },
                 link,
             }
         };

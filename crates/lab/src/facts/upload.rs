@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Facts;
 use crate::history::TRAFFIC_WINDOW_S;
-use crate::plan::{Action, Condition, DiskFault, Forgery};
+use crate::plan::{Action, Condition, DiskFault};
 
 /// How far the proposer's own counters may be from the shaper's.
 const COUNTER_TOLERANCE: f64 = 0.02;
@@ -51,13 +51,8 @@ impl Facts<'_> {
             (Some((own, other)), shared) if shared || has_liars || restoring || has_odd_clients => {
                 let agree =
                     (own + other).abs_diff(egress) as f64 <= COUNTER_TOLERANCE * egress as f64;
-                // An equivocator's further roots, and a misleader's blobs, are sent from outside the node.
-                // And the pieces that it withholds are cut out after its node has counted them.
-                let is_explained = match own + other < egress {
-                    true => has_sent_from_outside(self, block),
-                    false => has_withheld(self, block),
-                };
-                if agree || is_explained {
+                // An equivocator's further roots, and a flood of blobs, are sent from outside the node.
+                if agree || (own + other < egress && has_sent_from_outside(self, block)) {
                     (own, Attribution::Sound)
                 } else {
                     (egress, Attribution::Miscounted)
@@ -73,27 +68,14 @@ fn can_keep_custody(state: &Condition) -> bool {
     state.is_live() && !matches!(state.disk_fault, Some(DiskFault::Full | DiskFault::FailedSync))
 }
 
-/// Whether a block's proposer signed several roots for some slot, or sent blobs for it past its node,
-/// before the block's window closed.
+/// Whether a block's proposer signed several roots for some slot, or flooded it with blobs, before the
+/// block's window closed.
 fn has_sent_from_outside(facts: &Facts, block: usize) -> bool {
     let proposer = facts.plan.blocks[block].proposer;
     let end_s = facts.publishes[block].start_s + TRAFFIC_WINDOW_S;
     facts.plan.blocks.iter().zip(&facts.publishes).any(|(other, publish)| {
-        let has_own_blobs = other.conduct.misleading().is_some_and(|it| {
-            it.flood > 0 || it.items_to.or(it.recipe_to).is_some() || it.recipe == Forgery::Two
-        });
-        let began_s = publish.ahead_s.filter(|_| has_own_blobs).unwrap_or(publish.start_s);
-        other.proposer == proposer && (other.variants() > 1 || has_own_blobs) && began_s < end_s
-    })
-}
-
-/// Whether a block's proposer withheld another of its blocks, before the block's window closed.
-fn has_withheld(facts: &Facts, block: usize) -> bool {
-    let proposer = facts.plan.blocks[block].proposer;
-    let end_s = facts.publishes[block].start_s + TRAFFIC_WINDOW_S;
-    facts.plan.blocks.iter().zip(&facts.publishes).any(|(other, publish)| {
-        let withholds = other.conduct.misleading().is_some_and(|it| it.withholds);
-        other.proposer == proposer && withholds && publish.start_s < end_s
+        let floods = other.conduct.misleading().is_some_and(|it| it.flood > 0);
+        other.proposer == proposer && (other.variants() > 1 || floods) && publish.start_s < end_s
     })
 }
 

@@ -42,6 +42,8 @@ pub(super) struct Machine {
     pub client: Client,
     pub process: Option<Process>,
     pub probe: Probe,
+    /// A proposer that misleads has a second one, between its node and the lab's lies.
+    inner_probe: Option<Probe>,
     /// What its dead processes had counted.
     retired: Totals,
     retired_blocks: Spent,
@@ -54,6 +56,8 @@ impl Machine {
         let plan = &stage.plan;
         let mut rng = ChaCha8Rng::seed_from_u64(plan.seed);
         rng.set_stream(me as u64);
+        let mut own = plan.blocks.iter().filter(|block| block.proposer == me);
+        let misleads = own.any(|block| block.conduct.misleading().is_some());
         Self {
             me,
             wire: Wire::new(plan, me, ChaCha8Rng::from_rng(&mut rng)),
@@ -62,6 +66,7 @@ impl Machine {
             client: Client::new(me),
             process: None,
             probe: Probe::new(if stage.is_exact { 1 } else { PROBE_ONE_IN }),
+            inner_probe: misleads.then(|| Probe::new(PROBE_ONE_IN)),
             retired: Totals::new(),
             retired_blocks: BTreeMap::new(),
             wakes: u64::MAX,
@@ -151,6 +156,9 @@ impl Machine {
         if let Some(wrapper) = &stage.wrapper {
             engine = wrapper(self.me, engine);
         }
+        if let Some(probe) = &self.inner_probe {
+            engine = probe.wrap(engine);
+        }
         engine = adversary::wrap(engine, &stage.plan, self.me, &stage.foreseen);
         engine = self.probe.wrap(engine);
         if stage.traced == Some(self.me) {
@@ -238,6 +246,12 @@ impl Machine {
                 self.client.record(now, Event::ChunkRead { root, index, started_s, found });
             }
         }
+    }
+
+    /// The wire bytes that the lab has added to a misleader's packets, less those that it has cut out.
+    pub fn lab_bytes(&self) -> i64 {
+        let added = |inner: &Probe| self.probe.all_bytes() as i64 - inner.all_bytes() as i64;
+        self.inner_probe.as_ref().map_or(0, added)
     }
 
     /// What all its processes have counted.

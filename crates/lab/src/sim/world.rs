@@ -14,7 +14,7 @@ use super::ticker::Ticker;
 use super::wire::{Traffic, tick_at, time_of};
 use super::{Stage, cost};
 use crate::adversary::{self, Checked};
-use crate::history::{Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
+use crate::history::{self, Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, DiskState, Step};
 
 /// A node that has only just started says to try again in a moment. The block's clock runs on.
@@ -38,6 +38,7 @@ enum Task {
 pub(super) struct Reading {
     pub traffic: Traffic,
     pub totals: Totals,
+    lab_bytes: i64,
 }
 
 /// A block whose traffic window has just ended.
@@ -175,7 +176,21 @@ impl World {
             Action::Publish { block, other_bytes } => {
                 self.publish_extra(now, validator, block, other_bytes);
             }
+            Action::Stop | Action::Kill | Action::PowerLoss => self.record_reach(now, validator),
             _ => {}
+        }
+    }
+
+    /// Records how far the inconsistent blocks of a proposer had got when it ended.
+    fn record_reach(&mut self, now: Duration, proposer: usize) {
+        let blocks = self.stage.plan.blocks.iter().zip(&self.roots);
+        let own = blocks.filter(|(block, _)| block.proposer == proposer);
+        for &root in own.flat_map(|(_, roots)| roots) {
+            for machine in &mut self.machines {
+                let Some(reached) = machine.probe.take_reached(root) else { continue };
+                let (root, indexes) = (root.into(), history::ranges(reached));
+                machine.client.record(now, Event::Reached { root, indexes });
+            }
         }
     }
 
@@ -201,8 +216,11 @@ impl World {
         if std::mem::replace(&mut self.is_open[block], true) {
             return;
         }
-        let read =
-            |machine: &Machine| Reading { traffic: machine.wire.traffic, totals: machine.totals() };
+        let read = |machine: &Machine| Reading {
+            traffic: machine.wire.traffic,
+            totals: machine.totals(),
+            lab_bytes: machine.lab_bytes(),
+        };
         let before = self.machines.iter().map(read).collect();
         let begins = time_of(tick_at(self.stage.plan.blocks[block].at));
         self.schedule(
@@ -286,6 +304,9 @@ impl World {
             let (root, n, k, digest) = (root.into(), layout.n(), layout.k(), *digest);
             proposer.client.record(now, Event::PubRoot { block, variant, root, n, k, digest });
         }
+        if matches!(planned.conduct, Conduct::Inconsistent(_)) {
+            self.machines.iter().for_each(|machine| machine.probe.watch(self.roots[block][0]));
+        }
         plan.askers(planned).for_each(|v| self.ask(now, v, block));
     }
 
@@ -329,6 +350,9 @@ impl World {
         let offered = machine.wire.traffic.offered_bytes - before[proposer].traffic.offered_bytes;
         let passed = machine.wire.traffic.egress_bytes - before[proposer].traffic.egress_bytes;
         let counted = sent(&machine.totals()) - sent(&before[proposer].totals);
+        // What the lab sends or withholds for a misleader is of its other slots, and its node cannot know.
+        let counted =
+            counted.saturating_add_signed(machine.lab_bytes() - before[proposer].lab_bytes);
         let all_bytes = (counted + passed).saturating_sub(offered);
         let rootless = |totals: &Totals| -> u64 {
             let sent = |purpose: Purpose| totals.get(&("sent", purpose.into())).copied();

@@ -4,13 +4,14 @@ use super::*;
 
 impl Script {
     fn refuse(&mut self, t_s: f64, node: usize) -> &mut Self {
-        self.refuse_as(t_s, node, true)
+        self.refuse_as(t_s, node, false)
     }
 
     fn refuse_as(&mut self, t_s: f64, node: usize, is_catching_up: bool) -> &mut Self {
         let root = self.root;
         self.add(t_s, node, Event::GetStart { root, timeout_s: 4.0 });
-        self.add(t_s + 0.1, node, Event::GetRefused { root, is_catching_up })
+        let took_s = if is_catching_up { 4.0 } else { 0.1 };
+        self.add(t_s + took_s, node, Event::GetRefused { root, is_catching_up })
     }
 
     fn seek_absent(&mut self, t_s: f64, node: usize, roots: u16) -> &mut Self {
@@ -27,6 +28,7 @@ impl Script {
 #[test]
 fn a_refusal_breaks_p2b_unless_the_harness_gave_cause() {
     assert_eq!(Script::calm().refuse(30.0, 3).broken(), ["P2b"]);
+    assert_eq!(Script::calm().refuse_as(30.0, 3, true).broken(), ["P2b"]);
     assert_eq!(Script::calm().seek_absent(29.0, 3, 255).refuse(30.0, 3).broken(), ["P2b"]);
     assert_eq!(Script::calm().seek_absent(20.0, 3, 256).refuse(30.0, 3).broken(), ["P2b"]);
     assert_eq!(Script::calm().seek_absent(29.0, 3, 256).refuse(30.0, 3).broken(), NONE);
@@ -44,12 +46,21 @@ fn a_restart_excuses_catching_up_and_no_other_refusal() {
 }
 
 #[test]
+fn catching_up_is_no_excuse_for_giving_up_before_the_timeout() {
+    let mut script = Script::calm();
+    let root = script.root;
+    script.bounce(25.0, 3, DiskState::Kept).add(30.0, 3, Event::GetStart { root, timeout_s: 4.0 });
+    script.add(33.0, 3, Event::GetRefused { root, is_catching_up: true });
+    assert_eq!(script.broken(), ["P2b"]);
+}
+
+#[test]
 fn a_follower_is_excused_only_if_it_has_no_sound_upstream() {
     let follower = NODES - 1;
     for (upstreams, broken) in [(&[3][..], &[][..]), (&[4], &["P2b"]), (&[3, 4], &["P2b"])] {
         let mut script = Script::calm();
         script.run.plan.validators[follower].upstreams = upstreams.to_vec();
-        script.bounce(25.0, 3, DiskState::Kept).refuse(30.0, follower);
+        script.bounce(25.0, 3, DiskState::Kept).refuse_as(30.0, follower, true);
         assert_eq!(script.broken(), broken, "{upstreams:?}");
     }
 }
@@ -57,11 +68,16 @@ fn a_follower_is_excused_only_if_it_has_no_sound_upstream() {
 #[test]
 fn liars_excuse_a_follower_only_if_it_hears_nobody_else_and_only_for_catching_up() {
     let follower = NODES - 1;
-    let cases = [(&[3][..], true, false), (&[3], false, true), (&[3, 4], true, true)];
-    for (upstreams, is_catching_up, is_broken) in cases {
+    let cases = [
+        ("false-roster", &[3][..], true, false),
+        ("false-roster", &[3], false, true),
+        ("false-roster", &[3, 4], true, true),
+        ("withhold", &[3], true, true),
+    ];
+    for (lie, upstreams, is_catching_up, is_broken) in cases {
         let mut script = Script::calm();
-        let liar = r#"{ "behaviour": "withhold", "targets": null, "tactics": [] }"#;
-        script.run.plan.validators[3].adversary = serde_json::from_str(liar).unwrap();
+        let liar = format!(r#"{{ "behaviour": "{lie}", "targets": null, "tactics": [] }}"#);
+        script.run.plan.validators[3].adversary = serde_json::from_str(&liar).unwrap();
         script.run.plan.validators[follower].upstreams = upstreams.to_vec();
         let broken = script.refuse_as(30.0, follower, is_catching_up).broken();
         assert_eq!(broken.contains(&"P2b"), is_broken, "{upstreams:?}");
@@ -73,7 +89,7 @@ fn an_upstream_outside_the_set_excuses_no_follower() {
     let (mut script, follower) = (Script::calm(), NODES - 1);
     script.run.plan.validators[follower].upstreams = vec![3];
     script.run.plan.epochs[0].members.retain(|&member| member != 3);
-    assert!(script.refuse(30.0, follower).broken().contains(&"P2b"));
+    assert!(script.refuse_as(30.0, follower, true).broken().contains(&"P2b"));
 }
 
 #[test]
@@ -84,7 +100,7 @@ fn being_outside_the_set_excuses_a_refusal_only_at_that_time() {
         without.first_slot = first_slot;
         without.members.retain(|&member| member != 3);
         script.run.plan.epochs.push(without);
-        assert_eq!(script.refuse(30.0, 3).broken(), broken, "{first_slot}");
+        assert_eq!(script.refuse_as(30.0, 3, true).broken(), broken, "{first_slot}");
     }
 }
 
