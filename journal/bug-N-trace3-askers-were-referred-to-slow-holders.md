@@ -13,7 +13,7 @@
 **Fix.** A holder does not say that it reaches anybody if its uplink needs over 6 s for the block. Nor does it name a peer that has been drawing on it for 3 s, whatever the reason. A follower's seat has a validator's portions.
 
 **Tests.** `faults/referred-to-slow-holders`, `faults/referred-to-a-liar-and-a-slow-holder`, `followers/the-proposers-follower-loses-its-disk`, and `a_holder_does_not_say_that_it_reaches_…`.
-`a_follower_draws_a_block_only_in_portions` now allows 4.4 times the block in 14 s, where it allowed 4, and wants the next copy in 10 s, where it gave 30.
+`a_follower_draws_a_block_only_in_portions` now allows 4.4 times the block in 14 s, where it allowed 4, and wants the next copy in 10 s, where it gave 30. The 4 are kept as `known_issue_t5_a_follower_…`.
 
 **Cost.** A follower can draw three times as fast beyond the cap, though it is promised no deadline; `702784d` had no bound there. A key that keeps asking the holders too is served in portions, as one that shuns them was already, and so is an honest node whose fetch takes over 3 s.
 

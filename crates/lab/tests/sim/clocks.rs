@@ -76,30 +76,71 @@ impl Meddler for Deletions {
     }
 }
 
+const AWAY: [(f64, Action); 2] = [(20.0, Action::Kill), (150.0, RESTART)];
+const PAUSED: [(f64, Action); 2] = [(20.0, Action::Pause), (150.0, Action::Resume)];
+
+fn restarts() -> Vec<(f64, Action)> {
+    [40.0, 80.0, 120.0, 149.0].map(|t_s| [(t_s, Action::Kill), (t_s + 1.0, RESTART)]).concat()
+}
+
+/// The first slot, and the deletions of a validator that takes these steps.
+fn deletions(blocks: usize, steps: &[(f64, Action)]) -> (Slot, Seen) {
+    let mut plan = together(blocks, &[]);
+    plan.blocks.iter_mut().for_each(|block| block.proposer = 1);
+    plan.schedule.fill(1);
+    steps.iter().for_each(|&(after_s, action)| add_step(&mut plan, after_s, 0, action));
+    let (first, seen) = (plan.first_slot, Arc::new(Mutex::new(Vec::new())));
+    let shared = seen.clone();
+    run_meddled(plan, move |validator| Deletions((validator == 0).then(|| shared.clone())));
+    let seen = seen.lock().unwrap().clone();
+    (first, seen)
+}
+
+/// From five slots after the last step, the disk has 104 slots and nothing older.
+fn spares_nothing(steps: &[(f64, Action)]) {
+    let (first, seen) = deletions(170, steps);
+    let back = first + 155..first + 165;
+    let kept = Vec::from_iter(seen.iter().filter(|of| back.contains(&of.0)));
+    assert!(kept.iter().all(|of| of.2.is_empty()), "old blocks are spared: {kept:?}");
+    assert!(kept.len() == 10 && kept.iter().all(|of| of.1 == 104), "{kept:?}");
+}
+
+#[test]
+fn a_node_that_runs_on_deletes_each_slot_as_it_expires() {
+    spares_nothing(&[]);
+}
+
+#[test]
+#[should_panic(expected = "old blocks are spared")]
+fn known_issue_l11_so_does_one_that_was_away() {
+    spares_nothing(&AWAY);
+}
+
+#[test]
+#[should_panic(expected = "old blocks are spared")]
+fn known_issue_l11_so_does_one_that_was_paused() {
+    spares_nothing(&PAUSED);
+}
+
+#[test]
+#[should_panic(expected = "old blocks are spared")]
+fn known_issue_l11_so_does_one_that_restarts_often() {
+    spares_nothing(&restarts());
+}
+
 /// A node cannot tell an absence from a clock that has leapt, so it spares what it has not yet kept
 /// for the retention in running time. After a restart it counts that from each file's last save.
 #[test]
 fn deleting_is_prompt_after_an_absence_a_pause_or_many_restarts() {
-    let away = vec![(20.0, Action::Kill), (150.0, RESTART)];
-    let paused = vec![(20.0, Action::Pause), (150.0, Action::Resume)];
-    let restarts =
-        [40.0, 80.0, 120.0, 149.0].map(|t_s| [(t_s, Action::Kill), (t_s + 1.0, RESTART)]);
     // With each, the slots that may be spared just after it: a file has 16, and a restart costs 3.
     let cases = [
         (Vec::new(), 0..0),
-        (away, 0..61),
-        (paused, 46..61),
-        (restarts.concat(), 155 - 104 - 16 - 4 * 3..61),
+        (AWAY.to_vec(), 0..61),
+        (PAUSED.to_vec(), 46..61),
+        (restarts(), 155 - 104 - 16 - 4 * 3..61),
     ];
     for (steps, may_be_spared) in cases {
-        let mut plan = together(280, &[]);
-        plan.blocks.iter_mut().for_each(|block| block.proposer = 1);
-        plan.schedule.fill(1);
-        steps.iter().for_each(|&(after_s, action)| add_step(&mut plan, after_s, 0, action));
-        let (first, seen) = (plan.first_slot, Arc::new(Mutex::new(Vec::new())));
-        let shared = seen.clone();
-        run_meddled(plan, move |validator| Deletions((validator == 0).then(|| shared.clone())));
-        let seen = seen.lock().unwrap();
+        let (first, seen) = deletions(280, &steps);
         for (from, may_be_spared) in [(155, may_be_spared), (268, 0..0)] {
             for slot in first + from..first + from + 10 {
                 let (_, kept, spared) = seen.iter().find(|of| of.0 == slot).unwrap();

@@ -41,19 +41,27 @@ const SHORT_SLOTS: &str = "[node]\nslot_s = 1\n[blocks]\nsize_mb = 0.02\n";
 
 #[test]
 fn a_block_is_kept_for_a_hundred_slots_across_a_restart_and_then_pruned() {
-    is_kept_and_then_pruned(Action::Kill, 107.0);
+    // The one that lost its disk has a whole lease from when it fetched the block again.
+    is_kept_and_then_pruned(Action::Kill, 107.0, 97.0 + 107.0);
     // Ages are not synced, so a power cut may have the lease begin again at the restart.
-    is_kept_and_then_pruned(Action::PowerLoss, 51.0 + 104.0);
+    is_kept_and_then_pruned(Action::PowerLoss, 51.0 + 104.0, 97.0 + 107.0);
 }
 
-fn is_kept_and_then_pruned(stop: Action, gone_s: f64) {
+#[test]
+#[should_panic(expected = "it is still there")]
+fn known_issue_l11_a_block_is_pruned_with_its_slot_after_a_power_cut_or_a_late_fetch() {
+    is_kept_and_then_pruned(Action::PowerLoss, 107.0, 107.0);
+}
+
+/// All stop for a second, and one of them loses its disk. The block must be gone from the others by
+/// `gone_s`, and from that one by `fetched_gone_s`.
+fn is_kept_and_then_pruned(stop: Action, gone_s: f64, fetched_gone_s: f64) {
     let mut plan = plan(6, &format!("{SHORT_SLOTS}list = [{{ slot = 0, proposer = 0 }}]"));
     for validator in 0..6 {
         add_step(&mut plan, 50.0, validator, stop);
         let disk = if validator == 5 { DiskState::Emptied } else { DiskState::Kept };
         add_step(&mut plan, 51.0, validator, Action::Restart(disk));
-        // The one that lost its disk has a whole lease from when it fetched the block again.
-        add_step(&mut plan, if validator == 5 { 97.0 + 107.0 } else { gone_s }, validator, AUDIT);
+        add_step(&mut plan, if validator == 5 { fetched_gone_s } else { gone_s }, validator, AUDIT);
     }
     add_step(&mut plan, 97.0, 5, Action::Fetch { block: 0 });
     (1..5).for_each(|validator| add_step(&mut plan, 99.9, validator, AUDIT));
@@ -62,7 +70,8 @@ fn is_kept_and_then_pruned(stop: Action, gone_s: f64) {
     assert!(outcome.held_at(5, 0).unwrap() > 97.0);
     let (before, after) = (audited(&outcome, 0, 99.0..100.0), audited(&outcome, 0, 106.0..205.0));
     assert!(!before.is_empty() && before.iter().all(|found| *found == Found::Valid));
-    assert!(!after.is_empty() && after.iter().all(|found| *found == Found::Nothing));
+    assert!(!after.is_empty());
+    assert!(after.iter().all(|found| *found == Found::Nothing), "it is still there");
     assert!(outcome.remains.values().all(|node| node.status.blocks.is_empty()));
 }
 

@@ -360,6 +360,29 @@ mod tests {
     }
 
     #[test]
+    fn a_slot_is_deleted_on_the_chains_word_but_not_on_that_of_a_clock_that_has_leapt() {
+        use crate::fixture::{PROPOSER, SLOT, START, World, header, header_by};
+
+        let mut world = World::new(4);
+        let first_kept = |world: &mut World, slots_follow_clock| {
+            let config = Config { slots_follow_clock, ..world.config.clone() };
+            let mut retention = Retention::new(START, SLOT, &config);
+            retention.delete(world.now(), &world.peers.members, &mut world.catalog).first_kept
+        };
+        let kept = world.peers.members.calendar().kept();
+        world.begin_slot(SLOT + 5000);
+        assert_eq!(first_kept(&mut world, false), SLOT + 5000 - kept);
+        assert_eq!(first_kept(&mut world, true), 0);
+        for slot in SLOT - kept - 10..SLOT {
+            world.know(header(slot));
+        }
+        world.know(header_by(PROPOSER, SLOT - 1, 9, 9));
+        assert_eq!(first_kept(&mut world, true), 0, "one validator can sign any later blocks");
+        world.wait(world.config.slot_duration * 5000);
+        assert_eq!(first_kept(&mut world, true), SLOT + 5000 - kept, "running time is a witness");
+    }
+
+    #[test]
     fn a_right_clock_is_confirmed_even_across_a_pause() {
         assert_eq!(clock(102, |_| 0), None);
         assert_eq!(clock(500, |_| 0), Some(1397));

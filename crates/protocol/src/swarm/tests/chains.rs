@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 
+use super::epochs::DEFAULT_LEASE;
 use super::scripted::{Scripted, at_any_time};
 use super::*;
 use crate::{ProposerError, Roster, Told};
@@ -11,14 +12,22 @@ pub(super) const ROUNDS: Slot = 1000;
 pub(super) const HEIGHT: Slot = 500 * ROUNDS;
 pub(super) const PEER: PeerId = PeerId(2);
 
-/// A node among four, on a chain that has rounds and names its proposers.
+/// A node among four, on a chain that has rounds, names its proposers, and retains 100 heights.
 pub(super) fn with_rounds() -> Scripted {
-    with_rounds_among(4)
+    with_rounds_among(4, Some(100))
 }
 
-fn with_rounds_among(size: u32) -> Scripted {
+/// The same with the default retention, which is also ten minutes.
+fn by_default() -> Scripted {
+    by_default_among(4)
+}
+
+fn by_default_among(size: u32) -> Scripted {
+    with_rounds_among(size, None)
+}
+
+fn with_rounds_among(size: u32, retained_slots: Option<u64>) -> Scripted {
     let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
-    let retained_slots = Some(100);
     let config =
         Config { rounds_per_height, slots_follow_clock: false, retained_slots, ..config(ME) };
     let roster = Roster::new(validators(0..size)).unwrap();
@@ -63,7 +72,7 @@ pub(super) fn fetches_under(node: &mut Scripted, header: Header, block: &Sample)
 #[test]
 fn a_block_that_comes_before_its_proposer_is_named_is_complete_at_that_moment() {
     at_any_time(|wait| {
-        let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + ROUNDS + 1, 32));
+        let (mut node, block) = (by_default(), Sample::new(HEIGHT + ROUNDS + 1, 32));
         node.run(wait);
         let seen = node.during(ms(50), |node| {
             ask_for(node, &block);
@@ -82,13 +91,13 @@ fn a_node_that_has_refused_a_block_asks_for_it_as_soon_as_its_proposer_is_named(
         assert_eq!(seen.told(|message| matches!(message, Message::Refuse(_))), [sender]);
         node.during(ms(60), |node| begin(node, HEIGHT + 1, PROPOSER))
     };
-    let mut node = with_rounds_among(16);
+    let mut node = by_default_among(16);
     let lane = node.far_lane();
     let (provider, chunks) = (node.provider(lane).unwrap(), node.lane_chunks(lane, &block));
     let asked = refuse_and_learn(&mut node, provider).messages(provider);
     assert_eq!(pick!(asked, Message::Want { chunks, .. } => chunks.clone()), [chunks]);
 
-    let seen = refuse_and_learn(&mut with_rounds(), PEER);
+    let seen = refuse_and_learn(&mut by_default(), PEER);
     assert!(seen.told(|message| matches!(message, Message::Watch(_))).contains(&PEER));
 }
 
@@ -96,7 +105,7 @@ fn a_node_that_has_refused_a_block_asks_for_it_as_soon_as_its_proposer_is_named(
 fn a_node_a_few_heights_behind_does_not_wait_for_lanes_that_have_moved_on() {
     let [block, newer] = [1, 3 * ROUNDS + 1].map(|slot| Sample::new(HEIGHT + slot, 32));
     for (size, overtakers, asks_by_name) in [(16, 1, false), (16, 3, true), (4, 2, true)] {
-        let mut node = with_rounds_among(size);
+        let mut node = by_default_among(size);
         begin(&mut node, HEIGHT + 1, PROPOSER);
         let senders = if size == 4 { vec![PROPOSER, PEER] } else { node.providers() };
         let seen = node.during(ms(60), |node| {
@@ -114,7 +123,7 @@ fn a_node_a_few_heights_behind_does_not_wait_for_lanes_that_have_moved_on() {
 fn no_train_fills_the_uplink_just_as_a_height_is_due_unless_its_proposer_is_another() {
     let slot = config(ME).slot_duration;
     let serves = |elapsed, is_named| {
-        let mut node = with_rounds();
+        let mut node = by_default();
         node.run(ms(30_000));
         node.during(elapsed, |node| {
             begin(node, HEIGHT + ROUNDS, PROPOSER);
@@ -131,7 +140,7 @@ fn no_train_fills_the_uplink_just_as_a_height_is_due_unless_its_proposer_is_anot
 
 #[test]
 fn any_round_of_a_near_height_is_live_and_only_its_named_proposer_has_it() {
-    let mut node = with_rounds();
+    let mut node = by_default();
     for (slot, k) in [(HEIGHT + 7, 32), (HEIGHT + ROUNDS + 40, 33), (HEIGHT - ROUNDS + 3, 34)] {
         let block = Sample::new(slot, k);
         node.handle(Input::Proposer(slot, key(PROPOSER).public()));
@@ -146,7 +155,7 @@ fn any_round_of_a_near_height_is_live_and_only_its_named_proposer_has_it() {
 
 #[test]
 fn a_node_may_publish_and_send_ahead_once_it_is_named_and_a_name_stands() {
-    let (mut node, slot) = (with_rounds(), HEIGHT + ROUNDS);
+    let (mut node, slot) = (by_default(), HEIGHT + ROUNDS);
     assert_eq!(node.swarm().may_publish(slot, 1, None), Err(PublishError::OutOfTurn(slot)));
     node.handle(Input::Proposer(slot, key(ME).public()));
     node.handle(Input::Proposer(slot, key(PEER).public()));
@@ -163,7 +172,12 @@ fn a_node_may_publish_and_send_ahead_once_it_is_named_and_a_name_stands() {
 
 #[test]
 fn a_block_is_kept_for_a_hundred_heights_and_is_then_known_to_have_expired() {
-    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 2, 32));
+    is_kept_and_then_expires(with_rounds(), None);
+    is_kept_and_then_expires(by_default(), Some(DEFAULT_LEASE));
+}
+
+fn is_kept_and_then_expires(mut node: Scripted, lease: Option<Duration>) {
+    let block = Sample::new(HEIGHT + 2, 32);
     let root = block.id().root;
     begin(&mut node, HEIGHT + 2, PROPOSER);
     node.during(ms(20), |node| seed(node, &block));
@@ -174,6 +188,7 @@ fn a_block_is_kept_for_a_hundred_heights_and_is_then_known_to_have_expired() {
         assert_eq!(told, [is_past; 2], "{age} heights old");
     }
     node.handle(Input::Slot(HEIGHT + 105 * ROUNDS));
+    lease.into_iter().for_each(|lease| node.run(lease));
     let swarm = node.swarm();
     assert!(swarm.header(root).is_none() && swarm.has_expired(root, None));
     let unseen = crate::fixture::root(1);
@@ -211,7 +226,7 @@ fn a_node_that_is_far_behind_learns_from_its_peers_that_a_slot_has_expired() {
 fn a_client_gets_a_block_whose_proposer_was_never_named_however_far_behind_the_node_is() {
     for slot in [HEIGHT - 9 * ROUNDS, HEIGHT + 70 * ROUNDS] {
         let block = Sample::new(slot, 32);
-        assert!(fetches_under(&mut with_rounds(), block.header, &block));
+        assert!(fetches_under(&mut by_default(), block.header, &block));
     }
 }
 
@@ -302,7 +317,7 @@ fn the_chain_may_supply_a_few_blocks_for_each_retained_slot() {
 
 #[test]
 fn a_block_whose_slot_turns_out_to_be_anothers_is_no_longer_that_slots_block() {
-    let (mut node, header) = (with_rounds(), header(HEIGHT));
+    let (mut node, header) = (by_default(), header(HEIGHT));
     node.handle(Input::Restored { header: header.into(), chunks: IndexSet::EMPTY });
     assert_eq!(node.swarm().header(header.id().root), Some(header));
     begin(&mut node, HEIGHT, PEER);
@@ -313,7 +328,7 @@ fn a_block_whose_slot_turns_out_to_be_anothers_is_no_longer_that_slots_block() {
 fn items_are_taken_for_no_more_coming_rounds_than_a_cache_has_room_for() {
     let block = Sample::new(HEIGHT, 32);
     let is_taken = |slot: Slot| {
-        let (mut node, signer) = (with_rounds(), config(PEER));
+        let (mut node, signer) = (by_default(), config(PEER));
         node.handle(Input::Proposer(slot, signer.key.public()));
         let (commitment, items) = (block.header.commitment, crate::Content::Items);
         let header = crate::BlobHeader::sign(&signer.chain, &signer.key, slot, commitment, items);

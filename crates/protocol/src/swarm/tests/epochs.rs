@@ -1,5 +1,7 @@
 //! What a new epoch changes, and what is forgotten as slots pass.
 
+use std::time::Duration;
+
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
@@ -7,10 +9,20 @@ use crate::{Config, IndexSet, Input, Output, PeerId, RETAINED_SLOTS, Slot};
 
 const MUCH_LATER: Slot = SLOT + RETAINED_SLOTS + 10;
 
-/// A node that trusts its chain's slots, counts its retention in them, and so deletes at once what has expired.
-fn trusting(size: u32) -> Scripted {
-    let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
-    Scripted::with(config, epoch(validators(0..size)), SLOT).settled()
+/// The default retention's ten minutes, two slots of leeway, and the second between two reviews.
+pub(super) const DEFAULT_LEASE: Duration = Duration::from_secs(600 + 12 + 1);
+
+/// Runs a test on two nodes that trust their chain's slots, with what tells each a later one. The first
+/// counts its retention in slots, and so deletes at once. The second has the default, and waits that out.
+fn trusting(size: u32, test: impl Fn(Scripted, &dyn Fn(&mut Scripted, Slot))) {
+    for (retained_slots, lease) in [(Some(100), None), (None, Some(DEFAULT_LEASE))] {
+        let config = Config { slots_follow_clock: false, retained_slots, ..config(ME) };
+        let node = Scripted::with(config, epoch(validators(0..size)), SLOT).settled();
+        test(node, &|node, slot| {
+            node.handle(Input::Slot(slot));
+            lease.into_iter().for_each(|lease| node.run(lease));
+        });
+    }
 }
 
 fn receive(node: &mut Scripted, block: &Sample) {
@@ -23,59 +35,63 @@ fn receive(node: &mut Scripted, block: &Sample) {
 
 #[test]
 fn a_deleted_block_is_given_to_no_client_and_is_unknown_to_peers() {
-    let mut node = trusting(4);
-    let block = Sample::new(SLOT, 32);
-    receive(&mut node, &block);
-    let ask = |node: &mut Scripted| {
-        let seen = node.during(ms(0), |node| {
-            node.handle(Input::Fetch(block.id().root, node.now));
-            node.say(PROPOSER, Message::Query(block.id()));
-        });
-        let answers = pick!(seen.outputs, Output::Answer(..) => ()).len();
-        (answers, seen.told(|message| matches!(message, Message::Holding(..))).len())
-    };
-    assert_eq!(ask(&mut node), (1, 1));
-    node.handle(Input::Slot(MUCH_LATER));
-    assert_eq!(ask(&mut node), (0, 0));
+    trusting(4, |mut node, jump| {
+        let block = Sample::new(SLOT, 32);
+        receive(&mut node, &block);
+        let ask = |node: &mut Scripted| {
+            let seen = node.during(ms(0), |node| {
+                node.handle(Input::Fetch(block.id().root, node.now));
+                node.say(PROPOSER, Message::Query(block.id()));
+            });
+            let answers = pick!(seen.outputs, Output::Answer(..) => ()).len();
+            (answers, seen.told(|message| matches!(message, Message::Holding(..))).len())
+        };
+        assert_eq!(ask(&mut node), (1, 1));
+        jump(&mut node, MUCH_LATER);
+        assert_eq!(ask(&mut node), (0, 0));
+    });
 }
 
 /// An account shows from outside only when its alias is used again, 65,536 blocks later.
 #[test]
 fn the_account_of_a_deleted_block_is_closed() {
-    let mut node = trusting(4);
-    let block = Sample::new(SLOT, 32);
-    receive(&mut node, &block);
-    let alias = node.swarm().catalog.get(block.id()).unwrap().alias;
-    assert!(node.swarm().egress.sent_bytes(alias) > 0);
-    node.handle(Input::Slot(MUCH_LATER));
-    assert_eq!(node.swarm().egress.sent_bytes(alias), 0);
+    trusting(4, |mut node, jump| {
+        let block = Sample::new(SLOT, 32);
+        receive(&mut node, &block);
+        let alias = node.swarm().catalog.get(block.id()).unwrap().alias;
+        assert!(node.swarm().egress.sent_bytes(alias) > 0);
+        jump(&mut node, MUCH_LATER);
+        assert_eq!(node.swarm().egress.sent_bytes(alias), 0);
+    });
 }
 
 #[test]
 fn a_peer_can_use_the_alias_of_a_deleted_block_for_pieces_that_overtake_their_header() {
-    let mut node = trusting(4);
-    receive(&mut node, &Sample::new(SLOT, 32));
-    node.handle(Input::Slot(MUCH_LATER));
-    let block = Sample::new(MUCH_LATER, 32);
-    let seen = node.during(ms(100), |node| {
-        node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
-        node.announce(PROPOSER, &block);
+    trusting(4, |mut node, jump| {
+        receive(&mut node, &Sample::new(SLOT, 32));
+        jump(&mut node, MUCH_LATER);
+        let block = Sample::new(MUCH_LATER, 32);
+        let seen = node.during(ms(100), |node| {
+            node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
+            node.announce(PROPOSER, &block);
+        });
+        assert!(seen.has(&block));
     });
-    assert!(seen.has(&block));
 }
 
 #[test]
 fn nobody_can_subscribe_for_an_epoch_that_has_been_deleted() {
-    let mut node = trusting(16);
-    let peer = node.members(node.far_lane())[0];
-    node.add_epoch(SLOT + 1, 16, PROPOSER);
-    for (slot, accepted) in [(SLOT + 1, true), (MUCH_LATER, false)] {
-        node.handle(Input::Slot(slot));
-        let seen = node.during(ms(100), |node| {
-            node.say(peer, Message::Subscribe { epoch: 0, limit: u16::MAX })
-        });
-        assert!(seen.messages(peer).contains(&Message::Subscribed { epoch: 0, accepted }));
-    }
+    trusting(16, |mut node, jump| {
+        let peer = node.members(node.far_lane())[0];
+        node.add_epoch(SLOT + 1, 16, PROPOSER);
+        for (slot, accepted) in [(SLOT + 1, true), (MUCH_LATER, false)] {
+            jump(&mut node, slot);
+            let seen = node.during(ms(100), |node| {
+                node.say(peer, Message::Subscribe { epoch: 0, limit: u16::MAX })
+            });
+            assert!(seen.messages(peer).contains(&Message::Subscribed { epoch: 0, accepted }));
+        }
+    });
 }
 
 #[test]
@@ -107,11 +123,12 @@ fn a_late_epoch_that_gives_this_node_more_to_keep_makes_it_look_for_that() {
 
 #[test]
 fn an_unfinished_block_lets_go_of_its_epoch_when_that_is_forgotten() {
-    let mut node = trusting(16);
-    node.announce(PROPOSER, &Sample::new(SLOT + 1, 32));
-    node.add_epoch(SLOT - 10, 16, PROPOSER);
-    node.handle(Input::Slot(SLOT + RETAINED_SLOTS));
-    assert!(!node.swarm().peers.members.has_epoch(0));
-    node.run(ms(100));
-    assert_eq!(node.status().blocks.len(), 1);
+    trusting(16, |mut node, jump| {
+        node.announce(PROPOSER, &Sample::new(SLOT + 1, 32));
+        node.add_epoch(SLOT - 10, 16, PROPOSER);
+        jump(&mut node, SLOT + RETAINED_SLOTS);
+        assert!(!node.swarm().peers.members.has_epoch(0));
+        node.run(ms(100));
+        assert_eq!(node.status().blocks.len(), 1);
+    });
 }

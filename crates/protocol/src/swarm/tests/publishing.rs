@@ -408,6 +408,17 @@ fn a_follower_draws_a_block_only_in_portions() {
 }
 
 #[test]
+#[should_panic(expected = "it draws four blocks")]
+fn known_issue_t5_a_follower_draws_under_four_times_the_block_in_14_s() {
+    let mut node = Scripted::ready(7, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    (1..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    let drawn = draw(&mut node, FollowerId(0).connection(), &block, 14);
+    assert!(drawn < 4.0, "it draws four blocks or more: {drawn}");
+}
+
+#[test]
 fn a_block_that_is_published_again_after_a_restart_brings_askers_no_new_allowance() {
     let (mut node, block) = (Scripted::new(7, MY_SLOT), Sample::new(MY_SLOT, 256));
     node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..256) });
