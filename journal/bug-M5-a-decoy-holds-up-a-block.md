@@ -30,6 +30,9 @@ To let a block give way only once left 4 of 24 broken, since the blocks of a bac
 An old block of the backlog passed its deadline on 4, 3 and 3 of them. With slots of 2 s all three builds broke both promises on each of four seeds, and the worst live block took 3.6 s, against 2.8 at `702784d`:
 there is next to no pause, so the quarter is taken from live blocks. Test: `known-issues/M5-catching-up-with-short-pauses`.
 
+Measured again with slots of 2 s and 26 blocks, it is worse than that. On seeds 101 to 104 and 107 the worst live block took 7.2, 12.9, 12.5, 7.5 and 3.1 s, against 2.5, 3.0, 2.7, 2.9 and 2.7 at `702784d`.
+Of 272 pairs 87 to 114 were late, against 55 to 90. On seeds 101 and 102 the worst was at a node that was catching up, which on 102 had four later blocks first. That has not been traced. Test: `known-issues/M5-live-blocks-with-no-pauses`.
+
 **Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for: a fetch for custody has no backstop, so each still guards that against liars.
 
 **A second reader** had the client ask for the decoy too, as a chain does for every proposal. The decoy was then overdue first, and took the backstop's whole window for as long as it lasted:
