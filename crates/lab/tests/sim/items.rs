@@ -1,5 +1,7 @@
 //! Blocks of items: what honest proposers gain, and that a crooked one harms only its own block.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use swell_lab::check::check;
@@ -8,7 +10,7 @@ use swell_lab::plan::{Action, DiskState, Overrides, Plan, Step};
 use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
 use swell_lab::summary::Summary;
-use swell_protocol::wire::Packet;
+use swell_protocol::wire::{Message, Packet};
 use swell_protocol::{Engine, Incident, Input, Output, PeerId, Purpose, Time};
 
 use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
@@ -73,6 +75,51 @@ fn each_path_beats_the_plain_block_in_time_and_all_but_ahead_in_bytes() {
             downloaded < download * plain.summary.download_mean.unwrap(),
             "{items}: {downloaded}"
         );
+    }
+}
+
+/// Peers may ask for more of a blob of items, which trickles, but not of a block. It counts recipes.
+struct HearsNoMore(Arc<AtomicUsize>);
+
+impl Meddler for HearsNoMore {
+    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
+        if let Input::Packet(_, packet) = &input {
+            for (_, message) in &packet.messages {
+                let is_block = |root| swarm.swarm().header(root).is_some();
+                assert!(!matches!(message, Message::More(id) if is_block(id.root)), "{message:?}");
+            }
+        }
+        swarm.handle(now, input);
+    }
+
+    fn output(&mut self, _: Time, output: Output, _: &mut dyn Engine) -> Option<Output> {
+        self.0.fetch_add(matches!(output, Output::Recipe(..)).into(), Ordering::Relaxed);
+        Some(output)
+    }
+}
+
+/// The networks and blocks of the node's own tests of items, which run in slow motion.
+#[test]
+fn among_a_few_on_quiet_links_no_receiver_asks_for_more_than_the_recipe() {
+    for (count, size_mb, most, items) in [
+        (4, 2.0, 0.5, "public = 1, miss = 0.008"),
+        (4, 1.8, f64::INFINITY, "ahead = true, cut_off_ms = 667, unused = 0.11"),
+        (3, 2.0, f64::INFINITY, "compress_to = 0.5"),
+        (2, 1.92, f64::INFINITY, "ahead = true, public = 0.5"),
+    ] {
+        let text = format!(
+            "validators = {{ count = {count}, classes = [{{ name = 'all', mbps = 200 }}] }}
+             [blocks]\ncount = 3\nsize_mb = {size_mb}
+             items = {{ median_bytes = 400, sigma = 0, {items} }}"
+        );
+        let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default());
+        let recipes = Arc::new(AtomicUsize::new(0));
+        let counter = recipes.clone();
+        let outcome = run_meddled(plan.unwrap(), move |_| HearsNoMore(counter.clone()))
+            .holds(&["P1a", "P2a"]);
+        assert_eq!(recipes.load(Ordering::Relaxed), 3 * (count - 1), "{items}");
+        let downloaded = outcome.summary.download_mean.unwrap();
+        assert!(downloaded < most, "{items}: {downloaded}");
     }
 }
 

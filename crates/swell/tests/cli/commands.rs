@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use crate::common::{Network, eventually};
+use crate::slow_motion::SlowMotion;
 use swell_codec::Encoded;
 use swell_node::config;
 use swell_node::items::Batch;
@@ -36,18 +37,21 @@ fn a_file_published_at_one_process_comes_out_at_the_others() {
 
 #[test]
 fn files_that_are_known_or_sent_ahead_are_found_in_a_block() {
-    assert!((0..12).any(|_| finds_files_unless_it_stalls()), "the recipe is never enough");
+    let slow = SlowMotion::default();
+    get_a_block_of_items(&slow, |network| network.start(0..2));
+    // What is saved depends on a race, which only nodes in this process can be kept from losing.
+    let (_running, network) = get_a_block_of_items(&slow, |it| it.start_here(0..2, &slow));
+    let saved = "960.0 kB known, 960.0 kB sent ahead";
+    eventually("the status shows it", || network.succeeds("status @1").contains(saved));
 }
 
-/// A receiver that a busy machine stalls rightly asks for the block's own chunks, and saves nothing.
-/// If it says so, only the savings go unchecked, and this gives false.
-fn finds_files_unless_it_stalls() -> bool {
+fn get_a_block_of_items<T>(slow: &SlowMotion, start: impl Fn(&Network) -> T) -> (T, Network) {
     let network = Network::init(2, "");
     network.edit_roster(|roster| {
         roster.genesis_unix_ms = None;
         roster.epochs[0].schedule = Some(vec![0]);
     });
-    let _running = network.start(0..2);
+    let running = start(&network);
     let random = || (0..30_000).flat_map(|_| config::random_bytes()).collect::<Vec<u8>>();
     let (public, private) = (random(), random());
     fs::write(network.path("public"), &public).unwrap();
@@ -61,13 +65,11 @@ fn finds_files_unless_it_stalls() -> bool {
     network.succeeds("known public @1");
     let slot = network.succeeds("ahead --list list @0");
     eventually("the items come", || network.status(1).items.cache.ahead_bytes >= 960_000);
+    slow.begin();
     let root = network.succeeds(&format!("publish block --slot {slot} @0"));
     assert!(network.output(&format!("get {root} --timeout-ms 60000 @1")).stdout == block);
-    let saved = "960.0 kB known, 960.0 kB sent ahead";
-    let is_shown = || network.succeeds("status @1").contains(saved);
-    let has_stalled = || network.status(1).counters.incidents["asked_for_more"] > 0;
-    eventually("the status shows it", || is_shown() || has_stalled());
-    is_shown()
+    slow.end();
+    (running, network)
 }
 
 #[test]

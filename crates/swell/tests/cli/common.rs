@@ -7,8 +7,12 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use swell_node::{ConfigFile, RosterFile, Status};
+use swell_node::http::Server;
+use swell_node::{Builder, ConfigFile, RosterFile, Status, config};
 use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::slow_motion::SlowMotion;
 
 pub struct Network {
     folder: TempDir,
@@ -109,6 +113,23 @@ impl Network {
             self.succeeds(&format!("status --wait-ready 60 @{index}"));
         }
         running
+    }
+
+    /// The same in this process, so that they can be slowed. They end with the runtime.
+    pub fn start_here(&self, validators: std::ops::Range<usize>, slow: &SlowMotion) -> Runtime {
+        let runtime = Runtime::new().unwrap();
+        let _inside = runtime.enter();
+        for index in validators.clone() {
+            let path = self.path(format!("net/validator-{index}/config.toml"));
+            let file = ConfigFile::load(&path).unwrap();
+            let api = Server::bind(file.api, &config::read_token(&file.token_file).unwrap());
+            let builder = slow.fit(Builder::from_config(&file).unwrap());
+            runtime.spawn(api.unwrap().serve(builder.start().unwrap()));
+        }
+        for index in validators {
+            self.succeeds(&format!("status --wait-ready 60 @{index}"));
+        }
+        runtime
     }
 }
 

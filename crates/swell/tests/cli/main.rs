@@ -9,4 +9,6 @@ mod explain;
 mod following;
 mod operating;
 mod roster;
+#[path = "../../../node/tests/common/slow_motion.rs"]
+mod slow_motion;
 mod streams;

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use swell_node::items::{BadItems, Batch, MAX_ITEM_BYTES};
 use swell_node::status::ItemsStatus;
-use swell_node::{AheadError, Builder, Clock, Error, Node, Root, Slot};
+use swell_node::{AheadError, Builder, Error, Node, Root, Slot};
 
+use crate::common::slow_motion::SlowMotion;
 use crate::common::*;
 
 const ITEM_BYTES: usize = 400;
@@ -40,11 +41,23 @@ async fn send_ahead(nodes: &[Node], proposer: usize, slot: Slot, items: &[Bytes]
 
 /// Publishes a block, and checks that it is an ordinary one: in its root, everywhere, and on disk.
 async fn deliver(nodes: &[Node], proposer: usize, slot: Slot, bytes: &Bytes) -> Root {
+    deliver_in(&SlowMotion::default(), nodes, proposer, slot, bytes).await
+}
+
+async fn deliver_in(
+    slow: &SlowMotion,
+    nodes: &[Node],
+    proposer: usize,
+    slot: Slot,
+    bytes: &Bytes,
+) -> Root {
     advance(nodes, slot).await;
+    slow.begin();
     let publication = nodes[proposer].publish(slot, bytes.clone()).await.unwrap();
     let (root, k) = (publication.root(), publication.commitment.layout().k());
     assert_eq!(root, swell_codec::encode(bytes.clone()).unwrap().commitment().root());
     assert_everywhere(nodes, root, bytes).await;
+    slow.end();
     publication.dispersed(PATIENCE).await.unwrap();
     for node in nodes {
         eventually(async || node.custody(root).unwrap().len() >= k).await;
@@ -52,44 +65,27 @@ async fn deliver(nodes: &[Node], proposer: usize, slot: Slot, bytes: &Bytes) -> 
     root
 }
 
-/// Gives a network in which `work` was done with no stall.
-///
-/// A receiver that gains nothing for 150 ms rightly asks for the block's own chunks, and then the
-/// recipe saves little. A busy machine can cause that. The block must come all the same, and the work
-/// is then done again on a slower clock.
-async fn without_stall(
-    count: usize,
+async fn start_with_slow_motion(
+    cluster: &Cluster,
     build: impl Fn(usize, Builder) -> Builder,
-    work: impl AsyncFn(&[Node]),
-) -> (Cluster, Vec<Node>) {
-    for stretch in [1.0, 2.0, 4.0, 4.0, 8.0, 8.0] {
-        let cluster = Cluster::new(count);
-        let builder = |index| build(index, cluster.builder(index).clock(Clock::stretched(stretch)));
-        let nodes = Vec::from_iter((0..count).map(|index| builder(index).start().unwrap()));
-        ready(&nodes).await;
-        work(&nodes).await;
-        let mut stalls = 0;
-        for node in &nodes {
-            stalls += node.status().await.unwrap().counters.incidents["asked_for_more"];
-        }
-        if stalls == 0 {
-            return (cluster, nodes);
-        }
-    }
-    panic!("receivers ask for more than the recipe, however much time it is given");
+) -> (Vec<Node>, SlowMotion) {
+    let slow = SlowMotion::default();
+    let start = |index| slow.fit(build(index, cluster.builder(index))).start().unwrap();
+    let nodes = Vec::from_iter((0..cluster.validators.len()).map(start));
+    ready(&nodes).await;
+    (nodes, slow)
 }
 
 #[tokio::test]
 async fn known_items_do_not_travel_again_and_those_that_a_node_lacks_are_mended() {
+    let cluster = Cluster::new(4);
+    let (nodes, slow) = start_with_slow_motion(&cluster, |_, builder| builder).await;
     let items = items(1, 5000);
+    for (index, node) in nodes.iter().enumerate() {
+        node.known(&items[20 * index..]).await.unwrap();
+    }
     let bytes = block_of(&items);
-    let work = async |nodes: &[Node]| {
-        for (index, node) in nodes.iter().enumerate() {
-            node.known(&items[20 * index..]).await.unwrap();
-        }
-        deliver(nodes, 0, 0, &bytes).await;
-    };
-    let (_cluster, nodes) = without_stall(4, |_, builder| builder, work).await;
+    deliver_in(&slow, &nodes, 0, 0, &bytes).await;
     for (index, node) in nodes.iter().enumerate().skip(1) {
         eventually(async || status(node).await.cache.known_hits > 0).await;
         let ItemsStatus { cache, work } = status(node).await;
@@ -101,12 +97,11 @@ async fn known_items_do_not_travel_again_and_those_that_a_node_lacks_are_mended(
 
 #[tokio::test]
 async fn items_that_went_ahead_are_found_in_any_order_and_need_not_be_used() {
+    let cluster = Cluster::new(4);
+    let (nodes, slow) = start_with_slow_motion(&cluster, |_, builder| builder).await;
     let items = items(2, 5000);
-    let work = async |nodes: &[Node]| {
-        send_ahead(nodes, 1, 1, &items[500..]).await;
-        deliver(nodes, 1, 1, &block_of(&items[..4500])).await;
-    };
-    let (_cluster, nodes) = without_stall(4, |_, builder| builder, work).await;
+    send_ahead(&nodes, 1, 1, &items[500..]).await;
+    deliver_in(&slow, &nodes, 1, 1, &block_of(&items[..4500])).await;
     assert_eq!(status(&nodes[1]).await.work.sent_bytes, 4500 * ITEM_BYTES as u64);
     for node in [&nodes[0], &nodes[2], &nodes[3]] {
         eventually(async || status(node).await.cache.ahead_hits == 4000).await;
@@ -130,14 +125,13 @@ async fn items_still_go_ahead_after_a_publish_was_cancelled() {
 
 #[tokio::test]
 async fn a_block_that_compresses_travels_compressed_unless_its_proposer_is_told_not_to() {
+    let cluster = Cluster::new(3);
+    let (nodes, slow) =
+        start_with_slow_motion(&cluster, |index, builder| builder.compress(index != 1)).await;
     let text = |seed| Bytes::from(hex::encode(block(seed, 1_000_000)));
-    let work = async |nodes: &[Node]| {
-        deliver(nodes, 1, 1, &text(1)).await;
-        assert_eq!(status(&nodes[0]).await.work.assembled_blocks, 0);
-        deliver(nodes, 2, 2, &text(2)).await;
-    };
-    let (_cluster, nodes) =
-        without_stall(3, |index, builder| builder.compress(index != 1), work).await;
+    deliver_in(&slow, &nodes, 1, 1, &text(1)).await;
+    assert_eq!(status(&nodes[0]).await.work.assembled_blocks, 0);
+    deliver_in(&slow, &nodes, 2, 2, &text(2)).await;
     for node in &nodes[..2] {
         eventually(async || status(node).await.cache.compression_saved_bytes > 800_000).await;
     }
