@@ -316,10 +316,10 @@ impl Node {
     /// Asks the protocol, and gives it a moment if it is catching up.
     async fn may_publish(&self, slot: Slot, bytes: u64, root: Option<Root>) -> Result<(), Error> {
         let (patience, pause) = CATCHING_UP;
-        let give_up_at = Instant::now() + patience;
+        let began = tokio::time::Instant::now();
         loop {
             match self.ask(move |driver| driver.may_publish(slot, bytes, root)).await? {
-                Err(PublishError::CatchingUp) if Instant::now() < give_up_at => {
+                Err(PublishError::CatchingUp) if began.elapsed() < patience => {
                     tokio::time::sleep(pause).await;
                 }
                 answer => return Ok(answer?),

@@ -1,6 +1,6 @@
 //! What a client is told by a node that is new, or behind.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
 use swell_node::{Builder, Error, Node, Outcome, PublishError, Root, Upstream};
@@ -72,15 +72,14 @@ async fn a_block_that_came_early_hides_no_retained_one_after_a_restart() {
 async fn a_publish_waits_four_seconds_for_a_node_to_catch_up_and_may_be_made_again() {
     let cluster = Cluster::new(4);
     let first = cluster.builder(0).start().unwrap();
-    let mut waits = Vec::new();
-    // A busy machine can make any one of them longer.
-    while waits.len() < 3 && !waits.iter().any(|&wait| wait < Duration::from_secs(6)) {
-        let began = Instant::now();
-        let refusal = first.publish(0, block(1, 1000)).await.err();
-        waits.push(began.elapsed());
-        assert!(matches!(refusal, Some(Error::Refused(PublishError::CatchingUp))), "{refusal:?}");
-    }
-    assert!((4..6).contains(&waits.iter().min().unwrap().as_secs()), "{waits:?}");
+    // Time then passes only while the call sleeps, so a busy machine adds nothing.
+    tokio::time::pause();
+    let began = tokio::time::Instant::now();
+    let refusal = first.publish(0, block(1, 1000)).await.err();
+    let wait = began.elapsed();
+    tokio::time::resume();
+    assert!(matches!(refusal, Some(Error::Refused(PublishError::CatchingUp))), "{refusal:?}");
+    assert!((4000..4100).contains(&wait.as_millis()), "{wait:?}");
     let _others = [1, 2].map(|index| cluster.builder(index).start().unwrap());
     eventually(async || first.publish(0, block(2, 1000)).await.is_ok()).await;
 }
