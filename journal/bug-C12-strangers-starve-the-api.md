@@ -30,3 +30,6 @@ One thread alone, with the server still answering strangers beside it, left half
 
 **What is left cannot be mended** on a TCP port. The kernel drops a SYN that finds the queue full, and the chain's SYN is the same as a stranger's. So only emptying the queue helps, and accepting and closing a connection costs
 about what making it does. Whoever has more of the CPU than the node therefore wins. A Unix socket, or a firewall rule by user, would keep strangers away. Test: `known_issue_c12_…`.
+
+**The lobby's descriptors** at first came on top of the two fifths that the API may take. They now come out of the strangers' fifth (`the_api_takes_two_fifths_…`). That changes nothing with the 16,384 that `swell run` asks for.
+With 1,024, the pool has 140 strangers in place of 204.

@@ -41,8 +41,8 @@ pub const MAX_API_POOL: usize = 2048;
 /// The most connections from monitors, of which an operator has a few.
 pub const MAX_MONITOR_POOL: usize = 64;
 
-/// A pool takes at most one in this many of the process's descriptors. So does the lobby, in the second.
-/// Three pools and the lobby then leave over a third of them to the disk and the rest.
+/// A pool takes at most one in this many of the process's descriptors. So does the lobby, in the second,
+/// out of the strangers' share. Three pools then leave two fifths of them to the disk and the rest.
 const DESCRIPTORS_PER_CONNECTION: u64 = 5;
 const DESCRIPTORS_PER_GUEST: u64 = 16;
 
@@ -185,7 +185,8 @@ impl Connection {
 type Pool = Mutex<HashMap<u64, Arc<Connection>>>;
 
 struct Pools {
-    capacity: usize,
+    max_strangers: usize,
+    max_trusted: usize,
     strangers: Pool,
     trusted: Pool,
     /// How many turns strangers have had. They queue for its lock, which is fair.
@@ -196,7 +197,8 @@ struct Pools {
 impl Pools {
     fn admit(&self, pool: &Pool, newcomer: &Arc<Connection>, reason: Shed) {
         let mut members = locked(pool);
-        if members.len() >= self.capacity {
+        let is_trusted = std::ptr::eq(pool, &self.trusted);
+        if members.len() >= if is_trusted { self.max_trusted } else { self.max_strangers } {
             let quietest = members.values().min_by_key(|member| {
                 let activity = locked(&member.activity);
                 (activity.is_streaming, activity.active_at)
@@ -222,7 +224,7 @@ impl Door {
         token: Option<blake3::Hash>,
         node: &Node,
     ) -> io::Result<Self> {
-        let capacity = share_of_descriptors(DESCRIPTORS_PER_GUEST, MAX_GUESTS);
+        let capacity = Shares::of(descriptors(), MAX_API_POOL, true).guests;
         match token {
             Some(token) => {
                 Lobby::open(listener, token, capacity, node.0.shed.clone()).map(Self::Api)
@@ -239,16 +241,34 @@ impl Door {
     }
 }
 
-/// One in so many of the process's descriptors, and at most `max`.
-fn share_of_descriptors(one_in: u64, max: usize) -> usize {
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (descriptors / one_in).clamp(1, max as u64) as usize
+fn descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// How many connections the lobby and the two pools may hold.
+struct Shares {
+    guests: usize,
+    strangers: usize,
+    trusted: usize,
+}
+
+impl Shares {
+    fn of(descriptors: u64, max_pool: usize, has_lobby: bool) -> Self {
+        let at_most = |share: u64, max: usize| share.clamp(1, max as u64) as usize;
+        let guests = at_most(descriptors / DESCRIPTORS_PER_GUEST, MAX_GUESTS);
+        let guests = if has_lobby { guests } else { 0 };
+        let pool = descriptors / DESCRIPTORS_PER_CONNECTION;
+        let strangers = at_most(pool.saturating_sub(guests as u64), max_pool);
+        Self { guests, strangers, trusted: at_most(pool, max_pool) }
+    }
 }
 
 /// Serves `router` until the node stops, with at most `max_pool` connections in each pool.
 pub async fn serve(door: Door, router: Router, max_pool: usize, node: Node) {
+    let shares = Shares::of(descriptors(), max_pool, matches!(door, Door::Api(_)));
     let pools = Arc::new(Pools {
-        capacity: share_of_descriptors(DESCRIPTORS_PER_CONNECTION, max_pool),
+        max_strangers: shares.strangers,
+        max_trusted: shares.trusted,
         strangers: Pool::default(),
         trusted: Pool::default(),
         turns: Default::default(),
@@ -384,5 +404,20 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_api_takes_two_fifths_of_the_descriptors_at_most() {
+        for descriptors in 20..20_000 {
+            let Shares { guests, strangers, trusted } = Shares::of(descriptors, MAX_API_POOL, true);
+            assert!(5 * (guests + strangers).max(trusted) as u64 <= descriptors);
+        }
+        let Shares { guests, strangers, trusted } = Shares::of(16_384, MAX_API_POOL, true);
+        assert_eq!([guests, strangers, trusted], [MAX_GUESTS, MAX_API_POOL, MAX_API_POOL]);
     }
 }
