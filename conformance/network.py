@@ -48,15 +48,8 @@ class Network:
         self.random = random.Random(seed)
         (out / "bodies").mkdir(parents=True)
         self.record = (out / "record.jsonl").open("w")
-
-        async def left(session, context, params):
-            if context.trace_request_ctx is not None:
-                context.trace_request_ctx["left"] = time.time()
-
-        trace = aiohttp.TraceConfig()
-        trace.on_request_headers_sent.append(left)
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(total=PATIENCE_S), trace_configs=[trace]
+            connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(total=PATIENCE_S)
         )
         self.processes, self.live, self.tasks = {}, set(), []
         self.on_event = lambda node, event: None
@@ -354,7 +347,6 @@ class Network:
                 self.apis[node] + path,
                 data=body,
                 headers=headers,
-                trace_request_ctx=entry,
             ) as reply:
                 answer = await reply.read()
                 entry.update(status=reply.status, t=time.time())

@@ -102,8 +102,7 @@ def on_time(h):
 
 def answer_due(get):
     timeout_s = int(re.search(r"timeout_ms=(\d+)", get["path"])[1]) / 1000
-    # A request that is one of hundreds may wait in the client for a second before it leaves.
-    return get.get("left", get["began"]) + timeout_s + GRACE_S
+    return get["began"] + timeout_s + GRACE_S
 
 
 def is_catching_up(get):
