@@ -174,6 +174,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-bounds6: two messages walk all the records](bug-N-bounds6-loops-over-all-records.md)
 - [N-bounds7: in a flood of messages, a node that catches up makes live blocks late](bug-N-bounds7-a-flood-holds-up-a-node-that-catches-up.md)
 - [N-bounds8: with few descriptors, a slow flood of half-written requests keeps the chain from connecting](bug-N-bounds8-a-small-lobby-stays-behind.md)
+- [N-bounds9: three tables have grown](bug-N-bounds9-three-tables-have-grown.md)
 - [N-cap1: four ways round the proposer's cap](bug-N-cap1-ways-round-the-cap.md)
 - [N-cap2: referrals could spend a capped proposer's overhead](bug-N-cap2-referrals-spend-the-overhead.md)
 - [N-custody1: one failed save left a node unready for 29 s](bug-N-custody1-one-failed-save-leaves-a-node-unready.md)

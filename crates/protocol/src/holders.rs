@@ -399,9 +399,12 @@ impl Holders {
     }
 
     pub fn check_invariants(&self, peers: &Peers) {
-        assert!(self.lookups.values().filter(|lookup| lookup.is_roomy).count() <= 2 * MAX_ROOMY);
-        for lookup in self.lookups.values() {
+        assert!(self.roomy.iter().all(|roomy| roomy.len() <= MAX_ROOMY));
+        for (root, lookup) in &self.lookups {
+            assert!(!lookup.is_roomy || self.roomy.iter().flatten().any(|(it, _)| it == root));
             assert!(lookup.claims.len() <= MAX_CLAIMS || lookup.is_roomy);
+            // So a roomy one has a claim for each link at most.
+            assert!(lookup.claims.keys().all(|&peer| peers.links.get(peer).is_some()));
             assert!(lookup.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
             assert!(lookup.claims().all(|(_, chunks)| chunks.is_subset(&lookup.offered)));
         }

@@ -617,6 +617,7 @@ impl Catalog {
     pub fn check_invariants(&self) {
         let aliased = self.records.values().filter(|record| record.alias != NO_ALIAS);
         assert_eq!(self.ids.len(), aliased.count() + self.blobs.len());
+        assert!(self.room.has_run_short || self.ids.len() == self.records.len() + self.blobs.len());
         assert_eq!(self.roots.len(), self.records.len());
         assert_eq!(self.signers.len(), self.records.len());
         assert_eq!(self.stand_ins.len(), self.records.values().filter(|it| it.is_stand_in).count());

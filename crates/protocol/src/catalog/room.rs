@@ -41,6 +41,8 @@ pub(super) struct Room {
     batch: usize,
     /// How many aliases have been given since room was last made.
     given: usize,
+    /// Whether aliases have ever run short. Until then every record has one.
+    pub has_run_short: bool,
     /// How many records have been added since the bare ones were last counted.
     pub added: usize,
     /// Bare records of earlier slots have been dropped.
@@ -63,7 +65,16 @@ impl Room {
         let [max_aliased, max_bare, batch] = [MAX_ALIASED, MAX_BARE, BATCH]
             .map(|limit| (limit as u64 * bytes).div_ceil(FULL_BYTES) as usize);
         let far_rounds = Bucket::new(FAR_ROUNDS.0, FAR_ROUNDS.1);
-        Self { max_aliased, max_bare, batch, given: 0, added: 0, crowded_before: 0, far_rounds }
+        Self {
+            max_aliased,
+            max_bare,
+            batch,
+            given: 0,
+            has_run_short: false,
+            added: 0,
+            crowded_before: 0,
+            far_rounds,
+        }
     }
 
     /// Whether a new header of this slot is within the limit on rounds that are live and not near.
@@ -80,6 +91,7 @@ impl Catalog {
     /// be in use: a clock that leapt may have admitted a block of a slot far ahead, which does not expire.
     pub(super) fn take_alias(&mut self, id: BlockId) -> Alias {
         self.room.given += 1;
+        self.room.has_run_short |= self.ids.len() + 1 >= self.room.max_aliased;
         let mut in_turn = (1..=Alias::MAX).map(|step| self.last_alias.wrapping_add(step));
         let free = in_turn.find(|&alias| alias != NO_ALIAS && self.id_of(alias).is_none());
         if let Some(alias) = free {

@@ -550,6 +550,11 @@ impl Sync {
         Doubt { slot, is_chain_new, is_guess: is_told && !self.has_slot_begun }
     }
 
+    /// An epoch may have gone. Only the validators of those that are held have a word.
+    pub fn prune(&mut self, members: &Membership) {
+        self.witnesses.words.retain(|&peer, _| members.key_of(peer).is_some());
+    }
+
     /// A question on a connection that has ended went with it.
     pub fn on_link_down(&mut self, peer: PeerId) {
         if self.asked.remove(&peer).is_some() {
@@ -561,6 +566,9 @@ impl Sync {
     pub fn check_invariants(&self, peers: &Peers) {
         assert!(self.asked.keys().all(|&peer| peers.links.get(peer).is_some()));
         assert!(self.answered.len() < ANY_ANSWERS);
+        let is_other = |&peer| Some(peer) != peers.members.me();
+        let is_known = |&peer| peers.members.key_of(peer).is_some();
+        assert!(self.witnesses.words.keys().all(|peer| is_other(peer) && is_known(peer)));
     }
 }
 

@@ -1,6 +1,7 @@
 use super::*;
 use crate::PeerId;
 use crate::fixture::*;
+use crate::wire::Message;
 
 const OTHER: PeerId = PeerId(2);
 
@@ -73,7 +74,7 @@ fn a_header_from_the_wrong_key_is_no_offence_and_cannot_replace_the_right_one() 
 }
 
 #[test]
-fn a_second_root_is_equivocation_which_is_passed_on_once() {
+fn a_second_root_is_equivocation_which_every_link_hears_of_once() {
     let mut world = World::linked(4);
     let roots: Vec<_> = (0..3).map(|tag| header_by(PROPOSER, SLOT, 9, tag)).collect();
     for &header in &roots {
@@ -82,8 +83,27 @@ fn a_second_root_is_equivocation_which_is_passed_on_once() {
     let effects = world.effects();
     assert_eq!(pick!(effects.events(), Event::Equivocation(pair) => pair.to_vec()), [&roots[..2]]);
     let found = pick!(effects.signals, Signal::Equivocation(pair) => pair.to_vec());
-    assert_eq!(found, [&roots[..2]]);
+    assert_eq!((found, effects.sent()), (vec![roots[..2].to_vec()], vec![]));
+    let mut evidence = Evidence::default();
+    evidence.on_found(&mut world.cx, [roots[0], roots[1]], false, &world.peers);
+    (0..100).for_each(|_| evidence.tend(&mut world.cx, &world.peers));
+    let told = [1, 2, 3].map(|peer| (PeerId(peer), Message::Headers(roots[..2].to_vec())));
+    assert_eq!(world.sent(), told);
     assert_eq!(world.incidents(Incident::Equivocation), 1);
+}
+
+#[test]
+#[should_panic(expected = "a link does not hear of it")]
+fn known_issue_c9_every_link_hears_of_a_second_equivocation_within_three_seconds() {
+    let (mut world, mut evidence) = (World::linked(16), Evidence::default());
+    for slot in [SLOT, SLOT + 1] {
+        let pair = [0, 1].map(|tag| header_by(PROPOSER, slot, 9, tag));
+        evidence.on_found(&mut world.cx, pair, false, &world.peers);
+        (0..100).for_each(|_| evidence.tend(&mut world.cx, &world.peers));
+        let told = sorted(pick!(world.sent(), (peer, Message::Headers(_)) => peer.0));
+        assert!(slot > SLOT || told.len() == 15);
+        assert_eq!(told, Vec::from_iter(1..16), "a link does not hear of it");
+    }
 }
 
 #[test]

@@ -244,6 +244,17 @@ fn only_a_few_lookups_keep_every_claim_and_they_take_turns() {
 }
 
 #[test]
+#[should_panic(expected = "a lookup keeps over 64 claims")]
+fn known_issue_n_bounds9_a_lookup_keeps_few_claims() {
+    let (mut world, peers) = (World::linked(200), 1..200);
+    for _ in 0..100 {
+        seek_after(&mut world, WAVE_GAP);
+        peers.clone().for_each(|peer| _ = claim(&mut world, peer, set(1..2)));
+        assert!(lookup(&world).claims.len() <= MAX_CLAIMS, "a lookup keeps over 64 claims");
+    }
+}
+
+#[test]
 fn a_link_that_never_has_room_is_not_asked_and_is_not_waited_for() {
     let mut world = World::linked(2);
     (0..64).for_each(|_| world.peers.links.send(&mut world.cx, PeerId(1), Message::Keep(true)));

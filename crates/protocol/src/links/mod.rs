@@ -616,6 +616,8 @@ impl Links {
         assert_eq!(self.linked.len(), self.sessions.len());
         assert_eq!(self.dials_under_way, self.dials.values().filter(|d| d.is_under_way).count());
         assert!(self.dials_under_way - self.scouts <= MAX_DIALS && self.scouts <= MAX_SCOUTS);
+        assert_eq!(self.scouts, self.dials.values().filter(|dial| dial.is_scout).count());
+        assert!(self.dials.values().all(|dial| dial.is_under_way || !dial.is_scout));
         let queued = self.linked.iter().map(|&peer| self.backlog_bytes(peer));
         assert_eq!(self.queued_bytes, queued.sum::<usize>());
         for peer in &self.linked {

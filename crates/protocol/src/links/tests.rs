@@ -103,6 +103,15 @@ fn a_search_has_a_room_of_its_own_for_dials_but_not_beyond_the_upload_cap() {
 }
 
 #[test]
+#[should_panic(expected = "over 96 dials are under way")]
+fn known_issue_n_bounds9_a_search_keeps_to_the_cap_on_dials() {
+    let mut world = World::new(4);
+    let links = &mut world.peers.links;
+    (1..300).for_each(|peer| links.scout(&mut world.cx, PeerId(peer), ms(10)));
+    assert!(links.dials_under_way <= MAX_DIALS, "over 96 dials are under way");
+}
+
+#[test]
 fn only_a_reachable_member_that_is_not_banned_can_be_dialled() {
     let mut list = validators(0..4);
     list[1].address = None;

@@ -338,6 +338,7 @@ impl Swarm {
         self.forget_aliases(&aliases);
         self.egress.prune_items(oldest);
         self.answers.prune(first_kept, &self.catalog, &self.peers.members);
+        self.sync.prune(&self.peers.members);
         let Peers { links, members, .. } = &mut self.peers;
         for peer in links.linked().to_vec().into_iter().filter(|&peer| !members.admits(peer)) {
             debug!(?peer, "closing the link to a validator whose last epoch has expired");
@@ -362,6 +363,7 @@ impl Swarm {
             return;
         }
         self.peers.links.set_keys(self.peers.members.key_count());
+        self.sync.prune(&self.peers.members);
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         self.catalog.reschedule(0, &self.peers.members);
         self.transfers.prune(&mut self.cx, env!(self));

@@ -127,6 +127,18 @@ fn a_synced_node_tells_one_peer_now_and_then_which_slots_it_has_if_no_block_flow
 }
 
 #[test]
+#[should_panic(expected = "it keeps the slots of over eight peers")]
+fn known_issue_n_bounds9_a_node_keeps_the_slots_of_few_peers() {
+    let mut rig = Rig::synced();
+    for peer in (1..40).map(PeerId) {
+        rig.sync.asked.insert(peer, false);
+        rig.hear(peer, SLOT, true);
+    }
+    rig.tend();
+    assert!(rig.sync.witnesses.words.len() <= 8, "it keeps the slots of over eight peers");
+}
+
+#[test]
 fn a_node_is_behind_only_if_over_a_third_of_the_stake_is_beyond_its_live_slots() {
     let mut rig = Rig::synced();
     let last_live = *rig.world.peers.members.live_slots().end();

@@ -152,9 +152,19 @@ fn overdue_receipts_are_asked_of_ever_more_collectors_and_then_of_every_link() {
     let relinked = asked(&second, false)[0];
     rig.dispersal.on_link_down(relinked);
     let third = rig.tend_at(DUE + RETRY * 2);
-    let again = [asked(&third, true), asked(&third, false)].concat();
-    assert!(again.contains(&relinked) && !asked(&third, false).contains(&PeerId(1)));
-    assert!((REPEATS + 1..=REPEATS + 1 + 4 * short.len()).contains(&again.len()));
+    assert!([asked(&third, true), asked(&third, false)].concat().contains(&relinked));
+    // The repeats go first. Beside them, only the peer with a new link is asked for its own receipt.
+    let sent = pick!(third.sent(), (peer, Message::WantReceipts { lane, .. }) => (*peer, *lane));
+    let (repeats, rest) = sent.split_at(REPEATS);
+    assert!(rest.iter().all(|&(peer, to_collect)| to_collect || peer == relinked));
+    let collectors = [asked(&first, true), asked(&second, true)].concat();
+    for (nth, &(peer, to_collect)) in repeats.iter().enumerate() {
+        assert!(peer != relinked && !repeats[..nth].contains(&(peer, to_collect)));
+        assert_eq!(to_collect, collectors.contains(&peer));
+        assert!(to_collect || peer != PeerId(1), "it has signed");
+    }
+    let fresh = pick!(rest, (peer, true) => *peer);
+    assert!(fresh.len() <= 4 * short.len() && fresh.iter().all(|it| !collectors.contains(it)));
     let later = (3..30).flat_map(|n| rig.tend_at(DUE + RETRY * n).sent()).map(|(peer, _)| peer.0);
     assert!(set(2..86).is_subset(&later.collect()), "all who have not signed are asked again");
 }
@@ -184,6 +194,15 @@ fn a_proposer_is_not_needed_for_ever_or_for_a_certificate_that_cannot_exist() {
         assert!(!rig.dispersal.is_needed());
     }
     assert!(!Rig::new(validators(0..1), 0).dispersal.is_needed());
+
+    // Once the block has spread, it stays only for a certificate that can exist.
+    for (stake, is_needed) in [(5, true), (6, false)] {
+        let mut list = validators(0..4);
+        list[0].stake = stake;
+        let mut rig = Rig::new(list, 1);
+        assert!(has_spread(&rig.sign(1)));
+        assert_eq!(rig.dispersal.is_needed(), is_needed);
+    }
 }
 
 #[test]

@@ -646,3 +646,41 @@ fn known_issue_l11_after_a_long_stop_the_blocks_from_before_it_stay_beside_those
     go_on(&mut node, 50, SLOT_MS);
     assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
 }
+
+/// `/custody` gives 503 for a block that may be promised, and is not known to be.
+#[test]
+#[should_panic(expected = "/custody gives no list")]
+fn known_issue_l11_custody_from_before_a_restart_is_listed_or_left_out() {
+    let block = Sample::new(SLOT, 32);
+    let mut node = boot_ahead(&block).settled();
+    go_on(&mut node, 50, SLOT_MS);
+    let (swarm, id) = (node.swarm(), block.id());
+    assert!(swarm.is_promised(id) || !swarm.may_be_promised(id), "/custody gives no list");
+}
+
+#[test]
+#[should_panic(expected = "the disk holds over 117 slots")]
+fn known_issue_l8_by_default_a_slot_is_deleted_on_the_chains_word() {
+    let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    let retained = node.swarm().calendar().retained();
+    go_on(&mut node, 2 * retained, SLOT_MS / 10);
+    assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
+}
+
+#[test]
+fn with_retained_slots_set_a_slot_is_deleted_on_the_chains_word_but_not_on_that_of_a_clock() {
+    for follows_clock in [false, true] {
+        let mut node = start(follows_clock, Some(100), SLOT).settled();
+        let (block, kept) = (Sample::new(SLOT, 32), node.swarm().calendar().kept());
+        receive(&mut node, &block);
+        node.handle(Input::Slot(SLOT + kept));
+        assert!(is_served(&mut node, &block));
+        node.handle(Input::Slot(SLOT + kept + 1));
+        assert_eq!(is_served(&mut node, &block), follows_clock);
+        node.handle(Input::Slot(SLOT + 5000));
+        assert_eq!(is_served(&mut node, &block), follows_clock);
+        go_on(&mut node, kept + 5, SLOT_MS);
+        assert!(!is_served(&mut node, &block), "the monotonic clock is a witness");
+    }
+}

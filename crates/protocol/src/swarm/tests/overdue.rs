@@ -167,8 +167,8 @@ fn a_root_that_no_link_knows_has_strangers_dialled() {
     assert!(searching > idle + 200, "{idle}, {searching}");
 }
 
-#[test]
-fn validators_that_keep_the_disk_and_the_uplink_busy_do_not_starve_a_follower() {
+/// What a follower and a validator are sent, while the validator keeps the disk and the uplink busy.
+fn chunks_for_a_follower_and_a_validator() -> (u32, u32) {
     let mut node = Scripted::ready(4, SLOT);
     let follower = crate::FollowerId(0).connection();
     let [large, unread, small] =
@@ -190,8 +190,21 @@ fn validators_that_keep_the_disk_and_the_uplink_busy_do_not_starve_a_follower() 
     assert_eq!(read.len(), 1);
     let loaded = Input::Loaded(small.id(), Ok(small.pieces(&read[0])));
     let seen = node.during(ms(500), |node| node.handle(loaded));
-    assert_eq!(seen.chunks(follower).len(), 64);
-    assert!(seen.chunks(HOLDER).len() > 3 * 64);
+    (seen.chunks(follower).len(), seen.chunks(HOLDER).len())
+}
+
+#[test]
+fn validators_that_keep_the_disk_and_the_uplink_busy_do_not_starve_a_follower() {
+    let (follower, validator) = chunks_for_a_follower_and_a_validator();
+    assert_eq!(follower, 64);
+    assert!(validator > 3 * 64);
+}
+
+#[test]
+#[should_panic(expected = "a follower gets what a validator waits for")]
+fn known_issue_m8_followers_get_only_what_validators_leave() {
+    let (follower, validator) = chunks_for_a_follower_and_a_validator();
+    assert!(follower == 0 || validator == 4096, "a follower gets what a validator waits for");
 }
 
 /// A liar that claims the `decoy`, and sends so many of the chunks that are asked of it in each step.

@@ -4,7 +4,7 @@
 use super::rosters::word_of;
 use super::scripted::{Scripted, Seen};
 use super::*;
-use crate::{Receipt, Roster, Told};
+use crate::{Absence, Receipt, Roster, Told};
 
 const CATCHING_UP: Result<(), PublishError> = Err(PublishError::CatchingUp);
 const FAR: Slot = MY_SLOT + 500;
@@ -853,4 +853,49 @@ fn a_list_of_headers_that_is_read_late_ends_the_doubt_and_reminds_their_signers(
     peer.handle(Input::Aside(Some(vec![signed])));
     assert_eq!(reminds_of(&mut peer), [signed]);
     assert_eq!(turn_among(&mut peer), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "the get ends with neither the bytes nor missing")]
+fn known_issue_w5_a_get_at_a_node_that_has_heard_from_nobody_is_answered() {
+    let mut node = Scripted::new(4, SLOT);
+    node.run(ms(60_000));
+    let absence = node.swarm().absence(root(1), None, SLOT);
+    assert_eq!(absence, Absence::Missing, "the get ends with neither the bytes nor missing");
+}
+
+#[test]
+#[should_panic(expected = "the get ends with neither the bytes nor missing")]
+fn known_issue_w5_a_get_at_a_node_that_is_behind_is_answered() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    assert_eq!(node.swarm().absence(root(1), None, MY_SLOT), Absence::Missing);
+    node.answers_sync = false;
+    answer(&mut node, 60, |_| Some(FAR));
+    let absence = node.swarm().absence(root(1), None, MY_SLOT);
+    assert_eq!(absence, Absence::Missing, "the get ends with neither the bytes nor missing");
+}
+
+/// Five of nine are live besides the proposer, go by its set, and sign at once.
+#[test]
+#[should_panic(expected = "there is no certificate within 5 s")]
+fn known_issue_w1_a_node_that_is_behind_certifies_with_over_half_of_the_stake() {
+    for their_slot in [MY_SLOT, MY_SLOT + 9] {
+        let (mut node, block) = (Scripted::ready(9, MY_SLOT), Sample::new(MY_SLOT, 32));
+        (6..9).for_each(|peer| node.disconnect(PeerId(peer)));
+        node.answers_sync = false;
+        answer(&mut node, 30, |_| Some(their_slot));
+        let word = word_of(Scripted::new(9, MY_SLOT));
+        let seen = node.during(ms(5000), |node| {
+            node.publish(&block);
+            for peer in (1..6).map(PeerId) {
+                node.say(peer, word.clone());
+                let receipt = Receipt::sign(&told().chain, &key(peer), block.id(), set(0..32));
+                let receipts = vec![(receipt.signer, receipt.signature)];
+                node.say(peer, Message::Receipts(block.id(), receipts));
+            }
+        });
+        let certificates = pick!(seen.outputs, Output::Event(Event::Dispersed(_)) => ());
+        assert!(node.swarm().is_behind() || certificates.len() == 1);
+        assert_eq!(certificates.len(), 1, "there is no certificate within 5 s");
+    }
 }

@@ -175,6 +175,15 @@ fn a_node_whose_saves_keep_failing_is_not_ready_until_one_succeeds() {
 }
 
 #[test]
+#[should_panic(expected = "a full disk makes it unready")]
+fn known_issue_w9_a_full_disk_leaves_a_node_ready() {
+    let mut node = with_full_disk();
+    assert!(node.swarm().is_ready());
+    node.during(ms(3000), |node| seed(node, &Sample::new(SLOT, 32)));
+    assert!(node.swarm().is_ready(), "a full disk makes it unready");
+}
+
+#[test]
 fn an_unsaved_block_that_is_signed_again_and_not_sent_is_reported_available_and_never_missing() {
     let mut node = with_full_disk();
     let again = receive(&mut node, &[]).signed_for(SLOT + 2);

@@ -184,7 +184,7 @@ fn unacknowledged_seeds_stop_at_the_margin_and_then_go_slowly_until_acknowledgem
 
 /// A large block, and a member of the lane that costs far less than the others.
 fn with_cheap_entry() -> (Rig, PeerId) {
-    let tuning = Tuning { concentration_ms: 0.0, loss_ms: 0.0, doubt_gain: 0.0, ..by_cost() };
+    let tuning = Tuning { concentration_ms: 0.0, loss_ms: 0.0, doubt_gain: 0.0, ..tuning() };
     let rig = Rig::with(LARGE_K, tuning, |world, members| {
         members[1..].iter().for_each(|&peer| world.measure(peer, ms(900)));
         world.measure(members[0], ms(1));

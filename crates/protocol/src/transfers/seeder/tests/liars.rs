@@ -32,6 +32,19 @@ fn next_of_lane(rig: &mut Rig, count: usize) -> Vec<Pick> {
     picks
 }
 
+/// It has had fewer by then, since seeds go evenly at first, and it may still get its even share.
+#[test]
+fn in_a_small_network_an_entry_that_withholds_gets_no_more_in_all_than_by_cost_alone() {
+    let [evenly, by_cost] = [tuning(), by_cost()].map(|tuning| {
+        let mut rig = tuned_after(tuning, ms(150));
+        let members = rig.members.clone();
+        rig.report(&members, &members[..1]);
+        rig.send(K / 4);
+        count(&rig.log, members[0])
+    });
+    assert!(evenly <= by_cost, "{evenly} {by_cost}");
+}
+
 #[test]
 fn an_entry_whose_seeds_its_lane_lacks_is_passed_over_long_before_they_are_overdue() {
     for withholds in [false, true] {
