@@ -186,6 +186,42 @@ block. The worst upload rose from 2.53 to 2.62 times the block in `corrupt`, and
 `strangers`, against a bound of 2.66 for those 1 MB blocks. P4 still holds in every scenario of
 `scenarios/faults`, and in `swell search --seeds 0..1500`.
 
+## Real-time, unit and conformance tests since 702784d
+
+A reader who wrote none of the fixes went through every line that was taken out of these tests, of the invariants and of the fuzzer. Changes that only follow a new signature are left out.
+"Now" marks what that reader then changed, which nobody else has read. An old assertion that the system breaks on purpose is kept as an expected failure, and is among the README's known issues.
+
+| test | why it differed | as strict? |
+|---|---|---|
+| four tests of items ([X1](bug-X1-tests-that-race-a-recipe.md)) | they lost a race on a busy machine | **no**: they ran up to 6 or 12 times. Now each runs once with its old assertions, in slow motion, and a simulated one has the race. They no longer bound the real time of a draft |
+| `a_publish_waits_four_seconds_…` | new | **no**: it took the best of three. Now it runs once on a paused clock, and allows 4.1 s in place of 6 |
+| `a_slot_gets_one_block_even_if_the_disk_is_lost_…` | a node that is behind no longer signs slot 0 (W2) | yes: it must now refuse that too, and its peers are stopped, so the later refusals rest on its memory |
+| `custody_and_the_epoch_outlast_clocks_…` | custody is no longer hidden by a leap (L11) | stricter: every chunk must be served meanwhile |
+| `an_expired_block_is_called_so_…`, `sets_survive_a_restart_…` | they go in steps, and the second sets `retained_slots`, since files outlast a jump and by default ten minutes | the same assertions in an easier case. **Less** for deleting at once, which is the known issue L8 |
+| the store's `a_read_that_fails_…` | an unread chunk of the last batch may be torn, so it is not listed (L7) | yes: the list is still exact, and the store must say that it may have more. The test of descriptors has 72 segments for 40, as 64 stay open |
+| `a_second_root_is_equivocation_…` | evidence is sent by another part, and rationed (C9) | **no**: it looked only at a signal. Now every link must again hear exactly once. For a second pair within 3 s that is an expected failure |
+| the certifier's `overdue_receipts_…` | it asks 32 again, since a peer may have dropped the request (W8) | **no**: anybody could be asked. Now each message is accounted for, and the old assertion holds of all but those 32 |
+| its `a_proposer_is_not_needed_…` | a proposer that can have no certificate stays until its block has spread (M4) | **no**: it had stopped telling a stake of 5 from 6. Now it does again, once the block has spread |
+| `a_slot_is_deleted_on_the_chains_word_…` | deleted with `first_kept` (L11) | **no**. Now it is back for a chain that sets `retained_slots`, and for the clock. By default it is an expected failure. That later headers are a witness was the bug |
+| the invariants of claims, dials and peers' slots | the tables grew ([N-bounds9](bug-N-bounds9-three-tables-have-grown.md)) | **no**, and the third had no bound. Now each has an exact new one, and the old is an expected failure |
+| the invariant that each record has an alias | aliases are given back when they run short (C2) | **no**. Now it holds as before until they do |
+| Sync's tests of being behind | it takes a third of the stake, and not three quarters of eight peers (W3) | yes: both thresholds are exact |
+| `a_root_that_is_not_coming_…` | it has 8 links for 29, since more are first swept with no wait (M2) | for the waits, to a pass of 250 ms in place of a nanosecond. New tests have the sweep |
+| the holders' `false_claims_…` | its claims lack chunk 0, since a whole holder is now always kept (M1) | yes, with a new test of whole holders |
+| the fetcher's, grants', contacts', memory's, serving's and publishing's tests | they described rules that changed (T5, N-thin1, T6, W9, C7, W8) | yes: each still compares exact values |
+| the seeder's tests with a cheap entry | they switched off the lot and the even spread | **no**, and needlessly. Now they have their old tuning |
+| its `an_entry_whose_seeds_its_lane_lacks_…` | the same. With them on, a withholder gets 7 more seeds where it got none, but had 16 where it had 28 | **no**. Now a second test has the old tuning, and allows it no more in all. "None after the report" holds only by cost alone |
+| its `if_every_chunk_has_gone_…` | it has half the block, since at the old size the seeder now still has work at that point | the same assertions, of a smaller block |
+| the scripted chains of `chains.rs` and `epochs.rs` | they set `retained_slots` (L8) | the same assertions; `leases.rs` has the default |
+| the fuzzer: what a follower may be told | it is told the slot (W5) | **no**: any Synced passed. Now it must name a slot that the node has had on that link. That is still one kind of message more |
+| the fuzzer: pieces that overtake their header | they are looked at again only when an alias is new | yes: nothing else can change their verdict |
+| the fuzzer: the least memory | it began at 2 bytes | **no**. Now it is 1 again, for all but the new check of progress |
+| the monitoring check | a full disk raises `SwellNotReady` too (W9) | yes: the set is still exact. The old promise is an expected failure |
+| conformance 2b and 2i | they were timed from when the request left the client | **no**: that left out the connect. Now they are timed as before. In three runs of `overload` on a busy host the worst answer used 0.41 of the 0.5 s, nearly all before its request left. CI judges no times |
+| conformance 2b, and a newcomer's get in `survivors` | `catching_up` passes where the record shows a cause (W5) | **less**: that is the known issue W5, which has expected failures |
+| conformance 10b | a get that came *later* counted as having had the block | the old check was wrong; yes for every node that had it |
+| the trials `survivors`, `old_blocks` and `overload` | two set the retention, and one waits until the node is ready ([N-audit0](bug-N-audit0-two-conformance-trials-were-out-of-date.md)) | the same checks in an easier case; the harder ones are L8 and W5 |
+
 ## Where the checker is more lenient than the promises' words
 
 [The guide](../docs/scenarios.md) says how each predicate is read. These readings give some ground.
