@@ -16,6 +16,11 @@ Nor is it enough to ask for more. On seeds 1 to 4 of the test below, the worst n
 **The arithmetic.** The bound leaves 0.9 s beyond the floor there. From a twentieth, the estimate must double 4.3 times, and each takes about 0.3 s from Tokyo. Most of the link is idle for that 1.3 s.
 So the bound can be kept only by not being so wrong, or by flooding a link that may really be slow.
 
-**Open.** What is left to try is that the first probes should not take bursts of loss for a full link.
+**Two more ways failed,** on seeds 1 to 4, where the worst node took 1.56 to 1.92 floors. Both acted while old blocks filled over half of the estimate.
+
+- A probe of the downlink began at once, as one of the uplink does for a backlog: 1.74 to 1.88 floors.
+- An estimate under half of the uplink's was opened at the uplink's: 1.53 to 1.73, with two seeds unchanged. It would also flood a downlink that really is slow.
+
+**Open.** Not tried: that the first probes should not take bursts of loss for a full link. That would make a low estimate rarer, and not mend the test, which sets one.
 
 **Test.** `known-issues/N-fetch2-catching-up-with-a-low-estimate` makes the estimate low on purpose, and breaks the bound on 5 of 6 seeds. `region-returns` keeps its seed and its bound, and now passes by its draw alone.
