@@ -12,4 +12,8 @@
 
 **Cost.** Such links last for 2 s beyond their turn. Behind 333 liars that turn takes 21 s; no time is promised for a block that only a chain has.
 
-**What is left.** A liar that signs the root for a slot of its own gives the node a header of it, and the link is then not kept (`known_issue_n_fetch7_…`). The node cannot tell that root from the hopeless ones above.
+**The second half.** A liar that signed the root for a slot of its own gave the node a header of it, and the link was then not kept. But the hopeless roots above differ from that one: everybody asks for them, so the chain
+has heard of them. The link is now also kept for a root that is not among the chain's last 1,024 reports (`recovery/wanted.rs`). A liar can put the root there only by having the chain told of it, which is what the stranger wants.
+If the chain gets the block later than that, the root is news again after 1,024 more reports, which is 64 s of such a flood.
+
+Tests: `a_liar_that_signs_the_root_again_…`, and `a_stranger_that_waits_with_a_root_of_which_the_chain_has_heard_…` for the links that must not be kept. Each new hopeless root keeps its first askers' links until its first report.

@@ -20,6 +20,8 @@ const PASS_GAP: Duration = Duration::from_millis(250);
 const MAX_REPORTED: usize = 256;
 /// So many reports are remembered until the chain answers them: four minutes of them at least.
 const MAX_UNANSWERED: usize = 4096;
+/// A root is news to the chain again after so many other reports: a minute of them at least.
+const LATEST_REPORTS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Wanted {
@@ -66,11 +68,15 @@ impl Wanted {
         due
     }
 
-    /// The peers whose first questions on their link still wait, and are for a root that `is_unknown`.
+    /// The peers whose first questions on their link still wait, and are for a root that `is_unknown`, or of
+    /// which the chain has not heard lately. Any liar can make a root known, but only by asking for it can it
+    /// make that no news. The hopeless roots that all peers keep asking for are neither.
     pub fn newcomers(&self, is_unknown: impl Fn(Root) -> bool) -> impl Iterator<Item = PeerId> {
         let is_new = |peer| self.turns.get(peer).is_none_or(|&turns| turns < ROOTS_PER_PASS);
         let waiting = self.asked.iter().filter(move |(peer, _)| is_new(peer));
-        waiting.filter(move |(_, roots)| roots.iter().any(|&it| is_unknown(it))).map(|it| it.0)
+        let is_news = |root| !self.unanswered.iter().take(LATEST_REPORTS).any(|&it| it == root);
+        let is_open = move |&root: &Root| is_unknown(root) || is_news(root);
+        waiting.filter(move |(_, roots)| roots.iter().any(&is_open)).map(|it| it.0)
     }
 
     /// The chain has been told what this peer wants.

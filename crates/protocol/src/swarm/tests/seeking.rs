@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use swell_codec::Root;
+
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
@@ -182,17 +184,25 @@ fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the chain never hears of it")]
-fn known_issue_n_fetch7_a_liar_that_signs_the_root_again_ends_the_strangers_wait() {
+fn a_liar_that_signs_the_root_again_does_not_end_the_strangers_wait() {
     ask_behind_made_up_roots(Some(header(OLD_SLOT)));
 }
 
-/// A stranger asks for a root that only the chain has. A liar may have `signed` it for a slot of its own.
-fn ask_behind_made_up_roots(signed: Option<Header>) {
-    let (mut node, wanted) = (Scripted::new(250, SLOT), signed.map_or(root(0), |it| it.id().root));
+/// Every node keeps dialling strangers for the roots that have a header and no block.
+#[test]
+fn a_stranger_that_waits_with_a_root_of_which_the_chain_has_heard_loses_its_link() {
+    let (mut node, hopeless) = (Scripted::new(250, SLOT), header(OLD_SLOT));
     liars().for_each(|liar| node.connect(liar));
     node.run(ms(8000));
-    signed.into_iter().for_each(|header| node.say(PeerId(100), Message::Headers(vec![header])));
+    node.say(PeerId(100), Message::Headers(vec![hopeless]));
+    node.say(PeerId(100), Message::Find(hopeless.id().root));
+    node.run(ms(500));
+    let (stranger, seen) = ask_as_stranger(&mut node, hopeless.id().root, ms(4000));
+    assert!(seen.closed().contains(&stranger));
+}
+
+/// The liars ask for made-up roots, and then a stranger for the `wanted` one.
+fn ask_as_stranger(node: &mut Scripted, wanted: Root, span: Duration) -> (PeerId, Seen) {
     for (liar, nth) in liars().zip(1..) {
         node.say(liar, Message::Find(root(nth)));
     }
@@ -203,11 +213,21 @@ fn ask_behind_made_up_roots(signed: Option<Header>) {
     let dialled = node.seen.dials();
     let mut others = (1..100).chain(183..250).map(PeerId).filter(is_stranger);
     let stranger = others.find(|peer| !dialled.contains(peer)).unwrap();
-    let seen = node.during(ms(6000), |node| {
+    let seen = node.during(span, |node| {
         node.connect(stranger);
         node.say(stranger, Message::Find(wanted));
         node.say(stranger, Message::Keep(false));
     });
+    (stranger, seen)
+}
+
+/// A stranger asks for a root that only the chain has. A liar may have `signed` it for a slot of its own.
+fn ask_behind_made_up_roots(signed: Option<Header>) {
+    let (mut node, wanted) = (Scripted::new(250, SLOT), signed.map_or(root(0), |it| it.id().root));
+    liars().for_each(|liar| node.connect(liar));
+    node.run(ms(8000));
+    signed.into_iter().for_each(|header| node.say(PeerId(100), Message::Headers(vec![header])));
+    let (stranger, seen) = ask_as_stranger(&mut node, wanted, ms(6000));
     let reported = pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root);
     assert!(reported.contains(&wanted), "the chain never hears of it");
     assert!(!seen.closed().contains(&stranger));
