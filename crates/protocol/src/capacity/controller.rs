@@ -116,6 +116,8 @@ pub(super) struct Controller {
     confidence: Confidence,
     /// Whether a guess is still the first, which rests on nothing.
     is_bare: bool,
+    /// The highest rate that the roster, an earlier process or a measurement has given.
+    best: f64,
     /// The operator's limit.
     ceiling: f64,
     judge: Judge,
@@ -144,6 +146,10 @@ impl Controller {
 
     pub fn rate(&self) -> f64 {
         self.rate.min(self.ceiling)
+    }
+
+    pub fn best(&self) -> f64 {
+        self.best.min(self.ceiling)
     }
 
     pub fn usual_loss(&self) -> f64 {
@@ -224,6 +230,7 @@ impl Controller {
             rate: remembered.unwrap_or(tuning.first_guess_mbps * BYTES_PER_MBIT),
             confidence: remembered.map_or(Confidence::Guess, |_| Confidence::Remembered),
             is_bare: true,
+            best: remembered.unwrap_or(0.0),
             ceiling: ceiling.unwrap_or(f64::INFINITY),
             judge: Judge::new(direction),
             is_policed: false,
@@ -239,6 +246,11 @@ impl Controller {
 
     /// Takes the roster's word, if there is nothing better.
     pub fn guess(&mut self, rate: f64) {
+        self.best = self.best.max(rate);
+        self.assume(rate);
+    }
+
+    fn assume(&mut self, rate: f64) {
         if self.confidence == Confidence::Guess {
             (self.rate, self.is_bare) = (rate, false);
         }
@@ -249,7 +261,7 @@ impl Controller {
     pub fn on_block(&mut self, bytes: u64, is_local: bool) {
         if self.is_bare && bytes as f64 > self.rate * self.tuning.train_ms / 1e3 {
             let gain = if is_local { LOCAL_GAIN } else { 1.0 };
-            self.guess(gain * self.rate.min(bytes as f64 / COLD_BLOCK_S));
+            self.assume(gain * self.rate.min(bytes as f64 / COLD_BLOCK_S));
         }
     }
 
@@ -500,6 +512,9 @@ impl Controller {
         }
         self.state = state;
         self.rate = plausible(rate);
+        if self.confidence != Confidence::Guess {
+            self.best = self.best.max(self.rate);
+        }
         if self.rate != old {
             debug!(direction = ?self.direction, ?event, ?state, old, rate, "an estimate moves");
         }

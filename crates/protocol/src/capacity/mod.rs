@@ -261,6 +261,11 @@ impl Capacity {
         self.down().controller.rate()
     }
 
+    /// The most that it has ever had reason to believe of that.
+    pub fn best_downlink(&self) -> f64 {
+        self.down().controller.best()
+    }
+
     /// The share of its packets that are lost while the uplink is not full.
     pub fn usual_loss(&self) -> f64 {
         self.up().controller.usual_loss()

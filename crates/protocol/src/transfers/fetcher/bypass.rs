@@ -14,6 +14,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::{Fetcher, SILENCE, Window, peer_is_proposer};
+use crate::blob::Label;
 use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::signal::Signal;
@@ -200,8 +201,7 @@ impl Fetcher {
                 && bypass.risked <= layout.k() / BURSTS_PART
                 && misses(rate.max(LEAST_USE * estimate), left(LATE).max(OVERDUE))
                 && peers.capacity.down_confidence() != Confidence::Ceiling
-                && let Some(proposer) =
-                    peers.links.live().find(|&it| peer_is_proposer(it, &self.label, env))
+                && let Some(proposer) = reach_proposer(cx, &self.label, env)
             {
                 debug!(block = ?self.label.id(), rate, estimate, "the proposer is asked for a burst");
                 let burst = LEAST_BURST.max((BURST_S * estimate) as u32);
@@ -266,4 +266,20 @@ impl Fetcher {
         cx.raise(Signal::Keep(proposer, peers.links.linger()));
         cx.send(proposer, held.want(self.id(), chunks));
     }
+}
+
+/// The proposer, if it is linked. Otherwise it is dialled, but only by a node that has known its downlink to carry
+/// a burst. If every slow validator of a large roster dialled it, their bursts would cost it many blocks.
+fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
+    let (now, peers) = (cx.now, env.peers);
+    let linked = peers.links.live().find(|&it| peer_is_proposer(it, label, env));
+    if linked.is_none()
+        && peers.capacity.best_downlink() > BURST_GAIN * peers.capacity.downlink()
+        && let Some(epoch) = peers.members.epoch_of(label.id().slot)
+        && let Some(proposer) = epoch.find(&label.proposer())
+        && peers.can_dial(now, epoch, proposer)
+    {
+        cx.raise(Signal::Scout(proposer, MAX_WAIT));
+    }
+    linked
 }

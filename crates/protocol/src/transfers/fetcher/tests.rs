@@ -372,6 +372,27 @@ fn a_late_fetch_draws_on_the_proposer_only_if_that_shows_the_estimate_to_be_too_
 }
 
 #[test]
+fn a_late_fetch_dials_the_proposer_only_if_its_downlink_has_been_far_faster() {
+    let dials = |fall: f64| {
+        let mut world = World::new(250);
+        world.link([A]);
+        world.peers.capacity.falsify(1.0, fall);
+        let block = Sample::new(OLD, 8192);
+        let held = Verified::new(block.header.commitment);
+        let mut fetcher =
+            Fetcher::by_name(&mut world.cx, block.header, Goal::Block, Tuning::default());
+        fetcher.set_awaited(&mut world.cx, true, &held);
+        world.wait(ms(600));
+        let window =
+            Window { bytes: 0, is_yielding: false, may_hedge: true, slow: &IndexSet::EMPTY };
+        world.call(|cx, env| fetcher.tend_bypass(cx, &held, &window, env));
+        pick!(world.effects().signals, Signal::Scout(peer, _) => *peer)
+    };
+    assert_eq!(dials(0.2), [PROPOSER]);
+    assert_eq!(dials(0.5), []);
+}
+
+#[test]
 fn a_fetch_that_is_asked_to_give_way_is_still_found_starved_whether_that_lasts_or_flickers() {
     for period in [1, 2, 10, 29] {
         let mut rig = Rig::new(OLD, Goal::Block, &[(A, set(0..K))]);
