@@ -31,6 +31,8 @@ const FIRST_WAVE_PEERS: usize = 8;
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
 /// A lookup ends when nobody has been interested for this long, which spans a block's time.
 const LINGER: Duration = Duration::from_secs(6);
+/// A peer that keeps gaining tells each of 64 watchers within this long.
+const GROWING: Duration = Duration::from_secs(1);
 /// The questions each second for whole blocks, and for custody. Each costs about so many bytes.
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
 const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
@@ -57,6 +59,8 @@ pub(crate) struct HolderLookup {
     first_k: IndexSet,
     /// Every chunk that anybody claims.
     offered: IndexSet,
+    /// When a peer last added to that, after its first answer.
+    grown_at: Option<Time>,
     /// When each peer that was asked may be asked again: never, while its answer stands.
     asked: BTreeMap<PeerId, Time>,
     /// The wave in which each was last asked. This outlasts its link, so there is one for each validator at most.
@@ -88,6 +92,7 @@ impl HolderLookup {
             whole: IndexSet::EMPTY,
             first_k: (0..header.commitment.layout().k()).into(),
             offered: IndexSet::default(),
+            grown_at: None,
             asked: BTreeMap::new(),
             turns: BTreeMap::new(),
             unheard: IndexSet::EMPTY,
@@ -111,6 +116,11 @@ impl HolderLookup {
 
     pub fn offered(&self) -> &IndexSet {
         &self.offered
+    }
+
+    /// Whether links are getting chunks that none of them had, as when the block is leaving a holder beyond them.
+    pub fn is_growing(&self, now: Time) -> bool {
+        self.grown_at.is_some_and(|at| now - at < GROWING)
     }
 
     /// The peers that claim the whole block.
@@ -351,7 +361,7 @@ impl Holders {
     ) -> bool {
         let Some(lookup) = self.lookups.get_mut(&root) else { return false };
         let Some(ask_again_at) = lookup.asked.get_mut(&peer) else { return false };
-        *ask_again_at = Time::NEVER;
+        let has_answered = std::mem::replace(ask_again_at, Time::NEVER) == Time::NEVER;
         let chunks = chunks.intersection(&(0..lookup.header.commitment.layout().n()).into());
         if lookup.whole.contains(peer.0)
             || lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks))
@@ -362,6 +372,9 @@ impl Holders {
             return false;
         }
         let is_news = !chunks.is_subset(&lookup.offered);
+        if is_news && has_answered {
+            lookup.grown_at = Some(cx.now);
+        }
         lookup.offered.add_all(&chunks);
         lookup.claims.insert(peer, chunks);
         if lookup.claims.len() > MAX_CLAIMS && !lookup.is_roomy {

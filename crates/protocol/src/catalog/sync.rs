@@ -30,6 +30,8 @@ use crate::{Config, Epoch, IndexSet, PeerId, Slot, Time};
 
 /// How often a peer is asked: four times in a slot of 6 s.
 const SYNC_GAP: Duration = Duration::from_millis(1500);
+/// A peer that shows a header which this node lacks is asked for it. That is done for each key once in this long.
+const ASK_BACK_GAP: Duration = Duration::from_secs(60);
 /// One question covers this many heights. Where more are retained, every second question is for the
 /// newest, and the others go through the rest.
 const SPAN: u64 = 256;
@@ -106,6 +108,9 @@ pub(crate) struct Sync {
     has_enough_answers: bool,
     asked_at: Time,
     ask_at: Time,
+    /// When each peer was last asked back, which outlasts its link, and when any may next be.
+    asked_back: BTreeMap<PeerId, Time>,
+    ask_back_at: Time,
     /// How many questions there have been since it was synced.
     questions: u64,
     witnesses: Witnesses,
@@ -144,6 +149,8 @@ impl Sync {
             has_enough_answers: false,
             asked_at: now,
             ask_at: now,
+            asked_back: BTreeMap::new(),
+            ask_back_at: now,
             questions: 0,
             witnesses: Witnesses::new(config.tuning.overlay.entries as usize),
             settles_at: Time::NEVER,
@@ -327,6 +334,36 @@ impl Sync {
                 || (contacts.contains(&peer) && self.needs_own(cx.now, peer, &peers.members));
             self.asked.insert(peer, own);
             cx.send(peer, Message::Sync { first, known: known.clone(), own });
+        }
+    }
+
+    /// A peer's question has shown which heights it `knows`. If this node lacks a past one, it asks that peer in
+    /// turn. In a large network a header that one node has would otherwise stay there until a link happened to ask.
+    pub fn ask_back(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (first, theirs): (Slot, &IndexSet),
+        catalog: &Catalog,
+        members: &Membership,
+    ) {
+        if !self.is_synced
+            || self.witnesses.is_mesh(members.current_epoch())
+            || longest_answer(theirs) == 0
+            || !(members.oldest_slot()..members.slot()).contains(&first)
+            || self.asked.contains_key(&peer)
+            || self.asked_back.get(&peer).is_some_and(|&at| cx.now - at < ASK_BACK_GAP)
+            || cx.now < self.ask_back_at
+        {
+            return;
+        }
+        let past = members.calendar().distance(first, members.slot()).min(SPAN) as u32;
+        let known = known_from(first, catalog, members);
+        if theirs.difference(&known).iter().any(|offset| offset < past) {
+            self.asked_back.insert(peer, cx.now);
+            self.ask_back_at = cx.now + SYNC_GAP / 3;
+            self.asked.insert(peer, false);
+            cx.send(peer, Message::Sync { first, known, own: false });
         }
     }
 

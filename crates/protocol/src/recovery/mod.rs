@@ -1,8 +1,8 @@
 //! Getting the blocks that did not come by themselves: those that clients ask for, and custody.
 //!
 //! This part owns the clients' requests and the list of gaps in custody. It has the holders of
-//! those blocks sought, and starts a fetch only when the holders' claims are enough to finish it.
-//! Until then a block costs no memory and no timer. It raises [`Signal::Seek`] and
+//! those blocks sought, and starts a fetch only when the holders' claims are enough to finish it,
+//! or are growing while it is overdue. Until then a block costs no memory and no timer. It raises [`Signal::Seek`] and
 //! [`Signal::Fetch`]. None of this is a mode: a node that was away simply finds more to do.
 //!
 //! A root is fetched once, under the latest slot that it was signed for. Its other slots' custody
@@ -226,7 +226,10 @@ impl Recovery {
         let is_due = attempts.count.checked_sub(1).is_none_or(|failures| {
             cx.now - attempts.last_at >= FIRST_RETRY * (1 << failures.min(doublings))
         });
-        goal.filter(|_| may_go && is_due && !record.lacks_room)
+        // If it waited until its links have all, the block would cross two slow links one after the other.
+        let is_growing = env.holders.get(id.root).is_some_and(|lookup| lookup.is_growing(cx.now));
+        let early = (is_growing && self.is_overdue(cx.now, id.root)).then_some(Goal::Block);
+        goal.or(early).filter(|_| may_go && is_due && !record.lacks_room)
     }
 
     fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal) {

@@ -262,7 +262,8 @@ impl Swarm {
                 }
             }
             Message::Sync { first, known, own } => {
-                self.answers.on_sync(cx, peer, (first, &known, own), &self.catalog, peers)
+                self.answers.on_sync(cx, peer, (first, &known, own), &self.catalog, peers);
+                self.sync.ask_back(cx, peer, (first, &known), &self.catalog, &peers.members);
             }
             Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
                 swarm.on_header(peer, header);

@@ -360,3 +360,29 @@ fn an_answer_has_the_newest_of_many_heights() {
     assert!(slots.len() <= MAX_LAST + MAX_OTHERS);
     assert!(slots.ends_with(&sorted(8000 + SPAN - MAX_LAST as Slot..8000 + SPAN)));
 }
+
+#[test]
+fn a_peer_that_shows_a_lacked_header_is_asked_back_in_a_large_network_but_seldom() {
+    let asks_back = |rig: &mut Rig, peer: u32, slot: Slot| {
+        let World { cx, catalog, peers, .. } = &mut rig.world;
+        let first = SLOT - 10;
+        let theirs = IndexSet::from_iter([(slot - first) as u32]);
+        rig.sync.ask_back(cx, PeerId(peer), (first, &theirs), catalog, &peers.members);
+        let asked = pick!(rig.world.sent(), (peer, Message::Sync { .. }) => *peer);
+        asked.iter().for_each(|&peer| rig.hear(peer, SLOT, true));
+        asked == [PeerId(peer)]
+    };
+    assert!(!asks_back(&mut Rig::synced(), 5, SLOT - 3), "a client's question reaches everybody");
+    let mut rig = Rig::new(135);
+    for peer in rig.ask() {
+        rig.hear(peer, SLOT, true);
+    }
+    rig.world.know(header(SLOT - 4));
+    assert!(!asks_back(&mut rig, 5, SLOT - 4), "it has that one");
+    assert!(!asks_back(&mut rig, 5, SLOT), "that one is on its way");
+    assert!(asks_back(&mut rig, 5, SLOT - 3));
+    assert!(!asks_back(&mut rig, 6, SLOT - 3));
+    rig.world.wait(SYNC_GAP);
+    assert!(!asks_back(&mut rig, 5, SLOT - 3));
+    assert!(asks_back(&mut rig, 6, SLOT - 3));
+}

@@ -153,8 +153,7 @@ fn false_claims_that_fall_short_do_not_keep_out_the_holders_of_parts() {
 
 /// The only neighbour that gets the block has all of it after 8 s, and takes 5.3 s to send it.
 #[test]
-#[should_panic(expected = "the block is late")]
-fn known_issue_n_seek1_a_fetch_waits_until_neighbours_have_the_whole_block() {
+fn an_overdue_fetch_does_not_wait_until_neighbours_have_the_whole_block() {
     let is_in_time = |gain: u32| {
         let mut node = Scripted::ready(31, SLOT);
         let block = Sample::new(OLD_SLOT, 640);
@@ -176,6 +175,23 @@ fn known_issue_n_seek1_a_fetch_waits_until_neighbours_have_the_whole_block() {
     };
     assert!(is_in_time(640));
     assert!(is_in_time(4), "the block is late");
+}
+
+#[test]
+fn a_part_of_a_block_that_has_stopped_growing_is_not_fetched_again_and_again() {
+    let mut node = Scripted::ready(31, SLOT);
+    let block = Sample::new(OLD_SLOT, 640);
+    node.handle(Input::Fetch(block.id().root, node.now + 10 * LIMIT));
+    node.say(PROPOSER, Message::Headers(vec![block.header]));
+    let mut is_asked = |held: u32| {
+        let mut is_asked = false;
+        assert!(!comes(&mut node, &block, &[(HOLDER, set(0..held))], |node, seen| {
+            node.say(HOLDER, Message::Holding(block.id(), set(0..held)));
+            is_asked |= !seen.told(|it| matches!(it, Message::Want { .. })).is_empty();
+        }));
+        is_asked
+    };
+    assert_eq!([100, 200, 200, 200].map(&mut is_asked), [false, true, false, false]);
 }
 
 #[test]
