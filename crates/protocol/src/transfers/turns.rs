@@ -22,7 +22,7 @@ pub(super) const RUN: u32 = 12;
 pub(super) const MAX_PASSED: u32 = 3;
 
 /// Where more askers wait than this, the contacts among them have three turns in four.
-const CROWD: usize = 32;
+pub(super) const CROWD: usize = 32;
 
 /// When each peer last had a turn. There is one entry for each validator at most, and it outlasts the link.
 #[derive(Default)]

@@ -9,6 +9,7 @@
 use super::{Feed, Feeds, Log, Tuning};
 use crate::links::Links;
 use crate::transfers::scheduler::Rank;
+use crate::transfers::turns::CROWD;
 use crate::transfers::verified::Verified;
 use crate::wire::Hop;
 use crate::{PeerId, Time};
@@ -102,8 +103,12 @@ impl Feeds {
         if self.picks.is_multiple_of(TURN_PART) || self.preferred.is_empty() {
             return;
         }
+        // Proofs go first, so a leech that kept asking for them would be favoured without end, and sent no chunk.
+        let is_crowd = self.ready[Rank::Spare as usize].len() > CROWD;
         let wants_unsent = |peer: PeerId| {
-            self.feeds[&peer].wanted_chunks.first_common(&self.preferred).is_some()
+            let feed = &self.feeds[&peer];
+            feed.wanted_chunks.first_common(&self.preferred).is_some()
+                && !(is_crowd && feed.wanted_proofs.first_common(held.proofs()).is_some())
                 && links.get(peer).and_then(|link| link.ready_at()).is_some_and(|at| at <= now)
         };
         let position = self.ready_spares().take(MAX_LOOKS).position(wants_unsent);

@@ -311,3 +311,15 @@ fn requests_wait_out_a_ration_and_preferred_chunks_go_first() {
     rig.feeds.end_ration();
     assert_eq!(rig.ids(Rank::Asker), [32, 33, 30, 31].map(Chunk));
 }
+
+#[test]
+fn in_a_crowd_the_favour_for_unsent_chunks_is_not_spent_on_proofs() {
+    let mut rig = Rig { world: World::linked(50), ..Rig::new() };
+    rig.feeds.retire();
+    for leech in (10..50).map(PeerId) {
+        rig.want(leech, set(0..2), set(0..64));
+    }
+    rig.want(A, IndexSet::EMPTY, set(0..32));
+    let picks = [(); 3].map(|()| rig.next(Rank::Spare).map(|pick| (pick.peer, pick.id)));
+    assert_eq!(picks, [0, 1, 2].map(|index| Some((A, Chunk(index)))));
+}
