@@ -211,7 +211,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready3: a false jump emptied the headers that were set aside](bug-N-ready3-a-jump-empties-the-headers-set-aside.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
-- [N-seek1: a lone asker waits for its neighbours' custody (open)](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
+- [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
 - [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)

@@ -33,4 +33,10 @@ The second case is still slower than the 7 s of `702784d`: the burst is asked fo
 | Twice what was delivered, even on a full link | The losses used up the asker's portion: up to 13 s on 40 Mbps |
 | Timing a burst from the proposer's first chunk | That could be one of a usual request: 16 to 18 s from Tokyo, on 5 of 25 seeds |
 
-**What is left.** The live block over the thin path still misses its 2 s, since nothing is tested before it is overdue. Above 128 validators the proposer may not be linked, and is not dialled for this: `known-issues/N-trace4-the-proposer-is-not-linked` takes 16 s.
+**What is left.** The live block over the thin path still misses its 2 s, since nothing is tested before it is overdue.
+
+**A proposer that is not linked.** Above 128 validators it was not dialled for a burst, and 8 MB among 135 took 16 s. It now is, by a node whose downlink has been put at over three times the estimate, by the roster, an earlier process or a measurement.
+That takes 5.3 to 7.4 s on 20 new seeds, and the proposer sends at most 1.7 times the block. Tests: `faults/every-holder-slows-and-the-proposer-is-not-linked` and `a_late_fetch_dials_the_proposer_only_if_…`.
+
+The condition keeps N-trace5 from growing with the roster: without it every slow validator would draw bursts, and not only those that are linked (by reading; not measured). One whose link has really fallen, or that the roster overrates, now does.
+A node with an empty disk and no rate in the roster cannot be told from a slow one, and still takes 16 s: `known-issues/N-trace4-the-proposer-is-not-linked`.
