@@ -26,3 +26,11 @@ In a run with the change below, it sent them 60 to 160 chunks a second, of the 1
 
 **Tried, and failed.** Three quarters of a turn go to whoever wants a chunk that nobody has been sent, as a leech always does. Keeping that for contacts in a crowd, and counting only their chunks as sent, changed little:
 8.3 to 8.0 s among 250, 15.7 to 15.3 s among 135, and still over 22 s on another seed. Not tried: to answer a repeated request for chunks that are not held only once.
+
+**The favour was spent on proofs.** With the fix of [N-seek1](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md), the case among 135 took 14.5 to 15.9 s from the holder's return (seeds 1 to 3). Nearly half of the holder's pieces were proofs for leeches.
+They were favoured for wanting a chunk that nobody had been sent, and a feed sends its proofs first. Where over 32 wait, one that wants a proof is now not favoured (`feeds/order.rs`), and the same seeds take 10.1 to 11.3 s.
+Leeches that ask for no proofs did little better: 11.1 to 11.4 s, in a trial build. Tests: `attacks/a-lone-asker-among-leeches` and `in_a_crowd_the_favour_…`. The cost is that an honest asker in a crowd has a quarter of its turn until its proofs have gone.
+
+Keeping the favour for contacts was tried again. Alone it gave 12.4 to 13.6 s. With the fix, against leeches that ask for no proofs, it gave 11.2 to 12.2 s, which is no gain.
+
+**What is left.** Seeds 101 to 120 take 9.7 to 12.2 s, and seed 118 is late. The scenario of the known issues now has that seed. The case among 1,000 has not been run again.
