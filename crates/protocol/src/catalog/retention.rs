@@ -178,8 +178,9 @@ impl Retention {
     }
 
     /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that
-    /// came on time expires.
+    /// came on time expires. If its record was a loan's, it no longer goes with that.
     pub fn renew(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+        catalog.keep(id);
         let Some(record) = catalog.records.get_mut(&id) else { return };
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
         record.lease = Some(Lease {

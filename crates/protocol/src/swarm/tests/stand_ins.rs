@@ -191,6 +191,18 @@ fn a_loan_is_kept_once_a_client_asks_for_it_or_its_proposers_header_comes() {
     }
 }
 
+#[test]
+fn custody_that_is_read_while_its_block_is_on_loan_outlasts_the_loan() {
+    let (mut node, block) = (without_room(), Sample::new(1, 32));
+    lend(&mut node, PEER, &block);
+    let header = stand_in(ME, SLOT, &block);
+    node.handle(Input::Restored { header: header.into(), chunks: set(0..32) });
+    node.run(ms(8000));
+    assert!(node.swarm().is_promised(header.id()), "its record went with the loan");
+    let seen = node.during(ms(50), |node| node.say(PEER, Message::Query(header.id())));
+    assert_eq!(pick!(seen.messages(PEER), Message::Holding(_, it) => it.len()), [32]);
+}
+
 /// Stand-ins, twins and loans in any order. The network checks every node's invariants after each step.
 fn mix(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
