@@ -156,6 +156,8 @@ pub struct Held {
     pub chunks: IndexSet,
     /// Chunks in a file that could not be synced. They may be served, and must not be signed for.
     pub unsynced: IndexSet,
+    /// Whether it was saved under another header as well, as under a stand-in.
+    pub has_other_header: bool,
 }
 
 impl Held {
@@ -164,6 +166,18 @@ impl Held {
         let unsynced = Some(self.unsynced.clone()).filter(|chunks| !chunks.is_empty());
         let unsynced = unsynced.map(|chunks| Input::Unsynced(self.header.id(), chunks));
         std::iter::once(self.into()).chain(unsynced)
+    }
+
+    /// The same for what is [found](Store::take_found) after the start. That has no [age](Store::ages),
+    /// and may be owed a stand-in's lease all the same.
+    pub fn into_late_inputs(self) -> impl Iterator<Item = Input> {
+        let (block, age, has_other_header) =
+            (self.header.id(), Age::default(), self.has_other_header);
+        self.into_inputs().chain(has_other_header.then_some(Input::Aged {
+            block,
+            age,
+            has_other_header,
+        }))
     }
 }
 

@@ -150,7 +150,7 @@ impl Driver {
             self.handle(Input::Lost(block, chunks));
         }
         for held in self.workers.store().take_found() {
-            held.into_inputs().for_each(|input| self.handle(input));
+            held.into_late_inputs().for_each(|input| self.handle(input));
         }
         if let Some(input) = self.workers.store().take_aside() {
             self.handle(input);

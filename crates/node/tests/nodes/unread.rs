@@ -441,3 +441,27 @@ async fn no_event_calls_a_block_missing_whose_chunks_are_unread() {
     let first = crate::common::next_named(&mut events, "missing").await;
     assert!(matches!(first, swell_node::Event::Missing { root, .. } if root == other), "{first:?}");
 }
+
+#[tokio::test]
+async fn a_block_that_was_supplied_in_its_own_slot_outlasts_a_jump_though_it_is_read_late() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
+    let builder = || cluster.builder(0).retained_slots(100).slot(500);
+    let node = builder().start().unwrap();
+    let root = node.publish(500, bytes.clone()).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    // The slot has not been told, so this is owed from whichever slot the chain is really in.
+    node.supply(bytes.clone()).await.unwrap();
+    // By this answer the proposer's header is on its way to the disk again.
+    node.status().await.unwrap();
+    node.shutdown().await;
+
+    let refusal = Arc::new(Mutex::new(Some(("read", ".custody"))));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    let node = builder().disk(disk).start().unwrap();
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.is_ok_and(|it| it.is_some())).await;
+    node.advance_slot(1000).await.unwrap();
+    assert!(!node.custody(root).unwrap().is_empty(), "the supplied block has been dropped");
+    assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
+}
