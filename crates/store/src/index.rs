@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use swell_codec::{Chunk, Root};
-use swell_protocol::{Age, BlockId, Header, IndexSet, Input, Slot};
+use swell_protocol::{Age, BlockId, ChainId, Header, IndexSet, Input, Slot};
 
 use crate::ages::Contents;
 use crate::batch::{Batch, Reading};
@@ -237,8 +237,10 @@ impl Index {
 
     /// It must follow any change to which of a block's chunks are sound.
     fn recount(&mut self, block: BlockId) {
-        match held(self.of_block(block)) {
-            Some(it) if it.chunks.len() >= it.header.commitment.layout().k() => {
+        let entries = self.of_block(block);
+        let sound = union(entries.iter().map(Entry::sound));
+        match entries.first() {
+            Some(it) if sound.len() >= it.batch.header.commitment.layout().k() => {
                 self.whole.insert(block)
             }
             _ => self.whole.remove(&block),
@@ -326,13 +328,13 @@ impl Index {
         !union(self.of_root(root).map(Entry::claimed)).is_subset(&self.indexes(root))
     }
 
-    pub fn inventory(&self) -> Vec<Held> {
-        self.blocks.values().filter_map(|entries| held(entries)).collect()
+    pub fn inventory(&self, chain: &ChainId) -> Vec<Held> {
+        self.blocks.values().filter_map(|entries| held(entries, chain)).collect()
     }
 
-    pub fn take_found(&mut self) -> Vec<Held> {
+    pub fn take_found(&mut self, chain: &ChainId) -> Vec<Held> {
         let found = std::mem::take(&mut self.found).into_iter();
-        found.filter_map(|block| held(self.of_block(block))).collect()
+        found.filter_map(|block| held(self.of_block(block), chain)).collect()
     }
 
     /// The caller cannot have judged the blocks that it has yet to be told of, so those are spared too.
@@ -430,12 +432,15 @@ impl Index {
     }
 }
 
-fn held(entries: &[Entry]) -> Option<Held> {
+fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {
     let chunks = union(entries.iter().map(Entry::sound));
     let unsynced = union(entries.iter().filter(|entry| !entry.is_synced).map(Entry::claimed));
-    // A batch with no chunks was saved to put the proposer's header in a stand-in's place.
-    let named = entries.iter().rfind(|entry| entry.batch.chunks.is_empty()).or(entries.first())?;
     let has_other_header = has_other_header(entries);
+    // A batch with no chunks was saved to put the proposer's header in a stand-in's place. A crash may
+    // have come first, and a receipt may rest on that header.
+    let is_signed = |entry: &&Entry| has_other_header && !entry.batch.header.is_stand_in(chain);
+    let named = entries.iter().rfind(|entry| entry.batch.chunks.is_empty());
+    let named = named.or_else(|| entries.iter().find(is_signed)).or(entries.first())?;
     Some(Held { header: named.batch.header, chunks, unsynced, has_other_header })
 }
 

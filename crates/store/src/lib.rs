@@ -348,13 +348,13 @@ impl Store {
     /// The blocks of which more has been found or read again, since the last call or the start. It
     /// does not touch the disk.
     pub fn take_found(&self) -> Vec<Held> {
-        self.custody.index().take_found()
+        self.custody.index().take_found(&self.owner.0)
     }
 
     /// Every block of which something is held, oldest first. Slots that were pruned may come back
     /// with a restart, until they are pruned again.
     pub fn inventory(&self) -> Vec<Held> {
-        self.custody.index().inventory()
+        self.custody.index().inventory(&self.owner.0)
     }
 
     /// An [`Input::Aged`] for each block of the [inventory](Self::inventory).

@@ -465,3 +465,29 @@ async fn a_block_that_was_supplied_in_its_own_slot_outlasts_a_jump_though_it_is_
     assert!(!node.custody(root).unwrap().is_empty(), "the supplied block has been dropped");
     assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
 }
+
+#[tokio::test]
+async fn a_stand_in_hides_no_header_that_was_on_the_disk_before_it() {
+    for is_read_late in [false, true] {
+        let (cluster, chain) = (Cluster::new(2), swell_protocol::ChainId::named("test"));
+        let (bytes, all) = (block(1, 200_000), 0..swell_codec::Layout::of(200_000).unwrap().k());
+        let encoded = swell_codec::encode(bytes.clone()).unwrap();
+        let signed = swell_protocol::Header::sign(&chain, &key(1), 1, encoded.commitment());
+        let stand_in = swell_protocol::Header::stand_in(&chain, &key(0), 1, encoded.commitment());
+        let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+        let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+        // The power goes just after a supply, before the header has been saved again.
+        for header in [signed, stand_in] {
+            let pieces = swell_codec::Pieces::from_iter(all.clone().map(|it| encoded.chunk(it)));
+            store.save(&header, pieces).unwrap();
+        }
+        drop(store);
+        let (node, refusal) =
+            start(&cluster, is_read_late.then_some(("read", "000000000000.custody")));
+        *refusal.lock().unwrap() = None;
+        eventually(async || fault(&node).await.is_none()).await;
+        // A get has the protocol told of all that has been read.
+        node.get(Root::from_bytes([9; 32]), Duration::ZERO).await.ok();
+        assert_eq!(node.header(signed.id().root).await.unwrap(), Some(signed), "{is_read_late}");
+    }
+}

@@ -403,6 +403,16 @@ impl Catalog {
         Some(self.record(now, header, still_stands(&header, members).unwrap_or(true)))
     }
 
+    /// The same for one that is read after a stand-in has taken its place. Says whether it now has that.
+    pub fn restore_over_stand_in(&mut self, cx: &mut Cx, header: Header, peers: &Peers) -> bool {
+        let is_replaced = self.get(header.id()).is_some_and(|known| known.is_stand_in)
+            && self.restore(cx.now, header, &peers.members).is_some_and(|it| !it.is_stand_in);
+        if is_replaced {
+            self.report_verdicts(cx, header.id().root, header.slot..=header.slot);
+        }
+        is_replaced
+    }
+
     fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &mut Record {
         let known = self.get(header.id()).map(|record| record.alias);
         let alias = known.unwrap_or_else(|| self.take_alias(header.id()));

@@ -488,6 +488,9 @@ impl Swarm {
         if let Some(is_other) = self.catalog.get(header.id()).map(|it| it.header != header) {
             self.retention.on_restored(self.cx.now, header.id(), is_other, &mut self.catalog);
             self.custody.restore(&header, chunks);
+            if is_other && self.catalog.restore_over_stand_in(&mut self.cx, header, &self.peers) {
+                self.cx.raise(Signal::Admitted(header.id()));
+            }
             if let Some(record) = self.catalog.get(header.id()).filter(|it| it.replaces(&header)) {
                 self.custody.replace_stand_in(&mut self.cx, record.header);
             }

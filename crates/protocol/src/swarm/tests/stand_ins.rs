@@ -203,6 +203,19 @@ fn custody_that_is_read_while_its_block_is_on_loan_outlasts_the_loan() {
     assert_eq!(pick!(seen.messages(PEER), Message::Holding(_, it) => it.len()), [32]);
 }
 
+#[test]
+fn a_header_that_is_read_late_takes_the_place_of_a_stand_in_and_is_shown_to_its_signer() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    node.handle(Input::Supplied(stand_in(ME, SLOT, &block).into(), set(0..32)));
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    let sync = Message::Sync { first: SLOT, known: IndexSet::EMPTY, own: true };
+    let seen = node.during(ms(300), |node| node.say(PROPOSER, sync));
+    let shown = pick!(seen.messages(PROPOSER), Message::Headers(it) => it.clone()).concat();
+    assert_eq!(shown, [block.header]);
+    node.handle(Input::Slot(SLOT + 500));
+    assert!(node.swarm().is_promised(block.id()), "it is still owed as a supplied block");
+}
+
 /// Stand-ins, twins and loans in any order. The network checks every node's invariants after each step.
 fn mix(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
