@@ -464,9 +464,17 @@ impl Node {
     }
 
     /// The signed header of the latest retained block with this root. A block whose slot a later
-    /// validator set gave to another key has none, though [`get`](Self::get) still finds it.
+    /// validator set gave to another key has none, though [`get`](Self::get) still finds it. While a
+    /// part of the disk that may have one is unread, it gives a [transient](Error::is_transient) error.
     pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
-        self.ask(move |driver| driver.swarm().header(root)).await
+        let look = move |driver: &mut Driver| {
+            driver.report_losses();
+            match driver.swarm().header(root) {
+                None if driver.is_unread => Err(Error::Unreadable),
+                header => Ok(header),
+            }
+        };
+        self.ask(look).await?
     }
 
     /// The chunks of `root` that this node has synced to its disk. While a part of the disk that may

@@ -348,7 +348,7 @@ pub async fn block(
     responses(
         (status = 200, body = Object),
         (status = 404, body = Problem),
-        (status = 503, body = Problem, description = "The node has not caught up with its peers"),
+        (status = 503, body = Problem, description = "The node has not caught up with its peers, or part of its disk is unread"),
     )
 )]
 pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {

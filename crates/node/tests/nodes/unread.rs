@@ -491,3 +491,16 @@ async fn a_stand_in_hides_no_header_that_was_on_the_disk_before_it() {
         assert_eq!(node.header(signed.id().root).await.unwrap(), Some(signed), "{is_read_late}");
     }
 }
+
+#[tokio::test]
+async fn a_header_that_is_unread_is_not_called_missing() {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).start().unwrap();
+    let root = node.publish(0, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    let (node, refusal) = start(&cluster, Some(("read", ".custody")));
+    assert!(node.header(root).await.expect_err("it says that there is none").is_transient());
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 0)).await;
+}
