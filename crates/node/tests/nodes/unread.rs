@@ -504,3 +504,20 @@ async fn a_header_that_is_unread_is_not_called_missing() {
     *refusal.lock().unwrap() = None;
     eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 0)).await;
 }
+
+/// Only `cargo test -p swell-node` can show it, since the lab turns on the same feature of the parser.
+#[tokio::test]
+async fn a_set_with_rates_of_many_digits_is_the_same_set_after_a_restart() {
+    let cluster = Cluster::new(1);
+    let validators = Vec::from_iter((0..100).map(|index| swell_node::Validator {
+        key: key(index).public(),
+        address: None,
+        up_mbps: Some(1000.0 / (index + 1) as f64),
+        ..cluster.validators[0].clone()
+    }));
+    for _ in 0..2 {
+        let node = cluster.builder(0).start().unwrap();
+        node.set_validators(Cluster::set(1000, &validators)).await.unwrap();
+        node.shutdown().await;
+    }
+}
