@@ -133,6 +133,9 @@ pub(crate) struct Retention {
     started_at: Time,
     recent: Recent,
     slot_duration: Duration,
+    /// The least time that a height counts for. The retained heights then last for the promised time,
+    /// even where slots are so short that the longest retention does not.
+    pace: Duration,
     /// How many heights are promised, and how many are kept.
     retained: u32,
     kept: u32,
@@ -151,6 +154,7 @@ impl Retention {
         let least = config.retained_for().or(config.slots_follow_clock.then_some(Duration::ZERO));
         // A block may be published almost a leeway before its slot.
         let slots = (config.calendar().retained() + config.leeway()) as u32;
+        let retained = config.calendar().retained() as u32;
         Self {
             readings: config.slots_follow_clock.then(|| Readings::new(now, slot)),
             span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * slots)),
@@ -158,7 +162,8 @@ impl Retention {
             started_at: now,
             recent: Recent([(now, slot)].into()),
             slot_duration: config.slot_duration,
-            retained: config.calendar().retained() as u32,
+            pace: config.slot_duration.max(config.retained_for().unwrap_or_default() / retained),
+            retained,
             kept,
             heights: 0,
             counted_until: now,
@@ -170,11 +175,11 @@ impl Retention {
 
     /// The slot has moved on by so many heights.
     pub fn on_slot(&mut self, now: Time, heights: u64) {
-        self.counted_until = self.counted_until.max(now.before(self.slot_duration * MAX_STEP));
-        let due = (now - self.counted_until).div_duration_f64(self.slot_duration) as u32;
+        self.counted_until = self.counted_until.max(now.before(self.pace * MAX_STEP));
+        let due = (now - self.counted_until).div_duration_f64(self.pace) as u32;
         let counted = heights.min(due.into());
         self.heights += counted;
-        self.counted_until += self.slot_duration * counted as u32;
+        self.counted_until += self.pace * counted as u32;
     }
 
     /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that
@@ -227,7 +232,7 @@ impl Retention {
     /// Whether a block will be kept for a whole retention from now, whichever slot it really is.
     pub fn has_retention_left(&self, now: Time, record: &Record) -> bool {
         record.lease.filter(|lease| lease.is_on_disk).is_some_and(|lease| match self.readings {
-            Some(_) => lease.ends_at - now > self.slot_duration * (self.retained + 1),
+            Some(_) => lease.ends_at - now > self.pace * (self.retained + 1),
             None => {
                 let needed = u64::from(self.retained + MAX_STEP);
                 lease.is_guessed && lease.ends_at_height > self.heights + needed

@@ -329,6 +329,21 @@ fn a_block_that_is_supplied_in_a_height_that_has_stalled_has_ten_minutes_from_th
 }
 
 #[test]
+fn a_second_supply_has_ten_minutes_though_the_longest_retention_in_slots_is_shorter() {
+    for slots_follow_clock in [false, true] {
+        let config = Config { slots_follow_clock, slot_duration: ms(10), ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+        let block = Sample::new(3, 32);
+        supply(&mut node, &block, true);
+        node.run(ms(300_000));
+        supply(&mut node, &block, true);
+        go_on(&mut node, 20_010, 10);
+        node.run(ms(390_000));
+        assert!(is_served(&mut node, &block), "{slots_follow_clock}");
+    }
+}
+
+#[test]
 fn a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases() {
     let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
