@@ -566,9 +566,7 @@ impl Node {
         &self,
         question: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let (reply, answer) = oneshot::channel();
-        self.0.mailer.send(move |driver| _ = reply.send(question(driver))).await;
-        answer.await.map_err(|_| Error::Stopped)
+        self.0.mailer.ask(question).await.ok_or(Error::Stopped)
     }
 
     async fn on_disk<T: Send + 'static>(

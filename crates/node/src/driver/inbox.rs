@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::Driver;
 
@@ -52,7 +52,22 @@ impl Mailer {
         }
     }
 
-    /// The same, from a worker's thread.
+    /// Has it answer `question`. There is no answer if the node has stopped.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Driver) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, mut answer) = oneshot::channel();
+        self.send(move |driver| _ = reply.send(question(driver))).await;
+        // An errand that is queued just as the queue is dropped stays in it, and is never dropped.
+        tokio::select! {
+            biased;
+            answer = &mut answer => answer.ok(),
+            () = self.errands.closed() => answer.try_recv().ok(),
+        }
+    }
+
+    /// The same as [`send`](Self::send), from a worker's thread.
     pub fn send_blocking(&self, errand: impl FnOnce(&mut Driver) + Send + 'static) {
         if self.errands.blocking_send(Box::new(errand)).is_ok() {
             self.ring();
@@ -90,5 +105,42 @@ impl Inbox {
 
     pub fn is_stopping(&self) -> bool {
         self.bell.stop.load(Ordering::SeqCst)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[test]
+    fn no_question_that_is_put_as_the_node_stops_waits_for_ever() {
+        let context = &mut Context::from_waker(Waker::noop());
+        let began_at = std::time::Instant::now();
+        while began_at.elapsed().as_secs() < 1 {
+            let (mailer, mut inbox) = channel().unwrap();
+            let network = std::thread::spawn(move || {
+                // It stops while the queue is short, and questions are still being put.
+                for _ in 0..CAPACITY + 50 {
+                    while inbox.next().is_none() {
+                        std::thread::yield_now();
+                    }
+                }
+            });
+            let mut waiting = VecDeque::new();
+            while !mailer.errands.is_closed() {
+                let mut question = Box::pin(mailer.ask(|_| ()));
+                let is_pending = question.as_mut().poll(context).is_pending();
+                waiting.extend(is_pending.then_some(question));
+                if waiting.len() > 8 {
+                    waiting.pop_front();
+                    std::thread::yield_now();
+                }
+            }
+            network.join().unwrap();
+            assert!(waiting.iter_mut().all(|it| it.as_mut().poll(context).is_ready()));
+        }
     }
 }
