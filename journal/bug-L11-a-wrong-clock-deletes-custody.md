@@ -30,3 +30,11 @@ retention of others. A stamp in each manifest would have changed the format. Syn
 **A second reader tried** short slots, where a block may be published almost three seconds early. A lease of T + 2 slots then ended too soon at a node whose clock was ahead, so it now has the whole leeway, which keeps blocks
 up to three seconds longer. And a segment could be given a deleted one's number and contents, as when a block is supplied again under the same slot after a restart, and so got its age. Numbers that `ages` lists
 are no longer used again. Tests: `a_clock_that_is_ahead_does_not_shorten_custody_of_a_block_that_was_published_early` and `a_block_that_is_saved_again_after_its_deletion_does_not_get_its_old_age`.
+
+**Why no rule can mend the disk's bound.** Take the two nodes with the same disk again. The one that was away owes none of its old blocks, and must fetch the retained ones, so the bound wants the old ones gone. The other restarted at once and owes them all.
+Only the wall clock and the peers could tell the two apart, and they say the same to both. So whatever deletes at the first deletes acknowledged custody at the second.
+
+**Tried.** A block that is found on the disk, and that the clock calls expired, got a lease of 20 s. The expected failure then passes, and `after_a_boot_with_the_clock_ahead_only_running_time_deletes_whatever_has_been_signed` fails: an owed block is deleted.
+
+**Weighed, and not built.** The machine's time since boot could age blocks across a stop with no reboot. That does not lower the peak. A node that comes back fetches a retention of old custody, and signs for it. Its clock may be ahead
+(`a_clock_that_is_behind_or_stays_ahead_…`), so each of those has a whole lease, during which a retention of new blocks comes. And a restored snapshot or a time namespace could make that count too high, which would lose custody.
