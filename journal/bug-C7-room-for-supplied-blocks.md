@@ -17,11 +17,18 @@ On real processes the validator now gets 900 of 900.
 **Cost.** Up to three times the largest block of memory, which live blocks take back. A lent block is supplied again for each peer that asks later.
 
 **A room of the chain's own.** Evicting supplied blocks would have broken what `supply` promises, so one key could still have the room filled in 25 s, and a chain that supplied unasked was refused
-until it returned. Such blocks now have as much room again. The node tells the two kinds apart by counting: each `wanted` makes one later supply of its root an answer, so that asking twice does not
-carry a block into the chain's room. A block that the chain has had to fetch since is its own. Tests: `no_peer_can_fill_the_room…` and the two after it. That doubles the most that supplied blocks can take of the disk, which passes the promised bound (`known_issue_c7_…`).
+until it returned. Such blocks were given as much room again. The node tells the two kinds apart by counting: each `wanted` makes one later supply of its root an answer, so that asking twice does not
+carry a block into the chain's room. A block that the chain has had to fetch since is its own. Tests: `no_peer_can_fill_the_room…` and the two after it.
 
 A peer that has filled the first room, and asks for the very root that the chain is about to supply unasked, and that the node lacks, has that call taken for an answer. The calls are the same, so nothing can
 tell them apart. The block is lent, and is kept once the chain has supplied it more often than it was wanted. A share for each asker was weighed, and falls to many keys.
 
 **A second reader.** A loan also ended after 5 s while a follower was still fetching it, since only validators' requests counted as use. Each piece for a follower now renews it
 (`a_loan_lasts_for_as_long_as…`).
+
+**One room again.** Two rooms of four blocks a slot passed the promised bound on the disk. The chain cannot have all four whatever peers ask for: each block that is kept for a peer is promised, and takes a place. So the one room is now divided.
+A block that a peer wants is kept while less than half of it is taken, and one that only followers want while less than a quarter is. Further ones are lent, as before. The chain has the rest: all 400 (where 100 slots are retained) if no peer
+asks, and 200 whatever they do. That is twice what a block in every slot needs, and a live block needs none. What the chain has fetched does not count against it, until a restart.
+
+The cost: a peer's blocks are lent after 200 and not 400, a follower's after 100 and not 200, and a chain whose peers have used their part is refused after 200 and not 400. No block is dropped sooner.
+The test that was expected to fail is now `supplied_blocks_take_four_for_each_retained_slot_whoever_wants_them`. `no_peer_can_fill_the_room…` demanded 400 for peers and 400 more for the chain, which is the broken bound itself. It now demands exactly 200 and 200.

@@ -14,8 +14,7 @@ use crate::bucket::Bucket;
 use crate::membership::Membership;
 use crate::{BlockId, Config, Header, IndexSet, Slot, Time};
 
-/// The chain may hand over this many blocks for each retained slot unasked, and as many for peers, so
-/// that the disk has a bound.
+/// The chain may hand over this many blocks for each retained slot, so that the disk has a bound.
 /// Further ones are only lent to the peers that want them.
 const SUPPLIED_PER_SLOT: u64 = 4;
 /// The clients' other records keep their room, however long the retention.
@@ -60,21 +59,20 @@ impl Catalog {
             && self.has_room_for_client(members)
     }
 
-    /// Whether the chain may hand over one more block that a peer wants.
-    pub fn has_room_for_supplied(&self, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(members, |max| max, |_| true)
-    }
-
-    /// Whether one more may be sought for a follower, who can make up roots with a hostile upstream.
-    pub fn has_room_for_followers(&self, members: &Membership) -> bool {
+    /// Whether one more block may be kept that a peer wants. They get half of the room.
+    pub fn has_room_for_peers(&self, members: &Membership) -> bool {
         self.has_fewer_stand_ins(members, |max| max / 2, |_| true)
     }
 
-    /// Whether the chain may hand over one more that nobody has asked for. Those have as much room
-    /// again. A restart forgets which they were, so the sum has a bound too.
+    /// The same if only followers want it. They get half of that.
+    pub fn has_room_for_followers(&self, members: &Membership) -> bool {
+        self.has_fewer_stand_ins(members, |max| max / 4, |_| true)
+    }
+
+    /// Whether the chain may hand over one more that nobody has asked for. It has all the room that
+    /// peers have left, and what it has fetched takes none. A restart forgets which those were.
     pub fn has_room_for_unasked(&self, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(members, |max| max, |record| record.is_unasked)
-            && self.has_fewer_stand_ins(members, |max| max * 2, |_| true)
+        self.has_fewer_stand_ins(members, |max| max, |record| !record.is_fetched)
     }
 
     /// Whether the stand-ins that `count`, and are not on loan, leave some of this [`room`].

@@ -86,7 +86,7 @@ impl Swarm {
         {
             // A validator would have been told of a block, but a follower that was away is not. A root
             // of which there is no record will take a stand-in's room on the disk.
-            let has_room = self.catalog.has_room_for_followers(&self.peers.members);
+            let has_room = self.catalog.has_room_for_peers(&self.peers.members);
             if known.is_some() || (self.is_follower() && has_room) {
                 self.recovery.on_request(&mut self.cx, root, until);
             }

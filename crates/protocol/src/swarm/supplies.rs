@@ -1,8 +1,8 @@
 //! Where the chain's own store meets the swarm: the blocks that peers want of it.
 //!
-//! The disk's room for them returns only as they expire, and any peer can have it filled. So a block
+//! The disk's room for them returns only as they expire, and any peer can have its part filled. So a block
 //! that finds no room there is *lent*: served from memory, under a stand-in that goes when it does.
-//! And the blocks that the chain hands over unasked have a room that no peer can fill.
+//! And half of that room is kept for the blocks that the chain hands over unasked.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +24,7 @@ impl Swarm {
         self.lacks(root) && !self.catalog.is_condemned(root)
     }
 
-    /// Whether the disk has room for this block. Those that only followers want may take half of it.
+    /// Whether the disk has room for this block. Peers may take half of it, and followers a quarter.
     pub(super) fn has_room_for_supplied(&self, root: Root) -> bool {
         let askers = self.wanted.askers(root);
         if !self.wanted.is_unanswered(root) {
@@ -32,7 +32,7 @@ impl Swarm {
         } else if !askers.is_empty() && askers.iter().all(|&peer| FollowerId::of(peer).is_some()) {
             self.catalog.has_room_for_followers(&self.peers.members)
         } else {
-            self.catalog.has_room_for_supplied(&self.peers.members)
+            self.catalog.has_room_for_peers(&self.peers.members)
         }
     }
 

@@ -316,13 +316,13 @@ fn find(node: &mut Scripted, root: Root) {
     assert_eq!(wanted(&node.during(ms(250), |node| node.say(PEER, Message::Find(root)))), [root]);
 }
 
-/// A node for which one key has had 400 old blocks supplied.
+/// A node for which one key has had as many old blocks supplied as it can.
 fn with_room_filled_by_a_peer() -> Scripted {
     let config = Config { retained_slots: Some(100), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
     for number in 0..410 {
         find(&mut node, header_by(ME, 0, number, 0).id().root);
-        assert_eq!(supply(&mut node, number), number < 400);
+        assert_eq!(supply(&mut node, number), number < 200);
     }
     node
 }
@@ -330,8 +330,8 @@ fn with_room_filled_by_a_peer() -> Scripted {
 #[test]
 fn no_peer_can_fill_the_room_for_blocks_that_the_chain_supplies_unasked() {
     let mut node = with_room_filled_by_a_peer();
-    assert!((1000..1400).all(|number| supply(&mut node, number)), "the chain is refused");
-    assert!(!supply(&mut node, 1400));
+    assert!((1000..1200).all(|number| supply(&mut node, number)), "the chain is refused");
+    assert!(!supply(&mut node, 1200));
 }
 
 #[test]
@@ -459,8 +459,16 @@ fn a_block_that_reaches_the_disk_while_its_lanes_have_stalled_is_answered_and_ne
 }
 
 #[test]
-#[should_panic(expected = "over four for each retained slot")]
-fn known_issue_c7_supplied_blocks_take_twice_their_promised_room() {
-    let mut node = with_room_filled_by_a_peer();
-    assert!(!supply(&mut node, 1000), "over four for each retained slot");
+fn supplied_blocks_take_four_for_each_retained_slot_whoever_wants_them() {
+    for unasked_first in [0, 100, 300, 500] {
+        let config = Config { retained_slots: Some(100), ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+        let is_kept = |&number: &u64| {
+            if (unasked_first..unasked_first + 410).contains(&number) {
+                find(&mut node, header_by(ME, 0, number, 0).id().root);
+            }
+            supply(&mut node, number)
+        };
+        assert_eq!((0..1400).filter(is_kept).count(), 400, "not four for each retained slot");
+    }
 }
