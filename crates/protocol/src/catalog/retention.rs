@@ -91,8 +91,10 @@ pub(crate) struct Lease {
     ends_at: Time,
     /// By [`Retention::heights`].
     ends_at_height: u64,
-    /// It was saved under a stand-in, at least once.
+    /// It has had a stand-in, whose slot is a guess.
     is_guessed: bool,
+    /// The disk is known to have that stand-in, so the next process will know of the guess too.
+    is_guess_saved: bool,
     /// The disk counts no faster, so the next process will keep it until then too.
     is_on_disk: bool,
     /// It was found on the disk, so nothing but the clock says for how long the node was away since.
@@ -192,6 +194,7 @@ impl Retention {
             ends_at: now + self.span,
             ends_at_height: self.heights + u64::from(self.kept),
             is_guessed: is_guessed || was_guessed || record.is_stand_in,
+            is_guess_saved: record.lease.is_some_and(|lease| lease.is_guess_saved),
             is_on_disk: false,
             is_restored: record.lease.is_some_and(|lease| lease.is_restored),
         });
@@ -204,21 +207,25 @@ impl Retention {
         lease.into_iter().for_each(|lease| lease.is_restored = true);
     }
 
-    /// The same after a save, from which the disk counts again as well.
+    /// The same after a save, from which the disk counts again as well. One under a stand-in `is_guessed`.
     pub fn on_saved(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         self.renew(now, id, is_guessed, catalog);
         if let Some(record) = catalog.records.get_mut(&id) {
             record.lacks_room = false;
-            record.lease.iter_mut().for_each(|lease| lease.is_on_disk = true);
+            if let Some(lease) = &mut record.lease {
+                lease.is_on_disk = true;
+                lease.is_guess_saved |= is_guessed;
+            }
         }
     }
 
     /// Shortens the lease of a block that has just been restored, by what earlier processes served.
     pub fn on_aged(id: BlockId, age: Age, is_guessed: bool, catalog: &mut Catalog) {
-        if let Some(lease) = catalog.records.get_mut(&id).and_then(|it| it.lease.as_mut()) {
+        if let Some(Record { lease: Some(lease), is_stand_in, .. }) = catalog.records.get_mut(&id) {
             lease.ends_at = lease.ends_at.before(age.time);
             lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
             lease.is_guessed |= is_guessed;
+            lease.is_guess_saved |= is_guessed || *is_stand_in;
             // No age may mean that the file was not read, and a later process may yet read it.
             lease.is_on_disk = age != Age::default();
         }
@@ -235,7 +242,7 @@ impl Retention {
             Some(_) => lease.ends_at - now > self.pace * (self.retained + 1),
             None => {
                 let needed = u64::from(self.retained + MAX_STEP);
-                lease.is_guessed && lease.ends_at_height > self.heights + needed
+                lease.is_guess_saved && lease.ends_at_height > self.heights + needed
             }
         })
     }

@@ -149,7 +149,10 @@ impl Engine for Swarm {
             },
             Input::Saved(block, result) => {
                 if result.is_ok() {
-                    self.retention.on_saved(now, block, false, &mut self.catalog);
+                    let record = self.catalog.get(block).filter(|it| it.is_stand_in);
+                    let is_guessed =
+                        record.is_some_and(|it| it.header.is_stand_in(&self.config.chain));
+                    self.retention.on_saved(now, block, is_guessed, &mut self.catalog);
                 }
                 self.custody.on_saved(cx, block, result, &self.config);
                 self.release_verdicts();

@@ -661,3 +661,18 @@ fn known_issue_l11_after_a_long_stop_the_blocks_from_before_it_stay_beside_those
     go_on(&mut node, 50, SLOT_MS);
     assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
 }
+
+#[test]
+fn a_supply_does_not_rely_on_a_stand_in_that_the_disk_never_got() {
+    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
+    node.say(PEER, Message::Headers(vec![block.header]));
+    let Supplying::Save(header) = node.swarm().supplying(block.header.commitment, true) else {
+        panic!("it is not saved")
+    };
+    assert_eq!(*header, block.header);
+    // The chain catches up while the disk is at work. The next process will find an expired block.
+    node.handle(Input::Slot(SLOT + 500));
+    node.handle(Input::Supplied(header, set(0..32)));
+    assert!(supply(&mut node, &block, true), "a restart would drop it");
+    assert!(!supply(&mut node, &block, true));
+}

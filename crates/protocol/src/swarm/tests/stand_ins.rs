@@ -472,3 +472,17 @@ fn supplied_blocks_take_four_for_each_retained_slot_whoever_wants_them() {
         assert_eq!((0..1400).filter(is_kept).count(), 400, "not four for each retained slot");
     }
 }
+
+#[test]
+fn a_block_whose_header_came_before_its_first_save_is_saved_again_if_it_is_supplied_as_an_old_one()
+{
+    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 1, 32));
+    node.handle(Input::Slot(HEIGHT + 1));
+    node.is_disk_full = true;
+    fetches_under(&mut node, block.header, &block);
+    node.during(ms(100), |node| begin(node, HEIGHT + 1, PROPOSER));
+    node.during(ms(10_000), |node| node.is_disk_full = false);
+    assert!(node.swarm().custody.has_first_k(block.id()));
+    let supplying = node.swarm().supplying(block.header.commitment, false);
+    assert!(matches!(supplying, crate::Supplying::Save(_)), "a restart would forget its lease");
+}
