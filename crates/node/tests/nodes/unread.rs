@@ -441,3 +441,83 @@ async fn no_event_calls_a_block_missing_whose_chunks_are_unread() {
     let first = crate::common::next_named(&mut events, "missing").await;
     assert!(matches!(first, swell_node::Event::Missing { root, .. } if root == other), "{first:?}");
 }
+
+#[tokio::test]
+async fn a_block_that_was_supplied_in_its_own_slot_outlasts_a_jump_though_it_is_read_late() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
+    let builder = || cluster.builder(0).retained_slots(100).slot(500);
+    let node = builder().start().unwrap();
+    let root = node.publish(500, bytes.clone()).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    // The slot has not been told, so this is owed from whichever slot the chain is really in.
+    node.supply(bytes.clone()).await.unwrap();
+    // By this answer the proposer's header is on its way to the disk again.
+    node.status().await.unwrap();
+    node.shutdown().await;
+
+    let refusal = Arc::new(Mutex::new(Some(("read", ".custody"))));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    let node = builder().disk(disk).start().unwrap();
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.is_ok_and(|it| it.is_some())).await;
+    node.advance_slot(1000).await.unwrap();
+    assert!(!node.custody(root).unwrap().is_empty(), "the supplied block has been dropped");
+    assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
+}
+
+#[tokio::test]
+async fn a_stand_in_hides_no_header_that_was_on_the_disk_before_it() {
+    for is_read_late in [false, true] {
+        let (cluster, chain) = (Cluster::new(2), swell_protocol::ChainId::named("test"));
+        let (bytes, all) = (block(1, 200_000), 0..swell_codec::Layout::of(200_000).unwrap().k());
+        let encoded = swell_codec::encode(bytes.clone()).unwrap();
+        let signed = swell_protocol::Header::sign(&chain, &key(1), 1, encoded.commitment());
+        let stand_in = swell_protocol::Header::stand_in(&chain, &key(0), 1, encoded.commitment());
+        let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+        let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+        // The power goes just after a supply, before the header has been saved again.
+        for header in [signed, stand_in] {
+            let pieces = swell_codec::Pieces::from_iter(all.clone().map(|it| encoded.chunk(it)));
+            store.save(&header, pieces).unwrap();
+        }
+        drop(store);
+        let (node, refusal) =
+            start(&cluster, is_read_late.then_some(("read", "000000000000.custody")));
+        *refusal.lock().unwrap() = None;
+        eventually(async || fault(&node).await.is_none()).await;
+        // A get has the protocol told of all that has been read.
+        node.get(Root::from_bytes([9; 32]), Duration::ZERO).await.ok();
+        assert_eq!(node.header(signed.id().root).await.unwrap(), Some(signed), "{is_read_late}");
+    }
+}
+
+#[tokio::test]
+async fn a_header_that_is_unread_is_not_called_missing() {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).start().unwrap();
+    let root = node.publish(0, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    let (node, refusal) = start(&cluster, Some(("read", ".custody")));
+    assert!(node.header(root).await.expect_err("it says that there is none").is_transient());
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 0)).await;
+}
+
+/// Only `cargo test -p swell-node` can show it, since the lab turns on the same feature of the parser.
+#[tokio::test]
+async fn a_set_with_rates_of_many_digits_is_the_same_set_after_a_restart() {
+    let cluster = Cluster::new(1);
+    let validators = Vec::from_iter((0..100).map(|index| swell_node::Validator {
+        key: key(index).public(),
+        address: None,
+        up_mbps: Some(1000.0 / (index + 1) as f64),
+        ..cluster.validators[0].clone()
+    }));
+    for _ in 0..2 {
+        let node = cluster.builder(0).start().unwrap();
+        node.set_validators(Cluster::set(1000, &validators)).await.unwrap();
+        node.shutdown().await;
+    }
+}

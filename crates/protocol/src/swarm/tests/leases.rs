@@ -329,6 +329,21 @@ fn a_block_that_is_supplied_in_a_height_that_has_stalled_has_ten_minutes_from_th
 }
 
 #[test]
+fn a_second_supply_has_ten_minutes_though_the_longest_retention_in_slots_is_shorter() {
+    for slots_follow_clock in [false, true] {
+        let config = Config { slots_follow_clock, slot_duration: ms(10), ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+        let block = Sample::new(3, 32);
+        supply(&mut node, &block, true);
+        node.run(ms(300_000));
+        supply(&mut node, &block, true);
+        go_on(&mut node, 20_010, 10);
+        node.run(ms(390_000));
+        assert!(is_served(&mut node, &block), "{slots_follow_clock}");
+    }
+}
+
+#[test]
 fn a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases() {
     let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
@@ -683,4 +698,19 @@ fn with_retained_slots_set_a_slot_is_deleted_on_the_chains_word_but_not_on_that_
         go_on(&mut node, kept + 5, SLOT_MS);
         assert!(!is_served(&mut node, &block), "the monotonic clock is a witness");
     }
+}
+
+#[test]
+fn a_supply_does_not_rely_on_a_stand_in_that_the_disk_never_got() {
+    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
+    node.say(PEER, Message::Headers(vec![block.header]));
+    let Supplying::Save(header) = node.swarm().supplying(block.header.commitment, true) else {
+        panic!("it is not saved")
+    };
+    assert_eq!(*header, block.header);
+    // The chain catches up while the disk is at work. The next process will find an expired block.
+    node.handle(Input::Slot(SLOT + 500));
+    node.handle(Input::Supplied(header, set(0..32)));
+    assert!(supply(&mut node, &block, true), "a restart would drop it");
+    assert!(!supply(&mut node, &block, true));
 }
