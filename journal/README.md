@@ -209,6 +209,9 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready1: a rich node of a large network was not cleared to sign](bug-N-ready1-a-rich-node-was-not-cleared-to-sign.md)
 - [N-ready2: a certificate's signer could forget the header, and then vouch](bug-N-ready2-a-signer-forgot-the-header.md)
 - [N-ready3: a false jump emptied the headers that were set aside](bug-N-ready3-a-jump-empties-the-headers-set-aside.md)
+- [N-ready4: a header that was set aside in a false slot never reached the disk](bug-N-ready4-a-header-in-a-false-slot.md)
+- [N-ready5: a liar could end the doubt of a peer that had lost its headers](bug-N-ready5-a-liar-ends-a-doubt.md)
+- [N-ready6: a peer that was behind left out a node's last headers, and vouched](bug-N-ready6-a-peer-that-is-behind.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seek1: a lone asker waits for its neighbours' custody (open)](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)

@@ -12,4 +12,10 @@ A peer that had already lost the file wrote a whole one after the jump, and so f
 
 **Cost.** The file can grow to its 1,024 headers over time. It is no longer written when a header merely grows old. A peer that has lost it stays without one for up to a retention, so another restart in that time leaves it unsure for a few slots again.
 
-**What is left.** If the file is full, which takes 64 signers, the oldest go (`known_issue_n_ready3_…`). Such a peer is one of those that have lost part of their disks, in [W2](bug-W2-signing-twice-after-a-lost-disk.md).
+**A full file** still lost headers, which took 64 signers. With too many recent ones there was no file, and after the jump an empty one. Liars could also push out the passed ones in the false slot.
+Now no header leaves memory for its age, and the file has as many as fit: recent ones first, and of those each signer's newest, then each one's second, and so on. For a signer that has more, it notes the last slot that was left out.
+After a restart the peer is unsure towards that signer alone, and only while that slot is in question. Beyond 4,096 notes the oldest become one for everybody.
+Tests: `a_full_list_loses_no_header_…`, `a_peer_whose_list_has_had_no_room_…` and `liars_that_fill_a_peers_list_…`.
+
+That costs up to 70 kB more in the file, which an earlier build takes for damaged if it has a note. Liars can no longer make a restarted peer unsure of everybody by filling it, unless they are thousands.
+They can crowd out the older of an honest node's recent headers, or with over 1,024 keys its last. That costs it a turn only if it and peers with over a third of the stake all restart within a few slots of that block, which those peers hold under stand-ins.

@@ -47,7 +47,7 @@ pub struct Config {
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,
     /// The last [`Output::SetAside`](crate::Output::SetAside) of an earlier process, if the disk has it.
-    pub set_aside: Option<Vec<crate::Header>>,
+    pub set_aside: Option<crate::Aside>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
     /// Whether the key was made for a new network, and no process has run with it anywhere.

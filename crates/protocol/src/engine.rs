@@ -159,7 +159,7 @@ pub enum Input {
     /// Whether the disk may have retained blocks that could not be read, and so are not yet restored.
     Unread(bool),
     /// What [`Config::set_aside`](crate::Config::set_aside) would have been, had the disk been read then.
-    Aside(Option<Vec<Header>>),
+    Aside(Option<crate::Aside>),
     /// A block of which the disk holds something: at start-up, before any connection, or else as soon
     /// as the disk lets it be read.
     Restored {
@@ -287,7 +287,7 @@ pub enum Output {
     Remember(LinkRates),
     /// Keep these headers on disk, for the next [`Config::set_aside`](crate::Config::set_aside), and sync
     /// them before any later save. With `None`, or if that fails, the earlier ones must not come back.
-    SetAside(Option<Vec<Header>>),
+    SetAside(Option<crate::Aside>),
     /// The verdict on a root, for whichever clients are waiting. It also comes unasked.
     Answer(Root, Answer),
     /// Something to tell the chain.

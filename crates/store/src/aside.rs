@@ -1,14 +1,14 @@
 //! The signed headers of blocks that are kept under stand-ins, so that their signers can be reminded of them.
 //!
 //! The file is one frame, overwritten in place and synced before the next save. If it is intact it has
-//! all of them, so it is deleted if it cannot be written. Without it the node cannot tell whose blocks
+//! all of them or says whose it lacks, so it is deleted if it cannot be written. Without it the node cannot tell whose blocks
 //! its stand-ins are, and says so. A file that could not be read is left as it is, and marked instead.
 
 use std::io;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use swell_protocol::Header;
+use swell_protocol::{Aside, Header};
 
 use crate::disk::{Disk, File};
 use crate::frame::Seal;
@@ -19,7 +19,7 @@ const NAME: &str = "aside";
 const MARK: &str = "aside.partial";
 
 #[derive(Default)]
-pub(crate) struct Aside {
+pub(crate) struct AsideFile {
     state: Mutex<State>,
     /// It is held across a sync, which the other must not be. It says whether this process made the mark.
     writing: Mutex<bool>,
@@ -30,7 +30,7 @@ pub(crate) struct Aside {
 #[derive(Default)]
 struct State {
     /// What has yet to be written.
-    due: Option<Option<Vec<Header>>>,
+    due: Option<Option<Aside>>,
     /// While it is there, what is due lacks the file's headers.
     old: Option<Old>,
 }
@@ -38,12 +38,12 @@ struct State {
 /// A file that could not be read when it was asked for.
 enum Old {
     Unread(String),
-    Read(Option<Vec<Header>>),
+    Read(Option<Aside>),
     Taken,
 }
 
-impl Aside {
-    pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Option<Vec<Header>> {
+impl AsideFile {
+    pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Option<Aside> {
         read(disk, seal, false).unwrap_or_else(|error| {
             locked(&self.state).old = Some(Old::Unread(format!("{NAME}: {error}")));
             None
@@ -69,7 +69,7 @@ impl Aside {
     }
 
     /// What a retry has read, once. The next list must have those headers too.
-    pub fn take(&self) -> Option<Option<Vec<Header>>> {
+    pub fn take(&self) -> Option<Option<Aside>> {
         let old = &mut locked(&self.state).old;
         let Some(Old::Read(headers)) = old.take_if(|it| matches!(it, Old::Read(_))) else {
             return None;
@@ -78,7 +78,7 @@ impl Aside {
         Some(headers)
     }
 
-    pub fn set(&self, headers: Option<Vec<Header>>) {
+    pub fn set(&self, headers: Option<Aside>) {
         let mut state = locked(&self.state);
         state.old.take_if(|it| matches!(it, Old::Taken));
         state.due = Some(headers);
@@ -128,7 +128,7 @@ fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Box<dyn File>>> {
 }
 
 /// A process that `has_marked` the file still has the headers that it lacks.
-fn read(disk: &dyn Disk, seal: &Seal, has_marked: bool) -> io::Result<Option<Vec<Header>>> {
+fn read(disk: &dyn Disk, seal: &Seal, has_marked: bool) -> io::Result<Option<Aside>> {
     if !has_marked && open(disk, MARK)?.is_some() {
         return Ok(None);
     }
@@ -136,14 +136,19 @@ fn read(disk: &dyn Disk, seal: &Seal, has_marked: bool) -> io::Result<Option<Vec
     Ok(seal.read(&*file, NAME, 0)?.and_then(|payload| parse(&payload)))
 }
 
-fn parse(mut rest: &[u8]) -> Option<Vec<Header>> {
-    let mut headers = Vec::new();
+fn parse(mut rest: &[u8]) -> Option<Aside> {
+    let mut aside = Aside::default();
     while let Some((&bytes, after)) = rest.split_first() {
-        let (header, after) = after.split_at_checked(bytes.into())?;
-        headers.push(Header::from_bytes(header).ok()?);
+        let (entry, after) = after.split_at_checked(bytes.into())?;
+        match entry.as_chunks() {
+            (&[name, slot], []) => {
+                aside.dropped.insert(u64::from_le_bytes(name), u64::from_le_bytes(slot));
+            }
+            _ => aside.headers.push(Header::from_bytes(entry).ok()?),
+        }
         rest = after;
     }
-    Some(headers)
+    Some(aside)
 }
 
 fn mark(disk: &dyn Disk, has_marked: &mut bool) -> io::Result<()> {
@@ -152,11 +157,12 @@ fn mark(disk: &dyn Disk, has_marked: &mut bool) -> io::Result<()> {
     disk.sync_names()
 }
 
-fn write(disk: &dyn Disk, seal: &Seal, headers: &[Header]) -> io::Result<()> {
+fn write(disk: &dyn Disk, seal: &Seal, aside: &Aside) -> io::Result<()> {
     let mut payload = Vec::new();
-    for header in headers.iter().map(Header::to_bytes) {
-        payload.push(header.len() as u8);
-        payload.extend(header);
+    let notes = aside.dropped.iter().map(|(a, b)| [a.to_le_bytes(), b.to_le_bytes()].concat());
+    for entry in aside.headers.iter().map(|header| header.to_bytes().to_vec()).chain(notes) {
+        payload.push(entry.len() as u8);
+        payload.extend(entry);
     }
     let file = disk.create(NAME)?;
     file.write_at(0, &seal.frame(NAME, 0, &payload))?;

@@ -38,7 +38,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rustix::io::Errno;
 use swell_codec::{Chunk, Pieces, Root};
 use swell_protocol::{
-    Age, BlockId, ChainId, Header, IndexSet, Input, LinkRates, PublicKey, SecretKey, Slot, ToSave,
+    Age, Aside, BlockId, ChainId, Header, IndexSet, Input, LinkRates, PublicKey, SecretKey, Slot,
+    ToSave,
 };
 
 use ages::Ages;
@@ -205,7 +206,7 @@ pub struct Store {
     guard: Guard,
     epochs: Epochs,
     ages: Mutex<Ages>,
-    aside: aside::Aside,
+    aside: aside::AsideFile,
     seal: Seal,
     health: Mutex<Health>,
     disk: Arc<Gate>,
@@ -595,7 +596,7 @@ impl Store {
 
     /// Takes the headers of [`Output::SetAside`](swell_protocol::Output::SetAside). It never waits: they
     /// are written by the next save, or by [`sync_aside`](Self::sync_aside).
-    pub fn set_aside(&self, headers: Option<Vec<Header>>) {
+    pub fn set_aside(&self, headers: Option<Aside>) {
         self.aside.set(headers);
     }
 
@@ -606,7 +607,7 @@ impl Store {
 
     /// The headers that were last [set aside](Self::set_aside), if they can be read. If the read fails,
     /// that is a fault until a [`retry`](Self::retry) succeeds.
-    pub fn aside(&self) -> Option<Vec<Header>> {
+    pub fn aside(&self) -> Option<Aside> {
         self.aside.read(&*self.disk, &self.seal)
     }
 

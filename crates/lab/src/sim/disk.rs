@@ -130,14 +130,14 @@ impl Disk {
     }
 
     /// A sketch keeps none.
-    pub fn set_aside(&mut self, headers: Option<Vec<Header>>) {
+    pub fn set_aside(&mut self, headers: Option<swell_protocol::Aside>) {
         if let Self::Real(real) = self {
             real.store().set_aside(headers);
             real.store().sync_aside();
         }
     }
 
-    pub fn aside(&self) -> Option<Vec<Header>> {
+    pub fn aside(&self) -> Option<swell_protocol::Aside> {
         let Self::Real(real) = self else { return None };
         real.store().aside()
     }

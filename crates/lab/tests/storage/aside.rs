@@ -15,15 +15,15 @@ fn custody_that_outlasts_a_power_cut_never_has_an_older_list_of_headers() {
         let medium = MemoryDisk::default();
         let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
         let store = open(&disk);
-        store.set_aside(Some(vec![old.header]));
+        store.set_aside(Some(vec![old.header].into()));
         store.sync_aside();
         disk.cut_power_after(changes);
-        store.set_aside(Some(vec![old.header, new.header]));
+        store.set_aside(Some(vec![old.header, new.header].into()));
         is_whole = store.save(&new.header, new.pieces(0..1)).is_ok();
         drop((store, disk));
         let store = open(&medium);
         if !store.inventory().is_empty() {
-            assert_eq!(store.aside(), Some(vec![old.header, new.header]), "{changes}");
+            assert_eq!(store.aside(), Some(vec![old.header, new.header].into()), "{changes}");
         }
     }
     assert!(is_whole);
@@ -39,13 +39,27 @@ fn a_list_that_is_damaged_or_could_not_be_replaced_is_none() {
         store.sync_aside();
         store.aside()
     };
-    assert_eq!([store.aside(), set(Some(vec![])), set(None)], [None, Some(vec![]), None]);
-    assert_eq!(set(Some(vec![block.header])), Some(vec![block.header]));
+    assert_eq!(
+        [store.aside(), set(Some(vec![].into())), set(None)],
+        [None, Some(vec![].into()), None]
+    );
+    assert_eq!(set(Some(vec![block.header].into())), Some(vec![block.header].into()));
     flip_bit(&medium, "aside", 400).unwrap();
-    assert_eq!([store.aside(), set(Some(vec![]))], [None, Some(vec![])]);
+    assert_eq!([store.aside(), set(Some(vec![].into()))], [None, Some(vec![].into())]);
     disk.set_fault(Some(DiskFault::FailedSync));
-    assert_eq!(set(Some(vec![block.header])), None);
+    assert_eq!(set(Some(vec![block.header].into())), None);
     disk.set_fault(None);
     store.save(&block.header, block.pieces(0..1)).unwrap();
-    assert_eq!(store.aside(), Some(vec![block.header]));
+    assert_eq!(store.aside(), Some(vec![block.header].into()));
+}
+
+#[test]
+fn the_longest_list_comes_back_with_its_notes() {
+    let (disk, block) = (MemoryDisk::default(), Block::new(1, 1000));
+    let dropped = (0..4096).map(|name| (name, u64::MAX - name)).collect();
+    let list = Some(swell_protocol::Aside { headers: vec![block.header; 1024], dropped });
+    let store = open(&disk);
+    store.set_aside(list.clone());
+    store.sync_aside();
+    assert!(store.aside() == list);
 }

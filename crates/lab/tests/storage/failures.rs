@@ -178,7 +178,7 @@ impl Promises {
             let slot = block.header.slot;
             self.signed.extend(signs(store, slot, block.root()).then_some(slot));
             store.guard().mend().ok();
-            store.set_aside(Some(vec![block.header]));
+            store.set_aside(Some(vec![block.header].into()));
             for indexes in [0..5, 40..43] {
                 if store.save(&block.header, block.pieces(indexes)).is_ok() {
                     self.saved_at.insert(slot, self.seconds + 1);
@@ -217,7 +217,7 @@ impl Promises {
             );
         }
         let (aside, last_saved) = (store.aside(), self.saved_at.keys().next_back());
-        let is_stale = aside.is_some_and(|headers| Some(&headers[0].slot) < last_saved);
+        let is_stale = aside.is_some_and(|it| Some(&it.headers[0].slot) < last_saved);
         assert!(!is_stale, "the headers that were set aside are older than a save");
         for aged in store.ages() {
             let Input::Aged { block, age, .. } = aged else { unreachable!() };
@@ -657,13 +657,13 @@ fn no_stand_in_is_saved_beside_headers_that_a_restart_would_take_for_all() {
     let (store, block) = (open(&disk), &blocks[3]);
     let stand_in = Header::stand_in(&chain(), &key(), 50, block.header.commitment);
     disk.fail(&[Call::Write], "aside", 0..usize::MAX);
-    store.set_aside(Some(vec![block.header]));
+    store.set_aside(Some(vec![block.header].into()));
     assert!(store.save(&stand_in, block.pieces(0..8)).is_err());
     store.save(&blocks[4].header, blocks[4].pieces(0..8)).unwrap();
     disk.recover();
     store.save(&stand_in, block.pieces(0..8)).unwrap();
     drop(store);
-    assert_eq!(open(&below).aside(), Some(vec![block.header]));
+    assert_eq!(open(&below).aside(), Some(vec![block.header].into()));
 }
 
 #[test]
@@ -675,10 +675,10 @@ fn nor_if_those_headers_are_unread_or_their_deletion_is_not_synced() {
         store.save(&blocks[4].header, blocks[4].pieces(0..8)).unwrap();
         // The file's sync fails, and then the directory's.
         disk.fail(kinds, suffix, 0..if suffix.is_empty() { 2 } else { usize::MAX });
-        store.set_aside(Some(vec![block.header]));
+        store.set_aside(Some(vec![block.header].into()));
         let is_saved = store.save(&stand_in, block.pieces(0..8)).is_ok();
         drop((store, disk));
-        let is_stale = open(&below).aside().is_some_and(|headers| headers != [block.header]);
+        let is_stale = open(&below).aside().is_some_and(|it| it.headers != [block.header]);
         assert!(!(is_saved && is_stale), "{suffix}: a restart takes the old list for all");
     }
 }
@@ -690,7 +690,7 @@ fn headers_that_are_unread_are_a_fault_and_stay_until_a_retry_has_read_them() {
     let store = open(&disk);
     disk.fail(&[Call::Read], "aside", 0..usize::MAX);
     assert_eq!(store.aside(), None);
-    store.set_aside(Some(vec![new]));
+    store.set_aside(Some(vec![new].into()));
     let stand_in = Header::stand_in(&chain(), &key(), 50, new.commitment);
     store.save(&stand_in, blocks[3].pieces(0..8)).unwrap();
     store.retry();
@@ -702,7 +702,7 @@ fn headers_that_are_unread_are_a_fault_and_stay_until_a_retry_has_read_them() {
     store.retry();
     assert!(matches!(store.take_aside(), Some(Input::Aside(Some(read))) if read == old));
     assert!(store.health().is_ok() && !store.has_unread());
-    store.set_aside(Some(vec![old[0], new]));
+    store.set_aside(Some(vec![old.headers[0], new].into()));
     store.sync_aside();
-    assert_eq!(store.aside(), Some(vec![old[0], new]));
+    assert_eq!(store.aside(), Some(vec![old.headers[0], new].into()));
 }

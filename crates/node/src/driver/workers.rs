@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
 use swell_codec::{Commitment, Layout, Pieces};
-use swell_protocol::{Age, BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
+use swell_protocol::{
+    Age, Aside, BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
+};
 use swell_store::Store;
 
 use super::inbox::Mailer;
@@ -272,7 +274,7 @@ impl Workers {
     }
 
     /// If the queue is full, the next save writes them.
-    pub fn set_aside(&mut self, headers: Option<Vec<Header>>) {
+    pub fn set_aside(&mut self, headers: Option<Aside>) {
         self.store.set_aside(headers);
         let store = self.store.clone();
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.sync_aside()));

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
+pub use self::answers::Aside;
 pub(crate) use self::answers::{Answers, UNSURE};
 use self::jury::Jury;
 use self::witnesses::{Witnesses, Word, count_others};

@@ -5,9 +5,9 @@
 //!
 //! A block may be here under a stand-in, because its signed header could not be judged. That header is
 //! kept *aside*, on disk too, for its signer may lose its own disk. So a stand-in with none aside hides
-//! nothing, unless the disk has lost them.
+//! nothing, unless the disk has lost them. No header goes because its slot seems old, since the slot may
+//! have leapt in error. One that goes for lack of room leaves a note, which concerns its signer alone.
 
-use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -41,14 +41,39 @@ const MAX_ASIDE: usize = 16;
 const ASIDE_CHECKS_PER_S: f64 = 100.0;
 /// So many stand-ins are remembered that may hide a header.
 const MAX_HIDING: usize = 64;
-/// The disk takes so many headers of recent slots. If there are more, it says that it lacks some.
+/// The disk takes so many headers, and notes of so many signers whose headers it lacks.
 const MAX_SAVED: usize = 1024;
+const MAX_NOTES: usize = 4096;
+/// A note with this name is about every signer.
+const ANYBODY: u64 = 0;
+
+/// What a node keeps on its disk of the signed headers behind its stand-ins.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Aside {
+    /// Each signer's newest.
+    pub headers: Vec<Header>,
+    /// The last slot of any that were left out, by the first eight bytes of their signer's key. Zero
+    /// stands for every signer.
+    pub dropped: BTreeMap<u64, Slot>,
+}
+
+impl From<Vec<Header>> for Aside {
+    fn from(headers: Vec<Header>) -> Self {
+        Self { headers, dropped: BTreeMap::new() }
+    }
+}
 
 pub(crate) struct Answers {
     /// The links that have had their own headers. They cannot have forgotten those since.
     told_own: BTreeSet<PeerId>,
     /// Signed headers that the catalog could not judge, though it has their blocks under stand-ins.
     aside: BTreeMap<PublicKey, BTreeMap<Slot, Header>>,
+    /// As in [`Aside`], for those that are not even here.
+    dropped: BTreeMap<u64, Slot>,
+    /// Whether either has changed since the disk's list was made.
+    has_changed: bool,
+    /// Headers before this slot are of no use to a peer, unless the slot goes back.
+    oldest: Slot,
     checks: Bucket,
     /// Whether the disk lacked those of the last process.
     has_forgotten: bool,
@@ -57,32 +82,29 @@ pub(crate) struct Answers {
     /// Whether the disk may have blocks that it has not let this node read.
     is_unread: bool,
     /// What the disk was last given.
-    saved: Option<Vec<Header>>,
+    saved: Option<Aside>,
     /// Whether it has been given nothing yet, and may have a list that could not be read.
     may_have_old_list: bool,
 }
 
 impl Answers {
     /// `saved` is what the disk has of [`Output::SetAside`].
-    pub fn new(saved: Option<Vec<Header>>) -> Self {
-        let mut aside = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for &header in saved.iter().flatten() {
-            let kept = aside.entry(header.proposer).or_default();
-            kept.insert(header.slot, header);
-            if kept.len() > MAX_ASIDE {
-                kept.pop_first();
-            }
-        }
-        Self {
+    pub fn new(saved: Option<Aside>) -> Self {
+        let mut answers = Self {
             told_own: BTreeSet::new(),
-            aside,
+            aside: BTreeMap::new(),
+            dropped: BTreeMap::new(),
+            has_changed: true,
+            oldest: 0,
             checks: Bucket::new(ASIDE_CHECKS_PER_S, Duration::from_secs(1)),
-            has_forgotten: saved.is_none(),
+            has_forgotten: true,
             hiding: BTreeSet::new(),
             is_unread: false,
             may_have_old_list: saved.is_none(),
-            saved,
-        }
+            saved: None,
+        };
+        answers.on_read(saved);
+        answers
     }
 
     /// Keeps a header for its signer's sake, who may lose its disk. `is_first` says that it has just
@@ -103,63 +125,64 @@ impl Answers {
         {
             return;
         }
+        self.keep(header);
+    }
+
+    fn keep(&mut self, header: Header) {
         let kept = self.aside.entry(header.proposer).or_default();
-        kept.insert(header.slot, header);
+        kept.entry(header.slot).or_insert(header);
         if kept.len() > MAX_ASIDE {
             kept.pop_first();
         }
+        self.has_changed = true;
     }
 
-    /// Gives the disk the headers of the slots that a witness's asker could yet sign, if those have changed.
+    /// Gives the disk the headers, if they have changed.
     pub fn save(&mut self, cx: &mut Cx, catalog: &Catalog, members: &Membership) {
         if catalog.stand_ins.is_empty() {
             return;
         }
-        let first = first_in_question(members);
-        let recent = self.aside.values().flat_map(|kept| kept.range(first..).map(|(_, it)| *it));
-        let recent = Vec::from_iter(recent.take(MAX_SAVED + 1));
         // A stand-in that seems old counts too, since the slot may have leapt in error.
         let may_lack = (self.has_forgotten && self.is_unread) || self.may_hide(0, catalog);
-        let is_outdated = self.may_have_old_list && !recent.is_empty();
-        let is_whole = recent.len() <= MAX_SAVED && !may_lack;
-        let headers = is_whole.then(|| self.with_passed(recent, first));
-        if headers != self.saved || is_outdated {
+        if !(may_lack || self.has_changed) {
+            return;
+        }
+        self.has_changed = may_lack;
+        let list = if may_lack { None } else { self.list(first_in_question(members)) };
+        if list != self.saved || (self.may_have_old_list && !self.aside.is_empty()) {
             self.may_have_old_list = false;
-            self.saved.clone_from(&headers);
-            cx.output(Output::SetAside(headers));
+            self.saved.clone_from(&list);
+            cx.output(Output::SetAside(list));
         }
     }
 
-    /// Adds each signer's newest that the disk has from before `first`, as far as there is room. The slot may
-    /// have leapt in error, and a restart undoes that.
-    fn with_passed(&self, mut recent: Vec<Header>, first: Slot) -> Vec<Header> {
-        let mut passed = Vec::from_iter(self.saved.iter().flatten().filter(|it| it.slot < first));
-        passed.sort_by_key(|it| (it.proposer, Reverse(it.slot)));
-        let by_signer = passed.chunk_by(|a, b| a.proposer == b.proposer);
-        let mut passed =
-            Vec::from_iter(by_signer.flat_map(|own| own.iter().take(MAX_ASIDE).copied()));
-        passed.sort_by_key(|it| Reverse(it.slot));
-        let room = MAX_SAVED - recent.len();
-        recent.extend(passed.into_iter().take(room));
-        recent.sort_by_key(|it| (it.proposer, it.slot));
-        recent
+    /// Those from `first` on come first, and signers take turns, so that liars mostly crowd out their own.
+    /// There is no list if it would put every signer in doubt for as long as a liar chose.
+    fn list(&self, first: Slot) -> Option<Aside> {
+        let ranked = self.aside.values().flat_map(|kept| kept.values().rev().enumerate());
+        let mut ranked = Vec::from_iter(ranked);
+        ranked.sort_by_key(|&(nth, it)| (it.slot < first, nth, Reverse(it.slot)));
+        let mut dropped = self.dropped.clone();
+        for (_, header) in ranked.drain(MAX_SAVED.min(ranked.len())..) {
+            note(&mut dropped, name_of(&header.proposer), header.slot);
+        }
+        let mut headers = Vec::from_iter(ranked.into_iter().map(|(_, header)| *header));
+        headers.sort_by_key(|it| (it.proposer, it.slot));
+        merge_oldest(&mut dropped)
+            .is_none_or(|last| last < first)
+            .then_some(Aside { headers, dropped })
     }
 
-    /// The disk's list has been read late, and whatever the disk was given meanwhile is not on it.
-    pub fn on_read(&mut self, old: Option<Vec<Header>>) {
-        if old.is_some() {
+    /// The disk's list has been read, and whatever the disk was given meanwhile is not on it.
+    pub fn on_read(&mut self, old: Option<Aside>) {
+        if let Some(Aside { headers, dropped }) = &old {
             self.has_forgotten = false;
             self.hiding.clear();
             self.told_own.clear();
+            headers.iter().for_each(|&header| self.keep(header));
+            dropped.iter().for_each(|(&name, &slot)| note(&mut self.dropped, name, slot));
         }
-        for &header in old.iter().flatten() {
-            let kept = self.aside.entry(header.proposer).or_default();
-            kept.entry(header.slot).or_insert(header);
-            if kept.len() > MAX_ASIDE {
-                kept.pop_first();
-            }
-        }
-        self.saved = old;
+        (self.saved, self.has_changed) = (old, true);
     }
 
     /// What has been read meanwhile may include headers that were asked for.
@@ -177,29 +200,35 @@ impl Answers {
         }
     }
 
-    /// Whether a slot from `first` on has such a stand-in, and no header is kept aside for its root.
+    /// Whether a slot from `first` on has such a stand-in. A header for its root shows nothing, since anybody can sign one.
     fn may_hide(&self, first: Slot, catalog: &Catalog) -> bool {
-        let aside = self.aside.values().flat_map(BTreeMap::values);
-        let aside = LazyCell::new(|| BTreeSet::from_iter(aside.map(|header| header.id().root)));
-        let is_hidden = |id: &BlockId| {
-            catalog.get(*id).is_some_and(|record| record.is_stand_in) && !aside.contains(&id.root)
-        };
+        let is_hidden = |id: &BlockId| catalog.get(*id).is_some_and(|record| record.is_stand_in);
         self.hiding.iter().filter(|id| id.slot >= first).any(is_hidden)
     }
 
-    /// Whether it may have dropped a recent header of this key's, for newer ones.
+    /// Whether it may have dropped a recent header of this key's.
     fn has_dropped(&self, key: &PublicKey, members: &Membership) -> bool {
-        let kept = self.aside.get(key);
-        kept.is_some_and(|kept| kept.range(first_in_question(members)..).count() >= MAX_ASIDE)
+        let (kept, first) = (self.aside.get(key), first_in_question(members));
+        let is_noted = |name| self.dropped.get(name).is_some_and(|&last| last >= first);
+        kept.is_some_and(|kept| kept.range(first..).count() >= MAX_ASIDE)
+            || [name_of(key), ANYBODY].iter().any(is_noted)
     }
 
+    /// Drops what strangers have signed, once its stand-in has gone. They may be validators of the slots
+    /// that a false jump has passed.
     pub fn prune(&mut self, oldest: Slot, catalog: &Catalog, members: &Membership) {
-        self.aside.retain(|key, kept| {
-            let is_validator = is_validator(key, members);
-            let is_of_use = |it: &Header| is_validator || catalog.has_stand_in(it.id().root);
-            kept.retain(|&slot, header| slot >= oldest && is_of_use(header));
-            !kept.is_empty()
-        });
+        self.oldest = oldest;
+        let first = first_in_question(members);
+        for (key, kept) in self.aside.iter_mut().filter(|(key, _)| !is_validator(key, members)) {
+            for (slot, _) in kept.extract_if(.., |_, it| !catalog.has_stand_in(it.id().root)) {
+                self.has_changed = true;
+                if slot < first {
+                    note(&mut self.dropped, name_of(key), slot);
+                }
+            }
+        }
+        self.aside.retain(|_, kept| !kept.is_empty());
+        merge_oldest(&mut self.dropped);
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -217,17 +246,19 @@ impl Answers {
     ) {
         let members = &peers.members;
         let mut headers = lacked(cx, first, known, catalog, members);
+        let last = *members.live_slots().end();
+        let ahead = |key| catalog.signed_by(key, last.saturating_add(1)..=Slot::MAX);
         if let Some(key) = members.key_of(peer).filter(|_| own && self.told_own.insert(peer)) {
-            let last = *members.live_slots().end();
-            let signed = |slots| catalog.signed_by(key, slots);
-            headers.extend(signed(0..=last).rev().take(MAX_OWN).map(by_id));
-            let ahead = signed(last.saturating_add(1)..=Slot::MAX).take(MAX_OWN_AHEAD);
-            let aside = self.aside.get(&key).into_iter().flat_map(BTreeMap::values).copied();
-            headers.extend(ahead.chain(aside).map(by_id));
+            headers.extend(catalog.signed_by(key, 0..=last).rev().take(MAX_OWN).map(by_id));
+            let ahead = ahead(key).take(MAX_OWN_AHEAD);
+            let aside = self.aside.get(&key).into_iter().flat_map(|it| it.range(self.oldest..));
+            headers.extend(ahead.chain(aside.map(|(_, header)| *header)).map(by_id));
         }
-        let has_dropped = || members.key_of(peer).is_some_and(|it| self.has_dropped(&it, members));
+        // It may be this node that is behind, and then the headers that it leaves out are those that matter.
+        let lacks =
+            |key| self.has_dropped(&key, members) || ahead(key).nth(MAX_OWN_AHEAD).is_some();
         let is_unsure = || self.may_hide(first_in_question(members), catalog);
-        if own && (self.is_unread || is_unsure() || has_dropped()) {
+        if own && (self.is_unread || is_unsure() || members.key_of(peer).is_some_and(lacks)) {
             cx.send(peer, Message::Optional(UNSURE, Bytes::new()));
         }
         for batch in Vec::from_iter(headers.into_values()).chunks(Message::MAX_BATCH) {
@@ -241,6 +272,24 @@ impl Answers {
         assert!(self.told_own.iter().all(|&peer| peers.links.get(peer).is_some()));
         assert!(self.aside.values().all(|kept| kept.len() <= MAX_ASIDE));
     }
+}
+
+/// Nobody can find a key with another's name.
+fn name_of(key: &PublicKey) -> u64 {
+    u64::from_le_bytes(key.0.as_chunks().0[0]).max(ANYBODY + 1)
+}
+
+fn note(dropped: &mut BTreeMap<u64, Slot>, name: u64, slot: Slot) {
+    dropped.entry(name).and_modify(|last| *last = slot.max(*last)).or_insert(slot);
+}
+
+/// If there are too many notes, makes one of the oldest, and gives the last slot of those.
+fn merge_oldest(dropped: &mut BTreeMap<u64, Slot>) -> Option<Slot> {
+    let excess = dropped.len().checked_sub(MAX_NOTES + 1)?;
+    let last = *Vec::from_iter(dropped.values().copied()).select_nth_unstable(excess + 1).1;
+    dropped.retain(|_, slot| *slot > last);
+    note(dropped, ANYBODY, last);
+    Some(last)
 }
 
 fn is_validator(key: &PublicKey, members: &Membership) -> bool {
@@ -299,4 +348,21 @@ fn lacked(
         headers.insert(header.id(), header);
     }
     headers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn notes_stay_few_and_cover_every_slot_that_was_noted() {
+        let (mut dropped, slot_of) = (BTreeMap::new(), |name: u64| name * 7919 % 5003);
+        for name in 1..5000 {
+            note(&mut dropped, name, slot_of(name));
+            merge_oldest(&mut dropped);
+            assert!(dropped.len() <= MAX_NOTES);
+        }
+        let last = |name| dropped.get(&name).copied().unwrap_or(dropped[&ANYBODY]);
+        assert!((1..5000).all(|name| last(name) >= slot_of(name)) && last(ANYBODY) < 1000);
+    }
 }

@@ -365,7 +365,7 @@ fn a_header_that_was_set_aside_outlasts_a_false_jump_and_the_restart_that_undoes
         let [mut peer, _] = with_stand_in(vec![signed]);
         let seen = peer.during(ms(2000), |peer| peer.handle(Input::Slot(MY_SLOT + jump)));
         let written = pick!(seen.outputs, Output::SetAside(it) => it.clone()).pop();
-        let set_aside = written.unwrap_or(Some(vec![signed]));
+        let set_aside = written.unwrap_or(Some(vec![signed].into()));
         let mut again = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT);
         let header = Box::new(stand_in_of(ME.0, signed));
         again.handle(Input::Restored { header, chunks: set(0..32) });
@@ -390,7 +390,7 @@ fn outlasts_a_jump(size: u32, liars: u32) -> bool {
     peer.run(ms(100));
     let written = pick!(peer.seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
     // With no list at all, the next start is unsure.
-    written.is_none_or(|it| it.contains(&signed))
+    written.is_none_or(|it| it.headers.contains(&signed))
 }
 
 #[test]
@@ -409,13 +409,91 @@ fn headers_of_liars_push_no_other_off_the_disk_in_a_false_jump() {
     peer.handle(Input::Slot(MY_SLOT + 50));
     peer.run(ms(100));
     let written = pick!(peer.seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
-    assert!(written.unwrap().contains(&signed));
+    assert!(written.unwrap().headers.contains(&signed));
 }
 
 #[test]
-#[should_panic(expected = "the list passes for whole")]
-fn known_issue_n_ready3_a_full_list_loses_a_header_in_a_false_jump() {
+fn a_full_list_loses_no_header_in_a_false_jump() {
     assert!(outlasts_a_jump(250, 80), "the list passes for whole");
+}
+
+/// The same peer after a restart in the right slot, with a stand-in for this header's block.
+fn restarted(peer: &Scripted, size: u32, signed: Header) -> Scripted {
+    let set_aside = pick!(peer.seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+    let mut again = Scripted::with(Config { set_aside, ..told() }, named(size), MY_SLOT);
+    let header = Box::new(stand_in_of(ME.0, signed));
+    again.handle(Input::Restored { header, chunks: set(0..32) });
+    again.settled()
+}
+
+fn is_unsure_of(peer: &mut Scripted, asker: PeerId) -> bool {
+    let sync = Message::Sync { first: 0, known: set(0..256), own: true };
+    let said = peer.during(ms(2000), |peer| peer.say(asker, sync)).messages(asker);
+    said.iter().any(|it| matches!(it, Message::Optional(crate::catalog::UNSURE, _)))
+}
+
+/// A peer among 250 that has seen so many headers of the proposer's. In `slot`, 80 liars then each show it 15.
+fn crowded(own: u64, slot: Slot) -> (Scripted, Header) {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let mut peer = Scripted::with(told(), named(250), MY_SLOT).settled();
+    let show = |peer: &mut Scripted, signer, slots: std::ops::Range<Slot>| {
+        for slot in slots {
+            let header = Header::sign(&told().chain, &key(signer), slot, signed.commitment);
+            peer.say(signer, Message::Headers(vec![header]));
+            peer.run(ms(100));
+        }
+    };
+    peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+    show(&mut peer, PROPOSER, MY_SLOT..MY_SLOT + own);
+    peer.handle(Input::Slot(slot));
+    (2..82).for_each(|liar| show(&mut peer, PeerId(liar), slot + 1..slot + 16));
+    (peer, signed)
+}
+
+#[test]
+fn a_peer_whose_list_has_had_no_room_for_a_header_is_unsure_of_its_signer_alone() {
+    for (own, slot) in [(15, MY_SLOT), (1, MY_SLOT + 50)] {
+        let (peer, signed) = crowded(own, slot);
+        let mut again = restarted(&peer, 250, signed);
+        assert!(is_unsure_of(&mut again, PROPOSER), "it vouches");
+        assert!(!is_unsure_of(&mut again, PeerId(100)));
+        again.handle(Input::Slot(MY_SLOT + 8));
+        assert!(!is_unsure_of(&mut again, PROPOSER));
+    }
+}
+
+#[test]
+fn liars_that_fill_a_peers_list_put_no_honest_node_in_doubt() {
+    let (peer, signed) = crowded(1, MY_SLOT);
+    let mut again = restarted(&peer, 250, signed);
+    assert_eq!(reminds_of(&mut again), [signed]);
+    assert!(![PROPOSER, PeerId(100)].iter().any(|&asker| is_unsure_of(&mut again, asker)));
+}
+
+#[test]
+fn a_header_that_comes_in_a_false_slot_or_just_before_it_outlasts_the_restart() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    for (before, after) in [(1_000_000, 1_000_000), (50, 50), (0, 50)] {
+        let mut peer = Scripted::with(told(), named(4), MY_SLOT).settled();
+        peer.handle(Input::Slot(MY_SLOT + before));
+        peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+        let first = (before == 0).then(|| stand_in_of(2, signed));
+        peer.say(PeerId(2), Message::Headers(first.into_iter().chain([signed]).collect()));
+        peer.handle(Input::Slot(MY_SLOT + after));
+        peer.run(ms(500));
+        assert_eq!(reminds_of(&mut restarted(&peer, 4, signed)), [signed], "{before}");
+    }
+}
+
+#[test]
+fn a_liars_header_for_the_same_bytes_does_not_end_the_doubt_of_a_peer_that_has_lost_its_list() {
+    let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let mut peer = restarted(&Scripted::with(told(), named(4), MY_SLOT), 4, signed);
+    let liars = Header::sign(&told().chain, &key(PeerId(2)), MY_SLOT, signed.commitment);
+    peer.say(PeerId(2), Message::Headers(vec![liars]));
+    peer.run(ms(500));
+    assert!(is_unsure_of(&mut restarted(&peer, 4, signed), PROPOSER), "its disk has forgotten");
+    assert!(is_unsure_of(&mut peer, PROPOSER));
 }
 
 #[test]
@@ -443,6 +521,21 @@ fn a_peer_that_has_dropped_some_of_a_nodes_headers_does_not_clear_it_to_sign() {
         peer.say(PeerId(2), Message::Headers(vec![again(round)]));
     }
     assert_eq!(turn_among(&mut peer), CATCHING_UP);
+}
+
+/// Its clock is behind, or it has yet to be told the slot.
+#[test]
+fn a_peer_that_has_more_of_a_nodes_headers_ahead_than_it_tells_does_not_clear_it_to_sign() {
+    for (count, is_unsure) in [(7, false), (8, true)] {
+        let mut peer = Scripted::with(told(), named(4), MY_SLOT);
+        for slot in (1..=count).map(|nth| MY_SLOT + 1000 + 4 * nth) {
+            let header = Box::new(header_by(PROPOSER, slot, 9, 0));
+            peer.handle(Input::Restored { header, chunks: set(0..32) });
+        }
+        let mut peer = peer.settled();
+        assert_eq!(reminds_of(&mut peer).len(), 7);
+        assert_eq!(is_unsure_of(&mut peer, PROPOSER), is_unsure);
+    }
 }
 
 #[test]
@@ -850,7 +943,7 @@ fn a_list_of_headers_that_is_read_late_ends_the_doubt_and_reminds_their_signers(
     peer.handle(Input::Restored { header: stand_in_of(0, signed).into(), chunks: set(0..32) });
     let mut peer = peer.settled();
     assert_eq!(turn_among(&mut peer), CATCHING_UP);
-    peer.handle(Input::Aside(Some(vec![signed])));
+    peer.handle(Input::Aside(Some(vec![signed].into())));
     assert_eq!(reminds_of(&mut peer), [signed]);
     assert_eq!(turn_among(&mut peer), Ok(()));
 }
