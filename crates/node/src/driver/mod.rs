@@ -108,10 +108,12 @@ impl Driver {
             }
         }
         self.transport.close_all(self.clock.now());
-        let store = Arc::downgrade(self.workers.store());
+        let mut store = self.workers.store().clone();
         let refusal = self.refusal.take();
         drop((inbox, self));
-        while store.strong_count() > 0 {
+        // It is dropped here, since a count of zero would not show that its lock has gone.
+        while let Err(shared) = Arc::try_unwrap(store) {
+            store = shared;
             std::thread::sleep(STOP_POLL);
         }
         refusal.map_or(Ok(()), Err)

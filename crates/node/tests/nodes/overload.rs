@@ -22,6 +22,7 @@ struct Controls {
     hanging_reads: AtomicUsize,
     syncs_hang: AtomicBool,
     hanging_syncs: AtomicUsize,
+    lock_lingers: AtomicBool,
     /// How many saves the protocol has asked for.
     saves: AtomicUsize,
     /// Each root that the protocol was told to fetch, and for how long.
@@ -82,7 +83,8 @@ impl Engine for Controlled<Swarm> {
 
 impl Disk for Controlled<Directory> {
     fn lock(&self) -> io::Result<Lock> {
-        self.0.lock()
+        let lock = self.0.lock()?;
+        Ok(if self.1.lock_lingers.load(SeqCst) { Box::new(Lingering(lock)) } else { lock })
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -433,4 +435,33 @@ async fn the_time_that_a_supplied_block_waits_for_the_disk_is_not_taken_from_its
     node.unwrap().shutdown().await;
     let (_, age) = *controls.ages.lock().unwrap().iter().find(|it| it.0 == root).unwrap();
     assert!(age < kept_for + Duration::from_secs(1), "{age:?} old after {kept_for:?}");
+}
+
+/// A lock that takes its time to go.
+#[derive(Debug)]
+struct Lingering<T>(T);
+
+impl<T> Drop for Lingering<T> {
+    fn drop(&mut self) {
+        std::thread::sleep(Duration::from_millis(300));
+    }
+}
+
+#[tokio::test]
+async fn the_directory_is_free_after_a_shutdown_though_a_worker_was_the_last_to_use_it() {
+    let (cluster, controls) = (Cluster::new(1), Arc::<Controls>::default());
+    let _release = Release(controls.clone());
+    controls.lock_lingers.store(true, SeqCst);
+    let disk = Controlled(Directory::new(cluster.data_dir(0)).unwrap(), controls.clone());
+    let node = cluster.builder(0).disk(Arc::new(disk)).start().unwrap();
+    controls.syncs_hang.store(true, SeqCst);
+    let release = async {
+        eventually(async || controls.hanging_syncs.load(SeqCst) > 0).await;
+        tokio::join!(node.shutdown(), async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            controls.syncs_hang.store(false, SeqCst);
+        });
+        cluster.builder(0).start().map(drop)
+    };
+    tokio::join!(node.supply(block(1, 1000)), release).1.unwrap();
 }
