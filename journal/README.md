@@ -187,6 +187,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody9: a supplied block's wait for the disk was taken from its lease](bug-N-custody9-a-wait-for-the-disk-ages-a-supply.md)
 - [N-custody10: a set that was given after a false jump deleted those that a restart needs](bug-N-custody10-a-jump-loses-validator-sets.md)
 - [N-custody11: a start in a false slot deleted what a jump keeps](bug-N-custody11-a-start-in-a-false-slot.md)
+- [N-custody12: a supplied block that was read late lost its lease](bug-N-custody12-a-late-read-loses-a-lease.md)
 - [N-custody13: `shutdown` could return while the directory was still locked](bug-N-custody13-shutdown-leaves-the-lock.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)

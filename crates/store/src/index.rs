@@ -308,9 +308,7 @@ impl Index {
                 time: a.time.min(b.time),
                 heights: a.heights.min(b.heights),
             })?;
-            let has_other_header =
-                entries.iter().any(|it| it.batch.header != entries[0].batch.header);
-            Some(Input::Aged { block, age, has_other_header })
+            Some(Input::Aged { block, age, has_other_header: has_other_header(entries) })
         };
         self.blocks.iter().filter_map(aged).collect()
     }
@@ -437,7 +435,12 @@ fn held(entries: &[Entry]) -> Option<Held> {
     let unsynced = union(entries.iter().filter(|entry| !entry.is_synced).map(Entry::claimed));
     // A batch with no chunks was saved to put the proposer's header in a stand-in's place.
     let named = entries.iter().rfind(|entry| entry.batch.chunks.is_empty()).or(entries.first())?;
-    Some(Held { header: named.batch.header, chunks, unsynced })
+    let has_other_header = has_other_header(entries);
+    Some(Held { header: named.batch.header, chunks, unsynced, has_other_header })
+}
+
+fn has_other_header(entries: &[Entry]) -> bool {
+    entries.iter().any(|it| it.batch.header != entries[0].batch.header)
 }
 
 fn union(sets: impl Iterator<Item = IndexSet>) -> IndexSet {

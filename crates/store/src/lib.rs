@@ -157,6 +157,8 @@ pub struct Held {
     pub chunks: IndexSet,
     /// Chunks in a file that could not be synced. They may be served, and must not be signed for.
     pub unsynced: IndexSet,
+    /// Whether some were saved under another header, which was a stand-in if this one is not.
+    pub has_other_header: bool,
 }
 
 impl Held {

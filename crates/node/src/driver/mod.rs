@@ -152,7 +152,11 @@ impl Driver {
             self.handle(Input::Lost(block, chunks));
         }
         for held in self.workers.store().take_found() {
-            held.into_inputs().for_each(|input| self.handle(input));
+            // It has no age, but a stand-in's lease holds for it all the same.
+            let (block, has_other_header) = (held.header.id(), held.has_other_header);
+            let aged = Input::Aged { block, age: Default::default(), has_other_header };
+            let inputs = held.into_inputs().chain(has_other_header.then_some(aged));
+            inputs.for_each(|input| self.handle(input));
         }
         if let Some(input) = self.workers.store().take_aside() {
             self.handle(input);

@@ -441,3 +441,31 @@ async fn no_event_calls_a_block_missing_whose_chunks_are_unread() {
     let first = crate::common::next_named(&mut events, "missing").await;
     assert!(matches!(first, swell_node::Event::Missing { root, .. } if root == other), "{first:?}");
 }
+
+/// Starts node 0 with a retention of 100 slots, on a disk that cannot read these files for now.
+fn start_counting(cluster: &Cluster, slot: Slot, unread: Option<&'static str>) -> (Node, Refusal) {
+    let refusal = Arc::new(Mutex::new(unread.map(|suffix| ("read", suffix))));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    (cluster.builder(0).retained_slots(100).slot(slot).disk(disk).start().unwrap(), refusal)
+}
+
+#[tokio::test]
+async fn a_supplied_block_that_shares_its_slot_with_a_signed_one_keeps_its_lease_when_read_late() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 1000));
+    let (node, _) = start_counting(&cluster, 10, None);
+    let root = node.publish(10, bytes.clone()).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    // The chain is in slot 5,000, and has yet to say so.
+    let (node, _) = start_counting(&cluster, 10, None);
+    node.supply(bytes).await.unwrap();
+    node.shutdown().await;
+
+    let (node, refusal) = start_counting(&cluster, 10, Some(".custody"));
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
+        .await;
+    node.advance_slot(5001).await.unwrap();
+    assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied one slot ago");
+}
