@@ -433,8 +433,7 @@ impl Builder {
         let now = clock.now();
         let outliving =
             crate::driver::Outliving::new(now.time, config.slot_duration, calendar.retained());
-        let has_no_leases = timetable.is_none() && config.retained_slots.is_some();
-        let slots = if has_no_leases { calendar.retained() as u32 } else { 0 };
+        let slots = if timetable.is_none() { calendar.retained() as u32 } else { 0 };
         let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
         // The slot that a start is given may be as false as one that is told later.
         jumps.on_step(now.time, if has_run { newest } else { slot }, slot);

@@ -4,7 +4,7 @@
 //! rehearsed on a machine too small for it, or with validators that disagree about the time.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use swell_protocol::{Slot, Time};
@@ -15,6 +15,7 @@ pub struct Clock {
     origin: Instant,
     stretch: f64,
     skew_ms: Arc<AtomicI64>,
+    skipped_ms: Arc<AtomicU64>,
 }
 
 impl Default for Clock {
@@ -27,12 +28,23 @@ impl Clock {
     /// A clock on which timers and slots take `stretch` times as long. Genesis stays where it is on
     /// the wall clock, and clients' timeouts stay real.
     pub fn stretched(stretch: f64) -> Self {
-        Self { origin: Instant::now(), stretch, skew_ms: Arc::default() }
+        Self {
+            origin: Instant::now(),
+            stretch,
+            skew_ms: Arc::default(),
+            skipped_ms: Arc::default(),
+        }
     }
 
     /// Puts the wall clock this far ahead, or behind. A running node notices within a second.
     pub fn set_skew_ms(&self, skew_ms: i64) {
         self.skew_ms.store(skew_ms, Ordering::Relaxed);
+    }
+
+    /// Lets this much real time pass at once, on both clocks. It is for tests of a node with no links.
+    #[doc(hidden)]
+    pub fn skip_ms(&self, ms: u64) {
+        self.skipped_ms.fetch_add(ms, Ordering::Relaxed);
     }
 
     pub(crate) fn now(&self) -> Now {
@@ -42,7 +54,8 @@ impl Clock {
 
     /// The protocol's time at a real instant.
     pub(crate) fn time_at(&self, instant: Instant) -> Time {
-        let real = instant.saturating_duration_since(self.origin);
+        let skipped = Duration::from_millis(self.skipped_ms.load(Ordering::Relaxed));
+        let real = instant.saturating_duration_since(self.origin) + skipped;
         Time::from_nanos((real.as_nanos() as f64 / self.stretch) as u64)
     }
 
@@ -61,7 +74,8 @@ impl Clock {
     }
 
     fn unix_ms(&self) -> u64 {
-        unix_ms().saturating_add_signed(self.skew_ms.load(Ordering::Relaxed))
+        let now_ms = unix_ms() + self.skipped_ms.load(Ordering::Relaxed);
+        now_ms.saturating_add_signed(self.skew_ms.load(Ordering::Relaxed))
     }
 }
 

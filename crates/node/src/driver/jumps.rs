@@ -1,7 +1,7 @@
 //! What stays on the disk after a chain has jumped.
 //!
-//! A chain that tells the slots and has set the retention is taken at its word: what a jump passes is
-//! expired at once. But one wrong call must not destroy it. So its files stay for a retention's time,
+//! A chain that tells the slots is taken at its word: what a jump passes is expired at once, unless it
+//! has a lease left. But one wrong call must not destroy it. So its files stay for a retention's time,
 //! and a restart in the right slot finds them again.
 
 use std::collections::VecDeque;
@@ -17,7 +17,7 @@ const WINDOW_PART: u32 = 8;
 
 pub struct Jumps {
     calendar: Calendar,
-    /// It is zero where leases keep the blocks.
+    /// It is zero with a clock, where a lease outlasts its block's slot.
     span: Duration,
     /// When the chain jumped, and the slots that it had retained or then passed.
     jumps: VecDeque<(Time, RangeInclusive<Slot>)>,

@@ -201,6 +201,23 @@ async fn a_restart_undoes_one_slot_that_was_told_far_ahead() {
 }
 
 #[tokio::test]
+async fn a_restart_undoes_a_jump_by_default_too_though_a_slow_chain_has_outlasted_the_lease() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let start = || cluster.builder(0).clock(clock.clone()).start().unwrap();
+    let node = start();
+    let root = node.publish(0, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    clock.skip_ms(3_600_000);
+    for slot in [20, 1_000_000] {
+        node.advance_slot(slot).await.unwrap();
+    }
+    node.shutdown().await;
+    let node = start();
+    node.advance_slot(21).await.unwrap();
+    assert!(!node.custody(root).unwrap().is_empty(), "it is 21 slots old");
+}
+
+#[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
