@@ -11,4 +11,4 @@ A later start in the right slot found no custody, and went by the set of slot 0.
 
 **Cost.** Such a node that was down for over a quarter of the retention keeps its expired files for a retention's time and an eighth, as one does that catches up by a jump.
 
-Once the node has saved a signed block of the new slot, a restart in that slot takes it for the true one.
+Once the node had saved a signed block of the new slot, a restart took it for the true one: see [N-custody15](bug-N-custody15-a-block-of-a-false-slot.md).

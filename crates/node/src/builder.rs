@@ -219,7 +219,8 @@ impl Builder {
     }
 
     /// The slot that is under way, on a chain that advances slots itself. Without it, the node takes
-    /// the slot of the newest block on its disk until it is [told](Node::advance_slot).
+    /// the slot of the newest block on its disk, or of the last before a recent jump, until it is
+    /// [told](Node::advance_slot).
     pub fn slot(mut self, slot: Slot) -> Self {
         self.slot = Some(slot);
         self
@@ -391,8 +392,10 @@ impl Builder {
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
         // The newest block may have come before its slot, by the leeway at most.
         // A stand-in's slot may be one that the chain was wrong about.
-        let newest = held.iter().rfind(|held| !held.header.is_stand_in(&config.chain));
-        let newest = newest.map_or(0, |held| held.header.slot);
+        let signed = held.iter().rev().filter(|held| !held.header.is_stand_in(&config.chain));
+        let last_found = signed.clone().next().map_or(0, |held| held.header.slot);
+        let last_found = if store.is_incomplete() { MAX_SLOT } else { last_found };
+        let newest = crate::driver::Jumps::last_sure(calendar, signed.map(|held| held.header.slot));
         let chain_slot = given_slot.max(*calendar.live(newest).start());
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
@@ -435,6 +438,7 @@ impl Builder {
             crate::driver::Outliving::new(now.time, config.slot_duration, calendar.retained());
         let slots = if timetable.is_none() { calendar.retained() as u32 } else { 0 };
         let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
+        jumps.last_found = last_found;
         // The slot that a start is given may be as false as one that is told later.
         jumps.on_step(now.time, if has_run { newest } else { slot }, slot);
         let first = epochs[0].clone();

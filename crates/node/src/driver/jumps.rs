@@ -19,13 +19,30 @@ pub struct Jumps {
     calendar: Calendar,
     /// It is zero with a clock, where a lease outlasts its block's slot.
     span: Duration,
+    /// The last slot that may have had a block on the disk at the start. The first slot is a guess, and may be earlier.
+    pub last_found: Slot,
     /// When the chain jumped, and the slots that it had retained or then passed.
     jumps: VecDeque<(Time, RangeInclusive<Slot>)>,
 }
 
 impl Jumps {
     pub fn new(calendar: Calendar, span: Duration) -> Self {
-        Self { calendar, span, jumps: VecDeque::new() }
+        Self { calendar, span, last_found: 0, jumps: VecDeque::new() }
+    }
+
+    /// The slot that a start can go by, given those of the signed blocks on the disk, newest first. Blocks are
+    /// signed for false slots too, so it is the last before any jump that a restart may yet have to undo.
+    /// Only two retentions are looked through, or a node that keeps restarting would delete nothing.
+    pub fn last_sure(calendar: Calendar, mut slots: impl Iterator<Item = Slot>) -> Slot {
+        let (longest, mut left) = (calendar.retained() / JUMP_PART, 2 * calendar.retained());
+        let mut later = slots.next().unwrap_or(0);
+        let mut sure = later;
+        for slot in slots {
+            let step = calendar.distance(slot, std::mem::replace(&mut later, slot));
+            let Some(rest) = left.checked_sub(step.min(longest)) else { break };
+            (left, sure) = (rest, if step > longest { slot } else { sure });
+        }
+        sure
     }
 
     pub fn on_step(&mut self, now: Time, from: Slot, to: Slot) {
@@ -33,7 +50,7 @@ impl Jumps {
             return;
         }
         // Slots between the two may have blocks as well: `from` is a guess if the disk was unread at the start.
-        let passed = self.calendar.oldest(to).saturating_sub(1);
+        let passed = self.calendar.oldest(to).saturating_sub(1).max(self.last_found.min(to));
         let (first, last) =
             (self.calendar.oldest(from), passed.max(*self.calendar.live(from).end()));
         match self.jumps.back_mut() {

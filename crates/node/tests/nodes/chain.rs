@@ -217,6 +217,53 @@ async fn a_restart_undoes_a_jump_by_default_too_though_a_slow_chain_has_outlaste
     assert!(!node.custody(root).unwrap().is_empty(), "it is 21 slots old");
 }
 
+/// Whether the block of slot 140 is there in the last of these runs. Each is told its slots, and signs a
+/// block in each.
+async fn outlasts(runs: &[&[u64]]) -> bool {
+    let (cluster, mut roots, mut is_there) = (Cluster::new(1), Vec::new(), false);
+    for slots in [&[140][..]].iter().chain(runs) {
+        let node = cluster.builder(0).retained_slots(100).start().unwrap();
+        for &slot in *slots {
+            node.advance_slot(slot).await.unwrap();
+            let Ok(publication) = node.publish(slot, slot.to_le_bytes().to_vec()).await else {
+                return false;
+            };
+            eventually(async || !node.custody(publication.root()).unwrap().is_empty()).await;
+            roots.push(publication.root());
+        }
+        is_there = !node.custody(roots[0]).unwrap().is_empty();
+        node.shutdown().await;
+    }
+    is_there
+}
+
+#[tokio::test]
+async fn a_restart_undoes_a_jump_though_blocks_were_signed_for_the_false_slots() {
+    assert!(outlasts(&[&[1_000_000], &[141]]).await);
+    assert!(outlasts(&[&[1_000_000, 1_000_020], &[1_000_021], &[141, 142], &[143]]).await);
+    assert!(outlasts(&[&[500, 1_000_000], &[141]]).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the jump stands")]
+async fn known_issue_n_custody15_blocks_of_two_retentions_of_false_slots_make_a_jump_final() {
+    let slots = Vec::from_iter((1_000_000..1_000_240).step_by(20).chain([141]));
+    assert!(outlasts(&Vec::from_iter(slots.chunks(1))).await, "the jump stands");
+}
+
+#[tokio::test]
+async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
+    let cluster = Cluster::new(1);
+    for slot in [0].into_iter().chain((1000..1260).step_by(20)) {
+        let node = cluster.builder(0).retained_slots(100).start().unwrap();
+        node.advance_slot(slot).await.unwrap();
+        let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        node.shutdown().await;
+    }
+    assert!(!cluster.data_dir(0).join("000000000000.custody").exists());
+}
+
 #[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);

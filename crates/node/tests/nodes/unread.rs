@@ -469,3 +469,23 @@ async fn a_supplied_block_that_shares_its_slot_with_a_signed_one_keeps_its_lease
     node.advance_slot(5001).await.unwrap();
     assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied one slot ago");
 }
+
+#[tokio::test]
+async fn a_false_jump_from_a_guessed_slot_keeps_the_blocks_that_its_next_steps_expire() {
+    let cluster = Cluster::new(1);
+    let (node, _) = start_counting(&cluster, 140, None);
+    let root = node.publish(140, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+
+    let (node, refusal) = start_counting(&cluster, 0, Some(".custody"));
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
+        .await;
+    for slot in [240, 250] {
+        node.advance_slot(slot).await.unwrap();
+    }
+    node.shutdown().await;
+    let (node, _) = start_counting(&cluster, 150, None);
+    assert!(!node.custody(root).unwrap().is_empty(), "it is ten slots old");
+}
