@@ -42,7 +42,9 @@ pub struct AddressBook {
     expired: usize,
     /// What each of them was made from.
     sets: Vec<(Arc<ValidatorSet>, EpochPrint)>,
-    /// How many of them were given to the running node.
+    /// The last sets before those, while a restart may undo the jump that has passed them.
+    pub passed: Vec<Arc<ValidatorSet>>,
+    /// How many of the epochs were given to the running node.
     given: usize,
     /// The keys of every set since the start.
     keys: HashSet<PublicKey>,
@@ -92,6 +94,7 @@ impl AddressBook {
             given: 0,
             keys: keys_of(&first).collect(),
             sets: vec![(Arc::new(first), print)],
+            passed: Vec::new(),
             movers,
             names,
             numeric: HashSet::new(),
@@ -169,11 +172,13 @@ impl AddressBook {
         std::mem::replace(&mut self.expired, expired) != expired
     }
 
-    /// Forgets those epochs for good.
-    pub fn prune(&mut self, oldest: Slot) {
+    /// Forgets those epochs for good. If a restart `may_undo` that, the disk may yet need their sets.
+    pub fn prune(&mut self, oldest: Slot, may_undo: bool) {
         let over = self.over_by(oldest);
         self.epochs.drain(..over);
-        self.sets.drain(..over);
+        self.passed.extend(self.sets.drain(..over).map(|(set, _)| set));
+        let most = if may_undo { MAX_GIVEN_EPOCHS } else { 0 };
+        self.passed.drain(..self.passed.len().saturating_sub(most));
         self.given = self.given.min(self.epochs.len());
         self.expired = self.expired.saturating_sub(over);
     }

@@ -28,6 +28,8 @@ pub struct KeptSets {
     waiting: Result<VecDeque<Waiting>, String>,
     /// The first slots of those that the node has gone on without.
     skipped: BTreeSet<Slot>,
+    /// Those of them that were only unread. Their files must stay, since the slot may be false.
+    pub outlived: BTreeSet<Slot>,
 }
 
 /// A set's first slot, and its file. That has no set if an earlier process went on without it.
@@ -53,7 +55,7 @@ impl KeptSets {
         };
         let waiting = store.epochs().after(newest).map_err(|error| error.to_string());
         let waiting = waiting.map(|sets| sets.into_iter().map(usable).collect());
-        Self { terms, after, waiting, skipped: BTreeSet::new() }
+        Self { terms, after, waiting, skipped: BTreeSet::new(), outlived: BTreeSet::new() }
     }
 
     /// Takes what a later reading has found.
@@ -75,6 +77,10 @@ impl KeptSets {
             }
             match waiting.pop_front() {
                 Some((_, Kept::Intact(Some(set)))) => sets.push(set),
+                Some((slot, Kept::Unread(_))) => {
+                    self.skipped.insert(slot);
+                    self.outlived.insert(slot);
+                }
                 other => self.skipped.extend(other.map(|(slot, _)| slot)),
             }
         }

@@ -312,7 +312,9 @@ impl Host for Driver {
                     self.addresses.brief(&mut self.transport);
                 }
             }
-            Output::Prune(before) => self.addresses.prune(before),
+            Output::Prune(before) => {
+                self.addresses.prune(before, self.jumps.first_kept(self.now.time).is_some())
+            }
             Output::Delete { before, spared } => {
                 self.workers.delete(before, spared, self.jumps.kept(self.now.time))
             }

@@ -24,25 +24,31 @@ impl Node {
         let permit = permit(&self.0.jobs.saving_epoch).await;
         let (given, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
         let give = move |driver: &mut Driver| {
-            Ok::<_, Error>((driver.set_validators(set)?, driver.jumps.first_kept(driver.now.time)))
+            let (sets, now) = (driver.set_validators(set)?, driver.now.time);
+            let (outlived, earlier) =
+                (driver.kept.outlived.clone(), driver.addresses.passed.clone());
+            Ok::<_, Error>((sets, driver.jumps.first_kept(now), outlived, earlier))
         };
-        let ((sets, after), passed) = self.ask(give).await??;
+        let ((sets, after), passed, outlived, earlier) = self.ask(give).await??;
         if is_computed {
             return Ok(());
         }
         // An earlier call may have failed or been cancelled, and this set is of no use without its.
         let keep = move |store: &Store| {
             let (epochs, oldest) = (store.epochs(), sets[0].first_slot);
+            // A restart that undoes a jump needs the sets of the slots that were passed.
+            let first_kept = passed.map_or(Ok(oldest), |slot| epochs.begun_by(slot))?.min(oldest);
+            let earlier = earlier.into_iter().filter(|set| set.first_slot >= first_kept);
+            let sets = Vec::from_iter(earlier.chain(sets));
             let slots = Vec::from_iter(sets.iter().map(|set| set.first_slot));
             let is_needed = |slot: &Slot| (*slot > after && *slot < given) || *slot == given;
             let lacking = epochs.lacking(slots.iter().copied().filter(is_needed))?;
             let sets = sets.iter().filter(|set| lacking.contains(&set.first_slot));
-            // A restart that undoes a jump needs the sets of the slots that were passed.
-            let first_kept = passed.map_or(Ok(oldest), |slot| epochs.begun_by(slot))?.min(oldest);
             for written in sets.filter_map(|set| set.written()) {
                 epochs.keep(written.first_slot, &serde_json::to_vec(&written)?, first_kept)?;
             }
-            epochs.discard(|slot| slot > oldest && is_needed(&slot) && !slots.contains(&slot))
+            let is_skipped = |slot| !slots.contains(&slot) && !outlived.contains(&slot);
+            epochs.discard(|slot| slot > oldest && is_needed(&slot) && is_skipped(slot))
         };
         self.on_disk(&permit, keep).await?.map_err(Error::EpochNotKept)
     }

@@ -471,6 +471,30 @@ async fn a_supplied_block_that_shares_its_slot_with_a_signed_one_keeps_its_lease
 }
 
 #[tokio::test]
+async fn a_set_that_is_unread_in_a_false_slot_is_there_for_the_restart_that_undoes_it() {
+    for is_read_since in [false, true] {
+        let cluster = Cluster::new(1);
+        let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+        let (node, _) = start_counting(&cluster, 140, None);
+        for first_slot in [20, 150] {
+            node.set_validators(set(first_slot)).await.unwrap();
+        }
+        node.shutdown().await;
+
+        let refusal = Arc::new(Mutex::new(Some(("read", "20.epoch"))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+        let node = cluster.builder(0).slot(1_000_000).disk(disk).start().unwrap();
+        refusal.lock().unwrap().take_if(|_| is_read_since);
+        node.set_validators(set(160)).await.unwrap();
+        node.shutdown().await;
+
+        let (node, _) = start_counting(&cluster, 141, None);
+        assert_eq!(node.status().await.unwrap().swarm.epoch, 20);
+    }
+}
+
+#[tokio::test]
 async fn a_false_jump_from_a_guessed_slot_keeps_the_blocks_that_its_next_steps_expire() {
     let cluster = Cluster::new(1);
     let (node, _) = start_counting(&cluster, 140, None);
@@ -488,4 +512,21 @@ async fn a_false_jump_from_a_guessed_slot_keeps_the_blocks_that_its_next_steps_e
     node.shutdown().await;
     let (node, _) = start_counting(&cluster, 150, None);
     assert!(!node.custody(root).unwrap().is_empty(), "it is ten slots old");
+}
+
+#[tokio::test]
+async fn a_set_is_confirmed_with_all_before_it_though_a_false_jump_has_expired_one_that_failed() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let (node, refusal) = start_counting(&cluster, 140, None);
+    *refusal.lock().unwrap() = Some(("list", ""));
+    for first_slot in [150, 160] {
+        node.set_validators(set(first_slot)).await.unwrap_err();
+    }
+    node.advance_slot(1_000_000).await.unwrap();
+    *refusal.lock().unwrap() = None;
+    node.set_validators(set(170)).await.unwrap();
+    node.shutdown().await;
+    let (node, _) = start_counting(&cluster, 155, None);
+    assert_eq!(node.status().await.unwrap().swarm.epoch, 150);
 }
