@@ -6,6 +6,7 @@ mod damage;
 mod failures;
 mod format;
 mod guard;
+mod model;
 mod power;
 mod rates;
 mod reads;
