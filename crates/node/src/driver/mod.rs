@@ -129,6 +129,8 @@ impl Driver {
         while errands < inbox::CAPACITY
             && let Some(errand) = inbox.next()
         {
+            // After a pause of the process, a lease must not begin at the time from before it.
+            self.now = self.clock.now();
             errand(self);
             errands += 1;
         }
