@@ -108,10 +108,12 @@ impl Driver {
             }
         }
         self.transport.close_all(self.clock.now());
-        let store = Arc::downgrade(self.workers.store());
+        let mut store = self.workers.store().clone();
         let refusal = self.refusal.take();
         drop((inbox, self));
-        while store.strong_count() > 0 {
+        // It is dropped here, since a count of zero would not show that its lock has gone.
+        while let Err(shared) = Arc::try_unwrap(store) {
+            store = shared;
             std::thread::sleep(STOP_POLL);
         }
         refusal.map_or(Ok(()), Err)
@@ -127,6 +129,8 @@ impl Driver {
         while errands < inbox::CAPACITY
             && let Some(errand) = inbox.next()
         {
+            // After a pause of the process, a lease must not begin at the time from before it.
+            self.now = self.clock.now();
             errand(self);
             errands += 1;
         }
@@ -306,7 +310,9 @@ impl Host for Driver {
                     self.addresses.brief(&mut self.transport);
                 }
             }
-            Output::Prune(before) => self.addresses.prune(before),
+            Output::Prune(before) => {
+                self.addresses.prune(before, self.jumps.first_kept(self.now.time).is_some())
+            }
             Output::Delete { before, spared } => {
                 self.workers.delete(before, spared, self.jumps.kept(self.now.time))
             }

@@ -521,3 +521,92 @@ async fn a_set_with_rates_of_many_digits_is_the_same_set_after_a_restart() {
         node.shutdown().await;
     }
 }
+
+/// Starts node 0 with a retention of 100 slots, on a disk that cannot read these files for now.
+fn start_counting(cluster: &Cluster, slot: Slot, unread: Option<&'static str>) -> (Node, Refusal) {
+    let refusal = Arc::new(Mutex::new(unread.map(|suffix| ("read", suffix))));
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    (cluster.builder(0).retained_slots(100).slot(slot).disk(disk).start().unwrap(), refusal)
+}
+
+#[tokio::test]
+async fn a_supplied_block_that_shares_its_slot_with_a_signed_one_keeps_its_lease_when_read_late() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 1000));
+    let (node, _) = start_counting(&cluster, 10, None);
+    let root = node.publish(10, bytes.clone()).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    // The chain is in slot 5,000, and has yet to say so.
+    let (node, _) = start_counting(&cluster, 10, None);
+    node.supply(bytes).await.unwrap();
+    node.shutdown().await;
+
+    let (node, refusal) = start_counting(&cluster, 10, Some(".custody"));
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
+        .await;
+    node.advance_slot(5001).await.unwrap();
+    assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied one slot ago");
+}
+
+#[tokio::test]
+async fn a_set_that_is_unread_in_a_false_slot_is_there_for_the_restart_that_undoes_it() {
+    for is_read_since in [false, true] {
+        let cluster = Cluster::new(1);
+        let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+        let (node, _) = start_counting(&cluster, 140, None);
+        for first_slot in [20, 150] {
+            node.set_validators(set(first_slot)).await.unwrap();
+        }
+        node.shutdown().await;
+
+        let refusal = Arc::new(Mutex::new(Some(("read", "20.epoch"))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+        let node = cluster.builder(0).slot(1_000_000).disk(disk).start().unwrap();
+        refusal.lock().unwrap().take_if(|_| is_read_since);
+        node.set_validators(set(160)).await.unwrap();
+        node.shutdown().await;
+
+        let (node, _) = start_counting(&cluster, 141, None);
+        assert_eq!(node.status().await.unwrap().swarm.epoch, 20);
+    }
+}
+
+#[tokio::test]
+async fn a_false_jump_from_a_guessed_slot_keeps_the_blocks_that_its_next_steps_expire() {
+    let cluster = Cluster::new(1);
+    let (node, _) = start_counting(&cluster, 140, None);
+    let root = node.publish(140, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+
+    let (node, refusal) = start_counting(&cluster, 0, Some(".custody"));
+    *refusal.lock().unwrap() = None;
+    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
+        .await;
+    for slot in [240, 250] {
+        node.advance_slot(slot).await.unwrap();
+    }
+    node.shutdown().await;
+    let (node, _) = start_counting(&cluster, 150, None);
+    assert!(!node.custody(root).unwrap().is_empty(), "it is ten slots old");
+}
+
+#[tokio::test]
+async fn a_set_is_confirmed_with_all_before_it_though_a_false_jump_has_expired_one_that_failed() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let (node, refusal) = start_counting(&cluster, 140, None);
+    *refusal.lock().unwrap() = Some(("list", ""));
+    for first_slot in [150, 160] {
+        node.set_validators(set(first_slot)).await.unwrap_err();
+    }
+    node.advance_slot(1_000_000).await.unwrap();
+    *refusal.lock().unwrap() = None;
+    node.set_validators(set(170)).await.unwrap();
+    node.shutdown().await;
+    let (node, _) = start_counting(&cluster, 155, None);
+    assert_eq!(node.status().await.unwrap().swarm.epoch, 150);
+}
