@@ -40,6 +40,13 @@ Tests: `a_decoy_that_is_overdue_too_…` and `an_old_decoy_beside_a_live_one_…
 
 **Weak points.** The limit of four has not been broken, but a fifth lasting decoy takes its window as before. With up to 12 old decoys, at several rates and with or without a live one, the block still came within 12 s (scripted; `more_old_decoys_than_may_step_aside_…`). It is for roots that a client asks for. A holder still sends its live blocks first, and keeps to the asker's reservation, which lasts 4 s at most for each block.
 
-**What giving way has opened.** With live decoys that leave no pause, an old decoy that the client wants, and liars that claim the block and take new links, a scripted node had the block after up to 13.6 s, where it took 7.6 s at most.
+**What giving way opened.** With live decoys that leave no pause, an old decoy that the client wants, and liars that claim the block and take new links, a scripted node had the block after up to 13.6 s, where it took 7.6 s at most.
 Eight of 120 such cases passed 12 s, and none of those with a pause of 0.2 s did. Two mends were tried, and the test still failed with each: not giving way while starved, and not once the rescue has begun.
-Giving way stays, since without it an honest node that catches up had live blocks late on 19 seeds of 20, with nobody lying. Test: `known_issue_m5_an_old_decoy_…`.
+Giving way stayed, since without it an honest node that catches up had live blocks late on 19 seeds of 20, with nobody lying.
+
+**Its fix.** Bytes can be a decoy's, but a pause cannot: while live blocks leave the link alone, every overdue block may start and has its checks. So giving way now also spends what their pauses have earned:
+four times their length, as the whole link is to the quarter. That is saved up to 2 s, for all old blocks together. With no pauses it happens once. That also bounds how long it keeps a fetch from starting, which the two failed mends did not touch.
+The case above and 90 like it, with pauses of up to 2.2 s, keep the 12 s (scripted). Tests: `an_old_decoy_does_not_earn_…` and `nor_does_it_at_other_rates_…`.
+
+The cost is that live blocks whose pauses are under a quarter of their time are given way to only in part. `faults/live-blocks-beside-overdue-ones` broke its promise on none of 20 seeds from 101 on,
+and its worst live block took 2.06 s (with the fix of N-trace5, simulated).

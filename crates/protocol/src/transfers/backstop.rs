@@ -7,6 +7,7 @@
 //!
 //! That rate is owed over seconds, and not at every instant. Old blocks that have had it in advance *give way*
 //! to a live block that needs the link, each for a short time. So the backstop can be put off, but not vetoed.
+//! The advance may be a decoy's, so it counts only as far as pauses of the live blocks could have brought it.
 
 use std::time::Duration;
 
@@ -38,12 +39,16 @@ const LEAST_RATE: f64 = 64e3;
 const MAX_ASIDE: usize = 4;
 /// A live block needs the link if its bytes take this long there. A shorter one has time to share it.
 const NEEDS_LINK_S: f64 = 0.5;
+/// Live blocks pause while they leave old ones more than this share of the downlink.
+const PAUSE_SHARE: f64 = 0.5;
 
 /// What the old blocks that clients wait for have had beyond their least share.
 #[derive(Default)]
 pub(super) struct Advance {
     /// For how long that stands in for the share. It is a live block's deadline at most.
     seconds: f64,
+    /// The same for the pauses of live blocks, each of which has left them the whole link. Only giving way spends it.
+    paused_s: f64,
     counted_at: Time,
     /// Whether they are giving way.
     is_drawn_on: bool,
@@ -79,7 +84,7 @@ impl Transfers {
         &mut self,
         now: Time,
         is_requested: impl Fn(Root) -> bool,
-        downlink: f64,
+        (downlink, spare): (f64, f64),
     ) {
         let is_needed = self.memory.iter().any(|t| {
             let is_long = t.held().layout().block_bytes() as f64 > NEEDS_LINK_S * downlink;
@@ -96,9 +101,15 @@ impl Transfers {
         let elapsed_s = (now - std::mem::replace(&mut advance.counted_at, now)).as_secs_f64();
         let earned_s = bytes as f64 / (LEAST_SHARE * downlink);
         advance.seconds = (advance.seconds + earned_s - elapsed_s).clamp(0.0, most);
+        if advance.is_drawn_on {
+            advance.paused_s -= elapsed_s;
+        } else if spare > PAUSE_SHARE {
+            advance.paused_s += elapsed_s / LEAST_SHARE;
+        }
+        advance.paused_s = advance.paused_s.clamp(0.0, most);
         // Giving way calls off all requests, which is not worth it for a moment.
         let least = if advance.is_drawn_on { 0.0 } else { most / 2.0 };
-        advance.is_drawn_on = is_needed && advance.seconds > least;
+        advance.is_drawn_on = is_needed && advance.seconds.min(advance.paused_s) > least;
         for transfer in self.memory.iter_mut() {
             transfer.give_way(now, advance.is_drawn_on && !transfer.is_live());
         }

@@ -59,7 +59,7 @@ impl Transfers {
         let is_ours = spare > 0.5 && self.is_fetching_old();
         let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
         self.ledbat.update(now, delay);
-        self.give_way(now, &is_requested, downlink);
+        self.give_way(now, &is_requested, (downlink, spare));
         let overdue_rate = self.overdue_rate(spare, env);
         let spare = spare * self.ledbat.share();
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();

@@ -308,17 +308,25 @@ fn live_decoys_that_follow_each_other_do_not_keep_an_old_block_for_12_s() {
     }
 }
 
-/// The same with no pauses, where seven liars also claim the block, and take new links when they are asked for it.
-#[test]
-#[should_panic(expected = "giving way has made the block late")]
-fn known_issue_m5_an_old_decoy_earns_the_time_for_which_a_block_gives_way_to_live_ones() {
-    let lives = Vec::from_iter((1..=7).map(|nth| Sample::new(SLOT + nth, 1024)));
-    let (block, old) = (Sample::new(OLD_SLOT, 512), Sample::new(OLD_SLOT - 1, 8192));
+/// The blocks of the next tests: live decoys, the wanted block, and an old decoy.
+fn decoyed() -> (Vec<Sample>, Sample, Sample) {
+    let lives = Vec::from_iter((1..=9).map(|nth| Sample::new(SLOT + nth, 1024)));
+    (lives, Sample::new(OLD_SLOT, 512), Sample::new(OLD_SLOT - 1, 8192))
+}
+
+/// The same, where seven liars also claim the block, and take new links when they are asked for it. The old decoy
+/// brings so many chunks in each step, live ones `pause` for so many steps, and the client asks `after` so many.
+fn comes_among_decoys(
+    (lives, block, old): &(Vec<Sample>, Sample, Sample),
+    per_step: usize,
+    pause: u32,
+    after: u32,
+) -> bool {
     let mut node = Scripted::ready(25, SLOT);
     node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
     node.handle(Input::Fetch(old.id().root, node.now + ms(60_000)));
     node.say(PROPOSER, Message::Headers(vec![old.header]));
-    let (mut feeder, mut steps) = (feed(PeerId(3), &old, 3), 0_u32..);
+    let (mut feeder, mut steps) = (feed(PeerId(3), old, per_step), 0_u32..);
     let mut asked = std::collections::BTreeMap::new();
     let mut meddle = |node: &mut Scripted, seen: &Seen| {
         feeder(node, seen);
@@ -341,21 +349,42 @@ fn known_issue_m5_an_old_decoy_earns_the_time_for_which_a_block_gives_way_to_liv
             }
         }
         let step = steps.next().unwrap();
-        let (nth, step) = (step / 100, step % 100);
+        let (nth, step) = (step / (100 + pause), step % (100 + pause));
         let (live, alias) = (&lives[nth as usize], ALIAS + 2 + nth as u16);
         if step == 0 {
             node.handle(Input::Slot(live.header.slot));
             node.say(PROPOSER, Message::Announce(alias, Box::new(live.header)));
         }
-        (6 * step..6 * step + 6).for_each(|index| drip(node, live, alias, index));
+        for index in (6 * step..6 * step + 6).filter(|_| step < 100) {
+            drip(node, live, alias, index);
+        }
     };
-    for _ in 0..20 {
+    for _ in 0..after {
         node.run(STEP);
         let seen = std::mem::take(&mut node.seen);
         meddle(&mut node, &seen);
     }
-    let is_in_time = comes_within(ms(12_000), &mut node, &block, meddle);
-    assert!(is_in_time, "giving way has made the block late");
+    comes_within(ms(12_000), &mut node, block, meddle)
+}
+
+#[test]
+fn an_old_decoy_does_not_earn_the_time_for_which_a_block_gives_way_to_live_ones() {
+    assert!(comes_among_decoys(&decoyed(), 3, 0, 20), "giving way has made the block late");
+}
+
+#[test]
+fn nor_does_it_at_other_rates_and_times_or_with_pauses() {
+    let (blocks, mut late) = (decoyed(), Vec::new());
+    for per_step in [2, 3, 8] {
+        for pause in [0, 5, 20, 40, 70, 110] {
+            for after in [0, 20, 65, 110, 250] {
+                if !comes_among_decoys(&blocks, per_step, pause, after) {
+                    late.push((per_step, pause, after));
+                }
+            }
+        }
+    }
+    assert!(late.is_empty(), "giving way has made the block late: {late:?}");
 }
 
 /// The block takes the uplink 1.3 s, as 16 MB take 100 Mbps.
