@@ -13,7 +13,22 @@ In two runs of the same trial, five blocks took 0.65 to 0.93 of the cap, and one
 
 **Cost.** A first entry with many mates may keep some seeds until another entry's first piece has come. In `known-64` and `ahead-and-known-64` no time changed (4 seeds each, simulated).
 
-**What is left.** One piece from a peer ends this, and a block with no recipe has no ration at all: 1.5 to 2.2 of the cap in that trial. The block that took 1.04 had itself stayed within its allowance,
-but 430 kB of padding went at about that time, probably before the node knew that it stood in. A node that is seeded slowly also relays more before the bound is reached, if it has many more subscribers than mates.
-Bounding every entry would mend a helping peer, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie. To hold trains while a node is lone was not tried either: where all items went ahead, every node is.
-Tests: `known_issue_n_audit4_…`, one for each. In the scripted ones a holder that keeps to 0.93 of the cap takes 1.32 with five peers' trains, and 1.33 if it is seeded slowly.
+**Padding.** The block that took 1.04 had itself stayed within its allowance, but 430 kB of padding went at about that time, probably before the node knew that it stood in.
+A scripted holder that keeps to 0.93 of the cap took 1.32 with five peers' trains. Now a node sends no trains from its first copy as a lone entry, or from when its ration first holds anybody back, until that ends or the cap would have.
+A node to which all items went ahead has copied nothing, so it still probes. Test: `a_lone_holder_sends_no_trains_…`. The trial on real processes has not been run again.
+
+**Slow seeds.** A node that was seeded slowly took 1.33, since it relayed to subscribers that said More until its copies had reached the bound. Those relays now count towards it.
+Test: `a_lone_holder_that_is_seeded_slowly_…`. The cost of both is that such an entry may ration a little sooner, and put off a probe by 6 s.
+
+**What is left.** One piece from a peer ends all this, and a block with no recipe has no ration at all: 1.5 to 2.2 of the cap in that trial. Test: `known_issue_n_audit4_a_lone_entry_…`.
+
+Treating a block with no recipe in the same way was tried. These are shares of the cap (scripted, among 16):
+
+| | as it is | with copies bounded |
+|---|---|---|
+| no subscribers | 2.40 | 0.93 |
+| all other lanes subscribe | 3.15 | 1.70 |
+| and it is seeded slowly | 3.94 | 2.49 |
+
+It was not kept. A plain block is relayed unasked and without limit, so the cap needs its relays to be held back as well. That would stop a lane at every entry whose own sources are late or lie, and what it does to the 2.8 s has not been measured.
+Bounding every entry would mend a helping peer too, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie.

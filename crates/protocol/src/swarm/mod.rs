@@ -694,6 +694,7 @@ impl Swarm {
             live_block_bytes,
             live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
             is_proposing: self.egress.is_quiet(now)
+                || self.transfers.may_stand_in(now)
                 || (is_next && !members.is_between_blocks(now, TURN_NOTICE))
                 || (live_block_bytes == 0 && members.may_be_named_soon(now)),
             is_seeding: self.transfers.is_seeding_block(),

@@ -55,6 +55,7 @@ use self::waiting::{Awaited, Waiting};
 use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
+use crate::egress::WINDOW;
 use crate::ledbat::Ledbat;
 use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
@@ -117,6 +118,12 @@ impl Transfers {
     /// The same, leaving out items, which trickle.
     pub fn is_seeding_block(&self) -> bool {
         self.memory.iter().any(|it| it.is_seeding() && it.label().block().is_some())
+    }
+
+    /// Whether a proposer's cap may yet fall on this node, for a time that has begun.
+    pub fn may_stand_in(&self, now: Time) -> bool {
+        let blocks = self.memory.iter().filter(|it| it.label().block().is_some());
+        blocks.filter(|it| it.may_stand_in()).any(|it| it.age(now) < WINDOW)
     }
 
     pub fn is_proposer(&self, peer: PeerId, of: Meaning) -> bool {

@@ -1,4 +1,4 @@
-//! A node that alone has another's block is to keep its proposer's cap. These are ways in which it does not.
+//! A node that alone has another's block is to keep its proposer's cap. These are ways in which it might not.
 
 use super::scripted::*;
 use crate::fixture::*;
@@ -66,8 +66,7 @@ fn measured() -> Scripted {
 }
 
 #[test]
-#[should_panic(expected = "of the cap with padding")]
-fn known_issue_n_audit4_a_lone_holder_sends_trains_before_it_stands_in() {
+fn a_lone_holder_sends_no_trains_before_it_stands_in() {
     let without = standing_in(measured(), 0, |_| ());
     assert!((0.6..=1.0).contains(&without), "{without}");
     let ask = Message::WantTrain { kb_per_s: 1000, wait_ms: 0, span_ms: 200 };
@@ -81,8 +80,7 @@ fn known_issue_n_audit4_a_lone_holder_sends_trains_before_it_stands_in() {
 }
 
 #[test]
-#[should_panic(expected = "of the cap if seeded slowly")]
-fn known_issue_n_audit4_a_lone_holder_that_is_seeded_slowly_relays_too_much() {
+fn a_lone_holder_that_is_seeded_slowly_does_not_relay_too_much() {
     let [fast, slow] = [0, 80].map(|pause_ms| {
         let mut node = measured();
         let (epoch, mates) = (node.epoch.first_slot(), node.members(node.my_lane()));

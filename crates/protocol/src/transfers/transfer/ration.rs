@@ -102,6 +102,17 @@ impl Transfer {
         self.ration.as_ref().is_some_and(|ration| ration.binds.is_some())
     }
 
+    /// Whether it may have to stand in for the proposer, and has spent some of the cap that it would then take.
+    pub fn may_stand_in(&self) -> bool {
+        let has_copied = self.lone.as_ref().is_some_and(|lone| lone.copies > 0);
+        self.is_rationing() || (has_copied && self.draft.is_some() && self.is_live())
+    }
+
+    /// A piece has gone to a peer that asked for it. That takes from the cap as a copy does.
+    pub(super) fn on_asked_piece(&mut self) {
+        self.lone.iter_mut().for_each(|lone| lone.copies = lone.copies.saturating_add(1));
+    }
+
     /// Counts a seed's copies, or else keeps it back. With one lane the mates have no other source.
     pub(super) fn keeps_seed(&mut self, id: PieceId, env: &Env) -> bool {
         let Some((lone, live)) = self.lone.as_mut().zip(self.live.as_ref()) else { return false };

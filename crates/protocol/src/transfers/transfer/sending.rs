@@ -230,7 +230,11 @@ impl Transfer {
             State::Publishing(seeder) if rank == Rank::Entry => seeder.next(cx.now, env)?,
             _ => self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)?,
         };
-        if let Some(ration) = self.ration.as_mut().filter(|_| self.feeds.was_asked_for(pick)) {
+        let was_asked_for = self.feeds.was_asked_for(pick);
+        if was_asked_for {
+            self.on_asked_piece();
+        }
+        if let Some(ration) = self.ration.as_mut().filter(|_| was_asked_for) {
             ration.charge(pick.peer);
             self.hold_back(cx, pick.peer);
         }
