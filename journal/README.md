@@ -228,4 +228,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-trace2: a proposer wasted its last seeds](bug-N-trace2-the-last-seeds-were-wasted.md)
 - [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
 - [N-trace4: the holders' queues pass for the asker's downlink (the 2 s are open)](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
-- [N-trace5: slow honest askers take the proposer past its cap (open)](bug-N-trace5-slow-askers-pass-the-cap.md)
+- [N-trace5: slow honest askers take the proposer past its cap (mostly mended)](bug-N-trace5-slow-askers-pass-the-cap.md)

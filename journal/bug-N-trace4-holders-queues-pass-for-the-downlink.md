@@ -19,7 +19,7 @@ the proposer is drawn on as in slow start, until the others would be in time. Wh
 **Tests.** `faults/every-holder-but-the-proposer-slows`, `known-issues/N-trace4-a-thin-path-to-all-but-the-proposer`, which no longer breaks P2c,
 and `a_late_fetch_draws_on_the_proposer_only_if_that_shows_the_estimate_to_be_too_low`.
 
-**Cost.** A node whose downlink really is too slow for 11 s asks the proposer for up to a 24th of the block, and one burst, in vain. The proposer may send it a third of the block for that, beyond the cap: see [N-trace5](bug-N-trace5-slow-askers-pass-the-cap.md). It also sends every link an empty Want every 2 s meanwhile.
+**Cost.** A node whose downlink really is too slow for 11 s asks the proposer for up to a 24th of the block, and one burst, in vain. The proposer sent it a third of the block for that, beyond the cap, until the fix of [N-trace5](bug-N-trace5-slow-askers-pass-the-cap.md). It also sends every link an empty Want every 2 s meanwhile.
 The second case is still slower than the 7 s of `702784d`: the burst is asked for after 3.6 s, and the proposer leaves a new asker to the holders for 3 s more.
 
 **What failed.**

@@ -1,4 +1,4 @@
-# N-trace5: slow honest askers take the proposer past its cap (open)
+# N-trace5: slow honest askers take the proposer past its cap (mostly mended)
 
 **How it showed.** In an attack on the fix of [N-trace4](bug-N-trace4-holders-queues-pass-for-the-downlink.md). These are the proposer's pieces and proofs in the block's whole life, as multiples of the block.
 Nobody lies, and all other links have 50 Mbps (simulated, one seed unless a range is given). The first 6 s stayed within the cap, and P4 looks at no more.
@@ -16,9 +16,31 @@ Nobody lies, and all other links have 50 Mbps (simulated, one seed unless a rang
 Now each also asks for bursts. A burst overflows a slow link's queue, and the proposer sends what is lost again until it is told to stop: with the third change below, 19 askers were sent about 4,000 chunks and received 340.
 What the asker's usual requests draw from the proposer comes on top.
 
-**Test.** `known_issue_n_trace5_…` in `crates/lab/tests/sim/upload.rs`, which is the first row.
+**Fix.** Four parts, of which three are the asker's. All are only for a link that is believed to need over 4 s for the block.
 
-**What failed.** The same case, where the proposer sent 7.7 times the block:
+- It asks the proposer for nothing in the usual way while others fill a link that needs over 4 s for the block (`fetcher/sparing.rs`). Fullness is counted in wire bytes: such a link is full of control and copies, and as little as a fifth is new chunks.
+- It asks for no burst while the proposer's small messages wait in the same queue as everybody's (`fetcher/sounding.rs`). That settles it for a drop-tail router.
+- Bursts are shorter in a larger roster, are timed as they cross the link, and end when the proposer's next packet shows that they were lost.
+- The proposer does not send lost pieces of an overdue block again to a peer that loses most of them.
+
+| slow downlinks | seeds | the proposer sends |
+|---|---|---|
+| 19 of 60 at 1.6 Mbps | 20 | 1.75 to 2.00 |
+| behind FQ-CoDel | 10 | 1.94 to 2.31 |
+| behind policers | 10 | 2.01 to 2.20 |
+| with queues of 5 to 1,000 ms | 5 | 1.85 to 2.07 |
+| 12 of 40 at 4 Mbps, 8 MB | 5 | 1.60 to 1.77 |
+| 20 of 40 at 2 Mbps, and at 1 Mbps | 5 each | 2.27 to 2.32 |
+| 20 of 40 at 2.5 Mbps, which lose their disks and ask again | 5 | 2.34 to 2.53 |
+
+N-trace4's fetches took 7.7 to 9.8 s over the thin path, and 7.6 to 8.8 s from slow holders, on 20 new seeds each. Its three other cases took 7.8 to 10.2 s on ten.
+
+**Tests.** `slow_validators_do_not_take_the_proposer_past_its_cap` and the two after it in `crates/lab/tests/sim/upload.rs`, and `the_proposer_is_spared_only_while_…`.
+
+**Cost.** A slow asker sends the proposer about one Query a second, and five while it waits for a burst. Liars that fill 80% of such a link, and send new chunks at an eighth of its rate, keep the proposer from being asked, even if it is the only honest holder.
+With what they leave, the block would have taken 20 s anyway. A proposer whose own path has a lasting queue as long as the others' is not tested; with bulk TCP on its uplink the thin path took 8.2 to 9.0 s, as before (8 seeds).
+
+**What failed.** The first row, where the proposer sent 7.7 times the block:
 
 | tried | result |
 |---|---|
@@ -26,8 +48,9 @@ What the asker's usual requests draw from the proposer comes on top.
 | A burst's chunks earn the proposer no credit in a rescue | 6.4 |
 | No usual requests to the proposer after a burst, while the others fill a quarter of the estimate | 5.0. Liars could then keep a fetch at that quarter |
 | The last two together | 4.9 |
+| Sparing, and short bursts that the asker stops at their first chunk | 3.0. The first chunk came after dozens were lost. The Stop also cut good bursts short: 11.8 s over the thin path |
+| All of the fix but telling a lost burst from a refused one | 3.2 to 3.4 behind policers |
 
-None was kept. A total for all bursts at the proposer was not built. Slow askers have spent the allowance before any burst is served, so only a total of nothing keeps the cap.
-And once any total is spent, an asker with a fast link and slow holders misses its 12 s as before: until the test, neither it nor the proposer can tell it from a slow one. The block comes first.
-
-**What is left.** A burst that is paced and never sent again would cost about a sixth as much. That would still pass the cap with enough askers.
+**What is left.** A link that is made while the downlink is full has never been without the queue, so its packets seem to pass it, and bursts follow. So they do behind FQ-CoDel and policers, at about 20 chunks for each asker.
+If the allowance is spent, enough such askers pass the cap. Only a total of nothing for all bursts would keep it then, and an asker with a fast link and slow holders would miss its 12 s:
+until the test, neither it nor the proposer can tell it from a slow one. The block comes first. Test: `known_issue_n_trace5_…`, which is the last row.

@@ -83,20 +83,18 @@ fn a_validator_that_reaches_only_the_proposer_has_the_block_after_each_loss_of_i
     }
 }
 
-/// Nobody lies. Each slow validator tests its downlink with bursts, most of which are lost and sent again.
-#[test]
-#[should_panic(expected = "the proposer passes its cap")]
-fn known_issue_n_trace5_slow_validators_that_test_their_downlinks_pass_the_proposers_cap() {
-    let validators = (0..60).map(|index| {
-        let down_mbps = if index < 41 { 50.0 } else { 1.6 };
+/// Nobody lies, and the last so many validators have slow downlinks. The `rest` is more of the scenario.
+fn keeps_the_cap_among(count: usize, (slow, slow_mbps): (usize, f64), rest: &str) {
+    let validators = (0..count).map(|index| {
+        let down_mbps = if index < count - slow { 50.0 } else { slow_mbps };
         let region = ["london", "virginia", "frankfurt"][index % 3];
         format!("{{ up_mbps = 50, down_mbps = {down_mbps}, region = '{region}' }}")
     });
     let text = format!(
-        "tail_s = 24
-         validators.list = [{}]
+        "validators.list = [{}]
          network.regions = 'world'
-         blocks.list = [{{ slot = 0, proposer = 0, size_mb = 2 }}]",
+         blocks.list = [{{ slot = 0, proposer = 0, size_mb = 2 }}]
+         {rest}",
         Vec::from_iter(validators).join(", ")
     );
     let plan = Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap();
@@ -105,4 +103,40 @@ fn known_issue_n_trace5_slow_validators_that_test_their_downlinks_pass_the_propo
     let purposes = [Purpose::Seed, Purpose::Proof, Purpose::Repair, Purpose::Resend];
     let times = purposes.map(|it| sent.get(it)).iter().sum::<u64>() as f64 / 2e6;
     assert!(times <= 2.4, "the proposer passes its cap: {times:.2} times the block");
+}
+
+/// 19 of 60 validators need 10 s for the block. Every router has one of these `queues`.
+fn keeps_the_cap_among_slow_validators(queues: &str) {
+    keeps_the_cap_among(60, (19, 1.6), &format!("tail_s = 24\nnetwork.queues = [{queues}]"));
+}
+
+#[test]
+fn slow_validators_do_not_take_the_proposer_past_its_cap() {
+    keeps_the_cap_among_slow_validators("");
+}
+
+#[test]
+fn nor_do_they_where_routers_keep_flows_apart() {
+    keeps_the_cap_among_slow_validators("'fq-codel'");
+}
+
+#[test]
+fn nor_do_they_behind_policers() {
+    keeps_the_cap_among_slow_validators("{ policer-ms = [10.0, 500.0] }");
+}
+
+/// The allowance is nearly spent when they come back. Their new links have never been without a queue.
+#[test]
+#[should_panic(expected = "the proposer passes its cap")]
+fn known_issue_n_trace5_slow_validators_that_lose_their_disks_pass_the_cap_by_their_bursts() {
+    let who = format!("who = {{ list = {:?} }}", Vec::from_iter(20..40));
+    let rest = format!(
+        "seed = 105
+         tail_s = 45
+         events = [
+             {{ at_s = 20, do = 'kill', {who}, for_s = 0.5, disk = 'emptied' }},
+             {{ at_s = 21, do = {{ fetch-slots = {{ from = 0, to = 1 }} }}, {who} }},
+         ]"
+    );
+    keeps_the_cap_among(40, (20, 2.5), &rest);
 }

@@ -118,6 +118,8 @@ impl Tally {
 #[derive(Default)]
 struct Path {
     last: Option<Sample>,
+    /// How many packets have come, and how many have been lost, in all.
+    packets: (i64, i64),
     tally: Tally,
     /// How much better than the median path it has fared lately.
     score: f64,
@@ -150,6 +152,8 @@ impl Meter {
             return;
         }
         let path = self.paths.entry(peer).or_default();
+        path.packets.0 += i64::from(sample.arrived);
+        path.packets.1 += i64::from(sample.lost);
         let last = path.last.replace(sample);
         let Some(last) = last.filter(|last| sample.sent_at - last.sent_at <= MAX_GAP) else {
             return;
@@ -227,6 +231,15 @@ impl Meter {
         let samples = self.paths.iter().filter_map(|(&peer, path)| Some((peer, path.last?)));
         let recent = samples.filter(move |(_, last)| now - last.sent_at < last.queue + MAX_GAP);
         recent.map(|(peer, last)| (peer, last.queue))
+    }
+
+    /// When a peer's latest packet was sent, and the queue that it met.
+    pub fn latest(&self, peer: PeerId) -> Option<(Time, Duration)> {
+        self.paths.get(&peer)?.last.map(|last| (last.sent_at, last.queue))
+    }
+
+    pub fn packets(&self, peer: PeerId) -> (i64, i64) {
+        self.paths.get(&peer).map_or((0, 0), |path| path.packets)
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {

@@ -261,6 +261,11 @@ impl Capacity {
         self.down().controller.rate()
     }
 
+    /// All the wire bytes that have crossed the downlink.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
     /// The share of its packets that are lost while the uplink is not full.
     pub fn usual_loss(&self) -> f64 {
         self.up().controller.usual_loss()
@@ -275,6 +280,16 @@ impl Capacity {
     /// The same for the downlink, by the stamps of whoever is sending.
     pub fn downlink_delay(&self) -> Duration {
         self.delays[Direction::Down as usize]
+    }
+
+    /// When a peer's latest packet would have come had it met no queue, and the queue that it met.
+    pub fn delay_from(&self, peer: PeerId) -> Option<(Time, Duration)> {
+        self.down().meter.latest(peer)
+    }
+
+    /// How many of a peer's packets have come on its present link, and how many are known to be lost.
+    pub fn packets_from(&self, peer: PeerId) -> (i64, i64) {
+        self.down().meter.packets(peer)
     }
 
     /// Whether the downlink holds a block back, so that no sender could bring it sooner.

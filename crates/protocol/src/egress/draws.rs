@@ -17,6 +17,7 @@ use swell_codec::Root;
 use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::peers::Peers;
+use crate::transfers::OVERDUE;
 use crate::wire::{Hop, Message};
 use crate::{Epoch, IndexSet, PeerId, Time};
 
@@ -98,6 +99,9 @@ struct Drawn {
     left_bytes: usize,
     /// One for each validator and each follower's seat at most.
     by_peer: FxHashMap<PeerId, Bucket>,
+    /// For the same, the pieces that they have been sent since it became overdue, less twice those that were lost.
+    arrived: FxHashMap<PeerId, i64>,
+    overdue_at: Time,
     /// The peers that have signed for it on their present links, and have not answered since.
     signers: IndexSet,
     /// When each link last said that it holds the block, and whom it reached.
@@ -116,6 +120,8 @@ impl Drawn {
             portion_bytes: PORTION * block_bytes as f64 + LEAST_PORTION_BYTES,
             left_bytes,
             by_peer: FxHashMap::default(),
+            arrived: FxHashMap::default(),
+            overdue_at: Time::ZERO,
             signers: IndexSet::EMPTY,
             answers: FxHashMap::default(),
             first_asked: FxHashMap::default(),
@@ -162,8 +168,9 @@ impl Default for Draws {
 }
 
 impl Draws {
-    pub fn on_publish(&mut self, root: Root, block_bytes: u64, allowance_bytes: usize) {
-        self.roots.insert(root, Drawn::new(block_bytes, allowance_bytes));
+    pub fn on_publish(&mut self, now: Time, root: Root, block_bytes: u64, allowance_bytes: usize) {
+        let drawn = Drawn::new(block_bytes, allowance_bytes);
+        self.roots.insert(root, Drawn { overdue_at: now + OVERDUE, ..drawn });
     }
 
     /// If this process has not published the block, an earlier one may have spent its allowance.
@@ -192,7 +199,18 @@ impl Draws {
             let bucket =
                 drawn.by_peer.entry(peer).or_insert_with(|| Bucket::new(rate, PORTION_TIME));
             bucket.try_spend(now, bytes);
+            *drawn.arrived.entry(peer).or_default() += i64::from(now >= drawn.overdue_at);
         }
+    }
+
+    /// A piece that a peer asked for has been lost. Says whether it is sent again unasked. A peer that loses most
+    /// of an overdue block's has a full link, and the proposer's bytes would be spent on pushing out the holders'.
+    pub fn on_lost(&mut self, now: Time, root: Root, peer: PeerId) -> bool {
+        let drawn = self.roots.get_mut(&root).filter(|it| now >= it.overdue_at);
+        drawn.and_then(|drawn| drawn.arrived.get_mut(&peer)).is_none_or(|arrived| {
+            *arrived -= 2;
+            *arrived >= 0
+        })
     }
 
     /// A validator has asked this node for some of a block that it knows.

@@ -238,6 +238,12 @@ impl Contacts {
         }
     }
 
+    /// What a contact says that its downlink carries, in bytes a second.
+    pub fn claimed_downlink(&self, peer: PeerId) -> Option<f64> {
+        let claim = self.loads.get(&peer).map(|load| f64::from(load.downlink_kb_per_s) * 1e3);
+        claim.filter(|&rate| rate > 0.0)
+    }
+
     pub(super) fn on_link_down(&mut self, peer: PeerId) {
         self.loads.remove(&peer);
     }

@@ -411,7 +411,7 @@ impl Swarm {
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         if !is_known {
             let left_bytes = self.egress.left_bytes(record.alias).unwrap_or(0);
-            self.egress.draws.on_publish(header.id().root, block_bytes, left_bytes);
+            self.egress.draws.on_publish(cx.now, header.id().root, block_bytes, left_bytes);
         }
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.transfers.after_items(header.id(), items);

@@ -3,9 +3,9 @@
 use swell_codec::Verdict;
 
 use super::Swarm;
-use crate::signal::Signal;
-use crate::transfers::Env;
-use crate::wire::Message;
+use crate::signal::{Shipment, Signal};
+use crate::transfers::{Env, is_slow_for};
+use crate::wire::{Hop, Message};
 use crate::{Event, PeerId};
 
 impl Swarm {
@@ -82,7 +82,11 @@ impl Swarm {
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
             Signal::Scout(peer, span) => self.peers.links.scout(cx, peer, span),
             Signal::LinkDown(peer) => self.on_link_down(peer),
-            Signal::Lost(peer, shipment) => self.transfers.on_lost(peer, shipment),
+            Signal::Lost(peer, shipment) => {
+                if self.may_resend(peer, shipment) {
+                    self.transfers.on_lost(peer, shipment);
+                }
+            }
             Signal::Service(peer, service) => self.peers.scores.observe(now, peer, service),
             Signal::Offence(peer, offence) => {
                 cx.counters.offences.add(offence, 1);
@@ -167,6 +171,17 @@ impl Swarm {
                 self.egress.on_confirmed(now, blob.slot, item_bytes);
             }
         }
+    }
+
+    /// Whether a lost piece goes again. One of this node's own block may not, if its asker says that it is slow.
+    fn may_resend(&mut self, peer: PeerId, shipment: Shipment) -> bool {
+        let asked = self.catalog.id_of(shipment.alias).filter(|_| shipment.hop != Hop::Seed);
+        let Some(id) = asked.filter(|id| self.egress.draws.is_own(id.root)) else { return true };
+        let contacts = self.overlays.of(self.peers.members.current_epoch()).contacts();
+        let bytes =
+            self.catalog.get(id).map_or(0, |it| it.header.commitment.layout().block_bytes());
+        contacts.claimed_downlink(peer).is_none_or(|rate| !is_slow_for(bytes, rate))
+            || self.egress.draws.on_lost(self.cx.now, id.root, peer)
     }
 
     fn on_link_down(&mut self, peer: PeerId) {

@@ -41,7 +41,7 @@ use self::backstop::Advance;
 pub(crate) use self::backstop::OVERDUE;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
-pub(crate) use self::fetcher::Tuning as FetcherTuning;
+pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
 use self::memory::{LIVE_FOR, Memory, Use};
 use self::reservations::Reservations;
 use self::scheduler::Candidate;
@@ -370,6 +370,7 @@ impl Transfers {
                     return Some(if is_useful { purpose } else { Purpose::Surplus });
                 }
                 let transfer = self.memory.by_alias_mut(alias)?;
+                transfer.on_arrival(cx.now, peer, piece.id);
                 accept(cx, transfer, &mut self.waiting, [peer; 2], piece, env)
             }
             Meaning::Unknown => {

@@ -518,6 +518,13 @@ impl Transfer {
 
 /// Pieces coming in.
 impl Transfer {
+    /// A piece has crossed the link, and has yet to be checked.
+    pub fn on_arrival(&mut self, now: Time, peer: PeerId, id: PieceId) {
+        if let (PieceId::Chunk(_), State::Fetching(fetcher)) = (id, &mut self.state) {
+            fetcher.on_arrival(now, peer);
+        }
+    }
+
     /// Checks a piece, and only then offers it to those who are owed it.
     pub fn accept(
         &mut self,

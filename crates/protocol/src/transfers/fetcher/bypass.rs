@@ -5,15 +5,20 @@
 //! for a short burst, outside the window and the estimate. If the burst comes clearly faster than the link
 //! is believed to be, the proposer is asked for more, for as long as that holds and the others are too slow.
 //!
-//! Only the arrival of new, true chunks counts, and they cannot come faster than the link. So nobody's word
-//! can start it or keep it going, and no other request waits for it.
+//! Only the arrival of chunks counts, and they cannot come faster than the link. After the burst they must be new
+//! and true. So nobody's word can start it or keep it going, and no other request waits for it.
+//!
+//! Every validator may need such a test, and a link that really is slow drops most of a burst. So there is none while
+//! the proposer's messages wait in the same queue as the others' chunks, which a [`Sounding`] finds out. Bursts are
+//! shorter on a slow link in a large roster, and one that was lost is not taken for one that was refused.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tracing::debug;
 
-use super::{Fetcher, SILENCE, Window, peer_is_proposer};
+use super::sounding::Sounding;
+use super::{Fetcher, SILENCE, Window, is_slow_for, peer_is_proposer};
 use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::signal::Signal;
@@ -31,15 +36,18 @@ const LATE: Duration = Duration::from_secs(11);
 const IN_TIME: Duration = Duration::from_secs(9);
 /// A fetch that brings less than this share of the estimate is not held back by it, and has a rescue.
 const LEAST_USE: f64 = 0.25;
-/// A burst takes the link this long by its estimate, and has so many chunks at least. It is timed without its
-/// last quarter, which may be waiting to be sent again.
+/// A burst takes the link this long by its estimate, or has so many chunks if that is more. It is timed without its
+/// last quarter, which may be waiting to be sent again, and on a slow link without half.
 const BURST_S: f64 = 0.05;
-const LEAST_BURST: u32 = 32;
+const USUAL_BURST: u32 = 32;
 /// It is granted so many times the estimate, and must come at half of that.
 const BURST_GAIN: f64 = 3.0;
 const BAR: f64 = BURST_GAIN / 2.0;
-/// A lost proof can spoil a burst, or the proposer's cap. So more follow, until they add up to this part of the block.
+/// Loss can spoil a burst, or the proposer's cap. So more follow, until they add up to this part of the block.
+/// On a slow link that is one part for each validator at most, and they are cut to make so many, but not below the least.
 const BURSTS_PART: u32 = 24;
+const BURSTS: u32 = 2;
+const LEAST_BURST: u32 = 8;
 /// A proposer drops requests in silence. It is asked again after this long and a round trip, and for so long.
 const ASK_GAP: Duration = Duration::from_millis(200);
 const MAX_WAIT: Duration = Duration::from_secs(6);
@@ -67,6 +75,7 @@ pub(super) struct Bypass {
     /// The chunks of all bursts so far.
     risked: u32,
     remind_at: Time,
+    sounding: Sounding,
     draw: Option<Draw>,
 }
 
@@ -80,6 +89,11 @@ struct Draw {
     grown: (f64, Time),
     /// The length of the burst, until that has come.
     burst: Option<u32>,
+    /// Whether the link is believed to be slow for the block.
+    is_slow: bool,
+    /// The proposer's packets that had come, and been lost, when it was last asked, and whether a Query has followed.
+    packets: (i64, i64),
+    is_queried: bool,
     /// When its latest chunks came. They are fewer than it has.
     arrivals: VecDeque<Time>,
     /// Whether a live block flows, which is left half of what the proposer has delivered, and most of the estimate.
@@ -102,6 +116,7 @@ impl Bypass {
             drawn: 0,
             risked: 0,
             remind_at: now,
+            sounding: Sounding::new(now),
             draw: None,
         }
     }
@@ -116,21 +131,34 @@ impl Bypass {
         self.drawn += 1;
         draw.count += 1;
         draw.heard_at = now;
-        draw.began_at.get_or_insert(now);
-        let Some(burst) = draw.burst else { return };
-        // Chunks that were asked for in the usual way may come before it, so any such run will do.
-        let run = burst - burst / 4;
-        draw.arrivals.push_back(now);
-        if draw.arrivals.len() > run as usize
-            && let Some(first) = draw.arrivals.pop_front()
-            && f64::from(run) > draw.bar * (now - first).as_secs_f64()
-        {
-            (draw.burst, draw.began_at, draw.count, draw.shown_at) = (None, Some(now), 0, now);
+        if !draw.is_slow {
+            draw.time_burst(now);
+        }
+    }
+
+    /// On a slow link a burst is timed as it arrives. It loses proofs there, and chunks that wait for one are all checked at once.
+    pub fn on_arrival(&mut self, now: Time, peer: PeerId) {
+        if let Some(draw) = self.draw.as_mut().filter(|it| it.proposer == peer && it.is_slow) {
+            draw.time_burst(now);
         }
     }
 }
 
 impl Draw {
+    fn time_burst(&mut self, now: Time) {
+        let Some(burst) = self.burst else { return };
+        self.began_at.get_or_insert(now);
+        // Chunks that were asked for in the usual way may come before it, so any such run will do.
+        let run = if self.is_slow { burst / 2 } else { burst - burst / 4 };
+        self.arrivals.push_back(now);
+        if self.arrivals.len() > run as usize
+            && let Some(first) = self.arrivals.pop_front()
+            && f64::from(run) > self.bar * (now - first).as_secs_f64()
+        {
+            (self.burst, self.began_at, self.count, self.shown_at) = (None, Some(now), 0, now);
+        }
+    }
+
     /// Sets the grant, and says whether the proposer still shows the estimate to be wrong, or may yet.
     fn review(&mut self, now: Time, rtt: Duration, most: f64) -> bool {
         let Some(began_at) = self.began_at else { return now - self.shown_at < MAX_WAIT };
@@ -187,6 +215,21 @@ impl Fetcher {
         let (now, layout, peers) = (cx.now, held.layout(), env.peers);
         let deficit = self.deficit(held);
         let Some(bypass) = &mut self.bypass else { return };
+        let estimate = peers.capacity.downlink() / layout.chunk_bytes() as f64;
+        let validators = peers.members.current_epoch().roster().validators().len() as u32;
+        let is_slow = is_slow_for(layout.block_bytes(), peers.capacity.downlink());
+        let usual = USUAL_BURST.max((BURST_S * estimate) as u32);
+        let (burst, most) = if is_slow {
+            let most = (layout.k() / BURSTS_PART.max(validators)).max(BURSTS * LEAST_BURST);
+            (usual.min(most / BURSTS), most)
+        } else {
+            (usual, layout.k() / BURSTS_PART + usual)
+        };
+        let may_burst = bypass.draw.is_none() && bypass.risked + burst <= most;
+        let spared = self.sparing.spared();
+        if let Some(proposer) = spared.filter(|_| may_burst) {
+            bypass.sounding.tend(cx, self.label.id(), proposer, &peers.capacity);
+        }
         let mut is_needed = true;
         if now - bypass.checked.0 >= CHECK {
             let (then, count) = std::mem::replace(&mut bypass.checked, (now, held.count()));
@@ -194,17 +237,15 @@ impl Fetcher {
             let rate = f64::from(gained) / (now - then).as_secs_f64();
             let left = |end: Duration| end.saturating_sub(OVERDUE + (now - bypass.since));
             let misses = |rate: f64, left: Duration| f64::from(deficit) > rate * left.as_secs_f64();
-            let estimate = peers.capacity.downlink() / layout.chunk_bytes() as f64;
             is_needed = misses(rate, left(IN_TIME).max(CHECK));
-            if bypass.draw.is_none()
-                && bypass.risked <= layout.k() / BURSTS_PART
+            if may_burst
+                && !(spared.is_some() && bypass.sounding.may_share_queue())
                 && misses(rate.max(LEAST_USE * estimate), left(LATE).max(OVERDUE))
                 && peers.capacity.down_confidence() != Confidence::Ceiling
                 && let Some(proposer) =
                     peers.links.live().find(|&it| peer_is_proposer(it, &self.label, env))
             {
                 debug!(block = ?self.label.id(), rate, estimate, "the proposer is asked for a burst");
-                let burst = LEAST_BURST.max((BURST_S * estimate) as u32);
                 bypass.risked += burst;
                 bypass.draw = Some(Draw {
                     proposer,
@@ -212,6 +253,9 @@ impl Fetcher {
                     grant: BURST_GAIN * estimate,
                     grown: (0.0, now),
                     burst: Some(burst),
+                    is_slow,
+                    packets: peers.capacity.packets_from(proposer),
+                    is_queried: true,
                     arrivals: VecDeque::new(),
                     is_yielding: false,
                     owed: IndexSet::EMPTY,
@@ -227,6 +271,17 @@ impl Fetcher {
         let rtt = peers.links.rtt(draw.proposer).unwrap_or_default();
         draw.is_yielding = window.is_yielding;
         let is_of_use = draw.review(now, rtt, f64::from(layout.k()) / LEAST_BLOCK_S);
+        let packets = peers.capacity.packets_from(draw.proposer);
+        let (came, lost) = (packets.0 - draw.packets.0, packets.1 - draw.packets.1);
+        let awaited = draw.burst.filter(|_| spared.is_some());
+        let is_lost = awaited.is_some_and(|burst| lost > (2 * came).max((burst / 2).into()));
+        let is_of_use = is_of_use && !is_lost;
+        if is_lost {
+            bypass.risked += burst;
+        } else if !is_needed && draw.is_slow && draw.began_at.is_none() {
+            // Or liars could use up the bursts, by a spurt whenever one waits for the proposer.
+            bypass.risked -= draw.burst.unwrap_or(0);
+        }
         if !is_needed || !is_of_use || !peers.links.is_live(draw.proposer) {
             debug!(block = ?self.label.id(), is_needed, is_of_use, "the proposer is asked no more");
             return self.end_draw(cx);
@@ -249,6 +304,17 @@ impl Fetcher {
         let is_dropped = now - draw.asked_at.max(draw.heard_at) >= ASK_GAP + rtt;
         let is_due = (is_dropped || draw.owed.len() < most - most / 4)
             && (draw.burst.is_none() || draw.began_at.is_none());
+        // Only a later packet shows whether a burst has been lost whole, as in a policer.
+        if awaited.is_some() && draw.began_at.is_none() && !draw.owed.is_empty() {
+            let query_at = draw.asked_at + ASK_GAP / 2;
+            if now >= query_at && !std::mem::replace(&mut draw.is_queried, true) {
+                cx.send(draw.proposer, Message::Query(self.label.id()));
+            }
+            let latest = peers.capacity.delay_from(draw.proposer);
+            if latest.is_some_and(|(at, _)| at < query_at) && now - query_at < SILENCE + rtt {
+                return;
+            }
+        }
         if !is_due {
             return;
         }
@@ -261,7 +327,7 @@ impl Fetcher {
         let more = most.saturating_sub(draw.owed.len()) as usize;
         let more = IndexSet::from_iter(open.into_iter().rev().take(more));
         draw.owed.add_all(&more);
-        draw.asked_at = now;
+        (draw.asked_at, draw.packets, draw.is_queried) = (now, packets, false);
         let (proposer, chunks) = (draw.proposer, if is_dropped { draw.owed.clone() } else { more });
         cx.raise(Signal::Keep(proposer, peers.links.linger()));
         cx.send(proposer, held.want(self.id(), chunks));

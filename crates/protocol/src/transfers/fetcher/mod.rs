@@ -7,10 +7,13 @@
 //! A slow holder takes up no window, and once the window has no better use others are asked beside it.
 //! A block that is overdue and still starved has a [`rescue`], which waits for nobody.
 //! One that fills the estimate of the downlink, and would be late all the same, has a [`bypass`].
+//! On a slow link that is its only way to the proposer: see [`sparing`].
 
 mod bypass;
 mod lanes;
 mod rescue;
+mod sounding;
+mod sparing;
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -23,6 +26,8 @@ use self::bypass::Bypass;
 use self::lanes::LaneMonitor;
 pub(crate) use self::lanes::Tuning;
 use self::rescue::Rescue;
+use self::sparing::Sparing;
+pub(crate) use self::sparing::is_slow_for;
 use super::env::Env;
 use super::verified::Verified;
 use crate::blob::Label;
@@ -95,6 +100,7 @@ pub(super) struct Fetcher {
     rescue: Option<Rescue>,
     /// Present while it is overdue, or would be but for its lanes.
     bypass: Option<Bypass>,
+    sparing: Sparing,
     /// When others have had their time to answer.
     others_heard_at: Time,
     /// The new chunks from peers that the backstop has not yet counted.
@@ -118,6 +124,7 @@ impl Fetcher {
             first_index: cx.rng.random_range(0..layout.groups() / 2) * layout.group_size(),
             rescue: None,
             bypass: None,
+            sparing: Sparing::default(),
             others_heard_at: cx.now + PROPOSER_WAIT,
             gained: 0,
         }
@@ -246,6 +253,12 @@ impl Fetcher {
         self.gained += 1;
         self.rescue.iter_mut().for_each(|rescue| rescue.on_chunk(peer));
         self.bypass.iter_mut().for_each(|bypass| bypass.on_chunk(now, peer));
+        self.sparing.on_chunk(peer);
+    }
+
+    /// A chunk has crossed the link, whether or not it is new or can be checked yet.
+    pub fn on_arrival(&mut self, now: Time, peer: PeerId) {
+        self.bypass.iter_mut().for_each(|bypass| bypass.on_arrival(now, peer));
     }
 
     pub fn on_holding(
@@ -325,6 +338,7 @@ impl Fetcher {
         if self.follows_lanes() && self.label.block().is_some() && self.has_stalled(cx.now, held) {
             self.leave_lanes(cx);
         }
+        self.tend_sparing(cx, held, env);
         self.tend_bypass(cx, held, window, env);
         if let Some(lanes) = &mut self.lanes {
             return lanes.tick(cx, held, &view_for(lanes, env));
@@ -517,7 +531,7 @@ impl Fetcher {
         held: &Verified,
         env: &Env,
     ) {
-        if chunks.is_empty() || self.is_drawn_on(peer) {
+        if chunks.is_empty() || self.is_drawn_on(peer) || self.sparing.spares(peer) {
             return;
         }
         let now = cx.now;

@@ -144,7 +144,9 @@ impl Fetcher {
             Goal::Chunks(chunks) => chunks.difference(held.chunks()),
         };
         let is_of_use = |&(peer, claim): &(PeerId, &IndexSet)| {
-            env.peers.links.is_live(peer) && claim.first_common(&open).is_some()
+            env.peers.links.is_live(peer)
+                && !self.sparing.spares(peer)
+                && claim.first_common(&open).is_some()
         };
         let mut claims = Vec::from_iter(lookup.claims().filter(is_of_use));
         claims.shuffle(&mut cx.rng);

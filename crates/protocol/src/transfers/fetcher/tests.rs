@@ -79,6 +79,7 @@ impl Rig {
 
     fn receive(&mut self, peer: PeerId, chunks: impl IntoIterator<Item = u32>) {
         self.held.add(&self.block.pieces(&chunks.into_iter().collect()));
+        self.fetcher.on_arrival(self.world.now(), peer);
         self.fetcher.on_chunk(self.world.now(), peer, None);
     }
 }
@@ -369,6 +370,41 @@ fn a_late_fetch_draws_on_the_proposer_only_if_that_shows_the_estimate_to_be_too_
         "{drawn} chunks came no faster than the link was believed to be"
     );
     assert_eq!(drawn_from_proposer(100, ms(2)), 0, "the fetch is in time without it");
+}
+
+/// Whether the proposer is asked in the usual way in the last 2 s of six, on a link that is believed to carry
+/// `link` chunks a second. A holder that has been late claims the block, and sends so many new chunks and so
+/// many useless ones in a second.
+fn asks_the_proposer(link: u32, new: u32, useless: u32) -> bool {
+    let mut rig = Rig::from(&[PROPOSER, A]);
+    let capacity = &mut rig.world.peers.capacity;
+    capacity.falsify(1.0, f64::from(link) * 1408.0 / capacity.downlink());
+    let (mut indexes, mut is_asked) = (K.., false);
+    for step in 1..=6000 {
+        rig.world.wait(ms(1));
+        let now = rig.world.now();
+        let is_due = |rate: u32| step * rate / 1000 > (step - 1) * rate / 1000;
+        if is_due(new + useless) {
+            rig.world.peers.capacity.on_arrival(now, 1408);
+        }
+        if is_due(new) {
+            rig.receive(A, indexes.next());
+        }
+        if step % 25 == 0 {
+            rig.fetcher.set_overdue(now, true, &rig.held);
+            let wants = wants(&rig.tick());
+            is_asked |= step > 4000 && wants.iter().any(|(peer, _)| *peer == PROPOSER);
+        }
+    }
+    is_asked
+}
+
+#[test]
+fn the_proposer_is_spared_only_while_others_fill_a_slow_link_and_bring_the_block_nearer() {
+    assert!(!asks_the_proposer(50, 10, 40));
+    assert!(asks_the_proposer(50, 10, 20), "the link has room");
+    assert!(asks_the_proposer(50, 2, 48), "the block hardly gains");
+    assert!(asks_the_proposer(200, 40, 160), "the link is not slow");
 }
 
 #[test]
