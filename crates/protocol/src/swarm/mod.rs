@@ -416,7 +416,7 @@ impl Swarm {
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         if !is_known {
             let left_bytes = self.egress.left_bytes(record.alias).unwrap_or(0);
-            self.egress.draws.on_publish(header.id().root, block_bytes, left_bytes);
+            self.egress.draws.on_publish(cx.now, header.id().root, block_bytes, left_bytes);
         }
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.transfers.after_items(header.id(), items);
@@ -702,6 +702,7 @@ impl Swarm {
             live_block_bytes,
             live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
             is_proposing: self.egress.is_quiet(now)
+                || self.transfers.may_stand_in(now)
                 || (is_next && !members.is_between_blocks(now, TURN_NOTICE))
                 || (live_block_bytes == 0 && members.may_be_named_soon(now)),
             is_seeding: self.transfers.is_seeding_block(),

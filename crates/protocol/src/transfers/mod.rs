@@ -41,7 +41,7 @@ use self::backstop::Advance;
 pub(crate) use self::backstop::OVERDUE;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
-pub(crate) use self::fetcher::Tuning as FetcherTuning;
+pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
 use self::memory::{LIVE_FOR, Memory, Use};
 use self::reservations::Reservations;
 use self::scheduler::Candidate;
@@ -55,6 +55,7 @@ use self::waiting::{Awaited, Waiting};
 use crate::blob::Label;
 use crate::catalog::{Catalog, Meaning, Record};
 use crate::cx::Cx;
+use crate::egress::WINDOW;
 use crate::ledbat::Ledbat;
 use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
@@ -117,6 +118,12 @@ impl Transfers {
     /// The same, leaving out items, which trickle.
     pub fn is_seeding_block(&self) -> bool {
         self.memory.iter().any(|it| it.is_seeding() && it.label().block().is_some())
+    }
+
+    /// Whether a proposer's cap may yet fall on this node, for a time that has begun.
+    pub fn may_stand_in(&self, now: Time) -> bool {
+        let blocks = self.memory.iter().filter(|it| it.label().block().is_some());
+        blocks.filter(|it| it.may_stand_in()).any(|it| it.age(now) < WINDOW)
     }
 
     pub fn is_proposer(&self, peer: PeerId, of: Meaning) -> bool {
@@ -363,6 +370,7 @@ impl Transfers {
                     return Some(if is_useful { purpose } else { Purpose::Surplus });
                 }
                 let transfer = self.memory.by_alias_mut(alias)?;
+                transfer.on_arrival(cx.now, peer, piece.id);
                 accept(cx, transfer, &mut self.waiting, [peer; 2], piece, env)
             }
             Meaning::Unknown => {
