@@ -544,7 +544,7 @@ async fn a_supplied_block_that_shares_its_slot_with_a_signed_one_keeps_its_lease
 
     let (node, refusal) = start_counting(&cluster, 10, Some(".custody"));
     *refusal.lock().unwrap() = None;
-    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
+    eventually(async || fault(&node).await.is_none() && node.header(root).await.unwrap().is_some())
         .await;
     node.advance_slot(5001).await.unwrap();
     assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied one slot ago");
@@ -584,7 +584,7 @@ async fn a_false_jump_from_a_guessed_slot_keeps_the_blocks_that_its_next_steps_e
 
     let (node, refusal) = start_counting(&cluster, 0, Some(".custody"));
     *refusal.lock().unwrap() = None;
-    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
+    eventually(async || fault(&node).await.is_none() && node.header(root).await.unwrap().is_some())
         .await;
     for slot in [240, 250] {
         node.advance_slot(slot).await.unwrap();
