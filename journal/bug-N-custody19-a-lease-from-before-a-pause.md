@@ -7,6 +7,6 @@ A real node would have to be paused among its errands.
 
 **Fix.** It reads it for each.
 
-**Test.** `SWELL_MODEL_SEEDS=212..213` in `crates/lab/tests/storage/model.rs`, on one core. It is a race, so the seeds of CI need not show it.
+**Test.** `an_errand_that_follows_a_pause_…` in `crates/node/src/driver/mod.rs`, which always fails without the fix. The history is `SWELL_MODEL_SEEDS=212..213` in `crates/lab/tests/storage/model.rs`, on one core.
 
 **Cost.** One reading of the clock for each errand.

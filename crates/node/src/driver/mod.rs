@@ -527,3 +527,29 @@ impl Driver {
         is_leased
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swell_protocol::{Roster, SecretKey, Validator};
+
+    use super::*;
+
+    #[test]
+    fn an_errand_that_follows_a_pause_does_not_run_at_the_time_from_before_it() {
+        let key = SecretKey::from_bytes([1; 32]);
+        let (address, up_mbps, down_mbps, region) = Default::default();
+        let validator =
+            Validator { key: key.public(), stake: 1, address, up_mbps, down_mbps, region };
+        let set = ValidatorSet::new(0, Roster::new(vec![validator]).unwrap(), [0; 32]);
+        let (listen, directory) = ("127.0.0.1:0".parse().unwrap(), tempfile::tempdir().unwrap());
+        let node = crate::Builder::new("test", key, set, listen, directory.path()).start().unwrap();
+        let (mailer, (reply, answer)) = (node.0.mailer.clone(), std::sync::mpsc::channel());
+        // The first errand queues the second, so both are of one turn.
+        node.0.mailer.send_blocking(move |driver| {
+            let before = driver.now.time;
+            driver.clock.skip_ms(3_600_000);
+            mailer.send_blocking(move |driver| reply.send(driver.now.time - before).unwrap());
+        });
+        assert!(answer.recv().unwrap() >= Duration::from_secs(3600));
+    }
+}
