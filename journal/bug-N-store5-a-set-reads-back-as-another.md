@@ -6,6 +6,6 @@
 
 **Fix.** `swell-node` asks for it too.
 
-**Test.** `a_set_with_rates_of_many_digits_…`. Without the fix it fails under `cargo test -p swell-node`, and not with the whole workspace.
+**Test.** `a_set_with_rates_of_many_digits_…`. Without the fix it fails under `cargo test -p swell-node`, and not with the whole workspace. `the_node_itself_asks_for_the_exact_parser_of_floats` reads the manifest, and so fails with either.
 
 **Cost.** The feature is turned on for the embedding program's own use of `serde_json`, which then parses floats more slowly.

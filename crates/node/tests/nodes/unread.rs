@@ -505,6 +505,15 @@ async fn a_header_that_is_unread_is_not_called_missing() {
     eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 0)).await;
 }
 
+/// The next test needs that feature, and in a build of the workspace gets it from the lab too.
+#[test]
+fn the_node_itself_asks_for_the_exact_parser_of_floats() {
+    let manifest: toml::Table = toml::from_str(include_str!("../../Cargo.toml")).unwrap();
+    let features = manifest["dependencies"]["serde_json"].get("features");
+    let features = features.and_then(toml::Value::as_array);
+    assert!(features.is_some_and(|it| it.contains(&"float_roundtrip".into())));
+}
+
 /// Only `cargo test -p swell-node` can show it, since the lab turns on the same feature of the parser.
 #[tokio::test]
 async fn a_set_with_rates_of_many_digits_is_the_same_set_after_a_restart() {
