@@ -496,6 +496,10 @@ impl Swarm {
             if is_other && self.catalog.restore_over_stand_in(&mut self.cx, header, &self.peers) {
                 self.cx.raise(Signal::Admitted(header.id()));
             }
+            // An earlier process may have made the same stand-in, for a header that is now lost.
+            if self.catalog.get(header.id()).is_some_and(|it| it.is_stand_in) {
+                self.answers.on_restored(header.id());
+            }
             if let Some(record) = self.catalog.get(header.id()).filter(|it| it.replaces(&header)) {
                 self.custody.replace_stand_in(&mut self.cx, record.header);
             }

@@ -497,6 +497,23 @@ fn a_liars_header_for_the_same_bytes_does_not_end_the_doubt_of_a_peer_that_has_l
 }
 
 #[test]
+fn a_stand_in_that_is_read_late_may_hide_a_header_though_the_same_has_been_made_again() {
+    let stand_in = stand_in_of(ME.0, header_by(PROPOSER, MY_SLOT, 9, 0));
+    for (set_aside, is_lost) in [(Some(vec![].into()), false), (None, true)] {
+        let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT).settled();
+        peer.handle(Input::Unread(true));
+        peer.handle(Input::Supplied(stand_in.into(), set(0..32)));
+        let seen = peer.during(ms(2000), |peer| {
+            peer.handle(Input::Restored { header: stand_in.into(), chunks: set(0..32) });
+            peer.handle(Input::Unread(false));
+        });
+        assert_eq!(is_unsure_of(&mut peer, PROPOSER), is_lost);
+        let written = pick!(seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+        assert_eq!(written, None, "the next process would take that list for whole");
+    }
+}
+
+#[test]
 fn a_false_jump_does_not_make_a_peer_forget_that_it_has_lost_headers() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
     let start = |set_aside| {
