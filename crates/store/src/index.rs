@@ -17,7 +17,7 @@ use crate::{Held, Usage};
 
 /// A node saves a block once, or a few times if it comes slowly or the node restarts. After this
 /// many saves, one is taken only if it is the one that makes the block whole, or gives it its
-/// proposer's header.
+/// proposer's header. A whole block has as many again, for chunks that it lacks.
 const MAX_PARTS: usize = 16;
 /// So many segments stay open, and can be read when the process has no descriptor to spare. The
 /// retained slots fill about 15, stand-ins as many again, and each restart adds one or two.
@@ -210,9 +210,15 @@ impl Index {
         let k = header.commitment.layout().k();
         let held = union(entries.iter().map(Entry::sound));
         let makes_whole = held.len() < k && held.len() + chunks.difference(&held).len() >= k;
-        let is_named = |entry: &Entry| entry.batch.chunks.is_empty();
-        let names_it = chunks.is_empty() && !entries.iter().any(is_named);
-        entries.len() < MAX_PARTS || makes_whole || names_it
+        let names_it = chunks.is_empty() && self.names(header.id()).next().is_none();
+        let adds_to_whole = held.len() >= k && !chunks.is_subset(&held);
+        entries.len() < MAX_PARTS * (1 + usize::from(adds_to_whole)) || makes_whole || names_it
+    }
+
+    /// The headers of a block that were saved with no chunks, and are synced.
+    pub fn names(&self, block: BlockId) -> impl Iterator<Item = Header> {
+        let is_name = |entry: &&Entry| entry.batch.chunks.is_empty() && entry.is_synced;
+        self.of_block(block).iter().filter(is_name).map(|entry| entry.batch.header)
     }
 
     /// Lists a batch that has been saved to a segment that has been added.

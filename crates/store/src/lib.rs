@@ -432,6 +432,17 @@ impl Store {
         outcome
     }
 
+    /// Does what [`Output::Save`](swell_protocol::Output::Save) asks. That is a [`save`](Self::save),
+    /// except that a header which is here already, and has no room to be written again, counts as saved.
+    pub fn keep(&self, header: &Header, chunks: ToSave) -> Result<(), Fault> {
+        let is_here = chunks.indexes().is_empty() && {
+            let index = self.custody.index();
+            !index.has_room(header, &IndexSet::EMPTY)
+                && index.names(header.id()).any(|name| name == *header)
+        };
+        if is_here { Ok(()) } else { self.save(header, chunks) }
+    }
+
     /// Looks for files that have been deleted under the running node. What they held of custody is
     /// [lost](Self::take_lost); the guard is written again from memory. It lists the directory.
     pub fn inspect(&self) {

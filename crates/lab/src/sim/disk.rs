@@ -103,7 +103,7 @@ impl Disk {
 
     pub fn save(&mut self, header: Header, chunks: ToSave) -> Result<(), DiskError> {
         match self {
-            Self::Real(real) => real.store().save(&header, chunks).or(Err(DiskError)),
+            Self::Real(real) => real.store().keep(&header, chunks).or(Err(DiskError)),
             Self::Sketched(sketch) => sketch.save(header, chunks),
         }
     }

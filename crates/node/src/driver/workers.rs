@@ -221,7 +221,7 @@ impl Workers {
     pub fn save(&mut self, header: Box<Header>, chunks: ToSave) -> Option<Input> {
         let (store, mailer, block) = (self.store.clone(), self.mailer.clone(), header.id());
         let full = !self.custody.spawn(move || {
-            let saved = store.save(&header, chunks).or(Err(DiskError));
+            let saved = store.keep(&header, chunks).or(Err(DiskError));
             report(&mailer, Input::Saved(block, saved));
         });
         self.dropped.custody += u64::from(full);

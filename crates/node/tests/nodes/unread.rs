@@ -619,3 +619,27 @@ async fn a_set_is_confirmed_with_all_before_it_though_a_false_jump_has_expired_o
     let (node, _) = start_counting(&cluster, 155, None);
     assert_eq!(node.status().await.unwrap().swarm.epoch, 150);
 }
+
+#[tokio::test]
+async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_supplied() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
+    let chain = swell_protocol::ChainId::named("test");
+    let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
+    let header = swell_protocol::Header::sign(&chain, &key(0), 10, encoded.commitment());
+    let layout = encoded.commitment().layout();
+    let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+    let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+    let chunks = |count| swell_protocol::ToSave::FromBlock(encoded.clone(), (0..count).into());
+    store.save(&header, chunks(0)).unwrap();
+    while store.save(&header, chunks(1)).is_ok() {}
+    drop(store);
+
+    // It is supplied under a stand-in, after which the proposer's header and the lane are saved.
+    let (node, _) = start_counting(&cluster, 10, None);
+    node.supply(bytes).await.unwrap();
+    let failed = async || node.status().await.unwrap().store.failed_saves;
+    let has_lane = || node.custody(header.id().root).unwrap().len() == layout.n();
+    eventually(async || has_lane() || failed().await > 0).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(failed().await, 0);
+}
