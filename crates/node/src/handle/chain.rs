@@ -15,6 +15,10 @@ use crate::{MAX_SLOT, Turns, ValidatorSet};
 /// How often a supply looks whether the block's own save has ended. A sync takes about as long.
 const SAVE_POLL: Duration = Duration::from_millis(2);
 
+/// Stands on the disk for a computed set that a written one follows. A start finds it unfit, and so
+/// holds the later sets back until it is given again.
+const COMPUTED: &[u8] = b"computed";
+
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
     ///
@@ -43,9 +47,9 @@ impl Node {
             let slots = Vec::from_iter(sets.iter().map(|set| set.first_slot));
             let is_needed = |slot: &Slot| (*slot > after && *slot < given) || *slot == given;
             let lacking = epochs.lacking(slots.iter().copied().filter(is_needed))?;
-            let sets = sets.iter().filter(|set| lacking.contains(&set.first_slot));
-            for written in sets.filter_map(|set| set.written()) {
-                epochs.keep(written.first_slot, &serde_json::to_vec(&written)?, first_kept)?;
+            for set in sets.iter().filter(|set| lacking.contains(&set.first_slot)) {
+                let json = set.written().map(|written| serde_json::to_vec(&written)).transpose()?;
+                epochs.keep(set.first_slot, json.as_deref().unwrap_or(COMPUTED), first_kept)?;
             }
             let is_skipped = |slot| !slots.contains(&slot) && !outlived.contains(&slot);
             epochs.discard(|slot| slot > oldest && is_needed(&slot) && is_skipped(slot))

@@ -318,6 +318,33 @@ async fn scrapes_do_not_repeat_the_search_for_a_turn() {
 }
 
 #[tokio::test]
+async fn a_computed_set_between_written_ones_is_awaited_and_taken_again_after_a_restart() {
+    let cluster = Cluster::new(2);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let computed = set(20).taking(Turns::Computed(Arc::new(Counting::default())));
+    let node = cluster.builder(0).start().unwrap();
+    for set in [set(10), computed.clone(), set(30)] {
+        node.set_validators(set).await.unwrap();
+    }
+    node.shutdown().await;
+    for is_in_builder in [false, true, false] {
+        let mut builder = cluster.builder(0);
+        if is_in_builder {
+            builder = builder.then(set(10)).then(computed.clone());
+        }
+        let node = builder.start().unwrap();
+        let fault = node.status().await.unwrap().store.fault;
+        node.set_validators(computed.clone()).await.unwrap();
+        assert_eq!(fault.is_some_and(|it| it.contains("slot 20")), !is_in_builder);
+        assert_eq!(node.status().await.unwrap().store.fault, None);
+        for slot in [10, 20, 30] {
+            assert_eq!(epoch_at(&node, slot).await, slot);
+        }
+        node.shutdown().await;
+    }
+}
+
+#[tokio::test]
 async fn a_set_is_refused_with_its_reason() {
     let cluster = Cluster::new(1);
     let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
