@@ -20,7 +20,7 @@ use rand::seq::IteratorRandom;
 pub use self::answers::Aside;
 pub(crate) use self::answers::{Answers, UNSURE};
 use self::jury::Jury;
-use self::witnesses::{Witnesses, Word, count_others};
+use self::witnesses::{Telling, Witnesses, Word, count_others};
 use super::Catalog;
 use crate::cx::Cx;
 use crate::membership::{Membership, Turn};
@@ -415,7 +415,9 @@ impl Sync {
         let is_open = |first: Slot| {
             self.juries.contains_key(&first) || (first >= current && !self.vouched.contains(&first))
         };
-        let is_due = |it: &Word| !it.has_told_own || (it.is_unsure && now - it.at >= SYNC_GAP);
+        let is_due = |it: &Word| {
+            it.own.is_none_or(|own| it.must_tell_again(members) && now - own.at >= SYNC_GAP)
+        };
         self.witnesses.words.get(&peer).is_none_or(is_due)
             && (members.epochs().iter())
                 .any(|epoch| is_open(epoch.first_slot()) && epoch.validator(peer).is_some())
@@ -468,12 +470,12 @@ impl Sync {
         let has_heard_most = self.witnesses.has_heard_most(members.current_epoch(), members);
         let words = &mut self.witnesses.words;
         let earlier = words.get(&peer).copied();
+        let telling = Telling { at: now, slot, is_unsure: self.unsure.remove(&peer) };
         let word = Word {
             at: now,
             slot,
             first_slot: earlier.map_or(slot, |word| word.first_slot),
-            has_told_own: own || earlier.is_some_and(|word| word.has_told_own),
-            is_unsure: self.unsure.remove(&peer) || earlier.is_some_and(|it| it.is_unsure && !own),
+            own: if own { Some(telling) } else { earlier.and_then(|word| word.own) },
             is_chosen,
             differs: earlier.is_some_and(|word| word.differs),
         };

@@ -64,8 +64,8 @@ impl From<Vec<Header>> for Aside {
 }
 
 pub(crate) struct Answers {
-    /// The links that have had their own headers. They cannot have forgotten those since.
-    told_own: BTreeSet<PeerId>,
+    /// The links that have had their own headers, and in which slot. They cannot have forgotten those since.
+    told_own: BTreeMap<PeerId, Slot>,
     /// Signed headers that the catalog could not judge, though it has their blocks under stand-ins.
     aside: BTreeMap<PublicKey, BTreeMap<Slot, Header>>,
     /// As in [`Aside`], for those that are not even here.
@@ -91,7 +91,7 @@ impl Answers {
     /// `saved` is what the disk has of [`Output::SetAside`].
     pub fn new(saved: Option<Aside>) -> Self {
         let mut answers = Self {
-            told_own: BTreeSet::new(),
+            told_own: BTreeMap::new(),
             aside: BTreeMap::new(),
             dropped: BTreeMap::new(),
             has_changed: true,
@@ -248,7 +248,10 @@ impl Answers {
         let mut headers = lacked(cx, first, known, catalog, members);
         let last = *members.live_slots().end();
         let ahead = |key| catalog.signed_by(key, last.saturating_add(1)..=Slot::MAX);
-        if let Some(key) = members.key_of(peer).filter(|_| own && self.told_own.insert(peer)) {
+        // From a slot that was too late, it may have left some out.
+        let is_due = own && self.told_own.get(&peer).is_none_or(|&slot| slot > members.slot());
+        if let Some(key) = members.key_of(peer).filter(|_| is_due) {
+            self.told_own.insert(peer, members.slot());
             headers.extend(catalog.signed_by(key, 0..=last).rev().take(MAX_OWN).map(by_id));
             let ahead = ahead(key).take(MAX_OWN_AHEAD);
             let aside = self.aside.get(&key).into_iter().flat_map(|it| it.range(self.oldest..));
@@ -269,7 +272,7 @@ impl Answers {
     }
 
     pub fn check_invariants(&self, peers: &Peers) {
-        assert!(self.told_own.iter().all(|&peer| peers.links.get(peer).is_some()));
+        assert!(self.told_own.keys().all(|&peer| peers.links.get(peer).is_some()));
         assert!(self.aside.values().all(|kept| kept.len() <= MAX_ASIDE));
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! - The node is *behind* once validators with over a third of the stake are beyond its live slots.
 //! - A *witness* is a peer that has said what this node signed, is not beyond its live slots, and goes
-//!   by its validator set. Any other may have pruned the header that matters, or refused it.
+//!   by its validator set. Any other may have pruned the header that matters, or refused it. One that was
+//!   unsure or ahead when it said so does not vouch until it has said it again.
 //! - An epoch is *vouched for* once those who are not witnesses hold a third of its stake at most. The
 //!   signers of a certificate hold more, so one of them has answered. Liars cannot prevent that. In a
 //!   large network a [jury](super::jury) will also do.
@@ -28,14 +29,21 @@ pub(super) struct Word {
     pub slot: Slot,
     /// The slot in its first answer.
     pub first_slot: Slot,
-    /// Whether it has ever been asked for this node's own headers.
-    pub has_told_own: bool,
-    /// Whether it could not tell them all, when it was last asked. It cannot vouch.
-    pub is_unsure: bool,
+    /// Its last answer that had this node's own headers.
+    pub own: Option<Telling>,
     /// Whether this node or the deal picked it, so that it did not get itself asked by dialling in.
     pub is_chosen: bool,
     /// Whether it goes by another validator set.
     pub differs: bool,
+}
+
+/// An answer with this node's own headers. It is as good as the peer's state was when it gave it.
+#[derive(Clone, Copy)]
+pub(super) struct Telling {
+    pub at: Time,
+    pub slot: Slot,
+    /// Whether the peer said that it could not tell them all.
+    pub is_unsure: bool,
 }
 
 impl Word {
@@ -48,11 +56,17 @@ impl Word {
     }
 
     fn is_witness(&self, members: &Membership) -> bool {
-        self.has_told_own && !self.is_against(members)
+        self.own.is_some() && !self.is_against(members)
     }
 
     pub fn vouches(&self, members: &Membership) -> bool {
-        self.is_witness(members) && !self.is_unsure
+        self.is_witness(members) && !self.must_tell_again(members)
+    }
+
+    /// Whether it was unsure when it told the headers, or was ahead and has since come back.
+    pub fn must_tell_again(&self, members: &Membership) -> bool {
+        let was_ahead = |own: Telling| own.slot > *members.live_slots().end();
+        self.own.is_some_and(|own| own.is_unsure || (was_ahead(own) && !self.is_ahead(members)))
     }
 }
 

@@ -580,6 +580,92 @@ fn a_peer_that_was_unsure_is_asked_again() {
     assert_eq!(take_turn(&mut node, MY_SLOT), Ok(()));
 }
 
+/// For so many seconds these peers answer from this slot, with `own` if they are asked for the node's
+/// headers. Gives how often they were.
+fn remind(node: &mut Scripted, seconds: u32, peers: &[(u32, Slot, &[Message])]) -> usize {
+    let mut count = 0;
+    for _ in 0..10 * seconds {
+        node.run(ms(100));
+        let seen = std::mem::take(&mut node.seen);
+        for &(peer, slot, own) in peers {
+            for is_own in pick!(seen.messages(PeerId(peer)), Message::Sync { own, .. } => *own) {
+                own.iter().filter(|_| is_own).for_each(|it| node.say(PeerId(peer), it.clone()));
+                node.say(PeerId(peer), Message::Synced { slot, has_blocks: true });
+                count += usize::from(is_own);
+            }
+        }
+    }
+    count
+}
+
+#[test]
+fn a_peer_that_was_ahead_when_it_told_a_nodes_headers_is_asked_again_before_it_vouches() {
+    let signed = header(MY_SLOT);
+    let shown = [Message::Headers(vec![signed])];
+    // With a new link or without, and whether or not the node had been told its own slot.
+    for (restarts, first) in [(true, MY_SLOT), (false, MY_SLOT), (true, 0)] {
+        let mut node = started(Scripted::with(told(), named(4), first), 1..3);
+        remind(&mut node, 5, &[(1, FAR, &[]), (2, MY_SLOT, &[])]);
+        if restarts {
+            node.disconnect(PeerId(1));
+            node.connect(PeerId(1));
+        }
+        remind(&mut node, 30, &[(1, MY_SLOT, &shown), (2, MY_SLOT, &[])]);
+        assert!(take_turn(&mut node, MY_SLOT).is_err(), "it signs twice");
+        remind(&mut node, 1, &[(1, MY_SLOT, &shown), (2, MY_SLOT, &[])]);
+        assert_eq!(
+            may_sign(&node, MY_SLOT),
+            Err(PublishError::AlreadySigned(MY_SLOT, signed.id().root))
+        );
+        assert!(node.swarm().sync.is_vouched_for(&node.swarm().peers.members));
+    }
+}
+
+#[test]
+fn peers_that_seemed_ahead_of_a_node_that_was_behind_need_not_be_asked_again() {
+    let mut node = started(Scripted::with(told(), named(4), 0), 1..4);
+    assert_eq!(remind(&mut node, 5, &[1, 2, 3].map(|peer| (peer, MY_SLOT, &[][..]))), 3);
+    assert_eq!(take_turn(&mut node, MY_SLOT), Ok(()));
+}
+
+#[test]
+fn liars_that_go_ahead_and_come_back_cause_few_questions_and_take_no_turn() {
+    let (mut node, mut count) = (started(Scripted::with(told(), named(30), MY_SLOT), 1..30), 0);
+    for _ in 0..300 {
+        node.run(ms(100));
+        let seen = std::mem::take(&mut node.seen);
+        for liar in (1..=10).map(PeerId) {
+            for is_own in pick!(seen.messages(liar), Message::Sync { own, .. } => *own) {
+                let slot = if is_own { FAR } else { MY_SLOT };
+                node.say(liar, Message::Synced { slot, has_blocks: true });
+                count += usize::from(is_own);
+            }
+        }
+    }
+    assert!(count <= 10 * 21, "{count} questions in 30 s");
+    (11..30)
+        .for_each(|it| node.say(PeerId(it), Message::Synced { slot: MY_SLOT, has_blocks: true }));
+    answer(&mut node, 1, |peer| Some(if peer > 10 { MY_SLOT } else { FAR }));
+    assert_eq!(take_turn(&mut node, MY_SLOT), Ok(()));
+}
+
+/// The headers that the proposer gets if it asks for its own on the link that it has.
+fn reminds_again(peer: &mut Scripted) -> Vec<Header> {
+    let sync = Message::Sync { first: 0, known: set(0..256), own: true };
+    let said = peer.during(ms(2000), |peer| peer.say(PROPOSER, sync)).messages(PROPOSER);
+    pick!(said, Message::Headers(batch) => batch.clone()).concat()
+}
+
+#[test]
+fn a_peer_whose_clock_is_put_right_tells_a_nodes_headers_once_more() {
+    let (mut peer, signed) = (Scripted::ready(4, SLOT), header(SLOT));
+    peer.handle(Input::Restored { header: Box::new(signed), chunks: set(0..32) });
+    peer.handle(Input::Slot(FAR));
+    reminds_again(&mut peer);
+    peer.handle(Input::Slot(SLOT));
+    assert_eq!([(); 2].map(|()| reminds_again(&mut peer)), [vec![signed], vec![]]);
+}
+
 #[test]
 fn a_peer_signs_no_receipt_for_a_block_of_which_it_could_not_remind_the_proposer() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
