@@ -64,8 +64,9 @@ impl From<Vec<Header>> for Aside {
 }
 
 pub(crate) struct Answers {
-    /// The links that have had their own headers, and in which slot. They cannot have forgotten those since.
-    told_own: BTreeMap<PeerId, Slot>,
+    /// The links that have had their own headers, in which slot, and whether this node was unsure of
+    /// them. They cannot have forgotten those since.
+    told_own: BTreeMap<PeerId, (Slot, bool)>,
     /// Signed headers that the catalog could not judge, though it has their blocks under stand-ins.
     aside: BTreeMap<PublicKey, BTreeMap<Slot, Header>>,
     /// As in [`Aside`], for those that are not even here.
@@ -248,20 +249,23 @@ impl Answers {
         let mut headers = lacked(cx, first, known, catalog, members);
         let last = *members.live_slots().end();
         let ahead = |key| catalog.signed_by(key, last.saturating_add(1)..=Slot::MAX);
-        // From a slot that was too late, it may have left some out.
-        let is_due = own && self.told_own.get(&peer).is_none_or(|&slot| slot > members.slot());
+        // It may be this node that is behind, and then the headers that it leaves out are those that matter.
+        let lacks =
+            |key| self.has_dropped(&key, members) || ahead(key).nth(MAX_OWN_AHEAD).is_some();
+        let may_hide = || self.may_hide(first_in_question(members), catalog);
+        let is_unsure =
+            own && (self.is_unread || may_hide() || members.key_of(peer).is_some_and(lacks));
+        // While it was unsure, or in a slot that was too late, it may have left some out.
+        let is_stale = |&(slot, was_unsure)| slot > members.slot() || (was_unsure && !is_unsure);
+        let is_due = own && self.told_own.get(&peer).is_none_or(is_stale);
         if let Some(key) = members.key_of(peer).filter(|_| is_due) {
-            self.told_own.insert(peer, members.slot());
+            self.told_own.insert(peer, (members.slot(), is_unsure));
             headers.extend(catalog.signed_by(key, 0..=last).rev().take(MAX_OWN).map(by_id));
             let ahead = ahead(key).take(MAX_OWN_AHEAD);
             let aside = self.aside.get(&key).into_iter().flat_map(|it| it.range(self.oldest..));
             headers.extend(ahead.chain(aside.map(|(_, header)| *header)).map(by_id));
         }
-        // It may be this node that is behind, and then the headers that it leaves out are those that matter.
-        let lacks =
-            |key| self.has_dropped(&key, members) || ahead(key).nth(MAX_OWN_AHEAD).is_some();
-        let is_unsure = || self.may_hide(first_in_question(members), catalog);
-        if own && (self.is_unread || is_unsure() || members.key_of(peer).is_some_and(lacks)) {
+        if is_unsure {
             cx.send(peer, Message::Optional(UNSURE, Bytes::new()));
         }
         for batch in Vec::from_iter(headers.into_values()).chunks(Message::MAX_BATCH) {

@@ -667,6 +667,20 @@ fn a_peer_whose_clock_is_put_right_tells_a_nodes_headers_once_more() {
 }
 
 #[test]
+fn a_peer_that_was_behind_tells_the_headers_that_it_left_out_before_it_vouches() {
+    let mut peer = Scripted::with(told(), named(4), MY_SLOT);
+    let signed = Vec::from_iter((0..8).map(|nth| header_by(PROPOSER, FAR + nth, 9, 0)));
+    for &header in &signed {
+        peer.handle(Input::Restored { header: Box::new(header), chunks: set(0..32) });
+    }
+    let mut peer = peer.settled();
+    assert_eq!([(); 2].map(|()| reminds_again(&mut peer).len()), [7, 0]);
+    peer.handle(Input::Slot(FAR + 7));
+    assert_eq!([(); 2].map(|()| reminds_again(&mut peer)), [signed, vec![]]);
+    assert!(!is_unsure_of(&mut peer, PROPOSER));
+}
+
+#[test]
 fn a_peer_signs_no_receipt_for_a_block_of_which_it_could_not_remind_the_proposer() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
     // Until the proposer is named, it cannot tell a liar's header for the same bytes from the true one.
