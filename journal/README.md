@@ -223,6 +223,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready6: a peer that was behind left out a node's last headers, and vouched](bug-N-ready6-a-peer-that-is-behind.md)
 - [N-ready7: a peer vouched with an answer that it had given in a false slot](bug-N-ready7-a-peer-that-had-been-ahead.md)
 - [N-ready8: a peer that had been unsure vouched without telling what it had left out](bug-N-ready8-a-peer-that-had-been-unsure.md)
+- [N-ready9: a node stayed vouched for by peers that had shared its false slot](bug-N-ready9-vouched-for-in-a-false-slot.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)

@@ -118,8 +118,8 @@ pub(crate) struct Sync {
     /// When it stops waiting for more answers, and then what it withholds where too few came.
     settles_at: Time,
     doubt: Option<Doubt>,
-    /// The first slots of the epochs that have been vouched for.
-    vouched: BTreeSet<Slot>,
+    /// The first slots of the epochs that have been vouched for, and this node's slot at the time.
+    vouched: BTreeMap<Slot, Slot>,
     /// The juries of this node's large epochs that have not, and the secret of their lots.
     juries: BTreeMap<Slot, Jury>,
     secret: [u8; 32],
@@ -156,7 +156,7 @@ impl Sync {
             witnesses: Witnesses::new(config.tuning.overlay.entries as usize),
             settles_at: Time::NEVER,
             doubt: None,
-            vouched: BTreeSet::new(),
+            vouched: BTreeMap::new(),
             juries: BTreeMap::new(),
             secret: blake3::derive_key("swell 1 jury", &config.seed),
             unanswered: IndexSet::EMPTY,
@@ -180,13 +180,13 @@ impl Sync {
 
     /// Whether it may sign any slot of the current epoch.
     pub fn is_vouched_for(&self, members: &Membership) -> bool {
-        self.vouched.contains(&members.current_epoch().first_slot())
+        self.vouched.contains_key(&members.current_epoch().first_slot())
     }
 
     /// Whether it would know by now if it had signed `slot`. A slot that it `has_signed` is in no doubt.
     pub fn may_sign(&self, slot: Slot, has_signed: bool, members: &Membership) -> bool {
         let Some(epoch) = members.epoch_of(slot) else { return false };
-        if self.vouched.contains(&epoch.first_slot()) {
+        if self.vouched.contains_key(&epoch.first_slot()) {
             return true;
         }
         let heard = self.doubt.zip(self.witnesses.first_slot(epoch, members));
@@ -413,7 +413,8 @@ impl Sync {
     fn needs_own(&self, now: Time, peer: PeerId, members: &Membership) -> bool {
         let current = members.current_epoch().first_slot();
         let is_open = |first: Slot| {
-            self.juries.contains_key(&first) || (first >= current && !self.vouched.contains(&first))
+            self.juries.contains_key(&first)
+                || (first >= current && !self.vouched.contains_key(&first))
         };
         let is_due = |it: &Word| {
             it.own.is_none_or(|own| it.must_tell_again(members) && now - own.at >= SYNC_GAP)
@@ -559,12 +560,14 @@ impl Sync {
             self.doubt = Some(self.doubt_now(members));
         }
         let is_new = self.doubt.is_some() && !self.has_chain_begun;
-        self.vouched.retain(|&first| members.has_epoch(first));
+        // If its slot has gone back since, some of those witnesses may have been ahead as well.
+        let last = *members.live_slots().end();
+        self.vouched.retain(|&first, slot| members.has_epoch(first) && *slot <= last);
         let live = members.epoch_of(*members.live_slots().start()).map_or(0, |it| it.first_slot());
         let mut juries = std::mem::take(&mut self.juries);
         for epoch in members.epochs().iter().filter(|it| it.first_slot() >= live) {
             let first = epoch.first_slot();
-            if self.vouched.contains(&first) {
+            if self.vouched.contains_key(&first) {
                 continue;
             }
             let has_jury =
@@ -576,7 +579,7 @@ impl Sync {
                 && (self.witnesses.vouch(epoch, is_new, members)
                     || jury.as_ref().is_some_and(|jury| jury.vouches(vouches)))
             {
-                self.vouched.insert(first);
+                self.vouched.insert(first, members.slot());
             } else {
                 self.juries.extend(jury.map(|jury| (first, jury)));
             }

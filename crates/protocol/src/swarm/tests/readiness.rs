@@ -681,6 +681,22 @@ fn a_peer_that_was_behind_tells_the_headers_that_it_left_out_before_it_vouches()
 }
 
 #[test]
+fn a_node_that_was_vouched_for_in_a_false_slot_asks_again_when_its_clock_is_put_right() {
+    let signed = header(MY_SLOT);
+    let shown = [Message::Headers(vec![signed])];
+    let mut node = started(Scripted::new(4, FAR), 1..3);
+    remind(&mut node, 5, &[(1, FAR, &[]), (2, MY_SLOT, &[])]);
+    node.handle(Input::Slot(MY_SLOT));
+    assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP, "it signs twice");
+    remind(&mut node, 30, &[(1, MY_SLOT, &shown), (2, MY_SLOT, &[])]);
+    assert_eq!(
+        may_sign(&node, MY_SLOT),
+        Err(PublishError::AlreadySigned(MY_SLOT, signed.id().root))
+    );
+    assert!(node.swarm().sync.is_vouched_for(&node.swarm().peers.members));
+}
+
+#[test]
 fn a_peer_signs_no_receipt_for_a_block_of_which_it_could_not_remind_the_proposer() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
     // Until the proposer is named, it cannot tell a liar's header for the same bytes from the true one.
