@@ -224,6 +224,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready7: a peer vouched with an answer that it had given in a false slot](bug-N-ready7-a-peer-that-had-been-ahead.md)
 - [N-ready8: a peer that had been unsure vouched without telling what it had left out](bug-N-ready8-a-peer-that-had-been-unsure.md)
 - [N-ready9: a node stayed vouched for by peers that had shared its false slot](bug-N-ready9-vouched-for-in-a-false-slot.md)
+- [N-ready10: strangers' headers could make a peer unsure of everybody](bug-N-ready10-strangers-put-everybody-in-doubt.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)

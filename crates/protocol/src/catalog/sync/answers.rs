@@ -169,9 +169,8 @@ impl Answers {
         }
         let mut headers = Vec::from_iter(ranked.into_iter().map(|(_, header)| *header));
         headers.sort_by_key(|it| (it.proposer, it.slot));
-        merge_oldest(&mut dropped)
-            .is_none_or(|last| last < first)
-            .then_some(Aside { headers, dropped })
+        merge_oldest(&mut dropped, first);
+        (dropped.len() <= MAX_NOTES).then_some(Aside { headers, dropped })
     }
 
     /// The disk's list has been read, and whatever the disk was given meanwhile is not on it.
@@ -229,7 +228,7 @@ impl Answers {
             }
         }
         self.aside.retain(|_, kept| !kept.is_empty());
-        merge_oldest(&mut self.dropped);
+        merge_oldest(&mut self.dropped, first);
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -290,13 +289,14 @@ fn note(dropped: &mut BTreeMap<u64, Slot>, name: u64, slot: Slot) {
     dropped.entry(name).and_modify(|last| *last = slot.max(*last)).or_insert(slot);
 }
 
-/// If there are too many notes, makes one of the oldest, and gives the last slot of those.
-fn merge_oldest(dropped: &mut BTreeMap<u64, Slot>) -> Option<Slot> {
-    let excess = dropped.len().checked_sub(MAX_NOTES + 1)?;
-    let last = *Vec::from_iter(dropped.values().copied()).select_nth_unstable(excess + 1).1;
-    dropped.retain(|_, slot| *slot > last);
-    note(dropped, ANYBODY, last);
-    Some(last)
+/// If there are too many notes, makes one of the oldest. It is about every signer, so it takes none from `first` on.
+fn merge_oldest(dropped: &mut BTreeMap<u64, Slot>, first: Slot) {
+    let Some(excess) = dropped.len().checked_sub(MAX_NOTES + 1) else { return };
+    let enough = *Vec::from_iter(dropped.values().copied()).select_nth_unstable(excess + 1).1;
+    let merged = dropped.extract_if(.., |_, slot| *slot <= enough && *slot < first);
+    if let Some(last) = merged.map(|(_, slot)| slot).max() {
+        note(dropped, ANYBODY, last);
+    }
 }
 
 fn is_validator(key: &PublicKey, members: &Membership) -> bool {
@@ -366,7 +366,7 @@ mod tests {
         let (mut dropped, slot_of) = (BTreeMap::new(), |name: u64| name * 7919 % 5003);
         for name in 1..5000 {
             note(&mut dropped, name, slot_of(name));
-            merge_oldest(&mut dropped);
+            merge_oldest(&mut dropped, Slot::MAX);
             assert!(dropped.len() <= MAX_NOTES);
         }
         let last = |name| dropped.get(&name).copied().unwrap_or(dropped[&ANYBODY]);

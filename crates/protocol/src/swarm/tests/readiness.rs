@@ -697,6 +697,16 @@ fn a_node_that_was_vouched_for_in_a_false_slot_asks_again_when_its_clock_is_put_
 }
 
 #[test]
+fn notes_of_strangers_headers_in_a_far_future_put_no_honest_node_in_doubt() {
+    let headers = vec![header_by(PeerId(77), MY_SLOT - 50, 9, 0)];
+    let set_aside =
+        Some(crate::Aside { headers, dropped: (1..=4096).map(|it| (it, FAR)).collect() });
+    let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT).settled();
+    peer.handle(Input::Slot(MY_SLOT + 1));
+    assert!(!is_unsure_of(&mut peer, PROPOSER));
+}
+
+#[test]
 fn a_peer_signs_no_receipt_for_a_block_of_which_it_could_not_remind_the_proposer() {
     let signed = header_by(PROPOSER, MY_SLOT, 9, 0);
     // Until the proposer is named, it cannot tell a liar's header for the same bytes from the true one.
