@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use swell_node::{EpochFile, Turns, ValidatorSet};
 use swell_protocol::{
-    ChainId, Config, Epoch, Listed, PublicKey, RETAINED_SLOTS, Schedule, SecretKey, Slot, Validator,
+    BYTES_PER_MBIT, ChainId, Config, Epoch, LinkRates, Listed, PublicKey, RETAINED_SLOTS, Schedule,
+    SecretKey, Slot, Validator,
 };
 
 use crate::plan::{self, Plan, Slots};
@@ -44,12 +45,16 @@ impl Chain {
     /// A validator's line of the roster.
     pub fn validator(plan: &Plan, index: usize, address: String) -> Validator {
         let validator = &plan.validators[index];
+        // A roster refuses other rates, so no operator can declare them.
+        let (least, most) = LinkRates::PLAUSIBLE.into_inner();
+        let mbps =
+            |bps: u64| (bps as f64 / 1e6).clamp(least / BYTES_PER_MBIT, most / BYTES_PER_MBIT);
         Validator {
             key: SecretKey::from_bytes(validator.key_seed).public(),
             address: (!validator.behind_nat).then_some(address),
             stake: validator.stake,
-            up_mbps: validator.declared.map(|link| link.up_bps as f64 / 1e6),
-            down_mbps: validator.declared.map(|link| link.down_bps as f64 / 1e6),
+            up_mbps: validator.declared.map(|link| mbps(link.up_bps)),
+            down_mbps: validator.declared.map(|link| mbps(link.down_bps)),
             region: Some(plan.network.regions[validator.region].clone()),
         }
     }

@@ -184,6 +184,16 @@ fn wrong_hints_are_as_often_below_their_geometric_mean_as_above() {
 }
 
 #[test]
+fn a_declared_rate_that_no_roster_takes_becomes_the_nearest_that_one_does() {
+    let text =
+        "[validators]\ncount = 4\nclasses = [{ up_mbps = 0.5, down_mbps = 5, declared = 0.1 }]";
+    let plan = Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap();
+    crate::chain::Chain::of(&plan);
+    let line = crate::chain::Chain::validator(&plan, 0, "simulated:1".into());
+    assert_eq!((line.up_mbps, line.down_mbps), (Some(0.1), Some(0.5)));
+}
+
+#[test]
 fn a_site_is_neighbours_behind_a_share_of_their_sum() {
     let plan = shipped("shared-links.toml", 1);
     let (sites, paths) = plan.network.bottlenecks.split_at(4);
