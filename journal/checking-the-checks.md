@@ -214,14 +214,14 @@ A reviewer found several of these looser than at `702784d`. This lists each that
 | `fewer_than_k_is_missing…` | a node that has heard from nobody must not say *missing* ([W5](bug-W5-missing-before-catching-up.md)) | yes: the five answers are still exact. The first must be `catching_up`, at its timeout |
 | P2a, P2e, P5c | they had counted from signing, for a new proposer beside bulk traffic | yes: they count from the call again. What that had hidden is an expected failure (R8) |
 | P2b takes `catching_up` | the old check allowed only the wrong answer of W5 there | it takes it only in place of *missing*: at the timeout, and within 12 s of a cause that the harness gave. It is no answer for any other check. The 12 s are **wider** than a node needs on a calm network, and *missing* is still taken there too |
-| P2b, at a follower with only lying upstreams | such a follower cannot know its slot or set. In seed 9102884 a flood kept the new set from it, and without the flood it caught up | it had excused any liar. Now one that lies only with its data or receipts is no excuse |
-| P3c | it demanded *invalid* where 95 chunks had reached anybody, and k was 136 | it had gone by the nodes' own acknowledgements. Now it is excused only while the simulator's probes saw under k reach live nodes. On real processes it is as before |
+| P2b, at a follower with only lying upstreams | such a follower cannot know its slot or set. In seed 9102884 a flood kept the new set from it, and without the flood it caught up | **wider** than the old check, which took no refusal there. It had excused any liar. Now one that lies only with its data or receipts is no excuse |
+| P3c | it demanded *invalid* where 95 chunks had reached anybody, and k was 136 | it had gone by the nodes' own acknowledgements. Now it is excused only while the simulator's probes saw under k reach live nodes. They do not count chunks that were on their way, or that came before their header. On real processes it is as before |
 | P4, for a proposer that misleads | the lab's own blobs were charged to that node's honest block | yes: the checker has its old rule again, and the simulator counts the lab's bytes |
 | P4's limit | the 256 kB fade out by 1 MB | stricter |
 | `deleting_is_prompt_…` | a node cannot tell an absence from a leap ([L11](bug-L11-a-wrong-clock-deletes-custody.md)) | **no**. The old assertion is a test for a node that runs on, and three expected failures for an absence, a pause and restarts. The later bound stays beside them |
 | `a_block_is_kept_for_a_hundred_slots…` | the same | **no**: only a kill with the disk kept meets the old 107 s. The old test is an expected failure, beside the later bounds |
 | `a_slot_is_deleted_on_the_chains_word…` | it had been removed with the rule that it called | it is back, with three of its four assertions. The fourth took later headers for a witness, which was L11's loss of data, and now asserts the opposite |
-| `swarm/tests/epochs.rs` and `chains.rs` | they had been given `retained_slots`, since a jump of the slot no longer deletes at once by default. The guarantees always promised ten minutes ([L8](bug-L8-a-fast-chain-shortens-custody.md)) | yes: they have the default again. Those that jump run both ways: at once with `retained_slots`, and after the ten minutes without |
+| `swarm/tests/epochs.rs` and `chains.rs` | they had been given `retained_slots`, since a jump of the slot no longer deletes at once by default. The guarantees always promised ten minutes ([L8](bug-L8-a-fast-chain-shortens-custody.md)) | only with `retained_slots`: by default, the same assertions now hold ten minutes later. They have the default again, and those that jump run both ways: at once with `retained_slots`, and after the ten minutes without |
 | `a_follower_draws_a_block_only_in_portions` | it went from 4.0 to 4.4 with [N-trace3](bug-N-trace3-askers-were-referred-to-slow-holders.md) | stricter than `702784d`, which had no bound. The 4.0 are an expected failure (T5) |
 | `scenarios/few/one-of-*` | 2.8 s, where six had 3.2 | stricter |
 | `attacks/found-thin-entries` | it is marked as expected to break | yes: it missed its deadline at `702784d` too, and nothing ran it |
