@@ -91,14 +91,18 @@ impl Reservations {
     }
 }
 
-/// The blocks that are coming in, and can still be on time or take most of the downlink. They are in order,
+/// The blocks that are coming in, and can still be on time, take most of the downlink or must share it. They are in order,
 /// as far as the last that has no time to lose. There are none unless blocks follow each other closely.
 fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec<&Transfer> {
     let downlink = rates.down;
     let age = |transfer: &Transfer| transfer.age(order.now);
     let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
+    // Overdue old blocks take their share whatever is live. A late block that lost its place for being
+    // slow beside them would be passed by every later one, and end up in their backlog.
+    let is_shared = memory.iter().any(|t| !t.is_live() && t.is_overdue());
     let is_coming = |t: &&Transfer| {
-        (age(t) < DEADLINE || t.inflow().rate > downlink / 2.0) && t.inflow().is_coming(downlink)
+        let keeps_place = age(t) < DEADLINE || is_shared || t.inflow().rate > downlink / 2.0;
+        keeps_place && t.inflow().is_coming(downlink)
     };
     // Acknowledging later blocks takes 2% of an uplink that an own block needs all of.
     let is_going = |t: &Transfer| {

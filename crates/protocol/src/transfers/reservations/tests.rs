@@ -1,6 +1,7 @@
 use super::*;
 use crate::fixture::*;
-use crate::transfers::tests::Rig;
+use crate::signal::Goal;
+use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
 
 /// A node whose providers are near, but for one that is far. It has just had the header of a block
@@ -57,6 +58,21 @@ fn a_block_that_is_late_keeps_the_downlink_only_if_it_takes_most_of_it() {
         node.rig.announce(header(SLOT));
         let [near, _] = node.receive(48, chunks);
         assert_eq!((near[0], near.last()), ((SLOT - 1, true), Some(&(SLOT - 1, keeps))));
+    }
+}
+
+#[test]
+fn beside_an_overdue_old_block_a_late_one_keeps_the_downlink_unless_it_stalls() {
+    for (is_overdue, chunks, keeps) in [(true, 6, true), (false, 6, false), (true, 0, false)] {
+        let (mut node, old) = (Receiver::new(), header(OLD));
+        node.receive(40, 0);
+        node.rig.fetch(old, Goal::Block);
+        node.rig.call(|transfers, cx, env| {
+            transfers.review_overdue(cx, |root| is_overdue && root == old.id().root, env)
+        });
+        node.rig.announce(header(SLOT));
+        let told = [node.receive(30, 6), node.receive(18, chunks)].map(|[near, _]| near).concat();
+        assert_eq!((told[0], told.last()), ((SLOT - 1, true), Some(&(SLOT - 1, keeps))));
     }
 }
 
