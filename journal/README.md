@@ -217,6 +217,14 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
 - [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)
 - [N-standins3: a node whose disk was full served no block that its chain supplied](bug-N-standins3-a-full-disk-stops-supplies.md)
+- [N-store1: a loan that ended took the record of acknowledged custody with it](bug-N-store1-a-loan-takes-custody-with-it.md)
+- [N-store2: a supplied block that was read late lost its lease](bug-N-store2-a-late-read-loses-a-lease.md)
+- [N-store3: a stand-in hid a proposer's header that was on the disk](bug-N-store3-a-stand-in-hides-a-saved-header.md)
+- [N-store4: a header that could not be read was called missing](bug-N-store4-an-unread-header-is-called-missing.md)
+- [N-store5: a validator set could read back as another](bug-N-store5-a-set-reads-back-as-another.md)
+- [N-store6: with slots under 30 ms, a second supply had less than its ten minutes](bug-N-store6-a-second-supply-with-very-short-slots.md)
+- [N-store7: a call that was made as the node stopped could wait for ever](bug-N-store7-a-call-waits-for-ever-at-a-stop.md)
+- [N-store8: a supply relied on a stand-in that the disk never got](bug-N-store8-a-supply-relies-on-an-unsaved-stand-in.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)

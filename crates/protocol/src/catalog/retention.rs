@@ -91,8 +91,10 @@ pub(crate) struct Lease {
     ends_at: Time,
     /// By [`Retention::heights`].
     ends_at_height: u64,
-    /// It was saved under a stand-in, at least once.
+    /// It has had a stand-in, whose slot is a guess.
     is_guessed: bool,
+    /// The disk is known to have that stand-in, so the next process will know of the guess too.
+    is_guess_saved: bool,
     /// The disk counts no faster, so the next process will keep it until then too.
     is_on_disk: bool,
     /// It was found on the disk, so nothing but the clock says for how long the node was away since.
@@ -133,6 +135,9 @@ pub(crate) struct Retention {
     started_at: Time,
     recent: Recent,
     slot_duration: Duration,
+    /// The least time that a height counts for. The retained heights then last for the promised time,
+    /// even where slots are so short that the longest retention does not.
+    pace: Duration,
     /// How many heights are promised, and how many are kept.
     retained: u32,
     kept: u32,
@@ -151,6 +156,7 @@ impl Retention {
         let least = config.retained_for().or(config.slots_follow_clock.then_some(Duration::ZERO));
         // A block may be published almost a leeway before its slot.
         let slots = (config.calendar().retained() + config.leeway()) as u32;
+        let retained = config.calendar().retained() as u32;
         Self {
             readings: config.slots_follow_clock.then(|| Readings::new(now, slot)),
             span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * slots)),
@@ -158,7 +164,8 @@ impl Retention {
             started_at: now,
             recent: Recent([(now, slot)].into()),
             slot_duration: config.slot_duration,
-            retained: config.calendar().retained() as u32,
+            pace: config.slot_duration.max(config.retained_for().unwrap_or_default() / retained),
+            retained,
             kept,
             heights: 0,
             counted_until: now,
@@ -170,22 +177,24 @@ impl Retention {
 
     /// The slot has moved on by so many heights.
     pub fn on_slot(&mut self, now: Time, heights: u64) {
-        self.counted_until = self.counted_until.max(now.before(self.slot_duration * MAX_STEP));
-        let due = (now - self.counted_until).div_duration_f64(self.slot_duration) as u32;
+        self.counted_until = self.counted_until.max(now.before(self.pace * MAX_STEP));
+        let due = (now - self.counted_until).div_duration_f64(self.pace) as u32;
         let counted = heights.min(due.into());
         self.heights += counted;
-        self.counted_until += self.slot_duration * counted as u32;
+        self.counted_until += self.pace * counted as u32;
     }
 
     /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that
-    /// came on time expires.
+    /// came on time expires. If its record was a loan's, it no longer goes with that.
     pub fn renew(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+        catalog.keep(id);
         let Some(record) = catalog.records.get_mut(&id) else { return };
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
         record.lease = Some(Lease {
             ends_at: now + self.span,
             ends_at_height: self.heights + u64::from(self.kept),
             is_guessed: is_guessed || was_guessed || record.is_stand_in,
+            is_guess_saved: record.lease.is_some_and(|lease| lease.is_guess_saved),
             is_on_disk: false,
             is_restored: record.lease.is_some_and(|lease| lease.is_restored),
         });
@@ -198,21 +207,25 @@ impl Retention {
         lease.into_iter().for_each(|lease| lease.is_restored = true);
     }
 
-    /// The same after a save, from which the disk counts again as well.
+    /// The same after a save, from which the disk counts again as well. One under a stand-in `is_guessed`.
     pub fn on_saved(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         self.renew(now, id, is_guessed, catalog);
         if let Some(record) = catalog.records.get_mut(&id) {
             record.lacks_room = false;
-            record.lease.iter_mut().for_each(|lease| lease.is_on_disk = true);
+            if let Some(lease) = &mut record.lease {
+                lease.is_on_disk = true;
+                lease.is_guess_saved |= is_guessed;
+            }
         }
     }
 
     /// Shortens the lease of a block that has just been restored, by what earlier processes served.
     pub fn on_aged(id: BlockId, age: Age, is_guessed: bool, catalog: &mut Catalog) {
-        if let Some(lease) = catalog.records.get_mut(&id).and_then(|it| it.lease.as_mut()) {
+        if let Some(Record { lease: Some(lease), is_stand_in, .. }) = catalog.records.get_mut(&id) {
             lease.ends_at = lease.ends_at.before(age.time);
             lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
             lease.is_guessed |= is_guessed;
+            lease.is_guess_saved |= is_guessed || *is_stand_in;
             // No age may mean that the file was not read, and a later process may yet read it.
             lease.is_on_disk = age != Age::default();
         }
@@ -226,10 +239,10 @@ impl Retention {
     /// Whether a block will be kept for a whole retention from now, whichever slot it really is.
     pub fn has_retention_left(&self, now: Time, record: &Record) -> bool {
         record.lease.filter(|lease| lease.is_on_disk).is_some_and(|lease| match self.readings {
-            Some(_) => lease.ends_at - now > self.slot_duration * (self.retained + 1),
+            Some(_) => lease.ends_at - now > self.pace * (self.retained + 1),
             None => {
                 let needed = u64::from(self.retained + MAX_STEP);
-                lease.is_guessed && lease.ends_at_height > self.heights + needed
+                lease.is_guess_saved && lease.ends_at_height > self.heights + needed
             }
         })
     }

@@ -149,7 +149,10 @@ impl Engine for Swarm {
             },
             Input::Saved(block, result) => {
                 if result.is_ok() {
-                    self.retention.on_saved(now, block, false, &mut self.catalog);
+                    let record = self.catalog.get(block).filter(|it| it.is_stand_in);
+                    let is_guessed =
+                        record.is_some_and(|it| it.header.is_stand_in(&self.config.chain));
+                    self.retention.on_saved(now, block, is_guessed, &mut self.catalog);
                 }
                 self.custody.on_saved(cx, block, result, &self.config);
                 self.release_verdicts();
@@ -490,6 +493,9 @@ impl Swarm {
         if let Some(is_other) = self.catalog.get(header.id()).map(|it| it.header != header) {
             self.retention.on_restored(self.cx.now, header.id(), is_other, &mut self.catalog);
             self.custody.restore(&header, chunks);
+            if is_other && self.catalog.restore_over_stand_in(&mut self.cx, header, &self.peers) {
+                self.cx.raise(Signal::Admitted(header.id()));
+            }
             if let Some(record) = self.catalog.get(header.id()).filter(|it| it.replaces(&header)) {
                 self.custody.replace_stand_in(&mut self.cx, record.header);
             }

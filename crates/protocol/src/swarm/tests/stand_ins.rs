@@ -191,6 +191,31 @@ fn a_loan_is_kept_once_a_client_asks_for_it_or_its_proposers_header_comes() {
     }
 }
 
+#[test]
+fn custody_that_is_read_while_its_block_is_on_loan_outlasts_the_loan() {
+    let (mut node, block) = (without_room(), Sample::new(1, 32));
+    lend(&mut node, PEER, &block);
+    let header = stand_in(ME, SLOT, &block);
+    node.handle(Input::Restored { header: header.into(), chunks: set(0..32) });
+    node.run(ms(8000));
+    assert!(node.swarm().is_promised(header.id()), "its record went with the loan");
+    let seen = node.during(ms(50), |node| node.say(PEER, Message::Query(header.id())));
+    assert_eq!(pick!(seen.messages(PEER), Message::Holding(_, it) => it.len()), [32]);
+}
+
+#[test]
+fn a_header_that_is_read_late_takes_the_place_of_a_stand_in_and_is_shown_to_its_signer() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    node.handle(Input::Supplied(stand_in(ME, SLOT, &block).into(), set(0..32)));
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    let sync = Message::Sync { first: SLOT, known: IndexSet::EMPTY, own: true };
+    let seen = node.during(ms(300), |node| node.say(PROPOSER, sync));
+    let shown = pick!(seen.messages(PROPOSER), Message::Headers(it) => it.clone()).concat();
+    assert_eq!(shown, [block.header]);
+    node.handle(Input::Slot(SLOT + 500));
+    assert!(node.swarm().is_promised(block.id()), "it is still owed as a supplied block");
+}
+
 /// Stand-ins, twins and loans in any order. The network checks every node's invariants after each step.
 fn mix(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -291,13 +316,13 @@ fn find(node: &mut Scripted, root: Root) {
     assert_eq!(wanted(&node.during(ms(250), |node| node.say(PEER, Message::Find(root)))), [root]);
 }
 
-/// A node for which one key has had 400 old blocks supplied.
+/// A node for which one key has had as many old blocks supplied as it can.
 fn with_room_filled_by_a_peer() -> Scripted {
     let config = Config { retained_slots: Some(100), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
     for number in 0..410 {
         find(&mut node, header_by(ME, 0, number, 0).id().root);
-        assert_eq!(supply(&mut node, number), number < 400);
+        assert_eq!(supply(&mut node, number), number < 200);
     }
     node
 }
@@ -305,8 +330,8 @@ fn with_room_filled_by_a_peer() -> Scripted {
 #[test]
 fn no_peer_can_fill_the_room_for_blocks_that_the_chain_supplies_unasked() {
     let mut node = with_room_filled_by_a_peer();
-    assert!((1000..1400).all(|number| supply(&mut node, number)), "the chain is refused");
-    assert!(!supply(&mut node, 1400));
+    assert!((1000..1200).all(|number| supply(&mut node, number)), "the chain is refused");
+    assert!(!supply(&mut node, 1200));
 }
 
 #[test]
@@ -434,8 +459,30 @@ fn a_block_that_reaches_the_disk_while_its_lanes_have_stalled_is_answered_and_ne
 }
 
 #[test]
-#[should_panic(expected = "over four for each retained slot")]
-fn known_issue_c7_supplied_blocks_take_twice_their_promised_room() {
-    let mut node = with_room_filled_by_a_peer();
-    assert!(!supply(&mut node, 1000), "over four for each retained slot");
+fn supplied_blocks_take_four_for_each_retained_slot_whoever_wants_them() {
+    for unasked_first in [0, 100, 300, 500] {
+        let config = Config { retained_slots: Some(100), ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+        let is_kept = |&number: &u64| {
+            if (unasked_first..unasked_first + 410).contains(&number) {
+                find(&mut node, header_by(ME, 0, number, 0).id().root);
+            }
+            supply(&mut node, number)
+        };
+        assert_eq!((0..1400).filter(is_kept).count(), 400, "not four for each retained slot");
+    }
+}
+
+#[test]
+fn a_block_whose_header_came_before_its_first_save_is_saved_again_if_it_is_supplied_as_an_old_one()
+{
+    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 1, 32));
+    node.handle(Input::Slot(HEIGHT + 1));
+    node.is_disk_full = true;
+    fetches_under(&mut node, block.header, &block);
+    node.during(ms(100), |node| begin(node, HEIGHT + 1, PROPOSER));
+    node.during(ms(10_000), |node| node.is_disk_full = false);
+    assert!(node.swarm().custody.has_first_k(block.id()));
+    let supplying = node.swarm().supplying(block.header.commitment, false);
+    assert!(matches!(supplying, crate::Supplying::Save(_)), "a restart would forget its lease");
 }
