@@ -80,6 +80,8 @@ impl Swarm {
 
     /// A follower asks for a root. If this node lacks the block, it asks its own peers or its chain.
     fn on_followers_find(&mut self, id: FollowerId, root: Root) {
+        // The record of a loan that has just ended would pass for a header, and need no room.
+        self.end_loans();
         let known = self.catalog.with_root(root).next().map(|record| record.header.id());
         if self.lacks(root)
             && let Some(until) = self.serving.may_search(self.cx.now, id, root)

@@ -486,3 +486,21 @@ fn a_block_whose_header_came_before_its_first_save_is_saved_again_if_it_is_suppl
     let supplying = node.swarm().supplying(block.header.commitment, false);
     assert!(matches!(supplying, crate::Supplying::Save(_)), "a restart would forget its lease");
 }
+
+#[test]
+fn a_follower_that_asks_just_as_a_loan_makes_way_has_nothing_kept_in_the_chains_room() {
+    let max_memory_bytes = std::num::NonZeroU64::new(1000);
+    let config = Config { max_memory_bytes, retained_slots: Some(100), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    assert!((0..200).all(|number| supply(&mut node, 1000 + number)));
+    let (follower, block) = (crate::FollowerId(0).connection(), Sample::new(1, 32));
+    node.during(ms(500), |node| node.connect(follower));
+    lend(&mut node, PEER, &block);
+    let seen = node.during(ms(500), |node| {
+        node.announce(PROPOSER, &Sample::new(SLOT, 32));
+        node.say(follower, Message::Find(block.id().root));
+    });
+    assert_eq!(wanted(&seen), [block.id().root]);
+    node.during(ms(10_000), |node| node.handle(Input::Lent(block.encoded.clone())));
+    assert!((2000..2200).all(|number| supply(&mut node, number)), "the chain is refused");
+}
