@@ -226,6 +226,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store7: a call that was made as the node stopped could wait for ever](bug-N-store7-a-call-waits-for-ever-at-a-stop.md)
 - [N-store8: a supply relied on a stand-in that the disk never got](bug-N-store8-a-supply-relies-on-an-unsaved-stand-in.md)
 - [N-store20: a follower could have a lent block kept, in the chain's room](bug-N-store20-a-follower-has-a-loan-kept.md)
+- [N-store21: searches for followers passed the peers' half of the room](bug-N-store21-searches-pass-the-peers-half.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)

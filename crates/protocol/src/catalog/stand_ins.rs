@@ -35,7 +35,7 @@ fn max_supplied(members: &Membership) -> u64 {
 }
 
 /// How many blocks a room has, and how many small ones, if it is this `part` of that for supplied blocks.
-fn room(members: &Membership, part: fn(u64) -> u64) -> [u64; 2] {
+fn room(members: &Membership, part: impl Fn(u64) -> u64) -> [u64; 2] {
     [max_supplied(members), MAX_SUPPLIED].map(part)
 }
 
@@ -64,7 +64,12 @@ impl Catalog {
         self.has_fewer_stand_ins(members, |max| max / 2, |_| true)
     }
 
-    /// The same if only followers want it. They get half of that.
+    /// The same for one that is to be sought for a follower, while `others` are that may take a place too.
+    pub fn has_room_for_search(&self, others: u64, members: &Membership) -> bool {
+        self.has_fewer_stand_ins(members, |max| (max / 2).saturating_sub(others), |_| true)
+    }
+
+    /// Whether one more may be kept that only followers want. They get a quarter.
     pub fn has_room_for_followers(&self, members: &Membership) -> bool {
         self.has_fewer_stand_ins(members, |max| max / 4, |_| true)
     }
@@ -79,7 +84,7 @@ impl Catalog {
     fn has_fewer_stand_ins(
         &self,
         members: &Membership,
-        part: fn(u64) -> u64,
+        part: impl Fn(u64) -> u64,
         counts: fn(&Record) -> bool,
     ) -> bool {
         let [max, max_small] = room(members, part);

@@ -438,3 +438,28 @@ fn nor_because_that_upstream_keeps_coming_and_going() {
     rig.run(GIVE_UP * 2);
     assert_eq!(pick!(rig.outputs, Output::Event(Event::Missing(id)) => *id), [block.id()]);
 }
+
+#[test]
+fn searches_for_its_own_follower_leave_the_chain_half_of_the_room_for_supplied_blocks() {
+    let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
+    let supply = |rig: &mut Rig, number| {
+        let header = rig.follower.swarm().stand_in(header_by(ME, 0, number, 0).commitment);
+        let saved = header.map(|it| Input::Supplied(it.into(), set(0..0)));
+        saved.map(|input| rig.follower.handle(rig.now, input)).is_some()
+    };
+    let half = 2 * rig.follower.swarm().calendar().retained();
+    assert!((1..half).all(|number| supply(&mut rig, 1000 + number)));
+    rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
+    let mut link = Link::new(rig.now, PACKET_BYTES);
+    let blocks = Vec::from_iter((1..6).map(|slot| Sample::new(slot, 32)));
+    for block in &blocks {
+        rig.run(ms(260));
+        link.send(Message::Find(block.id().root));
+        let packet = link.poll(rig.now, Intake { grant: 0.0, own_queue: ms(0) }, &mut Vec::new());
+        rig.handle(Input::Packet(own, packet.unwrap()));
+    }
+    rig.run(ms(260));
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Wanted(root)) => *root).len(), 5);
+    blocks.iter().for_each(|block| rig.handle(Input::Lent(block.encoded.clone())));
+    assert_eq!((10_000..10_000 + 2 * half).filter(|&it| supply(&mut rig, it)).count() as u64, half);
+}

@@ -282,6 +282,10 @@ impl Serving {
         self.searches.push((root, now));
         Some(now + SEARCH)
     }
+
+    pub fn searches_under_way(&self, now: Time) -> u64 {
+        self.searches.iter().filter(|&&(_, began_at)| now - began_at <= SEARCH).count() as u64
+    }
 }
 
 /// What they are sent.

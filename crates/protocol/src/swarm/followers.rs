@@ -88,7 +88,8 @@ impl Swarm {
         {
             // A validator would have been told of a block, but a follower that was away is not. A root
             // of which there is no record will take a stand-in's room on the disk.
-            let has_room = self.catalog.has_room_for_peers(&self.peers.members);
+            let others = self.serving.searches_under_way(self.cx.now) - 1;
+            let has_room = self.catalog.has_room_for_search(others, &self.peers.members);
             if known.is_some() || (self.is_follower() && has_room) {
                 self.recovery.on_request(&mut self.cx, root, until);
             }
