@@ -189,7 +189,7 @@ block. The worst upload rose from 2.53 to 2.62 times the block in `corrupt`, and
 ## Real-time, unit and conformance tests since 702784d
 
 A reader who wrote none of the fixes went through every line that was taken out of these tests, of the invariants and of the fuzzer. Changes that only follow a new signature are left out.
-"Now" marks what that reader then changed, which nobody else has read. An old assertion that the system breaks on purpose is kept as an expected failure, and is among the README's known issues.
+"Now" marks what that reader then changed, which [a second reader](#a-second-reading-of-those) has checked. An old assertion that the system breaks on purpose is kept as an expected failure, and is among the README's known issues.
 
 | test | why it differed | as strict? |
 |---|---|---|
@@ -221,6 +221,33 @@ A reader who wrote none of the fixes went through every line that was taken out 
 | conformance 2b, and a newcomer's get in `survivors` | `catching_up` passes where the record shows a cause (W5) | **less**: that is the known issue W5, which has expected failures |
 | conformance 10b | a get that came *later* counted as having had the block | the old check was wrong; yes for every node that had it |
 | the trials `survivors`, `old_blocks` and `overload` | two set the retention, and one waits until the node is ready ([N-audit0](bug-N-audit0-two-conformance-trials-were-out-of-date.md)) | the same checks in an easier case; the harder ones are L8 and W5 |
+
+### A second reading of those
+
+The table's claims hold, but it missed tests that had been eased by *adding* a line, and one by a changed tuning.
+
+| test | how it differed | now |
+|---|---|---|
+| the seeder's `every_piece_goes_once_…` | its largest block was confirmed as it went | that was needless, and it is as at `702784d` |
+| its `a_near_entry_…` and `an_entry_that_has_proved_itself_…` | they switched off the lot | with the old tuning they are expected failures (T8) |
+| its `where_lanes_are_few_or_copying_is_quick_…` | monitors were given longer | the same |
+| its `an_entry_whose_seeds_its_lane_lacks_…` | see above | "none after the report" is an expected failure (T8) |
+| the holders' `when_claims_are_too_many_…` | its lookup is denied room for more claims | left: the old case is N-bounds9 |
+| `a_record_lasts_as_long_as_its_block_…` | time passes, as well as slots | left: the old case is L8 and L11 |
+
+Bugs were planted to compare the three tests of items in the handle, at full speed, with what replaces them. Each was run once.
+
+| planted | at full speed | in slow motion | simulated |
+|---|---|---|---|
+| no draft is made | caught | caught | caught |
+| every receiver asks for more once it has drafted | missed | missed | caught |
+| it asks after 15 ms, and not 150 | missed | missed | missed |
+| it asks after 2 ms | caught | missed | missed, but three scripted tests of blobs catch it |
+| a draft sleeps for 800 ms | caught | **missed** | **missed** |
+
+So the one loss is the real time of a draft, which only the timed trials of the full conformance suite now bound. The wrapper is compiled into tests alone.
+
+`conformance/run --quick` judges no check that is marked `timing`, so a slow client cannot break 2a or 2b there. It passed with its clients stopped for 0.7 s in every 2 s, on three cores that a build shared.
 
 ## Where the checker is more lenient than the promises' words
 

@@ -121,8 +121,6 @@ impl Rig {
 fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chunks() {
     for k in [32, 100, K] {
         let mut rig = Rig::with(k, tuning(), |_, _| {});
-        // The largest has too small a margin for all of it to be at risk at once.
-        rig.confirms = k == K;
         let picks = rig.send(usize::MAX);
         assert_eq!(sorted(chunks(&picks)), sorted(0..2 * k as u16));
         let mut proofs = IndexSet::default();
@@ -229,6 +227,16 @@ fn an_entry_that_loses_its_seeds_costs_more_and_can_waste_only_its_part_of_the_m
 }
 
 #[test]
+#[should_panic(expected = "a group is split")]
+fn known_issue_t8_where_copying_is_quick_a_group_goes_whole_however_soon_monitors_speak() {
+    let quick = Tuning { burst_copy_ms: 200.0, ..tuning() };
+    for group in Rig::with(LARGE_K, quick, |_, _| {}).send(LARGE_K).chunks(33) {
+        let is_whole = group.iter().all(|pick| pick.peer == group[0].peer);
+        assert!(matches!(group[0].id, Proof(_)) && is_whole, "a group is split");
+    }
+}
+
+#[test]
 fn where_lanes_are_few_or_copying_is_quick_a_group_goes_whole_to_one_entry_behind_its_proof() {
     let quick = Tuning { burst_copy_ms: 200.0, ..tuning() };
     let is_by_group = Rig::with(LARGE_K, quick, |_, _| {}).seeder.is_by_group;
@@ -274,6 +282,16 @@ fn an_entry_that_reports_a_chunk_of_a_group_is_not_sent_its_proof() {
 
 #[test]
 fn a_near_entry_gets_more_than_a_far_one_but_not_everything() {
+    seed_near_and_far(0.0);
+}
+
+#[test]
+#[should_panic(expected = "seeds by distance")]
+fn known_issue_t8_in_a_small_network_a_very_far_entry_gets_nothing() {
+    seed_near_and_far(tuning().samples);
+}
+
+fn seed_near_and_far(samples: f64) {
     let mut rig = Rig::prepared(|world, members| {
         for (&peer, rtt) in members.iter().zip([2, 60, 60, 900]) {
             world.measure(peer, ms(rtt));
@@ -281,10 +299,13 @@ fn a_near_entry_gets_more_than_a_far_one_but_not_everything() {
     });
     rig.confirms = true;
     rig.seeder.tuning.unproven_ms = 0.0;
-    rig.seeder.tuning.samples = 0.0;
+    rig.seeder.tuning.samples = samples;
     let picks = rig.send(K);
     let counts = pick!(rig.members, peer => count(&picks, *peer));
-    assert!(counts[0] > counts[1] && counts[1] > 0 && counts[3] == 0, "{counts:?}");
+    assert!(
+        counts[0] > counts[1] && counts[1] > 0 && counts[3] == 0,
+        "seeds by distance: {counts:?}"
+    );
 }
 
 #[test]

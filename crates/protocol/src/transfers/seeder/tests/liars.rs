@@ -58,7 +58,26 @@ fn an_entry_whose_seeds_its_lane_lacks_is_passed_over_long_before_they_are_overd
 }
 
 #[test]
+#[should_panic(expected = "it gets more seeds after the report")]
+fn known_issue_t8_in_a_small_network_an_entry_that_withholds_is_passed_over_at_once() {
+    let mut rig = tuned_after(tuning(), ms(150));
+    let members = rig.members.clone();
+    rig.report(&members, &members[..1]);
+    assert_eq!(count(&rig.send(K / 4), members[0]), 0, "it gets more seeds after the report");
+}
+
+#[test]
 fn an_entry_that_has_proved_itself_is_preferred_unless_uplink_is_scarce() {
+    prefer_the_proven(0.0);
+}
+
+#[test]
+#[should_panic(expected = "who gets the lane's seeds")]
+fn known_issue_t8_in_a_small_network_an_entry_that_has_proved_itself_gets_all_seeds() {
+    prefer_the_proven(tuning().samples);
+}
+
+fn prefer_the_proven(samples: f64) {
     for is_scarce in [false, true] {
         let mut rig = Rig::prepared(|world, _| {
             let uplink_kb_per_s = if is_scarce { 1000 } else { 5000 };
@@ -69,9 +88,10 @@ fn an_entry_that_has_proved_itself_is_preferred_unless_uplink_is_scarce() {
             world.tend_overlays(Turn::Next);
         });
         rig.confirms = true;
-        rig.seeder.tuning.samples = 0.0;
+        rig.seeder.tuning.samples = samples;
         let picks = next_of_lane(&mut rig, K / 2);
-        assert_eq!(picks.iter().all(|pick| pick.peer == picks[0].peer), !is_scarce);
+        let is_one = picks.iter().all(|pick| pick.peer == picks[0].peer);
+        assert_eq!(is_one, !is_scarce, "who gets the lane's seeds");
     }
 }
 
