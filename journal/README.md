@@ -188,6 +188,14 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody9: a supplied block's wait for the disk was taken from its lease](bug-N-custody9-a-wait-for-the-disk-ages-a-supply.md)
 - [N-custody10: a set that was given after a false jump deleted those that a restart needs](bug-N-custody10-a-jump-loses-validator-sets.md)
 - [N-custody11: a start in a false slot deleted what a jump keeps](bug-N-custody11-a-start-in-a-false-slot.md)
+- [N-custody12: a supplied block that was read late lost its lease](bug-N-custody12-a-late-read-loses-a-lease.md)
+- [N-custody13: `shutdown` could return while the directory was still locked](bug-N-custody13-shutdown-leaves-the-lock.md)
+- [N-custody14: with the default retention, a false jump deleted a slow chain's blocks](bug-N-custody14-a-jump-on-a-slow-chain.md)
+- [N-custody15: one block of a false slot made a jump final](bug-N-custody15-a-block-of-a-false-slot.md)
+- [N-custody16: a validator set that was unread in a false slot was erased](bug-N-custody16-an-unread-set-in-a-false-slot.md)
+- [N-custody17: a false jump from a guessed slot did not keep the newest blocks](bug-N-custody17-a-jump-from-a-guess.md)
+- [N-custody18: a set was confirmed without an earlier one that a false jump had expired](bug-N-custody18-a-jump-drops-an-unwritten-set.md)
+- [N-custody19: a lease could begin at the time from before a pause](bug-N-custody19-a-lease-from-before-a-pause.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)
@@ -210,9 +218,12 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready1: a rich node of a large network was not cleared to sign](bug-N-ready1-a-rich-node-was-not-cleared-to-sign.md)
 - [N-ready2: a certificate's signer could forget the header, and then vouch](bug-N-ready2-a-signer-forgot-the-header.md)
 - [N-ready3: a false jump emptied the headers that were set aside](bug-N-ready3-a-jump-empties-the-headers-set-aside.md)
+- [N-ready4: a header that was set aside in a false slot never reached the disk](bug-N-ready4-a-header-in-a-false-slot.md)
+- [N-ready5: a liar could end the doubt of a peer that had lost its headers](bug-N-ready5-a-liar-ends-a-doubt.md)
+- [N-ready6: a peer that was behind left out a node's last headers, and vouched](bug-N-ready6-a-peer-that-is-behind.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
-- [N-seek1: a lone asker waits for its neighbours' custody (open)](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
+- [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
 - [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)
@@ -239,4 +250,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-trace2: a proposer wasted its last seeds](bug-N-trace2-the-last-seeds-were-wasted.md)
 - [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
 - [N-trace4: the holders' queues pass for the asker's downlink (the 2 s are open)](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
-- [N-trace5: slow honest askers take the proposer past its cap (open)](bug-N-trace5-slow-askers-pass-the-cap.md)
+- [N-trace5: slow honest askers take the proposer past its cap (mostly mended)](bug-N-trace5-slow-askers-pass-the-cap.md)
