@@ -83,6 +83,15 @@ async fn fault(node: &Node) -> Option<String> {
     node.status().await.unwrap().store.fault
 }
 
+/// Waits until all is read, and the node has a header of `root`.
+async fn wait_until_read(node: &Node, root: Root) {
+    let has_header = async || match node.header(root).await {
+        Err(Error::Unreadable) => false,
+        header => header.unwrap().is_some(),
+    };
+    eventually(async || has_header().await && fault(node).await.is_none()).await;
+}
+
 /// Two stopped nodes, of which node 0 alone has node 1's block of slot 1.
 async fn only_holder() -> (Cluster, Root, Bytes) {
     let (cluster, bytes) = (Cluster::new(2), block(1, 200_000));
@@ -462,6 +471,8 @@ async fn a_block_that_was_supplied_in_its_own_slot_outlasts_a_jump_though_it_is_
     *refusal.lock().unwrap() = None;
     eventually(async || node.header(root).await.is_ok_and(|it| it.is_some())).await;
     node.advance_slot(1000).await.unwrap();
+    // A header is read before its chunks are.
+    eventually(async || node.custody(root).is_ok()).await;
     assert!(!node.custody(root).unwrap().is_empty(), "the supplied block has been dropped");
     assert!(node.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
 }
@@ -544,8 +555,7 @@ async fn a_supplied_block_that_shares_its_slot_with_a_signed_one_keeps_its_lease
 
     let (node, refusal) = start_counting(&cluster, 10, Some(".custody"));
     *refusal.lock().unwrap() = None;
-    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
-        .await;
+    wait_until_read(&node, root).await;
     node.advance_slot(5001).await.unwrap();
     assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied one slot ago");
 }
@@ -584,8 +594,7 @@ async fn a_false_jump_from_a_guessed_slot_keeps_the_blocks_that_its_next_steps_e
 
     let (node, refusal) = start_counting(&cluster, 0, Some(".custody"));
     *refusal.lock().unwrap() = None;
-    eventually(async || node.header(root).await.unwrap().is_some() && fault(&node).await.is_none())
-        .await;
+    wait_until_read(&node, root).await;
     for slot in [240, 250] {
         node.advance_slot(slot).await.unwrap();
     }
