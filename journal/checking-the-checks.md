@@ -228,7 +228,7 @@ The table's claims hold, but it missed tests that had been eased by *adding* a l
 
 | test | how it differed | now |
 |---|---|---|
-| the seeder's `every_piece_goes_once_…` | its largest block was confirmed as it went | that was needless, and it is as at `702784d` |
+| the seeder's `every_piece_goes_once_…` | its largest block was confirmed as it went | unconfirmed, all of its assertions hold but the last, that the next tick does nothing. That is an expected failure (T8) |
 | its `a_near_entry_…` and `an_entry_that_has_proved_itself_…` | they switched off the lot | with the old tuning they are expected failures (T8) |
 | its `where_lanes_are_few_or_copying_is_quick_…` | monitors were given longer | the same |
 | its `an_entry_whose_seeds_its_lane_lacks_…` | see above | "none after the report" is an expected failure (T8) |

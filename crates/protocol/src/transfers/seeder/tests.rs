@@ -119,8 +119,19 @@ impl Rig {
 
 #[test]
 fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chunks() {
+    send_every_piece(true);
+}
+
+#[test]
+#[should_panic(expected = "the next tick has something to do")]
+fn known_issue_t8_a_seeder_is_done_with_a_large_block_of_which_nothing_is_confirmed() {
+    send_every_piece(false);
+}
+
+fn send_every_piece(is_largest_confirmed: bool) {
     for k in [32, 100, K] {
         let mut rig = Rig::with(k, tuning(), |_, _| {});
+        rig.confirms = is_largest_confirmed && k == K;
         let picks = rig.send(usize::MAX);
         assert_eq!(sorted(chunks(&picks)), sorted(0..2 * k as u16));
         let mut proofs = IndexSet::default();
@@ -130,7 +141,8 @@ fn every_piece_goes_once_to_a_member_of_its_lane_with_each_proof_before_its_chun
             assert_eq!(proofs.insert(rig.seeder.group_of(id)), matches!(id, Proof(_)));
         }
         assert!(!rig.seeder.has_work() && rig.seeder.deadline() == Time::NEVER);
-        assert!(rig.seeder.busy_until() == Time::ZERO && rig.tick().is_empty());
+        assert!(rig.seeder.busy_until() == Time::ZERO);
+        assert!(rig.tick().is_empty(), "the next tick has something to do");
     }
 }
 
