@@ -236,6 +236,9 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store6: with slots under 30 ms, a second supply had less than its ten minutes](bug-N-store6-a-second-supply-with-very-short-slots.md)
 - [N-store7: a call that was made as the node stopped could wait for ever](bug-N-store7-a-call-waits-for-ever-at-a-stop.md)
 - [N-store8: a supply relied on a stand-in that the disk never got](bug-N-store8-a-supply-relies-on-an-unsaved-stand-in.md)
+- [N-store9: a stand-in that was made again, and then read, was taken to hide nothing](bug-N-store9-a-stand-in-that-is-made-again.md)
+- [N-store10: a block with 16 saves was refused its header and its lane for as long as it was kept](bug-N-store10-a-block-with-16-saves.md)
+- [N-store11: a computed validator set between written ones could not be given again](bug-N-store11-a-computed-set-between-written-ones.md)
 - [N-store20: a follower could have a lent block kept, in the chain's room](bug-N-store20-a-follower-has-a-loan-kept.md)
 - [N-store21: searches for followers passed the peers' half of the room](bug-N-store21-searches-pass-the-peers-half.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
