@@ -80,13 +80,16 @@ impl Swarm {
 
     /// A follower asks for a root. If this node lacks the block, it asks its own peers or its chain.
     fn on_followers_find(&mut self, id: FollowerId, root: Root) {
+        // The record of a loan that has just ended would pass for a header, and need no room.
+        self.end_loans();
         let known = self.catalog.with_root(root).next().map(|record| record.header.id());
         if self.lacks(root)
             && let Some(until) = self.serving.may_search(self.cx.now, id, root)
         {
             // A validator would have been told of a block, but a follower that was away is not. A root
             // of which there is no record will take a stand-in's room on the disk.
-            let has_room = self.catalog.has_room_for_peers(&self.peers.members);
+            let others = self.serving.searches_under_way(self.cx.now) - 1;
+            let has_room = self.catalog.has_room_for_search(others, &self.peers.members);
             if known.is_some() || (self.is_follower() && has_room) {
                 self.recovery.on_request(&mut self.cx, root, until);
             }
