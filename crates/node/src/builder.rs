@@ -392,10 +392,14 @@ impl Builder {
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
         // The newest block may have come before its slot, by the leeway at most.
         // A stand-in's slot may be one that the chain was wrong about.
-        let signed = held.iter().rev().filter(|held| !held.header.is_stand_in(&config.chain));
-        let last_found = signed.clone().next().map_or(0, |held| held.header.slot);
-        let last_found = if store.is_incomplete() { MAX_SLOT } else { last_found };
-        let newest = crate::driver::Jumps::last_sure(calendar, signed.map(|held| held.header.slot));
+        let signed = held.iter().filter(|held| !held.header.is_stand_in(&config.chain));
+        let mut signed = Vec::from_iter(signed.map(|held| held.header.slot).rev());
+        let is_unread = store.is_incomplete();
+        let last_found = if is_unread { MAX_SLOT } else { signed.first().copied().unwrap_or(0) };
+        // All that were found may be of false slots, if others are unread.
+        let earliest = is_unread.then_some(0);
+        signed.extend(earliest.filter(|&slot| signed.last().is_some_and(|&first| slot < first)));
+        let newest = crate::driver::Jumps::last_sure(calendar, signed.iter().copied());
         let chain_slot = given_slot.max(*calendar.live(newest).start());
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),

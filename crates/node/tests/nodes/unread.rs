@@ -643,3 +643,29 @@ async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_su
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(failed().await, 0);
 }
+
+#[tokio::test]
+async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_at_first() {
+    let (cluster, mut roots) = (Cluster::new(1), Vec::new());
+    let (node, _) = start_counting(&cluster, 140, None);
+    for slot in [140, 1_000_000] {
+        node.advance_slot(slot).await.unwrap();
+        let root = node.publish(slot, block(slot as u8, 1000)).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        roots.push(root);
+    }
+    node.shutdown().await;
+
+    let (node, refusal) = start_counting(&cluster, 141, Some("000000000000.custody"));
+    assert!(fault(&node).await.is_some());
+    *refusal.lock().unwrap() = None;
+    eventually(async || fault(&node).await.is_none()).await;
+    node.advance_slot(142).await.unwrap();
+    let slot = node.status().await.unwrap().swarm.slot;
+    // Whatever has expired is deleted by the next slot.
+    node.advance_slot(slot + 1).await.unwrap();
+    node.shutdown().await;
+    let (node, _) = start_counting(&cluster, 143, None);
+    assert!(!node.custody(roots[0]).unwrap().is_empty(), "it is three slots old");
+    assert_eq!(slot, 142);
+}
