@@ -4,7 +4,7 @@
 
 **Cause.** A start went by the newest signed block on the disk.
 
-**Fix.** It goes by the last one before any gap of over a quarter of the retention (`Jumps::last_sure`). It looks back through two retentions of slots, in which a gap counts for a quarter.
+**Fix.** It goes by the last one before any gap of over a quarter of the retention (`Jumps::last_sure`). It looks back through two retentions of slots, in which a gap counts for [one](bug-N-custody31-many-jumps.md).
 
 **Tests.** `a_restart_undoes_a_jump_though_blocks_…` and `restarts_do_not_keep_…` in `crates/node/tests/nodes/chain.rs`.
 

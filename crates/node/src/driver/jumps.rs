@@ -33,14 +33,16 @@ impl Jumps {
     /// The slot that a start can go by, given those of the signed blocks on the disk, newest first. Blocks are
     /// signed for false slots too, so it is the last before any jump that a restart may yet have to undo.
     /// Only two retentions are looked through, or a node that keeps restarting would delete nothing.
+    /// A jump counts for one slot of those, since it has no blocks to keep.
     pub fn last_sure(calendar: Calendar, mut slots: impl Iterator<Item = Slot>) -> Slot {
         let (longest, mut left) = (calendar.retained() / JUMP_PART, 2 * calendar.retained());
         let mut later = slots.next().unwrap_or(0);
         let mut sure = later;
         for slot in slots {
             let step = calendar.distance(slot, std::mem::replace(&mut later, slot));
-            let Some(rest) = left.checked_sub(step.min(longest)) else { break };
-            (left, sure) = (rest, if step > longest { slot } else { sure });
+            let (counted, before) = if step > longest { (1, slot) } else { (step, sure) };
+            let Some(rest) = left.checked_sub(counted) else { break };
+            (left, sure) = (rest, before);
         }
         sure
     }

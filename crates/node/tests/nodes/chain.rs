@@ -252,6 +252,12 @@ async fn known_issue_n_custody15_blocks_of_two_retentions_of_false_slots_make_a_
 }
 
 #[tokio::test]
+async fn a_restart_undoes_many_jumps_that_have_each_had_a_block_signed() {
+    let slots = Vec::from_iter((1..=12).map(|nth| nth * 1_000_000));
+    assert!(outlasts(&[&slots, &[141]]).await);
+}
+
+#[tokio::test]
 async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
     let cluster = Cluster::new(1);
     for slot in [0].into_iter().chain((1000..1260).step_by(20)) {
