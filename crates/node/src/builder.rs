@@ -396,8 +396,8 @@ impl Builder {
         let mut signed = Vec::from_iter(signed.map(|held| held.header.slot).rev());
         let is_unread = store.is_incomplete();
         let last_found = if is_unread { MAX_SLOT } else { signed.first().copied().unwrap_or(0) };
-        // All that were found may be of false slots, if others are unread.
-        let earliest = is_unread.then_some(0);
+        // All that were found may be of false slots, if others are unread, or the chain is well before them.
+        let earliest = if is_unread { Some(0) } else { self.slot };
         signed.extend(earliest.filter(|&slot| signed.last().is_some_and(|&first| slot < first)));
         let newest = crate::driver::Jumps::last_sure(calendar, signed.iter().copied());
         let chain_slot = given_slot.max(*calendar.live(newest).start());
@@ -443,6 +443,10 @@ impl Builder {
         let slots = if timetable.is_none() { calendar.retained() as u32 } else { 0 };
         let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
         jumps.last_found = last_found;
+        // Less than a retention of blocks does not show how the chain came to them.
+        if signed.last().is_some_and(|&first| first > calendar.oldest(newest)) {
+            jumps.keep_sets(now.time);
+        }
         // The slot that a start is given may be as false as one that is told later.
         jumps.on_step(now.time, if has_run { newest } else { slot }, slot);
         let first = epochs[0].clone();

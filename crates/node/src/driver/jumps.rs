@@ -63,6 +63,11 @@ impl Jumps {
         }
     }
 
+    /// Keeps every validator set, as after a jump that may have come from any slot.
+    pub fn keep_sets(&mut self, now: Time) {
+        self.jumps.push_back((now, 0..=0));
+    }
+
     /// No file that has one of these slots may be deleted now. Later ones go as usual, or one jump
     /// would keep all that a fast chain saves after it.
     pub fn kept(&mut self, now: Time) -> Vec<RangeInclusive<Slot>> {

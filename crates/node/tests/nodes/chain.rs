@@ -257,6 +257,46 @@ async fn a_restart_undoes_many_jumps_that_have_each_had_a_block_signed() {
     assert!(outlasts(&[&slots, &[141]]).await);
 }
 
+/// A stopped node with the sets of slots 20 and 150, whose only block is of a false slot.
+async fn with_a_lone_false_block() -> Cluster {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).slot(140).start().unwrap();
+    for first_slot in [20, 150] {
+        node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+    }
+    node.advance_slot(1_000_000).await.unwrap();
+    let root = node.publish(1_000_000, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_start_that_is_given_the_slot_undoes_a_jump_though_the_only_block_is_of_the_false_slot() {
+    let cluster = with_a_lone_false_block().await;
+    for (builder, first_slot) in
+        [(cluster.builder(0), 160), (cluster.builder(0).slot(1_000_001), 170)]
+    {
+        let node = builder.start().unwrap();
+        node.advance_slot(1_000_002).await.unwrap();
+        node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        node.shutdown().await;
+    }
+    let node = cluster.builder(0).slot(141).start().unwrap();
+    let swarm = node.status().await.unwrap().swarm;
+    assert_eq!((swarm.slot, swarm.epoch), (141, 20));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the jump stands")]
+async fn known_issue_n_custody32_a_told_slot_undoes_no_jump_if_the_only_block_is_of_the_false_slot()
+{
+    let cluster = with_a_lone_false_block().await;
+    let node = cluster.builder(0).start().unwrap();
+    node.advance_slot(141).await.unwrap();
+    assert_eq!(node.status().await.unwrap().swarm.slot, 141, "the jump stands");
+}
+
 #[tokio::test]
 async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
     let cluster = Cluster::new(1);
