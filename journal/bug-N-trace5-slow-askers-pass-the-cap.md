@@ -54,3 +54,7 @@ With what they leave, the block would have taken 20 s anyway. A proposer whose o
 **What is left.** A link that is made while the downlink is full has never been without the queue, so its packets seem to pass it, and bursts follow. So they do behind FQ-CoDel and policers, at about 20 chunks for each asker.
 If the allowance is spent, enough such askers pass the cap. Only a total of nothing for all bursts would keep it then, and an asker with a fast link and slow holders would miss its 12 s:
 until the test, neither it nor the proposer can tell it from a slow one. The block comes first. Test: `known_issue_n_trace5_…`, which is the last row.
+
+**Spurts.** One check of 0.6 s spared the proposer for 3 s, whatever followed. So a liar that filled the link for one second in three kept it unasked: 3.2 MB on 4 Mbps took 13.8 s, and 8.6 s before the fix.
+What the others fall short by while it is spared is now added up, and beyond a second's worth it is asked until they have made that up. That takes 8.0 to 8.5 s on three seeds, and the three tests above send what they did.
+Test: `attacks/spurts-on-a-slow-downlink`.

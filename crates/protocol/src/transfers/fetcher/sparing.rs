@@ -6,6 +6,7 @@
 //!
 //! Liars gain little by it. They must take up most of a link that needs a third of the 12 s for the block, which
 //! makes the block late whoever is asked. And they must go on sending new chunks of it, so it still comes.
+//! Spurts will not do: what they fall short of that while the proposer is spared, they must make up.
 
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const SPARED_FOR: Duration = Duration::from_secs(3);
 /// It is full if the others' packets take this share of it, and their new chunks of this block the second.
 const FULL: f64 = 0.8;
 const LEAST_USE: f64 = 0.125;
+/// While the proposer is spared, the others may fall behind that by so many seconds' worth.
+const MAX_ARREARS_S: f64 = 1.0;
 
 /// Whether a downlink of this rate, in bytes a second, is slow for such a block.
 pub(crate) fn is_slow_for(block_bytes: u64, downlink: f64) -> bool {
@@ -38,6 +41,8 @@ pub(super) struct Sparing {
     proposer: Option<PeerId>,
     drawn: u32,
     until: Time,
+    /// How far the others have fallen behind while it was spared, and have not made up since.
+    arrears_s: f64,
     is_in_force: bool,
 }
 
@@ -62,7 +67,7 @@ impl Fetcher {
         let (now, layout, capacity) = (cx.now, held.layout(), &env.peers.capacity);
         let (downlink, arrived) = (capacity.downlink(), capacity.received_bytes());
         if !is_slow_for(layout.block_bytes(), downlink) {
-            self.sparing = Sparing::default();
+            self.sparing = Sparing { arrears_s: self.sparing.arrears_s, ..Sparing::default() };
             return;
         }
         let deficit = self.deficit(held);
@@ -73,7 +78,13 @@ impl Fetcher {
             let bytes_of = |chunks: u32| f64::from(chunks) * layout.chunk_bytes() as f64;
             let drawn = bytes_of(std::mem::take(&mut sparing.drawn));
             let (all, gained) = ((arrived - bytes) as f64, bytes_of(held.count() - count));
-            if all - drawn >= FULL * room && gained - drawn >= LEAST_USE * room {
+            let done = ((all - drawn) / FULL).min((gained - drawn) / LEAST_USE).max(0.0);
+            if then < sparing.until || done >= room {
+                sparing.arrears_s = (sparing.arrears_s + (room - done) / downlink).max(0.0);
+            }
+            if sparing.arrears_s > MAX_ARREARS_S {
+                sparing.until = now;
+            } else if done >= room {
                 sparing.until = now + SPARED_FOR;
             }
             sparing.checked = Some((now, arrived, held.count()));
