@@ -58,3 +58,7 @@ until the test, neither it nor the proposer can tell it from a slow one. The blo
 **Spurts.** One check of 0.6 s spared the proposer for 3 s, whatever followed. So a liar that filled the link for one second in three kept it unasked: 3.2 MB on 4 Mbps took 13.8 s, and 8.6 s before the fix.
 What the others fall short by while it is spared is now added up, and beyond a second's worth it is asked until they have made that up. That takes 8.0 to 8.5 s on three seeds, and the three tests above send what they did.
 Test: `attacks/spurts-on-a-slow-downlink`.
+
+**Spoiled bursts.** One lost burst, or two that loss had spoiled, were all that a link had that was taken for slow, and the proposer was then spared for good. Among 40 with slow holders, 30 ms of jitter and 10% loss in outages of 100 ms,
+4 MB took 21 s or had not come after 24 s on four seeds of nine. Before the fix it took 8.5 to 12.0 s. A node whose downlink has been put at over three times the estimate now has the bursts that it had before, and stops sparing when they are used up.
+Test: `faults/every-holder-slows-and-outages-spoil-the-bursts`. The price is that a slow link which the roster overrates, or which has fallen, draws more from the proposer, unless its queue shows that it is full.

@@ -11,6 +11,7 @@
 //! Every validator may need such a test, and a link that really is slow drops most of a burst. So there is none while
 //! the proposer's messages wait in the same queue as the others' chunks, which a [`Sounding`] finds out. Bursts are
 //! shorter on a slow link in a large roster, and one that was lost is not taken for one that was refused.
+//! Loss can spoil so few. So a node that has known its link to be far faster has the usual bursts, and if those fail it spares no more.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tracing::debug;
 use super::sounding::Sounding;
 use super::{Fetcher, SILENCE, Window, is_slow_for, peer_is_proposer};
 use crate::blob::Label;
+use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::signal::Signal;
@@ -73,8 +75,9 @@ pub(super) struct Bypass {
     /// When the pace was last checked, the count of chunks then, and how many have come from a draw since.
     checked: (Time, u32),
     drawn: u32,
-    /// The chunks of all bursts so far.
+    /// The chunks of all bursts so far, and whether they leave room for no other.
     risked: u32,
+    is_spent: bool,
     remind_at: Time,
     sounding: Sounding,
     draw: Option<Draw>,
@@ -90,7 +93,7 @@ struct Draw {
     grown: (f64, Time),
     /// The length of the burst, until that has come.
     burst: Option<u32>,
-    /// Whether the link is believed to be slow for the block.
+    /// Whether the link is believed to be slow for the block, and never to have been far faster.
     is_slow: bool,
     /// The proposer's packets that had come, and been lost, when it was last asked, and whether a Query has followed.
     packets: (i64, i64),
@@ -116,6 +119,7 @@ impl Bypass {
             checked: (now, held.count()),
             drawn: 0,
             risked: 0,
+            is_spent: false,
             remind_at: now,
             sounding: Sounding::new(now),
             draw: None,
@@ -203,6 +207,11 @@ impl Fetcher {
         draw.is_some_and(|draw| draw.proposer == peer && draw.burst.is_none())
     }
 
+    /// Whether the estimate is still in doubt, and no burst is left to test it.
+    pub(super) fn is_left_in_doubt(&self, capacity: &Capacity) -> bool {
+        was_far_faster(capacity) && self.bypass.as_ref().is_some_and(|bypass| bypass.is_spent)
+    }
+
     /// Ends the draw, if there is one.
     pub(super) fn end_draw(&mut self, cx: &mut Cx) {
         let draw = self.bypass.as_mut().and_then(|bypass| bypass.draw.take());
@@ -218,7 +227,8 @@ impl Fetcher {
         let Some(bypass) = &mut self.bypass else { return };
         let estimate = peers.capacity.downlink() / layout.chunk_bytes() as f64;
         let validators = peers.members.current_epoch().roster().validators().len() as u32;
-        let is_slow = is_slow_for(layout.block_bytes(), peers.capacity.downlink());
+        let is_slow = is_slow_for(layout.block_bytes(), peers.capacity.downlink())
+            && !was_far_faster(&peers.capacity);
         let usual = USUAL_BURST.max((BURST_S * estimate) as u32);
         let (burst, most) = if is_slow {
             let most = (layout.k() / BURSTS_PART.max(validators)).max(BURSTS * LEAST_BURST);
@@ -226,7 +236,8 @@ impl Fetcher {
         } else {
             (usual, layout.k() / BURSTS_PART + usual)
         };
-        let may_burst = bypass.draw.is_none() && bypass.risked + burst <= most;
+        bypass.is_spent = bypass.risked + burst > most;
+        let may_burst = bypass.draw.is_none() && !bypass.is_spent;
         let spared = self.sparing.spared();
         if let Some(proposer) = spared.filter(|_| may_burst) {
             bypass.sounding.tend(cx, self.label.id(), proposer, &peers.capacity);
@@ -273,7 +284,7 @@ impl Fetcher {
         let is_of_use = draw.review(now, rtt, f64::from(layout.k()) / LEAST_BLOCK_S);
         let packets = peers.capacity.packets_from(draw.proposer);
         let (came, lost) = (packets.0 - draw.packets.0, packets.1 - draw.packets.1);
-        let awaited = draw.burst.filter(|_| spared.is_some());
+        let awaited = draw.burst.filter(|_| spared.is_some() && draw.is_slow);
         let is_lost = awaited.is_some_and(|burst| lost > (2 * came).max((burst / 2).into()));
         let is_of_use = is_of_use && !is_lost;
         if is_lost {
@@ -340,7 +351,7 @@ fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
     let (now, peers) = (cx.now, env.peers);
     let linked = peers.links.live().find(|&it| peer_is_proposer(it, label, env));
     if linked.is_none()
-        && peers.capacity.best_downlink() > BURST_GAIN * peers.capacity.downlink()
+        && was_far_faster(&peers.capacity)
         && let Some(epoch) = peers.members.epoch_of(label.id().slot)
         && let Some(proposer) = epoch.find(&label.proposer())
         && peers.can_dial(now, epoch, proposer)
@@ -348,4 +359,9 @@ fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
         cx.raise(Signal::Scout(proposer, MAX_WAIT));
     }
     linked
+}
+
+/// Whether this node has known its downlink to carry a burst.
+fn was_far_faster(capacity: &Capacity) -> bool {
+    capacity.best_downlink() > BURST_GAIN * capacity.downlink()
 }

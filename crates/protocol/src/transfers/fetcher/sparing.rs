@@ -66,7 +66,7 @@ impl Fetcher {
     pub(super) fn tend_sparing(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
         let (now, layout, capacity) = (cx.now, held.layout(), &env.peers.capacity);
         let (downlink, arrived) = (capacity.downlink(), capacity.received_bytes());
-        if !is_slow_for(layout.block_bytes(), downlink) {
+        if !is_slow_for(layout.block_bytes(), downlink) || self.is_left_in_doubt(capacity) {
             self.sparing = Sparing { arrears_s: self.sparing.arrears_s, ..Sparing::default() };
             return;
         }
