@@ -54,6 +54,8 @@ const LEAST_BURST: u32 = 8;
 /// A proposer drops requests in silence. It is asked again after this long and a round trip, and for so long.
 const ASK_GAP: Duration = Duration::from_millis(200);
 const MAX_WAIT: Duration = Duration::from_secs(6);
+/// A packet that is overtaken seems lost, for about this long at most.
+const REORDERING: Duration = Duration::from_millis(40);
 /// It refuses while holders say that they reach this node, as those do that are not being asked. So every link
 /// is asked for nothing this often, which is within what a holder takes for one fetch.
 const REMINDER_GAP: Duration = Duration::from_secs(2);
@@ -98,6 +100,8 @@ struct Draw {
     /// The proposer's packets that had come, and been lost, when it was last asked, and whether a Query has followed.
     packets: (i64, i64),
     is_queried: bool,
+    /// Since when most of the burst has seemed lost.
+    lost_at: Option<Time>,
     /// When its latest chunks came. They are fewer than it has.
     arrivals: VecDeque<Time>,
     /// Whether a live block flows, which is left half of what the proposer has delivered, and most of the estimate.
@@ -267,6 +271,7 @@ impl Fetcher {
                     is_slow,
                     packets: peers.capacity.packets_from(proposer),
                     is_queried: true,
+                    lost_at: None,
                     arrivals: VecDeque::new(),
                     is_yielding: false,
                     owed: IndexSet::EMPTY,
@@ -285,7 +290,9 @@ impl Fetcher {
         let packets = peers.capacity.packets_from(draw.proposer);
         let (came, lost) = (packets.0 - draw.packets.0, packets.1 - draw.packets.1);
         let awaited = draw.burst.filter(|_| spared.is_some() && draw.is_slow);
-        let is_lost = awaited.is_some_and(|burst| lost > (2 * came).max((burst / 2).into()));
+        let seems_lost = awaited.is_some_and(|burst| lost > (2 * came).max((burst / 2).into()));
+        draw.lost_at = draw.lost_at.or(Some(now)).filter(|_| seems_lost);
+        let is_lost = draw.lost_at.is_some_and(|at| now - at >= REORDERING);
         let is_of_use = is_of_use && !is_lost;
         if is_lost {
             bypass.risked += burst;
@@ -326,7 +333,7 @@ impl Fetcher {
                 return;
             }
         }
-        if !is_due {
+        if !is_due || seems_lost {
             return;
         }
         // Every whole holder has the first k. The others take them from `first_index` up, so these go down.
