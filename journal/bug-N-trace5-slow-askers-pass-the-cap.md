@@ -64,3 +64,6 @@ Test: `attacks/spurts-on-a-slow-downlink`.
 Test: `faults/every-holder-slows-and-outages-spoil-the-bursts`. The price is that a slow link which the roster overrates, or which has fallen, draws more from the proposer, unless its queue shows that it is full.
 
 **A reordered burst** seemed lost as soon as one of its last packets had come, and was called off as it arrived. It must now seem so for 40 ms. Test: `faults/every-holder-slows-and-a-burst-is-reordered`, which took 24 s and takes 10.
+
+**What the fix has opened.** A node that has never known a faster downlink still has only one or two bursts. With no rates in the roster, the case above took 21 s on one seed of six, and at most 12.0 s before the fix
+(`known-issues/N-trace4-outages-spoil-the-only-bursts`). Counting a lost burst once did not help it, and took the last row of the table from 2.54 to 2.69. The fix stays: the old bug needed only slow links, and this one needs an empty disk, no rate, slow holders and heavy loss together.
