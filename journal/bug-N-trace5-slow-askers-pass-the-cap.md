@@ -62,6 +62,8 @@ Test: `attacks/spurts-on-a-slow-downlink`.
 **Spoiled bursts.** One lost burst, or two that loss had spoiled, were all that a link had that was taken for slow, and the proposer was then spared for good. Among 40 with slow holders, 30 ms of jitter and 10% loss in outages of 100 ms,
 4 MB took 21 s or had not come after 24 s on four seeds of nine. Before the fix it took 8.5 to 12.0 s. A node whose downlink has been put at over three times the estimate now has the bursts that it had before, and stops sparing when they are used up.
 Test: `faults/every-holder-slows-and-outages-spoil-the-bursts`. The price is that a slow link which the roster overrates, or which has fallen, draws more from the proposer, unless its queue shows that it is full.
+With the first row's links listed at 50 Mbps (one seed), it sends 2.05 times the block behind drop-tail queues, as without this change. Behind FQ-CoDel it sends 4.1, and behind policers 3.6: 2.4 and 2.2 without it, and 5.9 and 6.9 before the whole fix.
+The block comes first. Test: `known_issue_n_trace5_validators_whose_downlinks_have_fallen_…`.
 
 **A reordered burst** seemed lost as soon as one of its last packets had come, and was called off as it arrived. It must now seem so for 40 ms. Test: `faults/every-holder-slows-and-a-burst-is-reordered`, which took 24 s and takes 10.
 

@@ -140,3 +140,16 @@ fn known_issue_n_trace5_slow_validators_that_lose_their_disks_pass_the_cap_by_th
     );
     keeps_the_cap_among(40, (20, 2.5), &rest);
 }
+
+/// They have known their links to be far faster, and no queue shows that those are full.
+#[test]
+#[should_panic(expected = "the proposer passes its cap")]
+fn known_issue_n_trace5_validators_whose_downlinks_have_fallen_pass_the_cap_by_their_bursts() {
+    let who = format!("who = {{ list = {:?} }}", Vec::from_iter(41..60));
+    let rest = format!(
+        "tail_s = 24
+         network.queues = ['fq-codel']
+         events = [{{ at_s = -1, do = {{ scale-downlink = 0.032 }}, {who} }}]"
+    );
+    keeps_the_cap_among(60, (0, 50.0), &rest);
+}
