@@ -54,3 +54,18 @@ With what they leave, the block would have taken 20 s anyway. A proposer whose o
 **What is left.** A link that is made while the downlink is full has never been without the queue, so its packets seem to pass it, and bursts follow. So they do behind FQ-CoDel and policers, at about 20 chunks for each asker.
 If the allowance is spent, enough such askers pass the cap. Only a total of nothing for all bursts would keep it then, and an asker with a fast link and slow holders would miss its 12 s:
 until the test, neither it nor the proposer can tell it from a slow one. The block comes first. Test: `known_issue_n_trace5_…`, which is the last row.
+
+**Spurts.** One check of 0.6 s spared the proposer for 3 s, whatever followed. So a liar that filled the link for one second in three kept it unasked: 3.2 MB on 4 Mbps took 13.8 s, and 8.6 s before the fix.
+What the others fall short by while it is spared is now added up, and beyond a second's worth it is asked until they have made that up. That takes 8.0 to 8.5 s on three seeds, and the three tests above send what they did.
+Test: `attacks/spurts-on-a-slow-downlink`.
+
+**Spoiled bursts.** One lost burst, or two that loss had spoiled, were all that a link had that was taken for slow, and the proposer was then spared for good. Among 40 with slow holders, 30 ms of jitter and 10% loss in outages of 100 ms,
+4 MB took 21 s or had not come after 24 s on four seeds of nine. Before the fix it took 8.5 to 12.0 s. A node whose downlink has been put at over three times the estimate now has the bursts that it had before, and stops sparing when they are used up.
+Test: `faults/every-holder-slows-and-outages-spoil-the-bursts`. The price is that a slow link which the roster overrates, or which has fallen, draws more from the proposer, unless its queue shows that it is full.
+With the first row's links listed at 50 Mbps (one seed), it sends 2.05 times the block behind drop-tail queues, as without this change. Behind FQ-CoDel it sends 4.1, and behind policers 3.6: 2.4 and 2.2 without it, and 5.9 and 6.9 before the whole fix.
+The block comes first. Test: `known_issue_n_trace5_validators_whose_downlinks_have_fallen_…`.
+
+**A reordered burst** seemed lost as soon as one of its last packets had come, and was called off as it arrived. It must now seem so for 40 ms. Test: `faults/every-holder-slows-and-a-burst-is-reordered`, which took 24 s and takes 10.
+
+**What the fix has opened.** A node that has never known a faster downlink still has only one or two bursts. With no rates in the roster, the case above took 21 s on one seed of six, and at most 12.0 s before the fix
+(`known-issues/N-trace4-outages-spoil-the-only-bursts`). Counting a lost burst once did not help it, and took the last row of the table from 2.54 to 2.69. The fix stays: the old bug needed only slow links, and this one needs an empty disk, no rate, slow holders and heavy loss together.

@@ -11,6 +11,7 @@
 //! Every validator may need such a test, and a link that really is slow drops most of a burst. So there is none while
 //! the proposer's messages wait in the same queue as the others' chunks, which a [`Sounding`] finds out. Bursts are
 //! shorter on a slow link in a large roster, and one that was lost is not taken for one that was refused.
+//! Loss can spoil so few. So a node that has known its link to be far faster has the usual bursts, and if those fail it spares no more.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tracing::debug;
 use super::sounding::Sounding;
 use super::{Fetcher, SILENCE, Window, is_slow_for, peer_is_proposer};
 use crate::blob::Label;
+use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::signal::Signal;
@@ -52,6 +54,8 @@ const LEAST_BURST: u32 = 8;
 /// A proposer drops requests in silence. It is asked again after this long and a round trip, and for so long.
 const ASK_GAP: Duration = Duration::from_millis(200);
 const MAX_WAIT: Duration = Duration::from_secs(6);
+/// A packet that is overtaken seems lost, for about this long at most.
+const REORDERING: Duration = Duration::from_millis(40);
 /// It refuses while holders say that they reach this node, as those do that are not being asked. So every link
 /// is asked for nothing this often, which is within what a holder takes for one fetch.
 const REMINDER_GAP: Duration = Duration::from_secs(2);
@@ -73,8 +77,9 @@ pub(super) struct Bypass {
     /// When the pace was last checked, the count of chunks then, and how many have come from a draw since.
     checked: (Time, u32),
     drawn: u32,
-    /// The chunks of all bursts so far.
+    /// The chunks of all bursts so far, and whether they leave room for no other.
     risked: u32,
+    is_spent: bool,
     remind_at: Time,
     sounding: Sounding,
     draw: Option<Draw>,
@@ -90,11 +95,13 @@ struct Draw {
     grown: (f64, Time),
     /// The length of the burst, until that has come.
     burst: Option<u32>,
-    /// Whether the link is believed to be slow for the block.
+    /// Whether the link is believed to be slow for the block, and never to have been far faster.
     is_slow: bool,
     /// The proposer's packets that had come, and been lost, when it was last asked, and whether a Query has followed.
     packets: (i64, i64),
     is_queried: bool,
+    /// Since when most of the burst has seemed lost.
+    lost_at: Option<Time>,
     /// When its latest chunks came. They are fewer than it has.
     arrivals: VecDeque<Time>,
     /// Whether a live block flows, which is left half of what the proposer has delivered, and most of the estimate.
@@ -116,6 +123,7 @@ impl Bypass {
             checked: (now, held.count()),
             drawn: 0,
             risked: 0,
+            is_spent: false,
             remind_at: now,
             sounding: Sounding::new(now),
             draw: None,
@@ -203,6 +211,11 @@ impl Fetcher {
         draw.is_some_and(|draw| draw.proposer == peer && draw.burst.is_none())
     }
 
+    /// Whether the estimate is still in doubt, and no burst is left to test it.
+    pub(super) fn is_left_in_doubt(&self, capacity: &Capacity) -> bool {
+        was_far_faster(capacity) && self.bypass.as_ref().is_some_and(|bypass| bypass.is_spent)
+    }
+
     /// Ends the draw, if there is one.
     pub(super) fn end_draw(&mut self, cx: &mut Cx) {
         let draw = self.bypass.as_mut().and_then(|bypass| bypass.draw.take());
@@ -218,7 +231,8 @@ impl Fetcher {
         let Some(bypass) = &mut self.bypass else { return };
         let estimate = peers.capacity.downlink() / layout.chunk_bytes() as f64;
         let validators = peers.members.current_epoch().roster().validators().len() as u32;
-        let is_slow = is_slow_for(layout.block_bytes(), peers.capacity.downlink());
+        let is_slow = is_slow_for(layout.block_bytes(), peers.capacity.downlink())
+            && !was_far_faster(&peers.capacity);
         let usual = USUAL_BURST.max((BURST_S * estimate) as u32);
         let (burst, most) = if is_slow {
             let most = (layout.k() / BURSTS_PART.max(validators)).max(BURSTS * LEAST_BURST);
@@ -226,7 +240,8 @@ impl Fetcher {
         } else {
             (usual, layout.k() / BURSTS_PART + usual)
         };
-        let may_burst = bypass.draw.is_none() && bypass.risked + burst <= most;
+        bypass.is_spent = bypass.risked + burst > most;
+        let may_burst = bypass.draw.is_none() && !bypass.is_spent;
         let spared = self.sparing.spared();
         if let Some(proposer) = spared.filter(|_| may_burst) {
             bypass.sounding.tend(cx, self.label.id(), proposer, &peers.capacity);
@@ -256,6 +271,7 @@ impl Fetcher {
                     is_slow,
                     packets: peers.capacity.packets_from(proposer),
                     is_queried: true,
+                    lost_at: None,
                     arrivals: VecDeque::new(),
                     is_yielding: false,
                     owed: IndexSet::EMPTY,
@@ -273,8 +289,10 @@ impl Fetcher {
         let is_of_use = draw.review(now, rtt, f64::from(layout.k()) / LEAST_BLOCK_S);
         let packets = peers.capacity.packets_from(draw.proposer);
         let (came, lost) = (packets.0 - draw.packets.0, packets.1 - draw.packets.1);
-        let awaited = draw.burst.filter(|_| spared.is_some());
-        let is_lost = awaited.is_some_and(|burst| lost > (2 * came).max((burst / 2).into()));
+        let awaited = draw.burst.filter(|_| spared.is_some() && draw.is_slow);
+        let seems_lost = awaited.is_some_and(|burst| lost > (2 * came).max((burst / 2).into()));
+        draw.lost_at = draw.lost_at.or(Some(now)).filter(|_| seems_lost);
+        let is_lost = draw.lost_at.is_some_and(|at| now - at >= REORDERING);
         let is_of_use = is_of_use && !is_lost;
         if is_lost {
             bypass.risked += burst;
@@ -315,7 +333,7 @@ impl Fetcher {
                 return;
             }
         }
-        if !is_due {
+        if !is_due || seems_lost {
             return;
         }
         // Every whole holder has the first k. The others take them from `first_index` up, so these go down.
@@ -340,7 +358,7 @@ fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
     let (now, peers) = (cx.now, env.peers);
     let linked = peers.links.live().find(|&it| peer_is_proposer(it, label, env));
     if linked.is_none()
-        && peers.capacity.best_downlink() > BURST_GAIN * peers.capacity.downlink()
+        && was_far_faster(&peers.capacity)
         && let Some(epoch) = peers.members.epoch_of(label.id().slot)
         && let Some(proposer) = epoch.find(&label.proposer())
         && peers.can_dial(now, epoch, proposer)
@@ -348,4 +366,9 @@ fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
         cx.raise(Signal::Scout(proposer, MAX_WAIT));
     }
     linked
+}
+
+/// Whether this node has known its downlink to carry a burst.
+fn was_far_faster(capacity: &Capacity) -> bool {
+    capacity.best_downlink() > BURST_GAIN * capacity.downlink()
 }
