@@ -47,8 +47,9 @@ pub(crate) struct Checks {
     questions: VecDeque<(PeerId, usize)>,
     /// Without one, the header is from this node's disk, and is always checked.
     case: Option<Case>,
-    /// The peers that have sent a header in this node's name that it did not sign. No honest one does.
-    misquoters: BTreeSet<PeerId>,
+    /// The peers that have sent a header in this node's name that it did not sign, and whether its slot
+    /// seemed old. An old one does not cost a peer its word on the others.
+    misquoters: BTreeSet<(PeerId, bool)>,
 }
 
 impl Checks {
@@ -126,8 +127,8 @@ impl Checks {
     }
 
     /// Checks a header in this node's own name whatever its sender has spent, until one of them fails.
-    pub(super) fn run_at_once(&mut self, check: impl FnOnce() -> bool) -> bool {
-        let peer = self.case.as_ref().map(|case| case.peer);
+    pub(super) fn run_at_once(&mut self, is_old: bool, check: impl FnOnce() -> bool) -> bool {
+        let peer = self.case.as_ref().map(|case| (case.peer, is_old));
         let is_signed = peer.is_none_or(|peer| !self.misquoters.contains(&peer)) && check();
         self.misquoters.extend(peer.filter(|_| !is_signed));
         is_signed

@@ -289,10 +289,10 @@ impl Catalog {
         self.give_alias(header.id());
         let is_known = self.get(header.id()).is_some_and(|known| known.header == header);
         if header.proposer == members.key() && !is_known && !self.own.contains_key(&header.slot) {
-            // The check is never put off for a slot that could yet be signed: peers say this only once.
-            let is_urgent = header.slot >= *members.live_slots().start();
+            // The check is never put off: peers say this only once, and this node's slot may be false.
+            let is_old = header.slot < *members.live_slots().start();
             let check = || header.is_signed_by(&self.chain, &header.proposer);
-            if !(is_urgent && self.checks.run_at_once(check)) {
+            if !self.checks.run_at_once(is_old, check) {
                 self.verify(&header)?;
             }
             self.checks.on_useful();

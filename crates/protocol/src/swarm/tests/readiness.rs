@@ -1135,3 +1135,42 @@ fn known_issue_w1_a_node_that_is_behind_certifies_with_over_half_of_the_stake() 
         assert_eq!(certificates.len(), 1, "there is no certificate within 5 s");
     }
 }
+
+/// A node that has lost its disk, and whose clock is far ahead. Peer 1 is about to answer it.
+fn asking_from_ahead() -> Scripted {
+    let mut node = started(Scripted::new(4, FAR), 1..3);
+    assert_eq!(asked(&node.watch(ms(300))).len(), 2);
+    node
+}
+
+/// Peer 1 shows the node its header, once. What it may sign when its clock has gone through these slots.
+fn after_reminder(mut node: Scripted, slots: &[Slot]) -> Result<(), PublishError> {
+    node.say(PeerId(1), Message::Headers(vec![header(MY_SLOT)]));
+    for peer in [1, 2].map(PeerId) {
+        node.say(peer, Message::Synced { slot: MY_SLOT, has_blocks: true });
+    }
+    for &slot in slots {
+        node.handle(Input::Slot(slot));
+        remind(&mut node, 6, &[(1, MY_SLOT, &[]), (2, MY_SLOT, &[])]);
+    }
+    may_sign(&node, MY_SLOT)
+}
+
+fn already_signed() -> Result<(), PublishError> {
+    Err(PublishError::AlreadySigned(MY_SLOT, header(MY_SLOT).id().root))
+}
+
+#[test]
+fn a_node_that_is_ahead_checks_its_own_old_header_though_the_checks_are_spent() {
+    let mut node = asking_from_ahead();
+    let now = node.now;
+    // Liars spend the common part, and an honest answer from another slot can spend the peer's own.
+    while node.swarm_mut().catalog.checks.may_sign(now, PeerId(1)) {}
+    assert_eq!(after_reminder(node, &[MY_SLOT]), already_signed());
+}
+
+#[test]
+fn a_node_does_not_forget_in_a_false_slot_what_it_was_reminded_of() {
+    assert_eq!(after_reminder(asking_from_ahead(), &[MY_SLOT]), already_signed());
+    assert_eq!(after_reminder(asking_from_ahead(), &[FAR + 1, MY_SLOT]), already_signed());
+}
