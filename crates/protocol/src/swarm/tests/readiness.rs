@@ -1174,3 +1174,16 @@ fn a_node_does_not_forget_in_a_false_slot_what_it_was_reminded_of() {
     assert_eq!(after_reminder(asking_from_ahead(), &[MY_SLOT]), already_signed());
     assert_eq!(after_reminder(asking_from_ahead(), &[FAR + 1, MY_SLOT]), already_signed());
 }
+
+#[test]
+#[should_panic(expected = "it is unsure of everybody")]
+fn known_issue_n_ready12_strangers_notes_and_a_false_jump_put_everybody_in_doubt() {
+    let headers = vec![header_by(PeerId(77), FAR, 9, 0)];
+    let set_aside =
+        Some(crate::Aside { headers, dropped: (1..=4096).map(|it| (it, FAR)).collect() });
+    let config = Config { set_aside, ..config(ME) };
+    let mut peer = Scripted::with(config, named(4), FAR + 100).settled();
+    peer.handle(Input::Slot(FAR + 101));
+    peer.handle(Input::Slot(MY_SLOT));
+    assert!(!is_unsure_of(&mut peer, PROPOSER), "it is unsure of everybody");
+}
