@@ -643,3 +643,21 @@ async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_su
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(failed().await, 0);
 }
+
+#[tokio::test]
+#[should_panic(expected = "NotSaved(TooManyParts)")]
+async fn known_issue_n_store12_a_whole_block_that_has_used_up_its_saves_cannot_be_supplied() {
+    let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
+    let chain = swell_protocol::ChainId::named("test");
+    let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
+    let header = swell_protocol::Header::sign(&chain, &key(0), 10, encoded.commitment());
+    let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+    let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+    let k = encoded.commitment().layout().k();
+    let chunks = || swell_protocol::ToSave::FromBlock(encoded.clone(), (0..k).into());
+    while store.save(&header, chunks()).is_ok() {}
+    drop(store);
+
+    let (node, _) = start_counting(&cluster, 10, None);
+    node.supply(bytes).await.unwrap();
+}
