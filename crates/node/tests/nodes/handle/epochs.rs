@@ -380,3 +380,33 @@ async fn a_node_starts_however_many_sets_follow_its_newest_block() {
     let root = nodes[0].publish(400, bytes.clone()).await.unwrap().root();
     assert_everywhere(&nodes, root, &bytes).await;
 }
+
+#[tokio::test]
+async fn the_mark_of_a_computed_set_that_is_never_given_again_does_not_stop_signing_for_good() {
+    // The chain only goes on, or gives the set that follows, or a new one of either kind.
+    for (given, slot) in [(None, 500), (Some(30), 30), (Some(40), 40), (Some(50), 50)] {
+        let cluster = Cluster::new(1);
+        let set = |first_slot| match (first_slot, Cluster::set(first_slot, &cluster.validators)) {
+            (20 | 50, set) => set.taking(Turns::Computed(Arc::new(Counting::default()))),
+            (_, set) => set,
+        };
+        let start = || cluster.builder(0).retained_slots(100).start().unwrap();
+        let node = start();
+        for first_slot in [10, 20, 30] {
+            node.set_validators(set(first_slot)).await.unwrap();
+        }
+        node.shutdown().await;
+        for slot in [slot, slot + 1] {
+            let node = start();
+            if let Some(first_slot) = given {
+                node.set_validators(set(first_slot)).await.unwrap();
+            }
+            eventually(async || epoch_at(&node, slot).await == given.unwrap_or(30)).await;
+            assert_eq!(node.status().await.unwrap().store.fault, None);
+            if given != Some(50) {
+                node.publish(slot, block(1, 1000)).await.unwrap();
+            }
+            node.shutdown().await;
+        }
+    }
+}

@@ -1187,3 +1187,85 @@ fn known_issue_n_ready12_strangers_notes_and_a_false_jump_put_everybody_in_doubt
     peer.handle(Input::Slot(MY_SLOT));
     assert!(!is_unsure_of(&mut peer, PROPOSER), "it is unsure of everybody");
 }
+
+/// Peer 1 has the node's header on its disk, peer 2 agrees with whatever the node says, and peer 3 is down.
+#[test]
+fn no_order_of_leaps_restarts_and_late_reads_lets_a_node_sign_twice() {
+    let signed = Box::new(header(MY_SLOT));
+    let restore = || Input::Restored { header: signed.clone(), chunks: set(0..32) };
+    // It starts in the right slot, in a false one, or with a disk that it cannot read.
+    let start = |how| {
+        let config = Config { slots_follow_clock: false, ..config(PeerId(1)) };
+        let mut peer = Scripted::with(config, named(4), if how == 1 { FAR } else { MY_SLOT });
+        match how {
+            0 => peer.handle(restore()),
+            1 => {}
+            _ => peer.handle(Input::Unread(true)),
+        }
+        peer.connect(ME);
+        (peer, how)
+    };
+    for order in 0..2 * 3 * 5 * 5 {
+        let mut slot = [MY_SLOT, FAR][order % 2];
+        let mut node = started(Scripted::new(4, slot), 1..3);
+        let (mut peer, mut how) = start(order / 2 % 3);
+        // Between a wait and the right slot: the peer starts again, or reads its disk, or the node's clock leaps.
+        for step in [5, order / 6 % 5, order / 30].into_iter().chain([6; 8]) {
+            match step {
+                0..3 => {
+                    (peer, how) = start(step);
+                    node.disconnect(PeerId(1));
+                    node.connect(PeerId(1));
+                }
+                3 if how == 2 => {
+                    peer.handle(restore());
+                    peer.handle(Input::Unread(false));
+                }
+                4 if slot == MY_SLOT => slot = FAR,
+                4 | 6 => slot = MY_SLOT,
+                _ => {}
+            }
+            node.handle(Input::Slot(slot));
+            for _ in 0..16 {
+                assert!(may_sign(&node, MY_SLOT).is_err(), "it signs twice in order {order}");
+                node.run(ms(250));
+                let seen = std::mem::take(&mut node.seen);
+                let is_sync = |it: &Message| matches!(it, Message::Sync { .. });
+                seen.messages(PeerId(1))
+                    .into_iter()
+                    .filter(is_sync)
+                    .for_each(|it| peer.say(ME, it));
+                peer.run(ms(250));
+                for message in std::mem::take(&mut peer.seen).messages(ME) {
+                    if let Message::Optional(crate::catalog::UNSURE, _)
+                    | Message::Headers(_)
+                    | Message::Synced { .. } = message
+                    {
+                        node.say(PeerId(1), message);
+                    }
+                }
+                if asked(&seen).contains(&PeerId(2)) {
+                    node.say(PeerId(2), Message::Synced { slot, has_blocks: true });
+                }
+            }
+        }
+        if how == 0 {
+            assert_eq!(may_sign(&node, MY_SLOT), already_signed(), "order {order}");
+        }
+    }
+}
+
+#[test]
+fn liars_take_no_turn_from_a_node_whose_clock_is_put_right_with_everybodys() {
+    let unsure = [Message::Optional(crate::catalog::UNSURE, Default::default())];
+    for (slot, lie) in [(FAR, &[][..]), (MY_SLOT, &unsure[..])] {
+        let mut node = started(Scripted::new(30, FAR), 1..30);
+        remind(&mut node, 5, &Vec::from_iter((1..30).map(|peer| (peer, FAR, &[][..]))));
+        node.handle(Input::Slot(MY_SLOT));
+        let says = |peer| if peer > 10 { (peer, MY_SLOT, &[][..]) } else { (peer, slot, lie) };
+        let peers = Vec::from_iter((1..30).map(says));
+        remind(&mut node, 5, &peers);
+        assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+        assert_eq!(remind(&mut node, 30, &peers), 0);
+    }
+}
