@@ -228,6 +228,8 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready8: a peer that had been unsure vouched without telling what it had left out](bug-N-ready8-a-peer-that-had-been-unsure.md)
 - [N-ready9: a node stayed vouched for by peers that had shared its false slot](bug-N-ready9-vouched-for-in-a-false-slot.md)
 - [N-ready10: strangers' headers could make a peer unsure of everybody](bug-N-ready10-strangers-put-everybody-in-doubt.md)
+- [N-ready11: a node whose clock was ahead could drop its own header unchecked](bug-N-ready11-an-own-header-that-seemed-old.md)
+- [N-ready12: strangers' headers and a false jump can make a peer unsure of everybody](bug-N-ready12-strangers-notes-and-a-false-jump.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
@@ -250,6 +252,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store9: a stand-in that was made again, and then read, was taken to hide nothing](bug-N-store9-a-stand-in-that-is-made-again.md)
 - [N-store10: a block with 16 saves was refused its header and its lane for as long as it was kept](bug-N-store10-a-block-with-16-saves.md)
 - [N-store11: a computed validator set between written ones could not be given again](bug-N-store11-a-computed-set-between-written-ones.md)
+- [N-store12: a whole block with 16 saves in one slot cannot be supplied again](bug-N-store12-a-whole-block-with-16-saves.md)
 - [N-store20: a follower could have a lent block kept, in the chain's room](bug-N-store20-a-follower-has-a-loan-kept.md)
 - [N-store21: searches for followers passed the peers' half of the room](bug-N-store21-searches-pass-the-peers-half.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
