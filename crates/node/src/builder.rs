@@ -41,6 +41,10 @@ const SLOT_DURATIONS: RangeInclusive<Duration> =
 /// Far more rounds than any height takes. Slot numbers then last for 2^39 heights.
 const ROUNDS: RangeInclusive<u64> = 1..=1 << 24;
 
+/// A start that has this many validator sets keeps none on a mere doubt, or restarts would keep them all.
+/// It is twice what a running node may be given.
+const MAX_DOUBTED_SETS: usize = 512;
+
 /// With a longer tick, no block could be on time.
 const TICKS: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(1);
 
@@ -444,7 +448,8 @@ impl Builder {
         let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
         jumps.last_found = last_found;
         // Less than a retention of blocks does not show how the chain came to them.
-        if signed.last().is_some_and(|&first| first > calendar.oldest(newest)) {
+        let is_short = signed.last().is_some_and(|&first| first > calendar.oldest(newest));
+        if is_short && epochs.len() < MAX_DOUBTED_SETS {
             jumps.keep_sets(now.time);
         }
         // The slot that a start is given may be as false as one that is told later.

@@ -311,6 +311,23 @@ async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
 }
 
 #[tokio::test]
+async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
+    let cluster = Cluster::new(1);
+    for slot in (1000..2000).step_by(20) {
+        let node = cluster.builder(0).retained_slots(100).start().unwrap();
+        node.advance_slot(slot).await.unwrap();
+        for first_slot in slot + 1..=slot + 12 {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        node.shutdown().await;
+    }
+    let files = std::fs::read_dir(cluster.data_dir(0)).unwrap().count();
+    assert!(files < 600, "{files} files, for 600 sets");
+}
+
+#[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
