@@ -200,6 +200,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody31: nine false jumps were final](bug-N-custody31-many-jumps.md)
 - [N-custody32: a jump was final if the only signed blocks were of false slots](bug-N-custody32-only-false-blocks.md)
 - [N-custody33: a node that kept restarting deleted no validator set](bug-N-custody33-restarts-keep-every-set.md)
+- [N-custody34: a start in a slot whose set was deleted goes by an earlier set](bug-N-custody34-a-start-before-its-sets.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)

@@ -328,6 +328,27 @@ async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it signs in another's turn")]
+async fn known_issue_n_custody34_a_start_in_a_slot_whose_set_was_deleted_goes_by_no_other() {
+    let cluster = Cluster::new(2);
+    let [own, other] = [0, 1].map(|index| &cluster.validators[index..=index]);
+    let start = |slot| cluster.builder_for(0, own).retained_slots(100).slot(slot).start().unwrap();
+    let node = start(1000);
+    for (first_slot, validators) in [(1005, other), (1015, own)] {
+        node.set_validators(Cluster::set(first_slot, validators)).await.unwrap();
+    }
+    for slot in (1020..=1300).step_by(20) {
+        node.advance_slot(slot).await.unwrap();
+        let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    }
+    node.set_validators(Cluster::set(1305, own)).await.unwrap();
+    node.shutdown().await;
+    let signed = start(1010).publish(1010, block(1, 1000)).await;
+    assert!(signed.is_err(), "it signs in another's turn");
+}
+
+#[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
