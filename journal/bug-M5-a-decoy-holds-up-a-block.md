@@ -34,16 +34,22 @@ Measured again with slots of 2 s and 26 blocks, it is worse than that. On seeds 
 Of 272 pairs 87 to 114 were late, against 55 to 90. On seeds 101 and 102 the worst was at a node that was catching up, which on 102 had four later blocks first. Test: `known-issues/M5-live-blocks-with-no-pauses`.
 
 The cause was the backstop's share. A live block over 2 s old kept its reservation only while it took half of the downlink, and overdue old blocks took up to 60% of that in bursts. So it lost its place, and the next
-block passed it when it had about 85% of its chunks. It then became an old block, one of eight that shared what was left. Now it keeps its place while any old block is overdue, for its 4 s at most and unless it stalls.
+block passed it when it had about 85% of its chunks. It then became an old block, one of eight that shared what was left. Now it keeps its place while any old block is overdue, if at its present rate it will be in before it is 4 s old.
 Test: `beside_an_overdue_old_block_a_late_one_…`.
 
 | seeds 101 to 112 (simulated) | seeds with a live block over 4 s | the worst | late pairs |
 |---|--:|--:|--:|
 | before | 9 | 12.9 s | 73 to 114 |
-| after | 1 | 9.5 s | 75 to 114 |
+| unless it stalls | 1 | 9.5 s | 75 to 114 |
+| if it will be in | 2 | 9.2 s | not counted |
 
-The cost is that the next block waits for the late one. At a node with an overdue old block, a liar's trickling block can also hold the reservation until it is 4 s old, where it was 2. That was not measured.
-What is left is that live blocks and the quarter do not both fit. In seed 112 a block was still passed when it lacked about 30 chunks, and holders sent those as an old block's, behind the live ones.
+The cost is that the next block waits for the late one.
+
+**The fix caused a bug.** At first a block kept its place unless it stalled. A liar's block that trickled and never ended then held up the next honest one at a node that was catching up. In two such attacks on four seeds each, that took
+2.6 to 3.8 s at worst, against 1.9 to 2.2 before the fix, and 2.0 to 2.3 now. Test: `attacks/a-trickling-block-beside-overdue-ones`. To keep the place only for a block's last quarter left that 3.8 s, and 13.5 in seed 104.
+A liar that times its block to end just before 4 s can still hold the place. That was not measured.
+
+What is left is that live blocks and the quarter do not both fit. Under the first rule, in seed 112 a block was still passed when it lacked about 30 chunks, and holders sent those as an old block's, behind the live ones.
 
 These did less, on seeds 101 to 104. To ask a quarter of the downlink in place of a half left 9.7 s. To put a block that had been live first among the old ones left 8.5 s, and to have them all give way to it 9.1 s.
 To halve the backstop's share while it is in advance changed nothing, and nor did bounding the giving way by the live blocks' pauses.

@@ -99,10 +99,14 @@ fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec
     let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
     // Overdue old blocks take their share whatever is live. A late block that lost its place for being
     // slow beside them would be passed by every later one, and end up in their backlog.
+    // One that will end up there anyway, as a liar's may, would only hold up the next.
     let is_shared = memory.iter().any(|t| !t.is_live() && t.is_overdue());
     let is_coming = |t: &&Transfer| {
-        let keeps_place = age(t) < DEADLINE || is_shared || t.inflow().rate > downlink / 2.0;
-        keeps_place && t.inflow().is_coming(downlink)
+        let inflow = t.inflow();
+        let will_end = inflow.missing <= inflow.rate * (LIVE_FOR - age(t)).as_secs_f64();
+        let keeps_place =
+            age(t) < DEADLINE || (is_shared && will_end) || inflow.rate > downlink / 2.0;
+        keeps_place && inflow.is_coming(downlink)
     };
     // Acknowledging later blocks takes 2% of an uplink that an own block needs all of.
     let is_going = |t: &Transfer| {

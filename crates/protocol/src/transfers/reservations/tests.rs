@@ -62,8 +62,11 @@ fn a_block_that_is_late_keeps_the_downlink_only_if_it_takes_most_of_it() {
 }
 
 #[test]
-fn beside_an_overdue_old_block_a_late_one_keeps_the_downlink_unless_it_stalls() {
-    for (is_overdue, chunks, keeps) in [(true, 6, true), (false, 6, false), (true, 0, false)] {
+fn beside_an_overdue_old_block_a_late_one_keeps_the_downlink_if_it_will_end_while_live() {
+    // Eight chunks a tick are under half of the downlink. With six, the block would take over 4 s.
+    let cases =
+        [(true, 8, 8, true), (false, 8, 8, false), (true, 8, 0, false), (true, 6, 6, false)];
+    for (is_overdue, first, then, keeps) in cases {
         let (mut node, old) = (Receiver::new(), header(OLD));
         node.receive(40, 0);
         node.rig.fetch(old, Goal::Block);
@@ -71,7 +74,7 @@ fn beside_an_overdue_old_block_a_late_one_keeps_the_downlink_unless_it_stalls() 
             transfers.review_overdue(cx, |root| is_overdue && root == old.id().root, env)
         });
         node.rig.announce(header(SLOT));
-        let told = [node.receive(30, 6), node.receive(18, chunks)].map(|[near, _]| near).concat();
+        let told = [node.receive(30, first), node.receive(18, then)].map(|[near, _]| near).concat();
         assert_eq!((told[0], told.last()), ((SLOT - 1, true), Some(&(SLOT - 1, keeps))));
     }
 }
