@@ -233,18 +233,17 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready11: a node whose clock was ahead could drop its own header unchecked](bug-N-ready11-an-own-header-that-seemed-old.md)
 - [N-ready12: strangers' headers and a false jump can make a peer unsure of everybody](bug-N-ready12-strangers-notes-and-a-false-jump.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
+- [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
-- [N-tcp1: where bulk TCP fills every uplink, blocks miss even the 12 s](bug-N-tcp1-every-uplink-beside-bulk-tcp.md)
-- [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
 - [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)
 - [N-standins3: a node whose disk was full served no block that its chain supplied](bug-N-standins3-a-full-disk-stops-supplies.md)
 - [N-store1: a loan that ended took the record of acknowledged custody with it](bug-N-store1-a-loan-takes-custody-with-it.md)
-- [N-store2: a supplied block that was read late lost its lease](bug-N-store2-a-late-read-loses-a-lease.md)
+- [N-store2: the same as N-custody12, found by reading](bug-N-store2-a-late-read-loses-a-lease.md)
 - [N-store3: a stand-in hid a proposer's header that was on the disk](bug-N-store3-a-stand-in-hides-a-saved-header.md)
 - [N-store4: a header that could not be read was called missing](bug-N-store4-an-unread-header-is-called-missing.md)
 - [N-store5: a validator set could read back as another](bug-N-store5-a-set-reads-back-as-another.md)
@@ -261,12 +260,13 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
 - [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)
-- [N-thin1: a thin path among few validators makes blocks late (open)](bug-N-thin1-a-thin-path-among-few.md)
+- [N-tcp1: where bulk TCP fills every uplink, blocks miss even the 12 s](bug-N-tcp1-every-uplink-beside-bulk-tcp.md)
+- [N-thin1: a thin path among few validators makes blocks late](bug-N-thin1-a-thin-path-among-few.md)
 - [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
 - [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
 - [N-time3: laggards and a recipe spend the allowance](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)
-- [N-trace1: a turn just after a restart waits for the absent stake (open)](bug-N-trace1-a-turn-just-after-a-restart.md)
+- [N-trace1: a turn just after a restart waits for the absent stake](bug-N-trace1-a-turn-just-after-a-restart.md)
 - [N-trace2: a proposer wasted its last seeds](bug-N-trace2-the-last-seeds-were-wasted.md)
 - [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
-- [N-trace4: the holders' queues pass for the asker's downlink (the 2 s are open)](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
-- [N-trace5: slow honest askers take the proposer past its cap (mostly mended)](bug-N-trace5-slow-askers-pass-the-cap.md)
+- [N-trace4: the holders' queues pass for the asker's downlink](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
+- [N-trace5: slow honest askers take the proposer past its cap](bug-N-trace5-slow-askers-pass-the-cap.md)

@@ -12,3 +12,5 @@ each housekeeping (`catalog/evidence.rs`). The rerun still closed one link: the 
 **Tests.** `an_answer_to_sync_leaves_a_link_clear…`, `evidence_of_a_live_equivocation…`, `a_slot_with_more_signed_after_it…`, `a_peer_that_comes_after_hundreds…` and `an_answer_is_short…`.
 
 **The cost.** Headers of earlier rounds, and of over 112 heights, take several questions. Old evidence spreads in seconds instead of at once, and beyond 256 waiting pairs some is not passed on (`dropped.evidence`).
+
+**What is left.** Not every link hears of every equivocation at once, as each did before. Nothing else has been tried. Test: `known_issue_c9_…`.

@@ -22,7 +22,7 @@ or if one peer's slot still retains it; a liar gains only a true list. Until the
 
 **After a restart with every clock ahead** it still listed nothing. Take two nodes with the same disk. One was away for 2,000 slots. The other restarts at once, after every clock in the network has leapt by 2,000 slots. They read the same clock and
 hear the same from every peer, and one must not list the block while the other should. So neither 200 is right, and both now give 503 until the lease ends (`after_a_restart_with_every_clock_ahead_…`).
-The cost: after a stop, `/custody` gives 503 for each block from before it, from when its slot expires until it is deleted. That is as long as the stop was, and a retention at most. A retained block is affected only if such an old one has the same root, and chunks that it lacks.
+The cost: after a stop, `/custody` gives 503 for each block from before it, from when its slot expires until it is deleted. That is as long as the stop was, and a retention at most. A retained block is affected only if such an old one has the same root, and chunks that it lacks. Test: `known_issue_l11_custody_…`.
 
 **Options that were not taken.** One first slot to keep, for all blocks, would have left the store as it was. But one late block from any proposer would then keep a whole
 retention of others. A stamp in each manifest would have changed the format. Syncing `ages` would put a sync a second in front of saves, to gain only space after a power cut.

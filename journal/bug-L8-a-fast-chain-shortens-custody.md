@@ -18,9 +18,11 @@ while a client has waited over 2 s for a block. The cost is that a removed valid
 Tests: `a_node_with_no_block_of_an_outrun_epoch_…`, `a_young_node_dials_those_who_left_before_its_start_…` and `lost_custody_of_an_outrun_slot_is_fetched_again`; with real nodes, `a_newcomer_to_a_fast_chain_…` and `rot_is_mended_in_a_slot_that_the_chain_has_outrun`.
 
 **One slot that is told far ahead,** where `retained_slots` is given, deleted all custody for good. The chain's word still expires it, since the node cannot tell that from catching up. But after a jump of
-over a quarter of the retention the files stay for a retention's time and an eighth, and a stand-in's slot no longer says where a restart begins. So a restart undoes the mistake, unless the node has since saved a block that was
-signed for the false slot. Test: `a_restart_undoes_one_slot_that_was_told_far_ahead`.
+over a quarter of the retention the files stay for a retention's time and an eighth, and a stand-in's slot no longer says where a restart begins. So a restart undoes the mistake. At first it did not if the node had since saved a block that was
+signed for the false slot, which is [N-custody15](bug-N-custody15-a-block-of-a-false-slot.md). Test: `a_restart_undoes_one_slot_that_was_told_far_ahead`.
 
 **A second reader tried** a chain that replays its history, and found two bugs that the fix had caused. One leased block kept every later epoch, so the 257th validator set in ten minutes was refused. Outrun epochs now stay
 only among the last 200. And every slot went through every lease, on the network thread; beyond 1,024 spared blocks that is now done once a second, so deletion can be a second later. Tests:
 `a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases` and `a_fast_chain_does_not_go_through_all_its_leases_in_every_slot`.
+
+**What is left.** Those ten minutes, and the files that a jump keeps, can take the disk past 117 slots. Test: `known_issue_l8_…`.

@@ -11,3 +11,5 @@ Followers also came after every old block, and had the disk only when it was idl
 **Tests.** `an_upstream_that_drips_a_block_…`, `validators_that_keep_the_disk_and_the_uplink_busy_…`, and `scenarios/followers/second-tier-asks-for-a-rival.toml`.
 
 **Cost.** Three small messages for each upstream and 2 s of a slow block. Followers can take a quarter from validators' old blocks.
+
+**What is left.** That cost breaks the promise that followers get only what validators leave. With no share they starve, as above, and nothing else has been tried. Test: `known_issue_m8_…`.

@@ -9,4 +9,4 @@ The next start could not read custody at first. It then dropped the block as soo
 
 **Test.** `a_supplied_block_that_shares_its_slot_…` in `crates/node/tests/nodes/unread.rs`.
 
-**Cost.** None.
+**Cost.** None. [N-store2](bug-N-store2-a-late-read-loses-a-lease.md) is the same bug, found by reading.

@@ -35,7 +35,7 @@ Asking more widely would gain nothing against a key that shuns them. `known_issu
 
 **Unused items.** They leave before the chain decides on its block, which may then be empty. Only sending nothing ahead keeps a bound on the block alone. `known_issue_t5_items_that_…` shows it.
 
-**Small blocks.** An empty block has a cap of nothing, and its header must travel. Links, handshakes and slack take 182 kB and 3.6% of the block in a window, which leaves 2.364 B − 182 kB of 2.4 B for pieces.
+**Small blocks** (`known_issue_t5_a_small_block_…`). An empty block has a cap of nothing, and its header must travel. Links, handshakes and slack take 182 kB and 3.6% of the block in a window, which leaves 2.364 B − 182 kB of 2.4 B for pieces.
 Seeds through entries of which a third lie take about 1.7 B, which fits from 0.27 MB. Among four validators a laggard and a liar can need every piece sent, 2.18 B, which fits from 1 MB. Both narrower extras were tried (simulated):
 
 | the extra ends at | a third withhold, 0.3 MB among 9 | a laggard and a liar of four, 0.5 MB |

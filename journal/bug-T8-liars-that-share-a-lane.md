@@ -34,3 +34,5 @@ The last row is what is left of [T6](bug-T6-liars-slow-the-proposer.md).
 A hard even share over all lanes did about 0.1 s better on 12.5 Mbps, but preferred an entry that was known to withhold to an honest one with seeds on their way.
 Keeping every lane within a quarter of the median's uplink would overload one whose uplinks are truly thin, and did no better.
 Spreading evenly even after the slot's items had shown who is good made a block of `late-on-items` wait for the cap to end.
+
+**What is left.** The lot and the even spread give some seeds to entries that were passed over before. Tests: `known_issue_t8_…`.

@@ -10,3 +10,5 @@ witness for a node that starts, so there is no gap before the votes are counted,
 **Test.** `an_outvoted_node_neither_signs_nor_certifies`.
 
 **The cost.** A proposer whose chain gives it a set that has begun, before it gives it to the others, waits for them.
+
+**What is left.** Such a proposer does not certify with over half of the stake, as is promised. Test: `known_issue_w1_…`.

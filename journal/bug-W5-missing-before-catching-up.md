@@ -17,3 +17,5 @@ A second reader found the checker's excuse too wide: a validator that was outsid
 
 **The first reproduction no longer fits.** It began a new network with two validators of four at slot 500, and published at once. That turn is now withheld (W2), since it cannot be told from two
 wiped nodes of an old chain. With slot 496 told first, the same script shows the bug at 702784d, and not now.
+
+**What is left.** `catching_up` is neither the bytes nor *missing*, one of which is promised. To say *missing* there is the bug above, and nothing else has been tried. Tests: `known_issue_w5_…`.

@@ -34,3 +34,5 @@ It now has its twin's verdict at once (`an_unsaved_block_that_is_signed_again…
 
 **A third reader** weighed keepers with over a third of the stake, so that one is honest. But delivery is promised with only k holders in reach, and the node cannot tell one honest signer from a liar.
 It also found [N-custody3](bug-N-custody3-a-jump-drops-a-block-that-waits-for-the-disk.md) and [N-custody4](bug-N-custody4-a-twin-gives-a-withheld-verdict.md).
+
+**Readiness.** A node whose saves have failed for a second is not ready, where a full disk should leave it ready. Test: `known_issue_w9_a_full_disk_…`.

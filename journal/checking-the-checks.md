@@ -267,7 +267,7 @@ P1, P2b, P2c, P3 and P6 are as written. A block is excused only for what the har
 
 ## Simulated tests and checks since `702784d`
 
-A reviewer found several of these looser than at `702784d`. This lists each that differs from it, apart from new tests, as they are after that was answered.
+A second reader found several of these looser than at `702784d`. This lists each that differs from it, apart from new tests, as they are after that was answered.
 
 | test or check | why it differs | as strict? |
 |---|---|---|

@@ -24,4 +24,4 @@ The real costs are in availability. A node that cannot be sure now says "ask aga
 So while over a third of the stake is away, behind NAT or on wrong clocks, a proposer that has just started can lose a turn that it used to keep. With over a third of the clocks far ahead, a node whose own is right believes them, and calls its slot expired.
 A new network with told slots and its own keys needs two thirds up to begin. Custody can take twice the disk for a while after a long stop (L11).
 
-Two fixes of fetching have opened smaller bugs, and stay because the old ones were worse. The fix of N-trace4 let slow askers draw far more from a proposer (N-trace5), of which a little is left. Giving way to live blocks let decoys hold an old one for 13.6 s (M5), which is now mended.
+Two fixes of fetching have opened smaller bugs, and stay because the old ones were worse. The fix of N-trace4 let slow askers draw far more from a proposer (N-trace5), of which a part is left. Giving way to live blocks let decoys hold an old one for 13.6 s (M5), which is now mended.
