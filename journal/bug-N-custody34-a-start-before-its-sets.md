@@ -3,10 +3,18 @@
 **How it showed.** A real node ran from slot 1,000 to 1,300, and deleted the set of slot 1,005, in which it had no seat. It was started with `Builder::slot(1010)` and its first set, and signed a block for that slot.
 
 **Cause.** Since [N-custody32](bug-N-custody32-only-false-blocks.md) a start heeds a slot that is far before all its blocks. Since [N-custody30](bug-N-custody30-a-false-block-beside-unread-ones.md) one with an unread file may begin in its first slot,
-and follow a chain that replays from there. Nothing on the disk says that sets were deleted, so the builder's last seems to last until the disk's first.
+and follow a chain that replays from there. Nothing on the disk said that sets were deleted, so the builder's last seemed to last until the disk's first.
 
-**What holds.** In such starts, with 61 signed slots told again, none was signed twice and no custody was lost. The sets of the retained slots are right.
+**What held.** In such starts, with 61 signed slots told again, none was signed twice and no custody was lost. The sets of the retained slots are right.
 
-**Test.** `known_issue_n_custody34_…` in `crates/node/tests/nodes/chain.rs`.
+**Fix.** Before it deletes sets, the store makes an empty file `FIRST-LAST.deleted` and syncs the directory. The name has the first slots of the first and the last set ever deleted, and the earlier
+mark goes with the sets. A slot is a gap if either of the two began between the set in use and that slot, or if the set in use lies among them and no set of the builder's follows it.
+The status says so once the slot is known, so a start that only guesses an old slot shows no fault. An empty description in place of the oldest set would not do: a builder whose last set is later never reads it.
 
-**What is left.** All of it; no mend has been tried. One would leave a mark in place of the oldest deleted set, so that its slots count as a gap, as those of a skipped set do.
+**Tests.** In `crates/node/tests/nodes/chain.rs`: `a_start_in_a_slot_whose_set_was_deleted_…`, `only_the_slots_of_deleted_sets_…` (the builder's last set before, among and after them) and `deleted_sets_leave_one_mark_…`.
+In `crates/lab/tests/storage/failures.rs`: `no_failure_or_power_cut_deletes_a_set_without_a_mark`.
+
+**Cost.** One more file, which earlier builds ignore, and one more sync of the directory when sets are deleted. If the mark cannot be made, they stay until the next set comes.
+A builder whose last set lies among the deleted ones signs only in that set's first slot, since the mark does not say when the next began. It must be given the next too.
+
+**What is left.** Sets that an earlier build deleted have left no trace, so their slots still go by the builder's last set.

@@ -3,6 +3,9 @@
 //! Each is a file of its own, which is never overwritten while it is intact or unread: a description
 //! that means nothing to the store, and then its tag. A set that is given again while its file cannot
 //! be read goes to a spare one.
+//!
+//! Deleted sets leave a mark: an empty file, whose name has the first slots of the first and the last
+//! of them. A name cannot be torn, and takes no read but that of the directory.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,6 +19,8 @@ use crate::locked;
 
 /// The spare file comes first, since it was written later.
 const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
+
+const MARK_SUFFIX: &str = ".deleted";
 
 /// Twice the longest description that a node takes. A longer file is damaged.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -75,6 +80,12 @@ impl Epochs {
         Ok(self.first_slots()?.range(..=slot).next_back().copied().unwrap_or(0))
     }
 
+    /// The first slots of the first and the last set that were deleted, if any was.
+    pub fn deleted(&self) -> io::Result<Option<[Slot; 2]>> {
+        let _writing = locked(&self.synced);
+        Ok(span(self.disk.list()?.iter().filter_map(|name| marked_by(name)).flatten()))
+    }
+
     /// Syncs the set that begins at `first_slot`, and deletes those that began before `oldest`.
     pub fn keep(&self, first_slot: Slot, description: &[u8], oldest: Slot) -> io::Result<()> {
         let mut synced = locked(&self.synced);
@@ -86,13 +97,35 @@ impl Epochs {
         if write(&names[0])?.is_err() {
             write(&names[1])??;
         }
-        for name in listed.iter().filter(|name| slot_of(name).is_some_and(|slot| slot < oldest)) {
+        self.delete(&listed, oldest)?;
+        self.disk.sync_names()?;
+        synced.insert(first_slot);
+        Ok(())
+    }
+
+    /// Deletes the sets that began before `oldest`, and all earlier marks, once one mark for them all
+    /// is durable.
+    fn delete(&self, listed: &[String], oldest: Slot) -> io::Result<()> {
+        let old = |name: &String| slot_of(name).filter(|&slot| slot < oldest);
+        let marked = listed.iter().filter_map(|name| marked_by(name)).flatten();
+        let Some([first, last]) =
+            span(listed.iter().filter_map(old)).and_then(|slots| span(marked.chain(slots)))
+        else {
+            return Ok(());
+        };
+        let mark = format!("{first}-{last}{MARK_SUFFIX}");
+        if let Err(error) = self.disk.create(&mark) {
+            tracing::warn!(mark, %error, "cannot delete old validator sets; check the disk");
+            return Ok(());
+        }
+        self.disk.sync_names()?;
+        let goes =
+            |name: &&String| old(name).is_some() || (marked_by(name).is_some() && **name != mark);
+        for name in listed.iter().filter(goes) {
             if let Err(error) = self.disk.remove(name) {
                 tracing::warn!(name, %error, "cannot delete an old validator set; check the disk");
             }
         }
-        self.disk.sync_names()?;
-        synced.insert(first_slot);
         Ok(())
     }
 
@@ -166,4 +199,14 @@ fn names(first_slot: Slot) -> [String; 2] {
 
 fn slot_of(name: &str) -> Option<Slot> {
     SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))?.parse().ok()
+}
+
+fn marked_by(name: &str) -> Option<[Slot; 2]> {
+    let (first, last) = name.strip_suffix(MARK_SUFFIX)?.split_once('-')?;
+    Some([first.parse().ok()?, last.parse().ok()?])
+}
+
+/// The least and the greatest.
+fn span(slots: impl Iterator<Item = Slot> + Clone) -> Option<[Slot; 2]> {
+    Some([slots.clone().min()?, slots.max()?])
 }

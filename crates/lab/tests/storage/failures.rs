@@ -505,6 +505,54 @@ fn a_set_whose_file_cannot_be_read_can_be_given_again() {
     promises.assert_kept(&store, &blocks);
 }
 
+/// A disk with the sets of slots 20, 30 and 40, from which that of slot 10 was deleted.
+fn with_a_deleted_set() -> MemoryDisk {
+    let below = MemoryDisk::default();
+    let store = open(&below);
+    for slot in [10, 20, 30, 40] {
+        store.epochs().keep(slot, b"a set", slot.min(20)).unwrap();
+    }
+    below
+}
+
+/// Every set is there or marked, and the next deletion leaves one mark.
+fn assert_deletions_are_marked(below: &MemoryDisk) {
+    let store = open(below);
+    let (sets, deleted) = (store.epochs().after(0).unwrap(), store.epochs().deleted().unwrap());
+    let [first, last] = deleted.expect("the mark is gone");
+    assert!(first == 10 && last < 40, "{deleted:?}");
+    for slot in [20, 30, 40] {
+        assert!(slot <= last || sets.iter().any(|set| set.0 == slot), "{slot} left no mark");
+    }
+    store.epochs().keep(60, b"a set", 60).unwrap();
+    assert_eq!(below.list().unwrap().iter().filter(|name| name.ends_with(".deleted")).count(), 1);
+}
+
+#[test]
+fn no_failure_or_power_cut_deletes_a_set_without_a_mark() {
+    for (first, count) in (0..20).flat_map(|first| [(first, 1), (first, 1 << 30)]) {
+        let _case = Case(format!("{count} calls from call {first}"));
+        let below = with_a_deleted_set();
+        let disk = Failing::over(&below);
+        let store = open(&disk);
+        disk.fail(ANY, "", first..first + count);
+        store.epochs().keep(50, b"a set", 40).ok();
+        drop(store);
+        assert_deletions_are_marked(&below);
+    }
+    for (changes, seed) in (0..14).flat_map(|changes| (0..20).map(move |seed| (changes, seed))) {
+        let _case = Case(format!("a cut after {changes} changes, seed {seed}"));
+        let below = with_a_deleted_set();
+        let disk = FaultyDisk::new(Arc::new(below.clone()), Unsynced::Torn(seed));
+        let store = open(&disk);
+        disk.cut_power_after(changes);
+        store.epochs().keep(50, b"a set", 40).ok();
+        disk.cut_power_after(0);
+        drop(store);
+        assert_deletions_are_marked(&below);
+    }
+}
+
 /// Ruins the roots, and the pages of the guard that `work` changes, as a power cut in it may.
 fn tear_guard(below: &MemoryDisk, work: impl FnOnce()) {
     let page = |at| {

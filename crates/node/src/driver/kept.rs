@@ -3,7 +3,8 @@
 //! Sets go in order, so one that is damaged or unread holds back all that follow. They wait here until
 //! it has been read or given again, or all its slots have expired. A chain that goes on without giving
 //! a damaged set again has the last word: the others are then used without it. The node still does not
-//! know whose turns and stakes its slots have, and signs nothing in them.
+//! know whose turns and stakes its slots have, and signs nothing in them. Nor does it in the
+//! slots of the sets that it has deleted, should it begin in those again.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -30,6 +31,8 @@ pub struct KeptSets {
     skipped: BTreeSet<Slot>,
     /// Those of them that were only unread. Their files must stay, since the slot may be false.
     pub outlived: BTreeSet<Slot>,
+    /// The first slots of the first and the last set that the disk no longer has.
+    deleted: Option<[Slot; 2]>,
 }
 
 /// A set's first slot, and its file. That has no set if an earlier process went on without it.
@@ -53,14 +56,19 @@ impl KeptSets {
             Kept::Damaged => (slot, Kept::Damaged),
             Kept::Unread(cause) => (slot, Kept::Unread(cause)),
         };
-        let waiting = store.epochs().after(newest).map_err(|error| error.to_string());
+        let (deleted, waiting) = match store.epochs().deleted() {
+            Ok(deleted) => (deleted, store.epochs().after(newest)),
+            Err(error) => (None, Err(error)),
+        };
+        let waiting = waiting.map_err(|error| error.to_string());
         let waiting = waiting.map(|sets| sets.into_iter().map(usable).collect());
-        Self { terms, after, waiting, skipped: BTreeSet::new(), outlived: BTreeSet::new() }
+        Self { terms, after, waiting, skipped: BTreeSet::new(), outlived: BTreeSet::new(), deleted }
     }
 
     /// Takes what a later reading has found.
     pub fn update(&mut self, later: Self) {
         self.waiting = later.waiting;
+        self.deleted = later.deleted.or(self.deleted);
     }
 
     /// The sets that can now follow the one at `newest`, when slots before `oldest` have expired. If
@@ -102,11 +110,23 @@ impl KeptSets {
         self.skipped.range(..=slot).next_back().copied().filter(|&skipped| skipped > in_use)
     }
 
+    /// The first slots of the first and the last deleted set, if `slot` may belong to one of those.
+    pub fn deleted(&self, in_use: Slot, slot: Slot) -> Option<[Slot; 2]> {
+        self.deleted.filter(|&[first, last]| {
+            let has_begun = |first_slot| in_use < first_slot && first_slot <= slot;
+            // Any slot between the two may have begun a set. The builder's follow each other.
+            let is_among = (first.max(self.after)..last.min(slot)).contains(&in_use);
+            has_begun(first) || has_begun(last) || is_among
+        })
+    }
+
     /// Whether `slot` may have another set than that one. A follower signs nothing, and a set that is
     /// unfit for it stays so.
     pub fn lacks(&self, in_use: Slot, slot: Slot) -> bool {
         let first = self.waiting.iter().flatten().next();
-        let is_lost = first.is_some_and(|it| it.0 <= slot) || self.gap(in_use, slot).is_some();
+        let is_lost = first.is_some_and(|it| it.0 <= slot)
+            || self.gap(in_use, slot).is_some()
+            || self.deleted(in_use, slot).is_some();
         self.unread_before(slot.saturating_add(1)).is_some()
             || (is_lost && self.terms.follower.is_none())
     }

@@ -441,10 +441,19 @@ impl Driver {
         self.kept.lacks(self.epoch_of(slot).map_or(slot, |epoch| epoch.first_slot()), slot)
     }
 
-    /// What to tell the operator, if this slot's set was skipped.
+    /// What to tell the operator, if this slot's set was skipped or deleted.
     fn gap_fault(&self) -> Option<String> {
         let now = self.swarm().slot();
-        let slot = self.kept.gap(self.epoch_of(now)?.first_slot(), now)?;
+        let in_use = self.epoch_of(now)?.first_slot();
+        let Some(slot) = self.kept.gap(in_use, now) else {
+            // A start that guesses its slot may be far behind, until the chain speaks.
+            let is_known = self.is_slot_told || self.timetable.is_some();
+            let [first, last] = self.kept.deleted(in_use, now).filter(|_| is_known)?;
+            return Some(format!(
+                "the validator sets of slots {first} to {last} were deleted as expired, and this node \
+                 signs nothing in their slots; to sign there, restart it with them in its roster"
+            ));
+        };
         Some(format!(
             "the validator set of slot {slot} was lost, and this node signs nothing until the next \
              begins; to sign sooner, restart it with that set in its roster"

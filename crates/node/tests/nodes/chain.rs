@@ -328,8 +328,7 @@ async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it signs in another's turn")]
-async fn known_issue_n_custody34_a_start_in_a_slot_whose_set_was_deleted_goes_by_no_other() {
+async fn a_start_in_a_slot_whose_set_was_deleted_goes_by_no_other() {
     let cluster = Cluster::new(2);
     let [own, other] = [0, 1].map(|index| &cluster.validators[index..=index]);
     let start = |slot| cluster.builder_for(0, own).retained_slots(100).slot(slot).start().unwrap();
@@ -346,6 +345,71 @@ async fn known_issue_n_custody34_a_start_in_a_slot_whose_set_was_deleted_goes_by
     node.shutdown().await;
     let signed = start(1010).publish(1010, block(1, 1000)).await;
     assert!(signed.is_err(), "it signs in another's turn");
+}
+
+/// A stopped node that has deleted the sets of slots 1,005, 1,015 and 1,025 in two goes, and has that of
+/// 1,100 and later ones.
+async fn with_deleted_sets() -> Cluster {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).retained_slots(100).slot(1000).start().unwrap();
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    for first_slot in [1005, 1015, 1025, 1100] {
+        node.set_validators(set(first_slot)).await.unwrap();
+    }
+    for slot in (1010..=1300).step_by(10) {
+        node.advance_slot(slot).await.unwrap();
+        if slot == 1150 || slot == 1300 {
+            node.set_validators(set(slot + 500)).await.unwrap();
+        }
+    }
+    node.shutdown().await;
+    cluster
+}
+
+#[tokio::test]
+async fn only_the_slots_of_deleted_sets_that_the_builder_lacks_are_a_gap() {
+    let cases: [(&[u64], u64, bool); 12] = [
+        (&[], 1004, true),
+        (&[], 1005, false),
+        (&[], 1099, false),
+        (&[], 1100, true),
+        (&[1002], 1010, false),
+        (&[1005], 1018, false),
+        (&[1005, 1015], 1010, true),
+        (&[1005, 1015], 1030, false),
+        (&[1025], 1030, true),
+        (&[1100], 1010, false),
+        (&[1005, 1100], 1030, false),
+        (&[1005, 1015, 1025, 1100], 1018, true),
+    ];
+    for (given, slot, signs) in cases {
+        let cluster = with_deleted_sets().await;
+        let sets = given.iter().map(|&first_slot| Cluster::set(first_slot, &cluster.validators));
+        let builder = sets.fold(cluster.builder(0), |builder, set| builder.then(set));
+        let node = builder.retained_slots(100).slot(slot).start().unwrap();
+        node.advance_slot(slot).await.unwrap();
+        let fault = node.status().await.unwrap().store.fault;
+        let signed = node.publish(slot, block(2, 1000)).await.map(|it| it.root());
+        assert_eq!(signed.is_ok(), signs, "{given:?} in {slot}: {signed:?}");
+        assert_eq!(fault.is_none(), signs, "{given:?} in {slot}: {fault:?}");
+        assert!(fault.is_none_or(|fault| fault.contains("were deleted")));
+    }
+}
+
+#[tokio::test]
+async fn deleted_sets_leave_one_mark_and_cost_a_restart_no_fault_and_no_turn() {
+    let cluster = with_deleted_sets().await;
+    let files = std::fs::read_dir(cluster.data_dir(0)).unwrap();
+    let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+    let marks = Vec::from_iter(names.filter(|name| name.ends_with(".deleted")));
+    assert_eq!(marks, ["1005-1025.deleted"]);
+
+    // It begins among them, until the chain tells it the slot.
+    let node = cluster.builder(0).retained_slots(100).slot(1030).start().unwrap();
+    assert_eq!(node.status().await.unwrap().store.fault, None);
+    node.advance_slot(1301).await.unwrap();
+    assert_eq!(node.status().await.unwrap().store.fault, None);
+    node.publish(1301, block(2, 1000)).await.unwrap();
 }
 
 #[tokio::test]
