@@ -201,6 +201,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody32: a jump was final if the only signed blocks were of false slots](bug-N-custody32-only-false-blocks.md)
 - [N-custody33: a node that kept restarting deleted no validator set](bug-N-custody33-restarts-keep-every-set.md)
 - [N-custody34: a start in a slot whose set was deleted goes by an earlier set](bug-N-custody34-a-start-before-its-sets.md)
+- [N-custody35: a node that restarts after a long gap is not ready until it is told the slot](bug-N-custody35-not-ready-after-a-gap.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)

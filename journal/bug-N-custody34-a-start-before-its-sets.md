@@ -17,4 +17,4 @@ In `crates/lab/tests/storage/failures.rs`: `no_failure_or_power_cut_deletes_a_se
 **Cost.** One more file, which earlier builds ignore, and one more sync of the directory when sets are deleted. If the mark cannot be made, they stay until the next set comes.
 A builder whose last set lies among the deleted ones signs only in that set's first slot, since the mark does not say when the next began. It must be given the next too.
 
-**What is left.** Sets that an earlier build deleted have left no trace, so their slots still go by the builder's last set.
+**What is left.** Sets that an earlier build deleted have left no trace, so their slots still go by the builder's last set. Test: `known_issue_n_custody34_…`, which is expected to fail.

@@ -413,6 +413,31 @@ async fn deleted_sets_leave_one_mark_and_cost_a_restart_no_fault_and_no_turn() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it signs by the wrong set")]
+async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap() {
+    let cluster = with_deleted_sets().await;
+    std::fs::remove_file(cluster.data_dir(0).join("1005-1025.deleted")).unwrap();
+    let node = cluster.builder(0).retained_slots(100).slot(1010).start().unwrap();
+    node.advance_slot(1010).await.unwrap();
+    assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it begins before the gap")]
+async fn known_issue_n_custody35_a_restart_after_a_true_gap_begins_at_its_newest_block() {
+    let cluster = Cluster::new(1);
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
+    for slot in [20, 100] {
+        node.advance_slot(slot).await.unwrap();
+        let root = node.publish(slot, block(slot as u8, 1000)).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    }
+    node.shutdown().await;
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
+    assert_eq!(node.status().await.unwrap().swarm.slot, 100, "it begins before the gap");
+}
+
+#[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
