@@ -32,3 +32,5 @@ asks, and 200 whatever they do. That is twice what a block in every slot needs, 
 
 The cost: a peer's blocks are lent after 200 and not 400, a follower's after 100 and not 200, and a chain whose peers have used their part is refused after 200 and not 400. No block is dropped sooner.
 The test that was expected to fail is now `supplied_blocks_take_four_for_each_retained_slot_whoever_wants_them`. `no_peer_can_fill_the_room…` demanded 400 for peers and 400 more for the chain, which is the broken bound itself. It now demands exactly 200 and 200.
+
+**What is left.** Blocks that peers want are refused, and only lent, from half of the room on, where G65 promised all of it. Test: `known_issue_c7_…`, which is expected to fail.

@@ -236,10 +236,15 @@ impl Retention {
         now >= lease.ends_at && (!counts_heights || self.heights >= lease.ends_at_height)
     }
 
-    /// Whether a block will be kept for a whole retention from now, whichever slot it really is.
-    pub fn has_retention_left(&self, now: Time, record: &Record) -> bool {
+    /// Whether a block will be kept and listed for a whole retention from now, whichever slot it really is.
+    /// By the clock, one that came late has a whole lease, but is listed only while its slot is retained.
+    pub fn has_retention_left(&self, now: Time, record: &Record, members: &Membership) -> bool {
+        let first = members.calendar().oldest(members.slot().saturating_add(self.retained.into()));
         record.lease.filter(|lease| lease.is_on_disk).is_some_and(|lease| match self.readings {
-            Some(_) => lease.ends_at - now > self.pace * (self.retained + 1),
+            Some(_) => {
+                (lease.is_guessed || record.header.slot >= first)
+                    && lease.ends_at - now > self.pace * (self.retained + 1)
+            }
             None => {
                 let needed = u64::from(self.retained + MAX_STEP);
                 lease.is_guess_saved && lease.ends_at_height > self.heights + needed

@@ -116,7 +116,9 @@ impl Swarm {
     pub fn supplying(&self, commitment: Commitment, is_told: bool) -> Supplying {
         let records = || self.catalog.with_root(commitment.root());
         let is_whole = |record: &Record| self.custody.has_first_k(record.header.id());
-        let has_time = |record: &Record| self.retention.has_retention_left(self.cx.now, record);
+        let has_time = |record: &Record| {
+            self.retention.has_retention_left(self.cx.now, record, &self.peers.members)
+        };
         let height = self.calendar().before(self.slot(), 0);
         let current = records().find(|it| it.is_scheduled && it.header.slot >= height);
         let is_clock = self.config.slots_follow_clock;

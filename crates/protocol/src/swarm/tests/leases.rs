@@ -714,3 +714,15 @@ fn a_supply_does_not_rely_on_a_stand_in_that_the_disk_never_got() {
     assert!(supply(&mut node, &block, true), "a restart would drop it");
     assert!(!supply(&mut node, &block, true));
 }
+
+#[test]
+fn a_block_that_is_supplied_just_after_a_late_fetch_is_listed_for_a_retention() {
+    let (mut node, block) = (start(true, Some(100), SLOT + 90).settled(), Sample::new(SLOT, 32));
+    assert!(fetch(&mut node, &block).has(&block));
+    node.run(ms(100));
+    supply(&mut node, &block, true);
+    assert!(!supply(&mut node, &block, true), "one save is enough");
+    go_on(&mut node, 100, SLOT_MS);
+    let ids = [SLOT, SLOT + 90].map(|slot| BlockId { slot, ..block.id() });
+    assert!(ids.iter().any(|&id| node.swarm().is_promised(id)), "/custody leaves it out");
+}

@@ -335,6 +335,14 @@ fn no_peer_can_fill_the_room_for_blocks_that_the_chain_supplies_unasked() {
 }
 
 #[test]
+#[should_panic(expected = "half of the room is empty")]
+fn known_issue_c7_blocks_that_peers_want_are_kept_until_the_room_is_full() {
+    let mut node = with_room_filled_by_a_peer();
+    find(&mut node, header_by(ME, 0, 500, 0).id().root);
+    assert!(supply(&mut node, 500), "half of the room is empty");
+}
+
+#[test]
 fn each_wanted_counts_one_supply_as_a_peers_however_late_the_chain_answers() {
     let (mut node, block) = (with_room_filled_by_a_peer(), Sample::new(1, 32));
     (0..3).for_each(|_| find(&mut node, block.id().root));
