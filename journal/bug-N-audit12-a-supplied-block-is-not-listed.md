@@ -10,3 +10,5 @@
 **Test.** `a_block_that_is_supplied_just_after_a_late_fetch_…` in `crates/protocol/src/swarm/tests/leases.rs`.
 
 **Cost.** One more save for such a block, and a place in the room for supplied blocks.
+With short slots by the clock that also holds for any block that is supplied over four slots late, and no longer only for one that is about 3 s late. With slots of 100 ms and the default retention, a chain that supplies each block
+0.5 s late fills the 4,096 places in about 7 minutes (scripted). Its live blocks are still taken, but an old one then gets `TooManySupplied`.
