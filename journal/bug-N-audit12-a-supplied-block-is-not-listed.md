@@ -10,5 +10,10 @@
 **Test.** `a_block_that_is_supplied_just_after_a_late_fetch_…` in `crates/protocol/src/swarm/tests/leases.rs`.
 
 **Cost.** One more save for such a block, and a place in the room for supplied blocks.
-With short slots by the clock that also holds for any block that is supplied over four slots late, and no longer only for one that is about 3 s late. With slots of 100 ms and the default retention, a chain that supplies each block
-0.5 s late fills the 4,096 places in about 7 minutes (scripted). Its live blocks are still taken, but an old one then gets `TooManySupplied`.
+
+**The fix's own bug.** With short slots by the clock that also held for any block that was supplied over four slots late, where it had taken about 3 s. With slots of 100 ms and the default retention, a chain that supplied each block
+0.5 s late filled the 4,096 places in about 7 minutes (scripted), and an old block then got `TooManySupplied`.
+
+Such a block's lease already lasts a leeway beyond the retention, and only the listing ended after four slots. So a block that has a lease is now listed for the leeway too, up to an eighth of the retention.
+That takes no state, so it holds after a restart, and nothing is kept for longer. Where the eighth is the less, under 240 slots are retained, and a stand-in in each takes a quarter of the room.
+With slots of over 0.6 s nothing changes. Test: `with_short_slots_a_live_block_is_supplied_without_taking_room_…`.

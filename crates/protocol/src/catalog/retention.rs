@@ -239,7 +239,8 @@ impl Retention {
     /// Whether a block will be kept and listed for a whole retention from now, whichever slot it really is.
     /// By the clock, one that came late has a whole lease, but is listed only while its slot is retained.
     pub fn has_retention_left(&self, now: Time, record: &Record, members: &Membership) -> bool {
-        let first = members.calendar().oldest(members.slot().saturating_add(self.retained.into()));
+        let calendar = members.calendar();
+        let first = calendar.oldest_listed(members.slot().saturating_add(self.retained.into()));
         record.lease.filter(|lease| lease.is_on_disk).is_some_and(|lease| match self.readings {
             Some(_) => {
                 (lease.is_guessed || record.header.slot >= first)
@@ -268,14 +269,16 @@ impl Retention {
         least_of_peers: impl FnOnce() -> Option<Slot>,
         members: &Membership,
     ) -> bool {
-        let retains = |slot| record.header.slot >= members.calendar().oldest(slot);
+        let retains = |slot| record.header.slot >= members.calendar().oldest_listed(slot);
         let is_clock_in_doubt = |readings: &Readings| {
             readings.steady(now, self.slot_duration).is_some_and(retains)
                 || least_of_peers().is_some_and(retains)
         };
-        retains(members.slot())
+        record.header.slot >= members.oldest_slot()
             || record.lease.is_some_and(|lease| {
-                lease.is_guessed || self.readings.as_ref().is_none_or(is_clock_in_doubt)
+                lease.is_guessed
+                    || retains(members.slot())
+                    || self.readings.as_ref().is_none_or(is_clock_in_doubt)
             })
     }
 

@@ -72,6 +72,13 @@ impl Calendar {
         self.before(slot, self.kept())
     }
 
+    /// The first slot whose blocks are listed as custody during `slot`, by a clock that is right. Where slots are
+    /// short, a lease outlasts the spare heights, so a block that is supplied while it is live needs no second save.
+    pub(crate) fn oldest_listed(&self, slot: Slot) -> Slot {
+        let spare = self.leeway.min(self.retained / 8).max(SPARE_HEIGHTS);
+        self.before(slot, self.retained + spare)
+    }
+
     /// The last slot in which nothing has expired that is promised during `slot`.
     pub fn last_to_keep(&self, slot: Slot) -> Slot {
         *self.until(slot, SPARE_HEIGHTS).end()

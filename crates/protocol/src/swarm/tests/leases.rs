@@ -726,3 +726,28 @@ fn a_block_that_is_supplied_just_after_a_late_fetch_is_listed_for_a_retention() 
     let ids = [SLOT, SLOT + 90].map(|slot| BlockId { slot, ..block.id() });
     assert!(ids.iter().any(|&id| node.swarm().is_promised(id)), "/custody leaves it out");
 }
+
+/// One in each slot would fill the room for supplied blocks, which is smaller than the default retention.
+#[test]
+fn with_short_slots_a_live_block_is_supplied_without_taking_room_and_listed_for_a_retention() {
+    for (retained_slots, late, is_saved) in
+        [(None, 5, false), (Some(240), 5, false), (Some(240), 27, false), (Some(240), 31, true)]
+    {
+        let slot_duration = ms(100);
+        let config =
+            Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+        let block = Sample::new(SLOT, 32);
+        receive(&mut node, &block);
+        go_on(&mut node, late, 100);
+        assert_eq!(supply(&mut node, &block, true), is_saved, "{late} slots late");
+        let retained = node.swarm().calendar().retained();
+        go_on(&mut node, retained, 100);
+        let ids = [SLOT, SLOT + late].map(|slot| BlockId { slot, ..block.id() });
+        let is_listed = |node: &Scripted| ids.iter().any(|&id| node.swarm().is_promised(id));
+        assert!(is_listed(&node), "/custody leaves it out");
+        assert!(is_served(&mut node, &block));
+        go_on(&mut node, 45, 100);
+        assert!(!is_listed(&node));
+    }
+}
