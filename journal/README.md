@@ -255,7 +255,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store9: a stand-in that was made again, and then read, was taken to hide nothing](bug-N-store9-a-stand-in-that-is-made-again.md)
 - [N-store10: a block with 16 saves was refused its header and its lane for as long as it was kept](bug-N-store10-a-block-with-16-saves.md)
 - [N-store11: a computed validator set between written ones could not be given again](bug-N-store11-a-computed-set-between-written-ones.md)
-- [N-store12: a whole block with 16 saves in one slot cannot be supplied again](bug-N-store12-a-whole-block-with-16-saves.md)
+- [N-store12: a whole block with 16 saves in one slot could not be supplied again](bug-N-store12-a-whole-block-with-16-saves.md)
 - [N-store20: a follower could have a lent block kept, in the chain's room](bug-N-store20-a-follower-has-a-loan-kept.md)
 - [N-store21: searches for followers passed the peers' half of the room](bug-N-store21-searches-pass-the-peers-half.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)

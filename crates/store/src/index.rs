@@ -208,11 +208,22 @@ impl Index {
     pub fn has_room(&self, header: &Header, chunks: &IndexSet) -> bool {
         let entries = self.of_block(header.id());
         let k = header.commitment.layout().k();
-        let held = union(entries.iter().map(Entry::sound));
+        let held = self.sound(header.id());
         let makes_whole = held.len() < k && held.len() + chunks.difference(&held).len() >= k;
         let names_it = chunks.is_empty() && self.names(header.id()).next().is_none();
         let adds_to_whole = held.len() >= k && !chunks.is_subset(&held);
-        entries.len() < MAX_PARTS * (1 + usize::from(adds_to_whole)) || makes_whole || names_it
+        // Renewals must not take the room of a lane, or of a repair.
+        let counts = |entry: &&Entry| entry.batch.chunks != renewal() || *chunks == renewal();
+        let parts = || entries.iter().filter(counts).count();
+        entries.len() < MAX_PARTS
+            || (adds_to_whole && parts() < 2 * MAX_PARTS)
+            || makes_whole
+            || names_it
+    }
+
+    /// The chunks of a block with which nothing is known to be wrong.
+    pub fn sound(&self, block: BlockId) -> IndexSet {
+        union(self.of_block(block).iter().map(Entry::sound))
     }
 
     /// The headers of a block that were saved with no chunks, and are synced.
@@ -436,6 +447,11 @@ impl Index {
             ..Usage::default()
         }
     }
+}
+
+/// What is saved again only so that a block's age begins anew. A save of no chunks would name its proposer.
+pub(crate) fn renewal() -> IndexSet {
+    (0..1).into()
 }
 
 fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {

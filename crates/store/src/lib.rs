@@ -36,7 +36,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::io::Errno;
-use swell_codec::{Chunk, Pieces, Root};
+use swell_codec::{Chunk, Encoded, Pieces, Root};
 use swell_protocol::{
     Age, Aside, BlockId, ChainId, Header, IndexSet, Input, LinkRates, PublicKey, SecretKey, Slot,
     ToSave,
@@ -405,13 +405,31 @@ impl Store {
             locked(&self.health).failed_saves += 1;
             return Err(Fault::TooManyParts);
         }
+        self.append(header, &chunks)
+    }
+
+    /// Has the first k chunks of a block that the chain hands over in custody, and counts its age from now.
+    /// If it has used up its parts, one chunk is written again for that, and then only those that it lacks.
+    pub fn supply(&self, header: &Header, block: &Arc<Encoded>) -> Result<(), Fault> {
+        assert_eq!(block.commitment().root(), header.id().root, "a save names another block");
+        let all = IndexSet::from(0..block.commitment().layout().k());
+        let append = |chunks| self.append(header, &ToSave::FromBlock(block.clone(), chunks));
+        if self.custody.index().has_room(header, &all) {
+            return append(all);
+        }
+        append(index::renewal())?;
+        let lacked = all.difference(&self.custody.index().sound(header.id()));
+        if lacked.is_empty() { Ok(()) } else { append(lacked) }
+    }
+
+    fn append(&self, header: &Header, chunks: &ToSave) -> Result<(), Fault> {
         let outcome = self.prepare_to_write().and_then(|()| {
             self.sync_aside();
             let is_stand_in = header.is_stand_in(&self.owner.0);
             if self.aside.may_be_stale() && is_stand_in {
                 return Err(Fault::Failed("the file aside cannot be written or deleted".into()));
             }
-            Ok(self.custody.save(header, is_stand_in, &chunks)?)
+            Ok(self.custody.save(header, is_stand_in, chunks)?)
         });
         if outcome == Err(Fault::Deleted) {
             self.note_deletion();

@@ -226,3 +226,42 @@ fn a_block_that_has_used_up_its_room_still_takes_its_proposers_header_once() {
     assert_eq!([name(), name()], [Ok(()), Err(Fault::TooManyParts)]);
     assert_eq!(store.inventory()[0].header, block.header);
 }
+
+#[test]
+fn a_block_that_is_supplied_after_each_start_is_young_again_and_takes_little_more_room() {
+    use swell_protocol::{Age, Header, Input};
+
+    let (disk, block) = (MemoryDisk::default(), Block::new(0, 500_000));
+    let stand_in = Header::stand_in(&crate::chain(), &crate::key(), 0, block.header.commitment);
+    let is_young =
+        || matches!(open(&disk).ages()[..], [Input::Aged { age, .. }] if age == Age::default());
+    open(&disk).save(&block.header, whole(&block)).unwrap();
+    let mut bytes = Vec::new();
+    for _ in 0..50 {
+        let store = open(&disk);
+        (0..2).for_each(|_| store.grow_older(Age { heights: 1, ..Age::default() }));
+        drop(store);
+        assert!(!is_young());
+        let store = open(&disk);
+        store.supply(&stand_in, &block.encoded).unwrap();
+        bytes.push(store.usage().custody_bytes);
+        drop(store);
+        assert!(is_young());
+    }
+    assert!(bytes[49] - bytes[14] < 35 * 20_000, "{bytes:?}");
+    let store = open(&disk);
+    assert_eq!(store.inventory()[0].header, block.header);
+    assert_eq!(block.load(&store), block.pieces(originals(&block).iter()));
+    let k = block.header.commitment.layout().k();
+    assert_eq!(store.save(&block.header, block.pieces(k..k + 8)), Ok(()), "its lane has no room");
+}
+
+#[test]
+fn a_supply_writes_what_a_block_with_no_parts_left_lacks() {
+    let (store, block) = (open(&MemoryDisk::default()), Block::new(0, 500_000));
+    let k = block.header.commitment.layout().k();
+    store.save(&block.header, block.pieces(k..2 * k)).unwrap();
+    assert!((1..k).any(|index| store.save(&block.header, block.pieces([index])).is_err()));
+    store.supply(&block.header, &block.encoded).unwrap();
+    assert_eq!(store.indexes(block.root()).len(), 2 * k);
+}

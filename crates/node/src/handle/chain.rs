@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swell_codec::Root;
-use swell_protocol::{IndexSet, Input, PublicKey, PublishError, Slot, Supplying, ToSave};
+use swell_protocol::{IndexSet, Input, PublicKey, PublishError, Slot, Supplying};
 use swell_store::Store;
 
 use super::{Error, Node, permit, run_blocking};
@@ -118,9 +118,7 @@ impl Node {
         // The job itself reports the save, since its caller may have gone by then.
         let save = move |store: &Store| {
             let chunks = IndexSet::from(0..commitment.layout().k());
-            if let Err(fault) =
-                store.save(&header, ToSave::FromBlock(encoded.clone(), chunks.clone()))
-            {
+            if let Err(fault) = store.supply(&header, &encoded) {
                 mailer.send_blocking(move |driver| driver.handle(Input::Lent(encoded)));
                 return Err(fault.into());
             }

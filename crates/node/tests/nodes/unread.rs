@@ -680,8 +680,7 @@ async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_a
 }
 
 #[tokio::test]
-#[should_panic(expected = "NotSaved(TooManyParts)")]
-async fn known_issue_n_store12_a_whole_block_that_has_used_up_its_saves_cannot_be_supplied() {
+async fn a_whole_block_that_has_used_up_its_saves_can_be_supplied() {
     let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
     let chain = swell_protocol::ChainId::named("test");
     let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
