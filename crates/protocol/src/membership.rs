@@ -295,6 +295,11 @@ impl Membership {
         &self.epochs[self.position(self.oldest_with_epoch()).unwrap_or(0)..]
     }
 
+    /// The validators of each epoch that is still held, expired or not.
+    pub fn held_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.epochs.iter().flat_map(|epoch| epoch.roster().validators()).map(|it| &it.key)
+    }
+
     /// Whether the epoch with this first slot is still held, expired or not.
     pub fn has_epoch(&self, first_slot: Slot) -> bool {
         self.epochs.iter().any(|epoch| epoch.first_slot() == first_slot)

@@ -11,12 +11,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use swell_protocol::{Aside, Header};
 
 use crate::disk::{Disk, File};
-use crate::frame::Seal;
+use crate::frame::{MAX_PAYLOAD_BYTES, Seal};
 use crate::locked;
 
 const NAME: &str = "aside";
 /// An empty file, which says that the other lacks some headers.
 const MARK: &str = "aside.partial";
+const NOTE_BYTES: usize = 17;
 
 #[derive(Default)]
 pub(crate) struct AsideFile {
@@ -142,7 +143,12 @@ fn parse(mut rest: &[u8]) -> Option<Aside> {
         let (entry, after) = after.split_at_checked(bytes.into())?;
         match entry.as_chunks() {
             (&[name, slot], []) => {
-                aside.dropped.insert(u64::from_le_bytes(name), u64::from_le_bytes(slot));
+                let name = u64::from_le_bytes(name);
+                // Those before the note about every signer are its exceptions.
+                if name == 0 {
+                    aside.cleared = std::mem::take(&mut aside.dropped);
+                }
+                aside.dropped.insert(name, u64::from_le_bytes(slot));
             }
             _ => aside.headers.push(Header::from_bytes(entry).ok()?),
         }
@@ -159,8 +165,13 @@ fn mark(disk: &dyn Disk, has_marked: &mut bool) -> io::Result<()> {
 
 fn write(disk: &dyn Disk, seal: &Seal, aside: &Aside) -> io::Result<()> {
     let mut payload = Vec::new();
-    let notes = aside.dropped.iter().map(|(a, b)| [a.to_le_bytes(), b.to_le_bytes()].concat());
-    for entry in aside.headers.iter().map(|header| header.to_bytes().to_vec()).chain(notes) {
+    let headers = Vec::from_iter(aside.headers.iter().map(|header| header.to_bytes().to_vec()));
+    let taken = headers.iter().map(|header| 1 + header.len()).sum::<usize>();
+    let room =
+        (MAX_PAYLOAD_BYTES.saturating_sub(taken) / NOTE_BYTES).saturating_sub(aside.dropped.len());
+    let notes = aside.cleared.iter().take(room).chain(&aside.dropped);
+    let notes = notes.map(|(a, b)| [a.to_le_bytes(), b.to_le_bytes()].concat());
+    for entry in headers.into_iter().chain(notes) {
         payload.push(entry.len() as u8);
         payload.extend(entry);
     }

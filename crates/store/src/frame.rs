@@ -15,7 +15,7 @@ const MAGIC: &[u8; 4] = b"swl1";
 const PREFIX_BYTES: usize = MAGIC.len() + size_of::<u32>();
 
 /// The longest payload is the manifest of a batch with every other chunk: a little over 128 KiB.
-const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 256 << 10;
 
 /// A search of a file gives up for now after so many failed reads, since each may take seconds.
 pub(crate) const MAX_FAILED_PAGES: usize = 64;

@@ -57,9 +57,31 @@ fn a_list_that_is_damaged_or_could_not_be_replaced_is_none() {
 fn the_longest_list_comes_back_with_its_notes() {
     let (disk, block) = (MemoryDisk::default(), Block::new(1, 1000));
     let dropped = (0..4096).map(|name| (name, u64::MAX - name)).collect();
-    let list = Some(swell_protocol::Aside { headers: vec![block.header; 1024], dropped });
+    let list = Some(swell_protocol::Aside {
+        headers: vec![block.header; 1024],
+        dropped,
+        ..Default::default()
+    });
     let store = open(&disk);
     store.set_aside(list.clone());
     store.sync_aside();
     assert!(store.aside() == list);
+}
+
+#[test]
+fn the_cleared_signers_come_back_as_far_as_they_fit_and_no_note_is_lost_for_them() {
+    let (store, block) = (open(&MemoryDisk::default()), Block::new(1, 1000));
+    for (headers, least) in [(1, 10_000), (1024, 2500)] {
+        let list = swell_protocol::Aside {
+            headers: vec![block.header; headers],
+            dropped: (0..4096).map(|name| (name, u64::MAX - name)).collect(),
+            cleared: (1..=10_000).map(|name| (name, name)).collect(),
+        };
+        store.set_aside(Some(list.clone()));
+        store.sync_aside();
+        let read = store.aside().unwrap();
+        assert!(read.headers == list.headers && read.dropped == list.dropped);
+        assert!(read.cleared.len() >= least, "{}", read.cleared.len());
+        assert!(read.cleared.iter().all(|(name, slot)| name == slot));
+    }
 }

@@ -55,11 +55,59 @@ pub struct Aside {
     /// The last slot of any that were left out, by the first eight bytes of their signer's key. Zero
     /// stands for every signer.
     pub dropped: BTreeMap<u64, Slot>,
+    /// For these signers, the note about every signer counts only as far as this slot. They were validators when
+    /// it was made, so it is known whether it took a note of theirs. Any may be left out.
+    pub cleared: BTreeMap<u64, Slot>,
 }
 
 impl From<Vec<Header>> for Aside {
     fn from(headers: Vec<Header>) -> Self {
-        Self { headers, dropped: BTreeMap::new() }
+        Self { headers, ..Self::default() }
+    }
+}
+
+/// As in [`Aside`].
+#[derive(Clone, Default)]
+struct Notes {
+    dropped: BTreeMap<u64, Slot>,
+    cleared: BTreeMap<u64, Slot>,
+}
+
+impl Notes {
+    fn add(&mut self, name: u64, slot: Slot) {
+        self.dropped.entry(name).and_modify(|last| *last = slot.max(*last)).or_insert(slot);
+    }
+
+    fn add_all(&mut self, other: &Self) {
+        let names = self.cleared.keys().chain(other.cleared.keys());
+        let last = |&name| Some((name, self.merged(name).max(other.merged(name))?));
+        self.cleared = names.filter_map(last).collect();
+        other.dropped.iter().for_each(|(&name, &slot)| self.add(name, slot));
+    }
+
+    /// No note of this name that has been merged was for a later slot.
+    fn merged(&self, name: u64) -> Option<Slot> {
+        self.cleared.get(&name).or(self.dropped.get(&ANYBODY)).copied()
+    }
+
+    /// No header of this name that has been left out was for a later slot.
+    fn last(&self, name: u64) -> Option<Slot> {
+        self.dropped.get(&name).copied().max(self.merged(name))
+    }
+
+    /// If there are too many, makes one of the oldest. It is about every signer, so it takes none from `first` on.
+    /// The slot may have leapt in error, so for each validator it is no later than it need be.
+    fn merge_oldest(&mut self, first: Slot, validators: impl Iterator<Item = u64>) {
+        let Some(excess) = self.dropped.len().checked_sub(MAX_NOTES + 1) else { return };
+        let mut slots = Vec::from_iter(self.dropped.values().copied());
+        let enough = *slots.select_nth_unstable(excess + 1).1;
+        let is_merged = |slot: &Slot| *slot <= enough && *slot < first;
+        let Some(last) = slots.into_iter().filter(is_merged).max() else { return };
+        let own = |name| self.dropped.get(&name).copied().filter(is_merged);
+        let clear = |name| (name, self.merged(name).max(own(name)).unwrap_or(0));
+        self.cleared = validators.map(clear).collect();
+        self.dropped.retain(|_, slot| !is_merged(slot));
+        self.add(ANYBODY, last);
     }
 }
 
@@ -69,8 +117,8 @@ pub(crate) struct Answers {
     told_own: BTreeMap<PeerId, (Slot, bool)>,
     /// Signed headers that the catalog could not judge, though it has their blocks under stand-ins.
     aside: BTreeMap<PublicKey, BTreeMap<Slot, Header>>,
-    /// As in [`Aside`], for those that are not even here.
-    dropped: BTreeMap<u64, Slot>,
+    /// For those that are not even here.
+    notes: Notes,
     /// Whether either has changed since the disk's list was made.
     has_changed: bool,
     /// Headers before this slot are of no use to a peer, unless the slot goes back.
@@ -94,7 +142,7 @@ impl Answers {
         let mut answers = Self {
             told_own: BTreeMap::new(),
             aside: BTreeMap::new(),
-            dropped: BTreeMap::new(),
+            notes: Notes::default(),
             has_changed: true,
             oldest: 0,
             checks: Bucket::new(ASIDE_CHECKS_PER_S, Duration::from_secs(1)),
@@ -149,7 +197,7 @@ impl Answers {
             return;
         }
         self.has_changed = may_lack;
-        let list = if may_lack { None } else { self.list(first_in_question(members)) };
+        let list = if may_lack { None } else { self.list(members) };
         if list != self.saved || (self.may_have_old_list && !self.aside.is_empty()) {
             self.may_have_old_list = false;
             self.saved.clone_from(&list);
@@ -157,30 +205,32 @@ impl Answers {
         }
     }
 
-    /// Those from `first` on come first, and signers take turns, so that liars mostly crowd out their own.
+    /// Those that are in question come first, and signers take turns, so that liars mostly crowd out their own.
     /// There is no list if it would put every signer in doubt for as long as a liar chose.
-    fn list(&self, first: Slot) -> Option<Aside> {
+    fn list(&self, members: &Membership) -> Option<Aside> {
+        let first = first_in_question(members);
         let ranked = self.aside.values().flat_map(|kept| kept.values().rev().enumerate());
         let mut ranked = Vec::from_iter(ranked);
         ranked.sort_by_key(|&(nth, it)| (it.slot < first, nth, Reverse(it.slot)));
-        let mut dropped = self.dropped.clone();
+        let mut notes = self.notes.clone();
         for (_, header) in ranked.drain(MAX_SAVED.min(ranked.len())..) {
-            note(&mut dropped, name_of(&header.proposer), header.slot);
+            notes.add(name_of(&header.proposer), header.slot);
         }
         let mut headers = Vec::from_iter(ranked.into_iter().map(|(_, header)| *header));
         headers.sort_by_key(|it| (it.proposer, it.slot));
-        merge_oldest(&mut dropped, first);
-        (dropped.len() <= MAX_NOTES).then_some(Aside { headers, dropped })
+        notes.merge_oldest(first, members.held_keys().map(name_of));
+        let Notes { dropped, cleared } = notes;
+        (dropped.len() <= MAX_NOTES).then_some(Aside { headers, dropped, cleared })
     }
 
     /// The disk's list has been read, and whatever the disk was given meanwhile is not on it.
     pub fn on_read(&mut self, old: Option<Aside>) {
-        if let Some(Aside { headers, dropped }) = &old {
+        if let Some(Aside { headers, dropped, cleared }) = &old {
             self.has_forgotten = false;
             self.hiding.clear();
             self.told_own.clear();
             headers.iter().for_each(|&header| self.keep(header));
-            dropped.iter().for_each(|(&name, &slot)| note(&mut self.dropped, name, slot));
+            self.notes.add_all(&Notes { dropped: dropped.clone(), cleared: cleared.clone() });
         }
         (self.saved, self.has_changed) = (old, true);
     }
@@ -209,9 +259,8 @@ impl Answers {
     /// Whether it may have dropped a recent header of this key's.
     fn has_dropped(&self, key: &PublicKey, members: &Membership) -> bool {
         let (kept, first) = (self.aside.get(key), first_in_question(members));
-        let is_noted = |name| self.dropped.get(name).is_some_and(|&last| last >= first);
         kept.is_some_and(|kept| kept.range(first..).count() >= MAX_ASIDE)
-            || [name_of(key), ANYBODY].iter().any(is_noted)
+            || self.notes.last(name_of(key)).is_some_and(|last| last >= first)
     }
 
     /// Drops what strangers have signed, once its stand-in has gone. They may be validators of the slots
@@ -223,12 +272,12 @@ impl Answers {
             for (slot, _) in kept.extract_if(.., |_, it| !catalog.has_stand_in(it.id().root)) {
                 self.has_changed = true;
                 if slot < first {
-                    note(&mut self.dropped, name_of(key), slot);
+                    self.notes.add(name_of(key), slot);
                 }
             }
         }
         self.aside.retain(|_, kept| !kept.is_empty());
-        merge_oldest(&mut self.dropped, first);
+        self.notes.merge_oldest(first, members.held_keys().map(name_of));
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -283,20 +332,6 @@ impl Answers {
 /// Nobody can find a key with another's name.
 fn name_of(key: &PublicKey) -> u64 {
     u64::from_le_bytes(key.0.as_chunks().0[0]).max(ANYBODY + 1)
-}
-
-fn note(dropped: &mut BTreeMap<u64, Slot>, name: u64, slot: Slot) {
-    dropped.entry(name).and_modify(|last| *last = slot.max(*last)).or_insert(slot);
-}
-
-/// If there are too many notes, makes one of the oldest. It is about every signer, so it takes none from `first` on.
-fn merge_oldest(dropped: &mut BTreeMap<u64, Slot>, first: Slot) {
-    let Some(excess) = dropped.len().checked_sub(MAX_NOTES + 1) else { return };
-    let enough = *Vec::from_iter(dropped.values().copied()).select_nth_unstable(excess + 1).1;
-    let merged = dropped.extract_if(.., |_, slot| *slot <= enough && *slot < first);
-    if let Some(last) = merged.map(|(_, slot)| slot).max() {
-        note(dropped, ANYBODY, last);
-    }
 }
 
 fn is_validator(key: &PublicKey, members: &Membership) -> bool {
@@ -363,13 +398,44 @@ mod tests {
 
     #[test]
     fn notes_stay_few_and_cover_every_slot_that_was_noted() {
-        let (mut dropped, slot_of) = (BTreeMap::new(), |name: u64| name * 7919 % 5003);
+        let (mut notes, slot_of) = (Notes::default(), |name: u64| name * 7919 % 5003);
         for name in 1..5000 {
-            note(&mut dropped, name, slot_of(name));
-            merge_oldest(&mut dropped, Slot::MAX);
-            assert!(dropped.len() <= MAX_NOTES);
+            notes.add(name, slot_of(name));
+            notes.merge_oldest(Slot::MAX, std::iter::empty());
+            assert!(notes.dropped.len() <= MAX_NOTES);
         }
-        let last = |name| dropped.get(&name).copied().unwrap_or(dropped[&ANYBODY]);
+        let last = |name| notes.last(name).unwrap();
         assert!((1..5000).all(|name| last(name) >= slot_of(name)) && last(ANYBODY) < 1000);
+    }
+
+    /// Validators come and go, slots leap, and a list is read late that has lost some who were cleared.
+    #[test]
+    fn no_signer_is_cleared_of_a_slot_that_was_noted() {
+        use rand::SeedableRng;
+
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(12);
+        let (mut both, mut truth) = <([Notes; 2], [BTreeMap<u64, Slot>; 2])>::default();
+        for step in 0..300 {
+            let side = rng.random_range(0..2);
+            for _ in 0..1000 {
+                let (name, slot) = (rng.random_range(1..20_000), rng.random_range(0..=step));
+                both[side].add(name, slot);
+                truth[side].entry(name).and_modify(|it| *it = slot.max(*it)).or_insert(slot);
+            }
+            let from = rng.random_range(1..500);
+            both[side].merge_oldest(rng.random_range(0..=2 * step), from..from + 2000);
+            if step % 7 == 0 {
+                both[1].cleared.retain(|_, _| rng.random_bool(0.8));
+                let (read, noted) = (std::mem::take(&mut both[1]), std::mem::take(&mut truth[1]));
+                both[0].add_all(&read);
+                for (name, slot) in noted {
+                    truth[0].entry(name).and_modify(|it| *it = slot.max(*it)).or_insert(slot);
+                }
+            }
+            for (notes, truth) in both.iter().zip(&truth) {
+                assert!(truth.iter().all(|(&name, &slot)| notes.last(name) >= Some(slot)));
+            }
+        }
+        assert!(both[0].cleared.values().any(|&slot| slot < both[0].dropped[&ANYBODY]));
     }
 }

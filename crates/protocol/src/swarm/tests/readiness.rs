@@ -699,8 +699,11 @@ fn a_node_that_was_vouched_for_in_a_false_slot_asks_again_when_its_clock_is_put_
 #[test]
 fn notes_of_strangers_headers_in_a_far_future_put_no_honest_node_in_doubt() {
     let headers = vec![header_by(PeerId(77), MY_SLOT - 50, 9, 0)];
-    let set_aside =
-        Some(crate::Aside { headers, dropped: (1..=4096).map(|it| (it, FAR)).collect() });
+    let set_aside = Some(crate::Aside {
+        headers,
+        dropped: (1..=4096).map(|it| (it, FAR)).collect(),
+        ..Default::default()
+    });
     let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT).settled();
     peer.handle(Input::Slot(MY_SLOT + 1));
     assert!(!is_unsure_of(&mut peer, PROPOSER));
@@ -1175,17 +1178,61 @@ fn a_node_does_not_forget_in_a_false_slot_what_it_was_reminded_of() {
     assert_eq!(after_reminder(asking_from_ahead(), &[FAR + 1, MY_SLOT]), already_signed());
 }
 
-#[test]
-#[should_panic(expected = "it is unsure of everybody")]
-fn known_issue_n_ready12_strangers_notes_and_a_false_jump_put_everybody_in_doubt() {
-    let headers = vec![header_by(PeerId(77), FAR, 9, 0)];
-    let set_aside =
-        Some(crate::Aside { headers, dropped: (1..=4096).map(|it| (it, FAR)).collect() });
+/// A peer with too many notes for a far slot, of which one is about `signer`. Its slot has been beyond that one.
+fn after_notes_and_a_false_jump(signer: PeerId) -> Scripted {
+    let (headers, dropped) = (vec![header_by(signer, FAR, 9, 0)], (1..=4096).map(|it| (it, FAR)));
+    let set_aside = Some(crate::Aside { dropped: dropped.collect(), ..headers.into() });
     let config = Config { set_aside, ..config(ME) };
     let mut peer = Scripted::with(config, named(4), FAR + 100).settled();
     peer.handle(Input::Slot(FAR + 101));
     peer.handle(Input::Slot(MY_SLOT));
+    peer
+}
+
+#[test]
+fn strangers_notes_and_a_false_jump_put_no_validator_in_doubt() {
+    let mut peer = after_notes_and_a_false_jump(PeerId(77));
     assert!(!is_unsure_of(&mut peer, PROPOSER), "it is unsure of everybody");
+}
+
+/// Whether such a peer is unsure of validator 4, which joins after that.
+fn is_unsure_of_newcomer(signer: PeerId) -> bool {
+    let mut peer = after_notes_and_a_false_jump(signer);
+    let roster = Roster::new(validators(0..5)).unwrap();
+    let next = named(4).next(MY_SLOT + 10, roster, [1; 32], Arc::new(Told));
+    peer.handle(Input::Epoch(Arc::new(next)));
+    peer.handle(Input::Slot(MY_SLOT + 10));
+    peer.connect(PeerId(4));
+    assert!(!is_unsure_of(&mut peer, PROPOSER));
+    is_unsure_of(&mut peer, PeerId(4))
+}
+
+#[test]
+fn a_stranger_whose_note_was_merged_is_in_doubt_once_it_is_a_validator() {
+    assert!(is_unsure_of_newcomer(PeerId(4)));
+}
+
+#[test]
+#[should_panic(expected = "it has signed nothing")]
+fn known_issue_n_ready12_strangers_notes_and_a_false_jump_put_a_later_validator_in_doubt() {
+    assert!(!is_unsure_of_newcomer(PeerId(77)), "it has signed nothing");
+}
+
+#[test]
+fn the_validators_that_are_cleared_of_a_merged_note_stay_so_after_a_restart() {
+    let name = |peer| u64::from_le_bytes(key(peer).public().0.as_chunks().0[0]);
+    let dropped = (1..=4096).chain([name(PeerId(2))]).map(|it| (it, FAR)).collect();
+    let set_aside = Some(crate::Aside { dropped, ..Default::default() });
+    let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), FAR + 100);
+    let seen = peer.during(ms(2000), |peer| {
+        let stand_in = peer.swarm().stand_in(header(1).commitment).unwrap();
+        peer.handle(Input::Supplied(stand_in.into(), set(0..32)));
+    });
+    let set_aside = pick!(seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+    assert_eq!(set_aside.as_ref().unwrap().dropped, [(0, FAR)].into());
+    let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT).settled();
+    assert!(!is_unsure_of(&mut peer, PROPOSER));
+    assert!(is_unsure_of(&mut peer, PeerId(2)), "its own note is forgotten");
 }
 
 /// Peer 1 has the node's header on its disk, peer 2 agrees with whatever the node says, and peer 3 is down.
