@@ -34,3 +34,19 @@ The cost: a peer's blocks are lent after 200 and not 400, a follower's after 100
 The test that was expected to fail is now `supplied_blocks_take_four_for_each_retained_slot_whoever_wants_them`. `no_peer_can_fill_the_room…` demanded 400 for peers and 400 more for the chain, which is the broken bound itself. It now demands exactly 200 and 200.
 
 **What is left.** Blocks that peers want are refused, and only lent, from half of the room on, where G65 promised all of it. Test: `known_issue_c7_…`, which is expected to fail.
+
+**Why no design keeps all three.** Let 100 slots be retained, and every block be of the largest size. In one slot, one key asks for 400 old blocks, and the chain supplies each. It then supplies one unasked.
+The node cannot tell that key from an honest validator that is catching up, since they send the same. Say that it keeps p of the 400, and can then keep c of the chain's.
+
+- G65 needs p = 400, and each success is a promise for 100 slots, so none of them can be evicted for the chain.
+- That one key cannot stop the chain needs c ≥ 1, and c ≥ 100 for a block in each slot.
+- The disk's bound needs p + c ≤ 400. G65 itself says that the 401st is refused.
+
+So one of them must go. These were weighed, and none was built:
+
+- *Peers use the idle half while that is safe.* It never is: a place is taken for a whole retention, and the chain may need it in the next moment.
+- *Keep the further blocks, and evict them when the chain needs room.* `supply` must then not report success for them, which is what a loan is.
+- *Count bytes, so that small blocks have 400 places and the chain 200 more.* That passes the promised count, and does nothing for large blocks.
+- *A half for each key, or more for much stake.* One validator that is catching up is still refused at 201, and a few askers stop the chain.
+
+Only the split is free, and to refuse a peer's block costs least, since its asker gets it all the same.
