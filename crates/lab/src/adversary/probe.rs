@@ -58,12 +58,13 @@ impl Probe {
 
     /// Watches what arrives at this engine, and changes nothing.
     pub fn wrap(&self, inner: Box<dyn Engine>) -> Box<dyn Engine> {
-        let (aliases, proofs, own, own_blobs, given, census) = Default::default();
+        let (aliases, early, proofs, own, own_blobs, given, census) = Default::default();
         Box::new(Probed {
             inner,
             probe: self.clone(),
             chunks_seen: 0,
             aliases,
+            early,
             proofs,
             own,
             own_blobs,
@@ -90,9 +91,9 @@ impl Probe {
         locked(&self.reached).entry(root).or_default();
     }
 
-    /// Gives those, if the root was watched, and watches it no longer.
+    /// Gives those that have come since the last call, if the root is watched.
     pub fn take_reached(&self, root: Root) -> Option<BTreeSet<u32>> {
-        locked(&self.reached).remove(&root)
+        locked(&self.reached).get_mut(&root).map(std::mem::take)
     }
 
     /// The most links that the validator has had at one time.
@@ -115,6 +116,8 @@ struct Probed {
     probe: Probe,
     chunks_seen: u32,
     aliases: FxHashMap<PeerId, VecDeque<(u16, Commitment)>>,
+    /// While a root is watched: the chunks that came before their sender had named their alias.
+    early: FxHashMap<PeerId, BTreeMap<u16, BTreeSet<u32>>>,
     proofs: VecDeque<(Root, FxHashMap<u32, Proof>)>,
     /// The last blocks that it was given to publish, and its aliases once it has announced them.
     own: VecDeque<(BlockId, Option<u16>)>,
@@ -136,12 +139,21 @@ impl Probed {
             let aliases = self.aliases.entry(peer).or_default();
             aliases.truncate(RECENT - 1);
             aliases.push_front(announced);
+            let early = self.early.get_mut(&peer).and_then(|early| early.remove(&announced.0));
+            early.into_iter().for_each(|early| self.reach(announced.1.root(), early));
         }
-        if let Some(&Piece { alias, id: PieceId::Chunk(index), .. }) = packet.piece.as_ref() {
-            for (root, reached) in locked(&self.probe.reached).iter_mut() {
-                let named = self.aliases.get(&peer).into_iter().flatten().find(|it| it.0 == alias);
-                if named.is_some_and(|(_, commitment)| commitment.root() == *root) {
-                    reached.insert(index.into());
+        if let Some(&Piece { alias, id: PieceId::Chunk(index), .. }) = packet.piece.as_ref()
+            && !locked(&self.probe.reached).is_empty()
+        {
+            match self.aliases.get(&peer).into_iter().flatten().find(|it| it.0 == alias) {
+                Some((_, commitment)) => self.reach(commitment.root(), [index.into()]),
+                None => {
+                    self.early
+                        .entry(peer)
+                        .or_default()
+                        .entry(alias)
+                        .or_default()
+                        .insert(index.into());
                 }
             }
         }
@@ -151,6 +163,10 @@ impl Probed {
             found.checked += 1;
             found.bad += u64::from(!is_good);
         }
+    }
+
+    fn reach(&self, root: Root, chunks: impl IntoIterator<Item = u32>) {
+        locked(&self.probe.reached).entry(root).and_modify(|reached| reached.extend(chunks));
     }
 
     fn count_blob(&mut self, packet: &Packet) {
@@ -234,6 +250,7 @@ impl Engine for Probed {
             Input::Packet(peer, packet) => self.inspect(*peer, packet),
             Input::Connected { peer, .. } | Input::Disconnected(peer) => {
                 self.aliases.remove(peer);
+                self.early.remove(peer);
             }
             Input::Ahead { blob, .. } | Input::Hint { recipe: Some(Recipe { blob, .. }), .. } => {
                 self.given.truncate(RECENT * MAX_ITEM_BLOBS - 1);

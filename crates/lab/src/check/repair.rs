@@ -98,15 +98,16 @@ impl<'a> Repair<'a> {
         let others = said.dialogues.iter().filter(|&(&node, _)| node != proposer);
         let mut reports = others.clone().flat_map(|(_, dialogue)| &dialogue.reports);
         let got_out = reports.any(|it| it.answer == Answer::Invalid && it.t_s < back_s);
-        let was_watched = others.clone().any(|(_, dialogue)| dialogue.reached.is_some());
+        let was_watched = others.clone().any(|(_, dialogue)| !dialogue.reached.is_empty());
         let until_s = if got_out || !was_watched { expiry_s } else { exit_s };
         let mut reached = Vec::new();
         for (&node, dialogue) in others.filter(|&(&node, _)| !facts.plan.is_follower(node)) {
-            let up = exit_s..facts.lives[node].next_exit_s(exit_s);
-            for span in facts.in_touch(node, origin.block).iter().filter_map(|it| overlap(it, &up))
-            {
-                let chunks = dialogue.reached.into_iter().flatten();
-                reached.extend(chunks.map(|chunks| (span.clone(), chunks.clone())));
+            let live = facts.in_touch(node, origin.block);
+            for &(t_s, indexes) in &dialogue.reached {
+                let up = t_s..facts.lives[node].next_exit_s(t_s);
+                for span in live.iter().filter_map(|live| overlap(live, &up)) {
+                    reached.extend(indexes.iter().map(|chunks| (span.clone(), chunks.clone())));
+                }
             }
         }
         let spans = self.recoverable(origin, said).into_iter().chain(Some(start_s..until_s));

@@ -376,6 +376,9 @@ fn invalid_is_owed_after_its_proposer_has_gone_only_if_the_block_got_out() {
     let script = || reaching(0..k - 1);
     assert_eq!(unwatched().broken(), ["P3c"]);
     assert_eq!(reaching(0..k).broken(), ["P3c"], "though nobody acknowledged them");
+    let (mut late, last) = (script(), k - 1..k);
+    late.add(T0 + 6.5, 2, Event::Reached { root: late.root, indexes: vec![last] });
+    assert_eq!(late.broken(), ["P3c"], "the last was on its way");
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).broken(), NONE);
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k - 1).ack(T0 + 1.0, 2, k..k + 1).broken(), ["P3c"]);
     assert_eq!(script().ack(T0 + 1.0, 1, 0..k).apply(T0 + 7.0, 1, Action::Kill).broken(), NONE);

@@ -97,7 +97,7 @@ pub(crate) struct Dialogue<'a> {
     pub reports: Vec<Report>,
     pub acks: Vec<(f64, &'a [Range<u32>])>,
     /// See [`Event::Reached`].
-    pub reached: Option<&'a [Range<u32>]>,
+    pub reached: Vec<(f64, &'a [Range<u32>])>,
 }
 
 pub(crate) struct Get {
@@ -253,7 +253,7 @@ impl<'a> Facts<'a> {
                 self.dialogue(root, node).acks.push((t_s, indexes));
             }
             Event::Reached { root, ref indexes } if self.honest[node] => {
-                self.dialogue(root, node).reached.get_or_insert(indexes);
+                self.dialogue(root, node).reached.push((t_s, indexes));
             }
             _ => {}
         }

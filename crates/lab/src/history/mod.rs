@@ -150,8 +150,8 @@ pub enum Event {
     Report { root: Digest, answer: Answer },
     /// A node acknowledged custody of these chunks. Acknowledgements add up, and may repeat.
     CustodyAck { root: Digest, indexes: Vec<Range<u32>> },
-    /// The proposer of an inconsistent root has just ended, and these of its chunks had come to the
-    /// node, whatever it did with them. Only the simulator records it, for every node.
+    /// The proposer of an inconsistent root has ended, and these of its chunks have come to the node,
+    /// whatever it did with them. Only the simulator records it: for every node then, and as more come.
     Reached { root: Digest, indexes: Vec<Range<u32>> },
     /// An audit that began at `started_s` read a chunk from the node alone.
     ChunkRead { root: Digest, index: u32, started_s: f64, found: Found },

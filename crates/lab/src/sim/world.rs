@@ -21,6 +21,8 @@ use crate::plan::{Action, Conduct, DiskState, Step};
 const PUBLISH_RETRY: Duration = Duration::from_millis(100);
 /// No node drafts a block that is older than this, or than three slots.
 const KEEP_RECIPES: Duration = Duration::from_secs(18);
+/// How often chunks of an inconsistent block are recorded, once its proposer has ended.
+const REACH_GAP: Duration = Duration::from_millis(100);
 
 enum Task {
     Apply(Step),
@@ -32,6 +34,8 @@ enum Task {
     Publish(usize, Vec<(Arc<Encoded>, Digest)>, Hint),
     /// A block's traffic window ends.
     Close(usize, Vec<Reading>),
+    /// Records the chunks of an inconsistent block that have come since its proposer ended.
+    Reach(Root),
 }
 
 /// One machine's meters.
@@ -156,6 +160,7 @@ impl World {
             Task::Round(block, round) => self.round(now, block, round),
             Task::Begin(block) => self.begin(now, block),
             Task::Publish(block, variants, hint) => self.publish(now, block, variants, hint),
+            Task::Reach(root) => self.record_reach(now, root, false),
             Task::Close(block, before) => {
                 self.close(now, block, &before);
                 let Self { stage, machines, live_since, .. } = &*self;
@@ -176,22 +181,32 @@ impl World {
             Action::Publish { block, other_bytes } => {
                 self.publish_extra(now, validator, block, other_bytes);
             }
-            Action::Stop | Action::Kill | Action::PowerLoss => self.record_reach(now, validator),
+            Action::Stop | Action::Kill | Action::PowerLoss => self.on_exit(now, validator),
             _ => {}
         }
     }
 
     /// Records how far the inconsistent blocks of a proposer had got when it ended.
-    fn record_reach(&mut self, now: Duration, proposer: usize) {
+    fn on_exit(&mut self, now: Duration, proposer: usize) {
         let blocks = self.stage.plan.blocks.iter().zip(&self.roots);
-        let own = blocks.filter(|(block, _)| block.proposer == proposer);
-        for &root in own.flat_map(|(_, roots)| roots) {
-            for machine in &mut self.machines {
-                let Some(reached) = machine.probe.take_reached(root) else { continue };
+        let own = blocks.filter(|(block, _)| {
+            block.proposer == proposer && matches!(block.conduct, Conduct::Inconsistent(_))
+        });
+        for root in Vec::from_iter(own.filter_map(|(_, roots)| roots.first().copied())) {
+            self.record_reach(now, root, true);
+        }
+    }
+
+    /// Chunks that were on their way come later, so it goes on looking.
+    fn record_reach(&mut self, now: Duration, root: Root, is_first: bool) {
+        for machine in &mut self.machines {
+            let reached = machine.probe.take_reached(root);
+            if let Some(reached) = reached.filter(|reached| is_first || !reached.is_empty()) {
                 let (root, indexes) = (root.into(), history::ranges(reached));
                 machine.client.record(now, Event::Reached { root, indexes });
             }
         }
+        self.schedule(now + REACH_GAP, Task::Reach(root));
     }
 
     fn publish_extra(&mut self, now: Duration, validator: usize, block: usize, other_bytes: bool) {

@@ -15,6 +15,7 @@ mod items;
 mod links;
 mod planted;
 mod rates;
+mod reach;
 mod repair;
 mod scarce;
 mod seeds;
