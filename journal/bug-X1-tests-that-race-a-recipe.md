@@ -12,6 +12,7 @@ gets the block from real processes, and then gives the same commands to nodes in
 `among_a_few_on_quiet_links_…` asserts in virtual time, with the same numbers of nodes, sizes and rates, that every receiver gets the recipe and nobody asks for more of the block. There the work takes its modelled time.
 
 **Cost.** None to the node. The tests take about 3 s longer. They no longer notice a draft that takes 150 ms of real time, which they could not tell from a busy machine.
+`crates/node/tests/drafts.rs` does, for the same blocks: it counts only the time for which the work runs or sleeps. It does not see a delay in the driver that hands that work over.
 
 **What failed.** The first fix ran each test again, up to 6 or 12 times, until no node had stalled. That would pass a node that asks for more in most runs. A slow clock for the whole test
 works, but getting ready takes nearly two of the protocol's seconds, so each took 40 s for a margin of 3 s.
