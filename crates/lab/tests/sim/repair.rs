@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use swell_codec::Layout;
 use swell_lab::chain::Chain;
+use swell_lab::check::{Status, check};
 use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Action, DiskFault, DiskState, Plan};
 use swell_protocol::IndexSet;
@@ -54,15 +55,42 @@ fn exactly_k_chunks_on_two_validators_are_enough() {
     assert!(outcome.held_at(asker, 0).unwrap() > 6.0);
 }
 
-#[test]
-fn fewer_than_k_is_missing_until_another_keeper_returns() {
+/// The run, its asker, and what that was told while there were fewer than k chunks.
+fn with_fewer_than_k() -> (Outcome, usize, Vec<Answer>) {
     let (mut plan, lanes) = four_lanes();
     let asker = lanes[0][0];
     leave_only(&mut plan, &lanes[1], asker);
     add_step(&mut plan, 30.0, lanes[2][0], Action::Restart(DiskState::Kept));
     let outcome = run_on_lanes_only(plan).holds(&["P2b", "P2c"]);
     let meanwhile = outcome.answers(asker, 0).into_iter().filter(|a| (6.0..30.0).contains(&a.0));
-    let meanwhile: Vec<_> = meanwhile.map(|(_, answer)| answer).collect();
+    let meanwhile = meanwhile.map(|(_, answer)| answer).collect();
+    (outcome, asker, meanwhile)
+}
+
+#[test]
+#[should_panic(expected = "a get ends with neither the bytes nor missing")]
+fn known_issue_w5_every_get_is_missing_while_there_are_fewer_than_k() {
+    let (_, _, meanwhile) = with_fewer_than_k();
+    assert_eq!(meanwhile, [Answer::Missing; 5], "a get ends with neither the bytes nor missing");
+}
+
+/// P2b as it is promised, for which `catching_up` is a refusal like any other.
+#[test]
+#[should_panic(expected = "P2b holds only by its excuse")]
+fn known_issue_w5_p2b_holds_with_no_excuse_for_catching_up() {
+    let mut history = with_fewer_than_k().0.history;
+    for record in &mut history.records {
+        if let Event::GetRefused { is_catching_up, .. } = &mut record.event {
+            *is_catching_up = false;
+        }
+    }
+    let status = check(&history).get("P2b").unwrap().status();
+    assert_eq!(status, Status::Held, "P2b holds only by its excuse");
+}
+
+#[test]
+fn fewer_than_k_is_missing_until_another_keeper_returns() {
+    let (outcome, asker, meanwhile) = with_fewer_than_k();
     // Its first call began before it had heard from anybody, so that one must not say "missing".
     let own = outcome.history.records.iter().filter(|record| record.node == asker);
     let refusals = own.filter_map(|record| match record.event {

@@ -293,3 +293,19 @@ fn while_a_segment_is_unread_custody_is_listed_only_where_the_list_is_whole() {
     });
     assert!(!apis[0].json("GET", &path(published), b"")["chunks"].as_array().unwrap().is_empty());
 }
+
+/// Conformance 2b as it is promised, with no excuse for `catching_up`.
+#[test]
+#[should_panic(expected = "503 catching_up")]
+fn known_issue_w5_a_get_at_a_live_node_with_a_sound_disk_gives_200_404_or_422() {
+    let (runtime, cluster) = (Runtime::new().unwrap(), Cluster::new(4));
+    let server = Server::bind("127.0.0.1:0".parse().unwrap(), TOKEN).unwrap();
+    let api = Api(server.local_addr().unwrap(), TOKEN);
+    let node = cluster.builder(0).start().unwrap();
+    runtime.spawn(server.serve(node));
+    // Nobody else runs. On a busy machine a get can end before the node has looked.
+    let get = || api.refusal("GET", &format!("/v1/blocks/{UNKNOWN_ROOT}?timeout_ms=500"), b"");
+    let has_looked = |it: &String| it == "503 catching_up" || !it.starts_with("503");
+    let answer = std::iter::repeat_with(get).take(100).find(has_looked);
+    assert_eq!(answer.as_deref(), Some("404 missing"));
+}

@@ -109,6 +109,35 @@ fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
     assert!(rig.heard.iter().all(|it| matches!(it, Message::Optional(ROSTERS, _))));
     assert!(status.blocks.is_empty());
     assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
+    // It may have published, so it has not spoken yet.
+    rig.say(Message::Synced { slot: MY_SLOT, has_blocks: true }, ms(10_000));
+    rig.heard.retain(|it| !matches!(it, Message::Synced { slot: MY_SLOT, has_blocks: false }));
+    assert!(matches!(rig.heard[..], [Message::Optional(ROSTERS, _)]), "{:?}", rig.heard);
+    assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
+}
+
+/// What a follower hears, beside rosters, while its upstream goes through 20 slots in 10 s and then stays.
+fn told_of_slots() -> Vec<Message> {
+    let mut rig = Rig::new(2, SLOT);
+    for slot in SLOT + 1..=SLOT + 20 {
+        rig.say(Message::Sync { first: SLOT, known: IndexSet::EMPTY, own: true }, ms(500));
+        rig.swarm.handle(rig.now, Input::Slot(slot));
+    }
+    rig.say(Message::Keep(true), ms(10_000));
+    rig.heard.into_iter().filter(|it| !matches!(it, Message::Optional(ROSTERS, _))).collect()
+}
+
+#[test]
+fn a_follower_is_told_the_slot_as_it_connects_and_now_and_then_as_that_moves_but_not_for_asking() {
+    let heard = told_of_slots();
+    let slots = pick!(heard, Message::Synced { slot, has_blocks: false } => *slot - SLOT);
+    assert_eq!((heard.len(), slots), (9, vec![0, 0, 3, 6, 9, 12, 15, 18, 20]));
+}
+
+#[test]
+#[should_panic(expected = "a follower is told more")]
+fn known_issue_w5_a_follower_is_told_only_of_blocks_and_rosters() {
+    assert_eq!(told_of_slots(), [], "a follower is told more");
 }
 
 #[test]
