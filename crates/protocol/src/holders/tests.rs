@@ -126,6 +126,16 @@ fn a_claim_counts_only_from_a_peer_that_was_asked_and_for_chunks_that_exist() {
 
 #[test]
 fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_smallest() {
+    too_many_claims(false);
+}
+
+#[test]
+#[should_panic(expected = "it asks again at once")]
+fn known_issue_n_bounds9_a_lookup_that_drops_claims_takes_no_more_room() {
+    too_many_claims(true);
+}
+
+fn too_many_claims(has_room: bool) {
     let most = MAX_CLAIMS as u32;
     let mut world = World::linked(most + 3);
     while !world.holders.get(sought()).is_some_and(HolderLookup::is_exhausted)
@@ -142,10 +152,12 @@ fn when_claims_are_too_many_a_copy_is_dropped_and_a_rare_chunk_pushes_out_the_sm
     let has_claim = |peer| lookup(&world).claims().any(|(other, _)| other == PeerId(peer));
     assert_eq!([9, most + 1, most + 2].map(has_claim), [false, false, true]);
     assert_eq!(world.dropped(Dropped::Claim), 2);
-    // This is what happens while others have all the room.
-    world.holders.lookups.get_mut(&sought()).unwrap().room_at = Time::NEVER;
+    if !has_room {
+        // This is what happens while others have all the room.
+        world.holders.lookups.get_mut(&sought()).unwrap().room_at = Time::NEVER;
+    }
     let waves = lookup(&world).waves;
-    assert_eq!(seek_after(&mut world, LINGER * waves - WAVE_GAP), []);
+    assert_eq!(seek_after(&mut world, LINGER * waves - WAVE_GAP), [], "it asks again at once");
     assert_eq!(seek_after(&mut world, WAVE_GAP).len(), 2);
 }
 

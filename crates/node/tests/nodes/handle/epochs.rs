@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use swell_node::{
-    Answer, Error, Node, Outcome, PublishError, Roster, Schedule, Slot, Turns, ValidatorSet,
+    Answer, Builder, Error, Node, Outcome, PublishError, Roster, Schedule, Slot, Turns,
+    ValidatorSet,
 };
 
 use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
@@ -91,6 +92,18 @@ async fn a_newcomer_to_a_fast_chain_finds_what_only_those_who_left_have() {
 
 #[tokio::test]
 async fn sets_survive_a_restart_as_far_as_the_first_damaged_one() {
+    // No step is a jump.
+    sets_survive_and_go(|builder| builder.retained_slots(100), &[15], &[50, 75, 100, 125]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a set is kept")]
+async fn known_issue_l8_by_default_a_set_goes_when_the_slot_jumps_past_it() {
+    sets_survive_and_go(|builder| builder, &[], &[125]).await;
+}
+
+/// The last start is `set_up`, and is told the slots `before` it has its sets again and those `after`.
+async fn sets_survive_and_go(set_up: fn(Builder) -> Builder, before: &[u64], after: &[u64]) {
     let cluster = Cluster::new(1);
     let sets = [10, 20, 30].map(|first_slot| Cluster::set(first_slot, &cluster.validators));
     let node = cluster.builder(0).start().unwrap();
@@ -109,21 +122,23 @@ async fn sets_survive_a_restart_as_far_as_the_first_damaged_one() {
     let mut damaged = std::fs::read(&path).unwrap();
     damaged[40] ^= 1;
     std::fs::write(path, damaged).unwrap();
-    let node = cluster.builder(0).retained_slots(100).start().unwrap();
-    node.advance_slot(15).await.unwrap();
+    let node = set_up(cluster.builder(0)).start().unwrap();
+    for &slot in before {
+        node.advance_slot(slot).await.unwrap();
+    }
     assert_eq!(epoch_at(&node, 30).await, 10);
     for set in sets {
         node.set_validators(set).await.unwrap();
     }
     assert_eq!(epoch_at(&node, 30).await, 30);
 
-    // A set whose slots have all left custody goes when the next one comes. No step is a jump.
-    for slot in [50, 75, 100, 125] {
+    // A set whose slots have all left custody goes when the next one comes.
+    for &slot in after {
         node.advance_slot(slot).await.unwrap();
     }
     node.set_validators(Cluster::set(200, &cluster.validators)).await.unwrap();
     let is_kept = |slot| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
-    assert_eq!([10, 20, 30, 200].map(is_kept), [false, true, true, true]);
+    assert_eq!([10, 20, 30, 200].map(is_kept), [false, true, true, true], "a set is kept");
 }
 
 #[tokio::test]

@@ -47,12 +47,22 @@ fn a_root_that_is_not_coming_is_asked_for_ever_less_often_and_then_among_strange
     for finds in 0..40 {
         let dials = usize::from(finds >= FINDS_BEFORE_DIALLING);
         for passes_left in (0..2u32.pow(finds.min(MAX_FIND_DOUBLINGS))).rev() {
-            world.wait(FIRST_FIND);
+            world.wait(FIRST_FIND - NANO);
+            assert!(finds == 0 || look(&mut world, &mut requests) == (vec![], 0));
+            world.wait(NANO);
             let asked = vec![root(0); if passes_left == 0 { FIND_PEERS } else { 0 }];
             assert_eq!(look(&mut world, &mut requests), (asked, dials));
             assert_eq!(look(&mut world, &mut requests), (vec![], 0), "an early pass has no budget");
         }
     }
+}
+
+#[test]
+fn nobody_is_asked_for_a_root_until_it_has_had_time_to_come() {
+    let (mut world, mut requests) = (World::linked(30), Requests::new());
+    requests.add(&mut world.cx, root(0), Time::NEVER);
+    world.wait(FIRST_FIND - NANO);
+    assert_eq!(look(&mut world, &mut requests), (vec![], 0));
 }
 
 /// Whom so many passes ask for a root, and whom they dial.

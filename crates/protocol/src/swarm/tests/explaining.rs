@@ -153,6 +153,17 @@ fn a_block_that_came_by_its_recipe_says_so_and_one_whose_draft_failed_says_that(
 
 #[test]
 fn a_record_lasts_as_long_as_its_block_and_a_restarted_node_makes_none_up() {
+    a_record_ends(config(ME).slot_duration * 200);
+}
+
+#[test]
+#[should_panic(expected = "the record is still there")]
+fn known_issue_l8_a_record_goes_when_the_slot_jumps_past_its_block() {
+    a_record_ends(ms(0));
+}
+
+/// The last step is to a slot far ahead, and `takes` so long.
+fn a_record_ends(takes: std::time::Duration) {
     let (mut network, block) = (Network::ready(8), Sample::new(SLOT, 32));
     network.publish(1, &block);
     network.run(ms(1000));
@@ -173,10 +184,10 @@ fn a_record_lasts_as_long_as_its_block_and_a_restarted_node_makes_none_up() {
     let it = explain(network.swarm(3), &block);
     assert_eq!((it.origin, it.bound), (Origin::Fetched, Bound::Holders), "{it:?}");
 
-    network.now += config(ME).slot_duration * 200;
+    network.now += takes;
     network.begin_slot(SLOT + 200);
     assert!(network.swarm(4).explain_slot(SLOT).is_empty());
-    assert!(network.swarm(4).explain_root(block.id().root).is_empty());
+    assert!(network.swarm(4).explain_root(block.id().root).is_empty(), "the record is still there");
 }
 
 #[test]

@@ -181,10 +181,19 @@ fn a_third_that_seem_best_in_every_way_get_under_half_of_a_short_block() {
 
 #[test]
 fn if_every_chunk_has_gone_and_none_has_spread_they_all_go_again() {
-    let mut rig = Rig::with(K / 2, Tuning::default(), |_, _| {});
+    all_go_again(Rig::with(K / 2, Tuning::default(), |_, _| {}));
+}
+
+#[test]
+#[should_panic(expected = "the next tick has something to do")]
+fn known_issue_t8_a_larger_block_rests_before_its_chunks_all_go_again() {
+    all_go_again(Rig::new());
+}
+
+fn all_go_again(mut rig: Rig) {
     rig.send(usize::MAX);
     rig.tick();
-    assert!(!rig.seeder.has_work());
+    assert!(!rig.seeder.has_work(), "the next tick has something to do");
     rig.world.wait(2 * millis(Tuning::default().monitor_ms));
     rig.tick();
     assert!(rig.seeder.lanes.iter().all(|lane| lane.sent == 0));
