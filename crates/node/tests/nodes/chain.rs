@@ -57,6 +57,16 @@ async fn rounds_are_delivered_and_certified_and_a_validator_that_was_away_gets_t
 
 #[tokio::test]
 async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it() {
+    expires_and_is_supplied(50).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a restart finds the block's own file again")]
+async fn known_issue_l8_a_block_that_a_jump_has_expired_is_gone_after_a_restart() {
+    expires_and_is_supplied(300).await;
+}
+
+async fn expires_and_is_supplied(step: u64) {
     let cluster = Cluster::new(4);
     let start = |index| cluster.builder(index).retained_slots(300).start().unwrap();
     let mut nodes: Vec<_> = (0..3).map(start).collect();
@@ -64,8 +74,7 @@ async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it()
     let (bytes, soon) = (block(1, 500_000), Duration::from_millis(50));
     let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
     assert_everywhere(&nodes, root, &bytes).await;
-    // After a jump, a restart would find the block's own file again.
-    for slot in (50..=300).step_by(50) {
+    for slot in (step..=300).step_by(step as usize) {
         advance(&nodes, slot).await;
     }
     eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
@@ -90,7 +99,8 @@ async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it()
     nodes[2].shutdown().await;
     nodes[2] = start(2);
     assert_everywhere(&nodes[2..], root, &bytes).await;
-    assert_eq!(nodes[2].header(root).await.unwrap(), None);
+    let header = nodes[2].header(root).await.unwrap();
+    assert_eq!(header, None, "a restart finds the block's own file again");
 }
 
 /// The node has these chunks, and gives the block, with nobody to ask.
