@@ -245,7 +245,7 @@ Bugs were planted to compare the three tests of items in the handle, at full spe
 | it asks after 2 ms | caught | missed | missed, but three scripted tests of blobs catch it |
 | a draft sleeps for 800 ms | caught | **missed** | **missed** |
 
-So the one loss is the real time of a draft, which only the timed trials of the full conformance suite now bound. The wrapper is compiled into tests alone.
+So the one loss was the real time of a draft, which [has its own test now](#file-by-file). The wrapper is compiled into tests alone.
 
 `conformance/run --quick` judges no check that is marked `timing`, so a slow client cannot break 2a or 2b there. It passed with its clients stopped for 0.7 s in every 2 s, on three cores that a build shared.
 
@@ -263,7 +263,7 @@ So the one loss is the real time of a draft, which only the timed trials of the 
 - **P5c** is waived where the links need more than 5 s, or over 35% of validators cannot acknowledge.
 - That n/k is the same at every size is not checked in a history. The codec fixes it at 2.
 
-P1, P2b, P2c, P3 and P6 are as written. A block is excused only for what the harness did.
+P1, P2c, P3 and P6 are as written, and so is P2b but for `catching_up`. A block is excused only for what the harness did.
 
 ## Simulated tests and checks since `702784d`
 
@@ -278,7 +278,7 @@ A second reader found several of these looser than at `702784d`. This lists each
 | P2a, P2e, P5c | they had counted from signing, for a new proposer beside bulk traffic | yes: they count from the call again. What that had hidden is an expected failure (R8) |
 | P2b takes `catching_up` | the old check allowed only the wrong answer of W5 there | it takes it only in place of *missing*: at the timeout, and within 12 s of a cause that the harness gave. It is no answer for any other check. The 12 s are **wider** than a node needs on a calm network, and *missing* is still taken there too |
 | P2b, at a follower with only lying upstreams | such a follower cannot know its slot or set. In seed 9102884 a flood kept the new set from it, and without the flood it caught up | **wider** than the old check, which took no refusal there. It had excused any liar. Now one that lies only with its data or receipts is no excuse |
-| P3c | it demanded *invalid* where 95 chunks had reached anybody, and k was 136 | it had gone by the nodes' own acknowledgements. Now it is excused only while the simulator's probes saw under k reach live nodes. They do not count chunks that were on their way, or that came before their header. On real processes it is as before |
+| P3c | it demanded *invalid* where 95 chunks had reached anybody, and k was 136 | it had gone by the nodes' own acknowledgements. Now it is excused only while the simulator's probes saw under k reach live nodes. On real processes it is as before |
 | P4, for a proposer that misleads | the lab's own blobs were charged to that node's honest block | yes: the checker has its old rule again, and the simulator counts the lab's bytes |
 | P4's limit | the 256 kB fade out by 1 MB | stricter |
 | `deleting_is_prompt_…` | a node cannot tell an absence from a leap ([L11](bug-L11-a-wrong-clock-deletes-custody.md)) | **no**. The old assertion is a test for a node that runs on, and three expected failures for an absence, a pause and restarts. The later bound stays beside them |
@@ -287,6 +287,50 @@ A second reader found several of these looser than at `702784d`. This lists each
 | `swarm/tests/epochs.rs` and `chains.rs` | they had been given `retained_slots`, since a jump of the slot no longer deletes at once by default. The guarantees always promised ten minutes ([L8](bug-L8-a-fast-chain-shortens-custody.md)) | only with `retained_slots`: by default, the same assertions now hold ten minutes later. They have the default again, and those that jump run both ways: at once with `retained_slots`, and after the ten minutes without |
 | `a_follower_draws_a_block_only_in_portions` | it went from 4.0 to 4.4 with [N-trace3](bug-N-trace3-askers-were-referred-to-slow-holders.md) | stricter than `702784d`, which had no bound. The 4.0 are an expected failure (T5) |
 | `scenarios/few/one-of-*` | 2.8 s, where six had 3.2 | stricter |
-| `attacks/found-thin-entries` | it is marked as expected to break | yes: it missed its deadline at `702784d` too, and nothing ran it |
+| `attacks/found-thin-entries` | it is marked as expected to break | **no**: its seed took 2.46 s at `702784d`, though its description said that it missed, and nothing ran it. [Other seeds have gained](bug-T6-liars-slow-the-proposer.md) |
 | the simulator charges the guard's sync | it was free | stricter |
 | `storage/reads.rs` | a chunk that cannot be read is not listed, and the store must say that it may have more. More segments are kept open, so a test needs 72 to pass that number | yes |
+
+## File by file
+
+A last reader went through every test, scenario, check and fuzzer that has lost a line since `702784d`, every test that only gained lines, and the tests and invariants inside other files. Where a workload had changed, the old one was mostly run again.
+*Kept* means that the old assertion is an expected failure under that known issue. *New rule* means that the test described a rule that a fix has replaced, and compares the new values as exactly. "Now" marks what that reader added.
+
+| file | verdict |
+|---|---|
+| **`crates/protocol/src`** | |
+| `catalog/tests.rs` | kept (C9, L8). That later headers are a witness was L11 |
+| `catalog/sync/tests.rs`; the invariants of `sync.rs`, `holders.rs` and `links` | new rule (W3); kept (N-bounds9) |
+| the invariants of `catalog/mod.rs` | as strict until aliases run short, which is C2's fix |
+| `holders/tests.rs` | the old case of too many claims is now kept (N-bounds9). That of false claims asserted M1 |
+| `recovery/requests/tests.rs` | new rule (M2). The waits are now checked to the nanosecond again |
+| `serving/tests.rs` | new rule (C7). One assertion on what a follower hears passed because it had heard nothing yet. Now it listens on |
+| `swarm/tests/chains.rs`, `epochs.rs` | as strict with `retained_slots`; by default, kept (L8) |
+| `swarm/tests/explaining.rs` | the jump with no time passing is now kept (L8) |
+| `transfers/memory/tests.rs` | new rule. In the old order an unsaved block has a room of its own, and to evict it was W9 |
+| `transfers/seeder/tests.rs`, `tests/liars.rs` | kept (T8), and now also the full-sized block of `if_every_chunk_has_gone_…` |
+| the tests of `grants`, `certifier`, `contacts`, `custody`, `fetcher`, `gaps` and `publishing` | new rule |
+| `recovery/tests.rs`; the tests of `watchers`, `reservations`, `scheduler`, `transfer`, `budget` and `scavenger`; `swarm/tests.rs`, `network.rs`, `rosters.rs`, `scripted.rs`; `fixture.rs` | as strict: new signatures and helpers |
+| **`crates/node`, `crates/swell`, `examples`** | |
+| `nodes/chain.rs`, `handle/epochs.rs` | they went in steps. Their jumps are now kept (L8) |
+| `nodes/handle.rs` | new rule (W2, L11) |
+| `handle/items.rs`, `cli/commands.rs` | in slow motion (X1). Now `tests/drafts.rs` holds a draft to 150 ms, and caught one that sleeps, and one that spins, for 800 ms. **Looser** for a delay in the driver, and the savings are no longer asserted of `swell run` |
+| `damage.rs`, `http.rs`, `overload.rs`, `cli/common.rs`; the tests of `planner`, `workers` and `transport`; `examples/chain` | as strict |
+| **`crates/lab`** | |
+| `check/timing.rs` (P2b), `tests/excuses.rs` | **looser**: it takes `catching_up` where there was cause. The old predicate is now kept (W5), on one run |
+| `check/repair.rs` (P3c) | it is excused only while under k chunks have reached live nodes, as the guarantee assumes. Now chunks that come later, or before their header, count too, within 0.1 s. `sim/reach.rs` shows that the old predicate asks for the impossible |
+| `check/upload.rs`, `tests/items.rs`, `tests/upload.rs`; `sim/cost.rs` | stricter |
+| `sim/clocks.rs`, `shapes.rs`, `incidents.rs` | kept (L11, X2) |
+| `sim/repair.rs` | its five answers of *missing* are now kept (W5) |
+| `sim/followers.rs`, `items.rs`, `upload.rs`, `storage/custody.rs` | as strict, or stricter |
+| `storage/reads.rs` | new rule (L7) |
+| `chain.rs`, `search` | as strict. A declared rate that a roster refuses is made the nearest that it takes, and the seeds from 8,000,000, which no test ran, are other scenarios |
+| **the rest** | |
+| `scenarios/few/one-of-*`, `attacks/found-proofless-entries` | stricter, and as strict |
+| `attacks/found-thin-entries` | kept (T6). It passed at `702784d` |
+| `conformance/promises.py` (2b), `trials/delivery.py`, `overload.py` | **looser**: `catching_up` where there was cause. The old answer is now kept (W5), on a real node, in `nodes/http.rs` |
+| `conformance/trials/rounds.py`, `delivery.py` | they set the retention; the default is kept (L8) |
+| `conformance/chain_promises.py` | the old 10b was wrong |
+| `scripts/check-monitoring.py` | kept (W9) |
+| `fuzz`: what a follower is told | **looser** by Synced. The old rule is now kept (W5), and a scripted test counts every Synced |
+| `fuzz`: forged blocks | **looser**: a script ends once a client has asked for the forged block and its slot is not one that the node can judge. The node takes the client's word there, by a rule that `702784d` had too, but the later steps go unchecked |
