@@ -9,3 +9,5 @@
 **Test.** `a_false_jump_from_a_guessed_slot_…` in `crates/node/tests/nodes/unread.rs`.
 
 **Cost.** After a start with an unread disk, or with blocks of a false future, a jump can keep up to a retention of slots more, for the same time.
+
+A jump [now keeps](bug-N-custody15-a-block-of-a-false-slot.md) every slot before its own, whatever the start has found.

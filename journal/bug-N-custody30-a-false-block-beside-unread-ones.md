@@ -10,3 +10,5 @@ It went to the false slot, and deleted the true block as soon as it had read it.
 **Test.** `a_restart_undoes_a_jump_though_only_…` in `crates/node/tests/nodes/unread.rs`.
 
 **Cost.** With told slots, a node with an unread file and under two retentions of other blocks begins in its first slot, until it is given or told another. It keeps its files as after a jump.
+
+[The record of jumps](bug-N-custody15-a-block-of-a-false-slot.md) has since taken the place of this fix, and of its cost. The test stays.

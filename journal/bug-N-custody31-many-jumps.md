@@ -10,3 +10,5 @@ Blocks of a false future are never deleted, so nine mistakes in a node's life wo
 **Test.** `a_restart_undoes_many_jumps_…` in `crates/node/tests/nodes/chain.rs`.
 
 **Cost.** Where blocks are over a quarter of the retention apart, a node that keeps restarting keeps as many as two retentions have slots, and not eight.
+
+[The record of jumps](bug-N-custody15-a-block-of-a-false-slot.md) has since taken the place of this fix, and of its cost. The test stays.

@@ -8,4 +8,7 @@
 
 **Test.** `restarts_do_not_keep_every_set_…` in `crates/node/tests/nodes/chain.rs`.
 
-**Cost.** A node with that many, whose only signed blocks are of false slots, can lose the true slots' sets as it did before N-custody32. One that keeps restarting may still keep some 512.
+**Since [the record of jumps](bug-N-custody15-a-block-of-a-false-slot.md),** it is the first slot that a new node is told which keeps them, for a retention of running time. A start with 512 sets lets a jump go that has passed no block and no set.
+
+**What is left.** If that jump was false, the sets of the false slots are then deleted as they expire, and are a [gap](bug-N-custody34-a-start-before-its-sets.md) after the restart that undoes it. Until that restart the node hears just what the one above hears.
+Test: `known_issue_n_custody33_…`, which is expected to fail.

@@ -17,4 +17,8 @@ In `crates/lab/tests/storage/failures.rs`: `no_failure_or_power_cut_deletes_a_se
 **Cost.** One more file, which earlier builds ignore, and one more sync of the directory when sets are deleted. If the mark cannot be made, they stay until the next set comes.
 A builder whose last set lies among the deleted ones signs only in that set's first slot, since the mark does not say when the next began. It must be given the next too.
 
-**What is left.** Sets that an earlier build deleted have left no trace, so their slots still go by the builder's last set. Test: `known_issue_n_custody34_…`, which is expected to fail.
+**Sets that an earlier build deleted** have left no mark. With told slots, the first start that finds no file `slots` notes its oldest set there, if it has kept or signed a block since that set began.
+The slots between the builder's last set and that one are then a gap (`sets_that_an_earlier_build_may_have_deleted_…`). They are past, so that costs turns only if that block was of a false slot, or the chain goes back to them.
+
+**What is left.** Take two directories of an earlier build, each with the set of slot 1,100 and no block. One node was in slot 1,300, and had deleted the set of 1,005. The other is in slot 1,010, never had such a set, and was given that of 1,100 early.
+Both are told slot 1,010, and only the second may sign, and must. Test: `known_issue_n_custody34_…`, which is expected to fail. With a clock the file is not made, and a clock that is a retention behind has the same effect.

@@ -25,4 +25,4 @@ So while over a third of the stake is away, behind NAT or on wrong clocks, a pro
 A new network with told slots and its own keys needs two thirds up to begin. Custody can take twice the disk for a while after a long stop (L11).
 
 Two fixes of fetching have opened smaller bugs, and stay because the old ones were worse. The fix of N-trace4 let slow askers draw far more from a proposer (N-trace5), of which a part is left. Giving way to live blocks let decoys hold an old one for 13.6 s (M5), which is now mended.
-Undoing false jumps costs a node readiness after a long gap between blocks, until it is told the slot (N-custody35). Peers may fill half of the room for supplied blocks, so the chain is sure of two for each retained slot (C7).
+Undoing false jumps costs a node that catches up by a jump up to three retentions of disk, for a retention's time (N-custody15). Peers may fill half of the room for supplied blocks, so the chain is sure of two for each retained slot (C7).

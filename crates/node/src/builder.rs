@@ -41,8 +41,8 @@ const SLOT_DURATIONS: RangeInclusive<Duration> =
 /// Far more rounds than any height takes. Slot numbers then last for 2^39 heights.
 const ROUNDS: RangeInclusive<u64> = 1..=1 << 24;
 
-/// A start that has this many validator sets keeps none on a mere doubt, or restarts would keep them all.
-/// It is twice what a running node may be given.
+/// A start that has this many validator sets keeps none for a jump that has passed no block and no set,
+/// or quick restarts would keep them all. It is twice what a running node may be given.
 const MAX_DOUBTED_SETS: usize = 512;
 
 /// With a longer tick, no block could be on time.
@@ -223,8 +223,7 @@ impl Builder {
     }
 
     /// The slot that is under way, on a chain that advances slots itself. Without it, the node takes
-    /// the slot of the newest block on its disk, or of the last before a recent jump, until it is
-    /// [told](Node::advance_slot).
+    /// the slot of the newest block on its disk, until it is [told](Node::advance_slot).
     pub fn slot(mut self, slot: Slot) -> Self {
         self.slot = Some(slot);
         self
@@ -394,22 +393,30 @@ impl Builder {
         let timetable = self
             .genesis_unix_ms
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
-        // The newest block may have come before its slot, by the leeway at most.
+        let now = clock.now();
+        let slots = if timetable.is_none() { calendar.retained() as u32 } else { 0 };
+        let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
         // A stand-in's slot may be one that the chain was wrong about.
         let signed = held.iter().filter(|held| !held.header.is_stand_in(&config.chain));
-        let mut signed = Vec::from_iter(signed.map(|held| held.header.slot).rev());
+        let signed = Vec::from_iter(signed.map(|held| held.header.slot));
         let is_unread = store.is_incomplete();
-        let last_found = if is_unread { MAX_SLOT } else { signed.first().copied().unwrap_or(0) };
-        // All that were found may be of false slots, if others are unread, or the chain is well before them.
-        let earliest = if is_unread { Some(0) } else { self.slot };
-        signed.extend(earliest.filter(|&slot| signed.last().is_some_and(|&first| slot < first)));
-        let newest = crate::driver::Jumps::last_sure(calendar, signed.iter().copied());
-        let chain_slot = given_slot.max(*calendar.live(newest).start());
+        let course = jumps.resume(&store, signed.last().copied().unwrap_or(0));
+        // Blocks beyond the last slot that was told are of false slots, or later than the record.
+        let (last, unmarked) = (*calendar.live(course.slot).end(), course.unmarked);
+        let newest = signed.iter().copied().rfind(|&slot| slot <= last).unwrap_or(0);
+        // All that were found are of false slots, if the chain is well before them.
+        let first_found = signed.first().copied().unwrap_or(0);
+        let reached = self.slot.filter(|&slot| jumps.is_jump(slot, first_found)).unwrap_or(newest);
+        let chain_slot = given_slot.max(jumps.earliest(reached));
+        // The newest block may have come before its slot, by the leeway at most.
+        let likely = given_slot.max(*calendar.live(newest).start());
         let slot = match &timetable {
             Some(timetable) => timetable.slot(),
             None if self.slot.is_some() => chain_slot,
-            None => chain_slot.max(newest.min(calendar.last_to_keep(chain_slot))),
+            None => likely.max(newest.min(calendar.last_to_keep(likely))),
         };
+        let earliest = if timetable.is_some() { slot } else { chain_slot };
+        config.earliest_slot = Some(earliest);
 
         let (mailer, inbox) = inbox::channel()?;
         // The sets that an earlier process was given count only if they follow the builder's own.
@@ -417,7 +424,8 @@ impl Builder {
         let terms = Terms { calendar, follower: is_follower.then(|| config.key.public()) };
         let own = later.last().unwrap_or(&self.first).first_slot;
         let mut kept = KeptSets::read(&store, terms, own, own);
-        for set in kept.take(own, calendar.oldest(slot), None) {
+        kept.doubt_before(unmarked);
+        for set in kept.take(own, calendar.oldest(earliest), None) {
             tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
             later.push(set);
         }
@@ -441,19 +449,16 @@ impl Builder {
         let preparation = Preparation::new(&config);
         let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
 
-        let now = clock.now();
         let outliving =
             crate::driver::Outliving::new(now.time, config.slot_duration, calendar.retained());
-        let slots = if timetable.is_none() { calendar.retained() as u32 } else { 0 };
-        let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
-        jumps.last_found = last_found;
-        // Less than a retention of blocks does not show how the chain came to them.
-        let is_short = signed.last().is_some_and(|&first| first > calendar.oldest(newest));
-        if is_short && epochs.len() < MAX_DOUBTED_SETS {
-            jumps.keep_sets(now.time);
+        // The slot that a start is given, or its first set's, may be as false as one that is told later.
+        if self.slot.is_some() || jumps.is_jump(newest, slot) {
+            jumps.on_step(now.time, if has_run { newest } else { slot }, slot);
         }
-        // The slot that a start is given may be as false as one that is told later.
-        jumps.on_step(now.time, if has_run { newest } else { slot }, slot);
+        if epochs.len() >= MAX_DOUBTED_SETS && !is_unread {
+            let first_set = workers.store().epochs().first().ok().flatten().unwrap_or(0);
+            jumps.release_before(signed.first().map_or(first_set, |&slot| slot.min(first_set)));
+        }
         let first = epochs[0].clone();
         let mut engine = if upstreams.is_empty() {
             check_place(&config, epochs);

@@ -48,6 +48,9 @@ pub struct Config {
     pub last_signed: Option<Slot>,
     /// The last [`Output::SetAside`](crate::Output::SetAside) of an earlier process, if the disk has it.
     pub set_aside: Option<crate::Aside>,
+    /// If the first slot is a guess, the earliest that the chain may tell instead. Until it has told one,
+    /// nothing is deleted that this one retains.
+    pub earliest_slot: Option<Slot>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
     /// Whether the key was made for a new network, and no process has run with it anywhere.
@@ -78,6 +81,7 @@ impl Config {
             remembered: None,
             last_signed: None,
             set_aside: None,
+            earliest_slot: None,
             has_run: false,
             is_key_new: false,
             seed,

@@ -80,6 +80,11 @@ impl Epochs {
         Ok(self.first_slots()?.range(..=slot).next_back().copied().unwrap_or(0))
     }
 
+    /// The first slot of the oldest set, if there is one.
+    pub fn first(&self) -> io::Result<Option<Slot>> {
+        Ok(self.first_slots()?.first().copied())
+    }
+
     /// The first slots of the first and the last set that were deleted, if any was.
     pub fn deleted(&self) -> io::Result<Option<[Slot; 2]>> {
         let _writing = locked(&self.synced);

@@ -6,6 +6,7 @@
 //! | `guard` | the slots that this node has signed for | never two roots for one slot |
 //! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
 //! | `ages` | for how long custody has been kept | never more than the truth |
+//! | `course` | the last slot that was told, and recent jumps | a loss only has more kept |
 //! | `rates` | what the link was last measured to carry | none: it is a hint |
 //!
 //! Every method blocks, and any may be called from any thread. The parts share no lock, and
@@ -19,6 +20,7 @@
 mod ages;
 mod aside;
 mod batch;
+mod course;
 mod custody;
 mod disk;
 mod epochs;
@@ -43,6 +45,8 @@ use swell_protocol::{
 };
 
 use ages::Ages;
+use course::CourseFile;
+pub use course::{Course, Jump};
 use custody::Custody;
 pub use disk::{Directory, Disk, File, Lock};
 pub use epochs::{Epochs, Kept};
@@ -221,6 +225,7 @@ pub struct Store {
     epochs: Epochs,
     ages: Mutex<Ages>,
     aside: aside::AsideFile,
+    course: CourseFile,
     seal: Seal,
     health: Mutex<Health>,
     disk: Arc<Gate>,
@@ -265,6 +270,7 @@ impl Store {
             epochs: Epochs::new(disk.clone(), seal.clone()),
             ages: Mutex::default(),
             aside: Default::default(),
+            course: CourseFile::default(),
             seal,
             health: Mutex::default(),
             disk,
@@ -639,6 +645,25 @@ impl Store {
     /// An [`Input::Aside`], once such a retry has succeeded. It does not touch the disk.
     pub fn take_aside(&self) -> Option<Input> {
         self.aside.take().map(Input::Aside)
+    }
+
+    /// What was last [noted](Self::note_course), or something earlier. There is none if it is lost or unread.
+    pub fn course(&self) -> Option<Course> {
+        self.course.read(&*self.disk, &self.seal)
+    }
+
+    /// Takes what the chain has told. It never waits: that is written by [`write_course`](Self::write_course).
+    pub fn note_course(&self, course: Course) {
+        self.course.set(course);
+    }
+
+    /// Writes it, unless that has been done. A failure only has the next process keep more.
+    pub fn write_course(&self) {
+        if locked(&self.lock).is_some()
+            && let Err(error) = self.course.flush(&*self.disk, &self.seal)
+        {
+            tracing::debug!(%error, "the told slots were not kept");
+        }
     }
 
     /// Keeps the link's rates for the next process, without a sync. A failure costs only the hint.

@@ -10,7 +10,7 @@ use swell_codec::Root;
 use swell_lab::disk::{self, FaultyDisk, MemoryDisk, Unsynced};
 use swell_lab::plan::DiskFault;
 use swell_protocol::{Age, Header, IndexSet, Input, LinkRates, SecretKey, Slot};
-use swell_store::{Disk, File, Lock, OpenError, Options, Store};
+use swell_store::{Course, Disk, File, Jump, Lock, OpenError, Options, Store};
 
 use crate::{Block, chain, files, key, open};
 
@@ -152,6 +152,7 @@ struct Promises {
     chunks: BTreeSet<(usize, u32)>,
     signed: BTreeSet<Slot>,
     sets: BTreeSet<Slot>,
+    told: BTreeSet<Slot>,
     pruned_before: Slot,
     /// The seconds that the store has been told of, and for each slot those up to its last save.
     seconds: u64,
@@ -174,6 +175,7 @@ impl Promises {
     fn work(&mut self, store: &Store, blocks: &[Block], places: Range<usize>) {
         self.take_claims(store, blocks);
         store.aside();
+        store.course();
         for block in &blocks[places] {
             let slot = block.header.slot;
             self.signed.extend(signs(store, slot, block.root()).then_some(slot));
@@ -198,6 +200,12 @@ impl Promises {
             store.epochs().keep(0, b"expired", 1).ok();
             store.epochs().keep(3, b"the next", 1).ok();
             store.remember(LinkRates { up: 1e6, down: 1e6 });
+            // The slot jumps, and goes back.
+            for slot in [slot + 1000, slot] {
+                store.note_course(course(slot));
+                store.write_course();
+                self.told.insert(slot);
+            }
             self.pruned_before = slot.saturating_sub(45);
             store.prune(self.pruned_before);
             store.grow_older(Default::default());
@@ -224,6 +232,8 @@ impl Promises {
             let most = self.saved_at.get(&block.slot).map_or(self.seconds, |at| self.seconds - at);
             assert!(age.time.as_secs().max(age.heights) <= most, "{block:?} has aged too fast");
         }
+        let was_noted = |it: Course| self.told.contains(&it.slot) && it == course(it.slot);
+        assert!(store.course().is_none_or(was_noted), "the told slots read back as others");
         assert!(!self.signed.iter().any(|&slot| signs(store, slot, OTHER)), "it signs twice");
     }
 
@@ -241,6 +251,43 @@ impl Promises {
             let intact = (slot, swell_store::Kept::Intact(vec![slot as u8; 100]));
             assert!(sets.contains(&intact), "the set of slot {slot} is lost");
         }
+    }
+}
+
+fn course(slot: Slot) -> Course {
+    let jump = |from| Jump { age: Duration::from_millis(slot), from, kept: from / 2..=slot };
+    Course { slot, unmarked: 3, jumps: (0..slot % 3).map(jump).collect() }
+}
+
+#[test]
+fn a_slot_that_has_gone_back_outlasts_a_power_cut_once_any_write_of_it_has_succeeded() {
+    for (first, count) in (0..6).flat_map(|first| [(first, 1), (first, 4)]) {
+        let _case = Case(format!("{count} calls from call {first}"));
+        let below = MemoryDisk::default();
+        let store = open(&below);
+        store.note_course(course(1001));
+        store.write_course();
+        drop(store);
+        let disk = Failing::over(&below);
+        let store = open(&disk);
+        assert_eq!(store.course(), Some(course(1001)));
+        disk.fail(ANY, "slots", first..first + count);
+        store.note_course(course(5));
+        (0..5).for_each(|_| store.write_course());
+        drop(store);
+        assert_eq!(open(&below).course(), Some(course(5)));
+    }
+}
+
+#[test]
+fn the_told_slots_mend_their_bad_sector() {
+    let disk = Failing::over(&MemoryDisk::default());
+    let store = open(&disk);
+    for (slot, bad_page) in [(1, Some(("slots", 0))), (2, None)] {
+        store.note_course(course(slot));
+        store.write_course();
+        assert_eq!(store.course(), Some(course(slot)));
+        disk.1.lock().unwrap().bad_page = bad_page;
     }
 }
 

@@ -187,7 +187,13 @@ impl Model {
             self.node().advance_slot(self.believed()).await.unwrap();
         }
         self.is_told = true;
+        self.on_heard();
         self.node().status().await.unwrap();
+    }
+
+    /// A jump is undone only once the node has heard the right slot.
+    fn on_heard(&mut self) {
+        self.ahead_since_ms.take_if(|_| self.error == 0);
     }
 
     async fn advance(&mut self) {
@@ -203,7 +209,7 @@ impl Model {
     }
 
     fn set_error(&mut self, error: i64) {
-        self.ahead_since_ms = self.ahead_since_ms.or(Some(self.now_ms)).filter(|_| error > 0);
+        self.ahead_since_ms = self.ahead_since_ms.or((error > 0).then_some(self.now_ms));
         self.error = error;
         self.clock.set_skew_ms(if self.slots == Slots::Clock { error * SLOT_MS as i64 } else { 0 });
     }
@@ -244,7 +250,8 @@ impl Model {
         } else if self.rng.random_bool(0.6) {
             self.draw_error(true);
         }
-        let unread = [".custody", "0.custody", "1.custody", ".epoch", "0.epoch", "5.epoch", "ages"]
+        // The last is for the ages, the rates and the told slots.
+        let unread = [".custody", "0.custody", "1.custody", ".epoch", "0.epoch", "5.epoch", "s"]
             .choose(&mut self.rng);
         let unread = unread.copied().filter(|_| self.rng.random_bool(self.unread_odds));
         *self.unread.lock().unwrap() = unread;
@@ -267,6 +274,9 @@ impl Model {
         self.events = Some(self.node().events());
         (self.is_told, self.given) = (false, self.confirmed);
         self.saving.clear();
+        if is_given {
+            self.on_heard();
+        }
         if tells {
             self.tell().await;
         }
@@ -291,13 +301,6 @@ impl Model {
     }
 
     async fn publish(&mut self) {
-        // A restart undoes a told jump only while few such blocks lie beyond a gap.
-        if self.error > 0 && self.slots != Slots::Clock {
-            let mut far = self.signed.range(FAR as Slot..).map(|(&slot, _)| slot);
-            if self.error < FAR || far.next().is_some_and(|it| self.believed() > it + RETAINED) {
-                return;
-            }
-        }
         self.tell().await;
         let (slot, block) = (self.believed() + self.rng.random_range(0..2), self.draw_block());
         let waits = self.rng.random_bool(0.7) && !self.is_failing;
@@ -401,7 +404,12 @@ impl Model {
             }
         }
         let status = self.node().status().await.unwrap();
-        let is_sure = status.store.fault.is_none_or(|fault| fault.contains("was lost"));
+        if self.error == 0 && self.is_told && self.slots != Slots::Clock {
+            let slot = status.swarm.slot;
+            self.require(slot == self.slot, || format!("it stays in slot {slot}"));
+        }
+        let is_gone = |fault: String| fault.contains("was lost") || fault.contains("were deleted");
+        let is_sure = status.store.fault.is_none_or(is_gone);
         if self.error == 0 && self.is_told && is_sure {
             let due = self.sets[..self.confirmed].iter().rfind(|&&first| first <= self.slot);
             let (due, used) = (*due.unwrap(), status.swarm.epoch);

@@ -2,82 +2,151 @@
 //!
 //! A chain that tells the slots is taken at its word: what a jump passes is expired at once, unless it
 //! has a lease left. But one wrong call must not destroy it. So its files stay for a retention's time,
-//! and a restart in the right slot finds them again.
+//! and a restart in the right slot finds them again. That is running time, which the disk adds up across
+//! restarts. Until it is over, a start heeds any slot from the one before the jump.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swell_protocol::{Calendar, Slot, Time};
+use swell_store::{Course, Jump, Store};
 
 /// A step of more than this part of the retention is a jump. Shorter ones are views that a chain skips.
 const JUMP_PART: u64 = 4;
-/// Jumps within this part of the retention's time are noted as one, so that there are few.
+/// Jumps within this part of the retention's time are noted as one if they keep the same slots, or there
+/// are already so many. Their record then fits a page.
 const WINDOW_PART: u32 = 8;
+const MAX_IN_WINDOW: usize = 8;
+
+const NO_SLOTS: RangeInclusive<Slot> = RangeInclusive::new(Slot::MAX, 0);
 
 pub struct Jumps {
     calendar: Calendar,
     /// It is zero with a clock, where a lease outlasts its block's slot.
     span: Duration,
-    /// The last slot that may have had a block on the disk at the start. The first slot is a guess, and may be earlier.
-    pub last_found: Slot,
-    /// When the chain jumped, and the slots that it had retained or then passed.
-    jumps: VecDeque<(Time, RangeInclusive<Slot>)>,
+    /// Each of its jumps keeps the slots that the chain had retained or then passed.
+    course: Course,
+    /// The slot of the newest block, if the chain's first word was an earlier one.
+    left: Slot,
+    /// When the jumps' ages were last brought up to date. They grow only once the chain has spoken.
+    counted_at: Option<Time>,
 }
 
 impl Jumps {
     pub fn new(calendar: Calendar, span: Duration) -> Self {
-        Self { calendar, span, last_found: 0, jumps: VecDeque::new() }
+        Self { calendar, span, course: Course::default(), left: 0, counted_at: None }
     }
 
-    /// The slot that a start can go by, given those of the signed blocks on the disk, newest first. Blocks are
-    /// signed for false slots too, so it is the last before any jump that a restart may yet have to undo.
-    /// Only two retentions are looked through, or a node that keeps restarting would delete nothing.
-    /// A jump counts for one slot of those, since it has no blocks to keep.
-    pub fn last_sure(calendar: Calendar, mut slots: impl Iterator<Item = Slot>) -> Slot {
-        let (longest, mut left) = (calendar.retained() / JUMP_PART, 2 * calendar.retained());
-        let mut later = slots.next().unwrap_or(0);
-        let mut sure = later;
-        for slot in slots {
-            let step = calendar.distance(slot, std::mem::replace(&mut later, slot));
-            let (counted, before) = if step > longest { (1, slot) } else { (step, sure) };
-            let Some(rest) = left.checked_sub(counted) else { break };
-            (left, sure) = (rest, before);
+    /// Goes on from what the disk has, where the last signed block is of slot `last`. Without a record, the
+    /// chain may have jumped there from any slot.
+    pub fn resume(&mut self, store: &Store, last: Slot) -> &Course {
+        let unknown = || {
+            let kept = if store.was_used() { 0..=last } else { NO_SLOTS };
+            // An earlier build deleted sets without a mark, but none that followed its slot.
+            let reached = last.max(store.guard().last_slot().unwrap_or(0));
+            let first_set = store.epochs().first().ok().flatten();
+            let unmarked = first_set.filter(|&slot| slot <= reached).unwrap_or(0);
+            Course {
+                slot: last,
+                unmarked,
+                jumps: vec![Jump { age: Duration::ZERO, from: 0, kept }],
+            }
+        };
+        if !self.span.is_zero() {
+            self.course = store.course().unwrap_or_else(unknown);
         }
-        sure
+        &self.course
     }
 
-    pub fn on_step(&mut self, now: Time, from: Slot, to: Slot) {
-        if self.calendar.distance(from, to.max(from)) <= self.calendar.retained() / JUMP_PART {
+    /// What the next process needs. With a clock it needs nothing.
+    pub fn course(&mut self, now: Time) -> Option<Course> {
+        self.count(now);
+        (!self.span.is_zero()).then(|| self.course.clone())
+    }
+
+    /// Whether the record changes as time passes.
+    pub fn are_aging(&self) -> bool {
+        self.counted_at.is_some() && !self.course.jumps.is_empty()
+    }
+
+    /// The earliest slot that the chain may be in, if its newest block is of this one. That may have come early.
+    pub fn earliest(&self, newest: Slot) -> Slot {
+        let first = self.course.jumps.iter().map(|jump| jump.from).fold(newest, Slot::min);
+        *self.calendar.live(first).start()
+    }
+
+    pub fn is_jump(&self, from: Slot, to: Slot) -> bool {
+        self.calendar.distance(from, to.max(from)) > self.calendar.retained() / JUMP_PART
+    }
+
+    /// The chain has named the slot `to`, which may be the same.
+    pub fn on_step(&mut self, now: Time, mut from: Slot, to: Slot) {
+        self.count(now);
+        (self.course.slot, self.counted_at) = (to, Some(now));
+        let (calendar, left) = (self.calendar, self.left);
+        // A slot that undoes a jump may be false as well, and is a step from where that began.
+        if to < *calendar.live(from).start() {
+            self.left = from;
+            let undone = self.course.jumps.iter().filter(|jump| to <= *jump.kept.end());
+            from = undone.map(|jump| jump.from).fold(from, Slot::min);
+        }
+        if !self.is_jump(from, to) {
             return;
         }
-        // Slots between the two may have blocks as well: `from` is a guess if the disk was unread at the start.
-        let passed = self.calendar.oldest(to).saturating_sub(1).max(self.last_found.min(to));
-        let (first, last) =
-            (self.calendar.oldest(from), passed.max(*self.calendar.live(from).end()));
-        match self.jumps.back_mut() {
-            Some((at, slots)) if now - *at < self.span / WINDOW_PART => {
-                *slots = first.min(*slots.start())..=last.max(*slots.end())
-            }
-            _ => self.jumps.push_back((now, first..=last)),
+        // A node that is ahead still takes the blocks of the slots between the two, as old ones.
+        let last = (calendar.before(to, 0) - 1).max(*calendar.live(from).end());
+        let (near, far) = (calendar.after(from, calendar.retained()), left.min(to));
+        if near < calendar.oldest(far) {
+            // Either the slot that it went back to was right, or the one that it left. To keep all between
+            // would have a node delete nothing whose chain names the same old slot at every start.
+            self.keep(from, calendar.oldest(from)..=near);
+            self.keep(far, calendar.oldest(far)..=last);
+        } else {
+            self.keep(from, calendar.oldest(from)..=last);
         }
     }
 
-    /// Keeps every validator set, as after a jump that may have come from any slot.
-    pub fn keep_sets(&mut self, now: Time) {
-        self.jumps.push_back((now, 0..=0));
+    fn keep(&mut self, from: Slot, kept: RangeInclusive<Slot>) {
+        let (first, last) = (*kept.start(), *kept.end());
+        let apart =
+            |jump: &Jump| first.max(*jump.kept.start()).saturating_sub(last.min(*jump.kept.end()));
+        let jumps = &mut self.course.jumps;
+        let young = Vec::from_iter(jumps.iter_mut().filter(|it| it.age < self.span / WINDOW_PART));
+        let is_full = young.len() >= MAX_IN_WINDOW;
+        match young.into_iter().min_by_key(|jump| apart(jump)) {
+            Some(jump) if is_full || apart(jump) == 0 => {
+                jump.from = from.min(jump.from);
+                jump.kept = first.min(*jump.kept.start())..=last.max(*jump.kept.end());
+            }
+            _ => jumps.push(Jump { age: Duration::ZERO, from, kept }),
+        }
+    }
+
+    /// The jumps that have passed only slots before this one keep nothing any longer.
+    pub fn release_before(&mut self, first: Slot) {
+        let idle = self.course.jumps.iter_mut().filter(|jump| *jump.kept.end() < first);
+        idle.for_each(|jump| jump.kept = NO_SLOTS);
     }
 
     /// No file that has one of these slots may be deleted now. Later ones go as usual, or one jump
     /// would keep all that a fast chain saves after it.
     pub fn kept(&mut self, now: Time) -> Vec<RangeInclusive<Slot>> {
-        self.jumps.retain(|&(at, _)| now - at < self.span + self.span / WINDOW_PART);
-        self.jumps.iter().map(|(_, slots)| slots.clone()).collect()
+        self.count(now);
+        let kept = self.course.jumps.iter().map(|jump| jump.kept.clone());
+        kept.filter(|slots| !slots.is_empty()).collect()
     }
 
     /// The first of those slots.
     pub fn first_kept(&mut self, now: Time) -> Option<Slot> {
         self.kept(now).iter().map(|slots| *slots.start()).min()
+    }
+
+    fn count(&mut self, now: Time) {
+        if let Some(at) = &mut self.counted_at {
+            let more = now - std::mem::replace(at, now);
+            self.course.jumps.iter_mut().for_each(|jump| jump.age += more);
+        }
+        self.course.jumps.retain(|jump| jump.age < self.span + self.span / WINDOW_PART);
     }
 }
 
@@ -98,7 +167,21 @@ mod tests {
             jumps.on_step(at(seconds), from, from + 1000);
         }
         let kept = [670, 680, 1100, 1180].map(|seconds| jumps.kept(at(seconds)));
-        let (early, late) = (896..=2895, 2896..=3895);
+        let (early, late) = (896..=2999, 2896..=3999);
         assert_eq!(kept, [vec![early, late.clone()], vec![late.clone()], vec![late], vec![]]);
+    }
+
+    #[test]
+    fn the_record_of_endless_jumps_fits_a_page() {
+        let config = Config::new(ChainId::named("test"), SecretKey::from_bytes([1; 32]), [0; 32]);
+        let mut jumps = Jumps::new(config.calendar(), Duration::from_secs(600));
+        for second in 0..2000 {
+            let (now, from) = (Time::default() + Duration::from_secs(second), second * 1000);
+            jumps.on_step(now, from, from + 100);
+            let kept = jumps.kept(now);
+            assert!(kept.len() <= 80);
+            let is_kept = |slot| kept.iter().any(|slots| slots.contains(&slot));
+            assert!((second.saturating_sub(600)..=second).all(|then| is_kept(then * 1000)));
+        }
     }
 }

@@ -68,7 +68,19 @@ impl KeptSets {
     /// Takes what a later reading has found.
     pub fn update(&mut self, later: Self) {
         self.waiting = later.waiting;
-        self.deleted = later.deleted.or(self.deleted);
+        later.deleted.into_iter().for_each(|slots| self.add_deleted(slots));
+    }
+
+    /// Takes it that any set between the builder's last and the one of `slot` may have been deleted.
+    pub fn doubt_before(&mut self, slot: Slot) {
+        if slot.saturating_sub(self.after) > 1 {
+            self.add_deleted([self.after + 1, slot - 1]);
+        }
+    }
+
+    fn add_deleted(&mut self, [first, last]: [Slot; 2]) {
+        let [least, most] = self.deleted.unwrap_or([first, last]);
+        self.deleted = Some([first.min(least), last.max(most)]);
     }
 
     /// The sets that can now follow the one at `newest`, when slots before `oldest` have expired. If

@@ -94,6 +94,7 @@ impl Driver {
     pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
         let mut last_traffic = self.now.real;
         let mut log = Log::default();
+        self.note_course();
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
             let datagrams = self.datagrams();
@@ -107,7 +108,9 @@ impl Driver {
                 self.sleep(&inbox, flowing);
             }
         }
-        self.transport.close_all(self.clock.now());
+        self.now = self.clock.now();
+        self.note_course();
+        self.transport.close_all(self.now);
         let mut store = self.workers.store().clone();
         let refusal = self.refusal.take();
         drop((inbox, self));
@@ -177,7 +180,7 @@ impl Driver {
 
     /// Takes into use the sets from the disk that nothing holds back any longer.
     fn use_kept_sets(&mut self, giving: Option<Slot>) {
-        let oldest = self.swarm().calendar().oldest(self.swarm().slot());
+        let oldest = self.swarm().calendar().oldest(self.reached());
         for set in self.kept.take(self.addresses.newest(), oldest, giving) {
             tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
             if let Ok(Some(epoch)) = self.addresses.push(set) {
@@ -194,6 +197,9 @@ impl Driver {
         }
         self.report_losses();
         self.retry_reads();
+        if self.jumps.are_aging() {
+            self.note_course();
+        }
         self.addresses.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {
@@ -203,6 +209,18 @@ impl Driver {
         }
         self.next_chores = self.now.real + pause;
         self.prepare();
+    }
+
+    /// Has the disk note the told slot and the jumps.
+    fn note_course(&mut self) {
+        if let Some(course) = self.jumps.course(self.now.time) {
+            self.workers.note_course(course);
+        }
+    }
+
+    /// The slot that the chain is known to have reached.
+    fn reached(&self) -> Slot {
+        if self.timetable.is_some() { self.swarm().slot() } else { self.chain_slot }
     }
 
     /// Unlike a chain, a clock can go back. A node that stayed ahead would take every block for stale.
@@ -350,7 +368,12 @@ impl Driver {
     /// Takes the chain's word, even if that puts right a slot that was guessed at the start.
     pub fn advance_slot(&mut self, slot: Slot) {
         if slot >= self.chain_slot {
+            let is_news = slot > self.chain_slot || !self.is_slot_told;
             (self.chain_slot, self.is_slot_told) = (slot, true);
+            if is_news {
+                self.jumps.on_step(self.now.time, self.swarm().slot(), slot);
+                self.note_course();
+            }
             self.begin_slot(slot);
         }
     }
@@ -368,7 +391,6 @@ impl Driver {
             if is_new_height && self.outliving.on_height(self.now.time) {
                 self.workers.store().outlive_unread();
             }
-            self.jumps.on_step(self.now.time, self.swarm().slot(), slot);
             self.handle(Input::Slot(slot));
             self.workers.inspect();
         }
@@ -514,8 +536,7 @@ impl Driver {
 
     /// After a restart the slot is a guess until the chain speaks, and no block expires by a guess.
     pub fn absence(&self, root: Root, slot: Option<Slot>) -> Absence {
-        let reached = if self.timetable.is_some() { self.swarm().slot() } else { self.chain_slot };
-        self.swarm().absence(root, slot, reached)
+        self.swarm().absence(root, slot, self.reached())
     }
 
     /// Adds a client that waits for the verdict on `root`.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use swell_codec::{Commitment, Layout, Pieces};
 use swell_protocol::{
     Age, Aside, BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
 };
-use swell_store::Store;
+use swell_store::{Course, Store};
 
 use super::inbox::Mailer;
 use super::{KeptSets, Terms};
@@ -154,6 +154,7 @@ pub struct Workers {
     /// Made when the disk first refuses something. It may wait long for a bad sector, and holds up nobody.
     retrier: Option<Crew>,
     retried_at: Option<Instant>,
+    is_course_queued: Arc<AtomicBool>,
     /// The block that the chain is handing over. The protocol hears of it only after its save.
     pub supplying: Option<BlockId>,
     pub dropped: QueueDrops,
@@ -173,6 +174,7 @@ impl Workers {
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
             retrier: None,
             retried_at: None,
+            is_course_queued: Arc::default(),
             supplying: None,
             dropped: QueueDrops::default(),
         })
@@ -278,6 +280,23 @@ impl Workers {
         self.store.set_aside(headers);
         let store = self.store.clone();
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.sync_aside()));
+    }
+
+    /// It takes one place in the queue at most. If there is none, the next call makes up for this one.
+    pub fn note_course(&mut self, course: Course) {
+        self.store.note_course(course);
+        if self.is_course_queued.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        let (store, is_queued) = (self.store.clone(), self.is_course_queued.clone());
+        let write = move || {
+            is_queued.store(false, Ordering::SeqCst);
+            store.write_course();
+        };
+        if !self.custody.spawn(write) {
+            self.is_course_queued.store(false, Ordering::SeqCst);
+            self.dropped.custody += 1;
+        }
     }
 
     /// If the queue is full, the next process starts from older rates, and soon corrects them.

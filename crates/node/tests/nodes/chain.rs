@@ -245,8 +245,7 @@ async fn a_restart_undoes_a_jump_though_blocks_were_signed_for_the_false_slots()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the jump stands")]
-async fn known_issue_n_custody15_blocks_of_two_retentions_of_false_slots_make_a_jump_final() {
+async fn a_restart_undoes_a_jump_though_the_false_slots_span_two_retentions() {
     let slots = Vec::from_iter((1_000_000..1_000_240).step_by(20).chain([141]));
     assert!(outlasts(&Vec::from_iter(slots.chunks(1))).await, "the jump stands");
 }
@@ -288,9 +287,7 @@ async fn a_start_that_is_given_the_slot_undoes_a_jump_though_the_only_block_is_o
 }
 
 #[tokio::test]
-#[should_panic(expected = "the jump stands")]
-async fn known_issue_n_custody32_a_told_slot_undoes_no_jump_if_the_only_block_is_of_the_false_slot()
-{
+async fn a_told_slot_undoes_a_jump_though_the_only_block_is_of_the_false_slot() {
     let cluster = with_a_lone_false_block().await;
     let node = cluster.builder(0).start().unwrap();
     node.advance_slot(141).await.unwrap();
@@ -299,19 +296,181 @@ async fn known_issue_n_custody32_a_told_slot_undoes_no_jump_if_the_only_block_is
 
 #[tokio::test]
 async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
-    let cluster = Cluster::new(1);
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let start = || {
+        let builder = cluster.builder(0).retained_slots(100).slot_duration(Duration::from_secs(60));
+        builder.clock(clock.clone()).start().unwrap()
+    };
+    let has = |number: u64| cluster.data_dir(0).join(format!("{number:012}.custody")).exists();
     for slot in [0].into_iter().chain((1000..1260).step_by(20)) {
-        let node = cluster.builder(0).retained_slots(100).start().unwrap();
+        let node = start();
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
         eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        // The files stay for a retention's time and an eighth, and each process sees a tenth.
+        clock.skip_ms(600_000);
         node.shutdown().await;
+        assert!(slot == 1220 || has(0) == (slot < 1220), "in slot {slot}");
+        assert_eq!(has(1), (1000..=1100).contains(&slot), "in slot {slot}");
     }
-    assert!(!cluster.data_dir(0).join("000000000000.custody").exists());
+    // The jump stands by now.
+    let node = start();
+    node.advance_slot(1).await.unwrap();
+    assert_eq!(node.status().await.unwrap().swarm.slot, 1240);
 }
 
 #[tokio::test]
-async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
+async fn a_start_with_a_first_set_far_ahead_is_a_jump() {
+    let cluster = Cluster::new(1);
+    let start = |first_slot| {
+        let set = Cluster::set(first_slot, &cluster.validators);
+        cluster.builder_in(0, set).retained_slots(100).start().unwrap()
+    };
+    let node = start(0);
+    let root = node.publish(0, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    let node = start(1_000_000);
+    node.advance_slot(1_000_001).await.unwrap();
+    node.shutdown().await;
+    assert!(!start(0).custody(root).unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_chain_that_names_an_old_slot_at_every_start_does_not_keep_every_file() {
+    for is_given in [false, true] {
+        let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+        for slot in (1000..2000).step_by(25) {
+            let builder = cluster.builder(0).retained_slots(100).clock(clock.clone());
+            let node = if is_given { builder.slot(0) } else { builder }.start().unwrap();
+            for slot in [0, slot] {
+                node.advance_slot(slot).await.unwrap();
+            }
+            let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            clock.skip_ms(25 * 6000);
+            node.shutdown().await;
+        }
+        let files = std::fs::read_dir(cluster.data_dir(0)).unwrap();
+        let is_segment = |name: &str| name.ends_with(".custody");
+        let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+        let segments = names.filter(|name| is_segment(name)).count();
+        assert!(segments <= 12, "{segments} segments, for 4 blocks in a retention");
+    }
+}
+
+#[tokio::test]
+async fn a_restart_undoes_a_jump_that_the_true_slots_have_nearly_caught_up_with() {
+    assert!(outlasts(&[&[170], &[141, 160], &[161]]).await);
+    // The same when that jump is long past, and the false block is still ahead.
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let start = || cluster.builder(0).retained_slots(100).clock(clock.clone()).start().unwrap();
+    for slots in [&[140, 170][..], &[141, 160], &[161]] {
+        let node = start();
+        for &slot in slots {
+            node.advance_slot(slot).await.unwrap();
+            let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            clock.skip_ms(if slot == 141 { 3_600_000 } else { 0 });
+        }
+        node.shutdown().await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_begins_in_a_false_slot_drops_nothing_however_long_it_waits_to_be_told() {
+    for record in ["intact", "lost", "damaged"] {
+        let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+        let start = || cluster.builder(0).retained_slots(100).clock(clock.clone()).start().unwrap();
+        let (node, mut blocks) = (start(), Vec::new());
+        for first_slot in [20, 150] {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        for slot in [140, 1_000_000] {
+            node.advance_slot(slot).await.unwrap();
+            let bytes = block(blocks.len() as u8, 1000);
+            let root = node.publish(slot, bytes.clone()).await.unwrap().root();
+            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            blocks.push((root, bytes));
+        }
+        node.shutdown().await;
+        match (record, cluster.data_dir(0).join("slots")) {
+            ("lost", path) => std::fs::remove_file(path).unwrap(),
+            ("damaged", path) => std::fs::write(path, [7; 100]).unwrap(),
+            _ => {}
+        }
+        let (root, bytes) = &blocks[0];
+        for first_slot in [160, 170] {
+            let node = start();
+            clock.skip_ms(3_600_000);
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+            assert_eq!(node.status().await.unwrap().swarm.slot, 1_000_000);
+            assert_keeps(&node, *root, bytes).await;
+            node.shutdown().await;
+        }
+        let node = start();
+        node.advance_slot(140).await.unwrap();
+        let swarm = node.status().await.unwrap().swarm;
+        assert_eq!((swarm.slot, swarm.epoch), (140, 20));
+        assert_keeps(&node, *root, bytes).await;
+        assert!(node.publish(140, block(9, 1000)).await.is_err(), "it signs twice");
+        node.publish(141, block(9, 1000)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_restarts_after_a_false_jump_takes_part_again_once_it_is_told() {
+    let cluster = Cluster::new(4);
+    let start = |index| cluster.builder_in(index, told(&cluster)).retained_slots(100);
+    let mut nodes = Vec::from_iter((0..4).map(|index| start(index).start().unwrap()));
+    ready(&nodes).await;
+    let mut blocks = Vec::new();
+    for (slot, proposer) in [(10, 0), (1_000_000, 1), (20, 2), (21, 1)] {
+        if slot == 20 {
+            for node in nodes.drain(..) {
+                node.shutdown().await;
+            }
+            nodes.extend((0..4).map(|index| start(index).start().unwrap()));
+            ready(&nodes).await;
+        }
+        begin(&nodes, slot, proposer).await;
+        ready(&nodes).await;
+        let bytes = block(blocks.len() as u8, 100_000);
+        let publication = nodes[proposer].publish(slot, bytes.clone()).await.unwrap();
+        let root = publication.root();
+        publication.dispersed(PATIENCE).await.unwrap();
+        assert_everywhere(&nodes, root, &bytes).await;
+        for node in &nodes {
+            eventually(async || node.custody(root).is_ok_and(|it| !it.is_empty())).await;
+        }
+        blocks.push((root, bytes));
+    }
+    assert_everywhere(&nodes, blocks[0].0, &blocks[0].1).await;
+}
+
+#[tokio::test]
+async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jump() {
+    let cluster = Cluster::new(2);
+    let start = |index| cluster.builder_in(index, told(&cluster)).retained_slots(100).slot(140);
+    let nodes = [0, 1].map(|index| start(index).start().unwrap());
+    ready(&nodes).await;
+    begin(&nodes, 145, 0).await;
+    nodes[1].advance_slot(230).await.unwrap();
+    let bytes = block(1, 1000);
+    let root = nodes[0].publish(145, bytes.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &bytes).await;
+    eventually(async || nodes[1].custody(root).is_ok_and(|it| !it.is_empty())).await;
+    for slot in [245, 260] {
+        nodes[1].advance_slot(slot).await.unwrap();
+    }
+    for node in nodes {
+        node.shutdown().await;
+    }
+    assert_keeps(&start(1).slot(175).start().unwrap(), root, &bytes).await;
+}
+
+/// A stopped node that has been given 600 sets in 50 runs, from slot 1,000 on.
+async fn with_many_sets() -> Cluster {
     let cluster = Cluster::new(1);
     for slot in (1000..2000).step_by(20) {
         let node = cluster.builder(0).retained_slots(100).start().unwrap();
@@ -323,8 +482,23 @@ async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
         eventually(async || !node.custody(root).unwrap().is_empty()).await;
         node.shutdown().await;
     }
+    cluster
+}
+
+#[tokio::test]
+async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
+    let cluster = with_many_sets().await;
     let files = std::fs::read_dir(cluster.data_dir(0)).unwrap().count();
     assert!(files < 600, "{files} files, for 600 sets");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a set is gone")]
+async fn known_issue_n_custody33_a_restart_that_undoes_a_first_jump_lacks_some_of_512_sets() {
+    let cluster = with_many_sets().await;
+    let node = cluster.builder(0).retained_slots(100).slot(900).start().unwrap();
+    node.advance_slot(1005).await.unwrap();
+    assert_eq!(node.status().await.unwrap().swarm.epoch, 1005, "a set is gone");
 }
 
 #[tokio::test]
@@ -412,19 +586,40 @@ async fn deleted_sets_leave_one_mark_and_cost_a_restart_no_fault_and_no_turn() {
     node.publish(1301, block(2, 1000)).await.unwrap();
 }
 
+/// Leaves the directory of [`with_deleted_sets`] as an earlier build would have.
+fn as_of_an_earlier_build(cluster: &Cluster) {
+    for name in ["1005-1025.deleted", "slots"] {
+        std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn sets_that_an_earlier_build_may_have_deleted_are_a_gap_if_it_has_a_later_block() {
+    let cluster = with_deleted_sets().await;
+    let node = cluster.builder(0).retained_slots(100).slot(1300).start().unwrap();
+    node.publish(1300, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    as_of_an_earlier_build(&cluster);
+    for (slot, signs) in [(1010, false), (1099, false), (1100, true)] {
+        let node = cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
+        node.advance_slot(slot).await.unwrap();
+        assert_eq!(node.publish(slot, block(2, 1000)).await.is_ok(), signs, "in {slot}");
+        node.shutdown().await;
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "it signs by the wrong set")]
 async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap() {
     let cluster = with_deleted_sets().await;
-    std::fs::remove_file(cluster.data_dir(0).join("1005-1025.deleted")).unwrap();
+    as_of_an_earlier_build(&cluster);
     let node = cluster.builder(0).retained_slots(100).slot(1010).start().unwrap();
     node.advance_slot(1010).await.unwrap();
     assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
 }
 
 #[tokio::test]
-#[should_panic(expected = "it begins before the gap")]
-async fn known_issue_n_custody35_a_restart_after_a_true_gap_begins_at_its_newest_block() {
+async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
     for slot in [20, 100] {

@@ -133,6 +133,7 @@ pub(crate) struct Retention {
     /// The time that is promised, whatever the slots do.
     promised: Option<Duration>,
     started_at: Time,
+    earliest_slot: Slot,
     recent: Recent,
     slot_duration: Duration,
     /// The least time that a height counts for. The retained heights then last for the promised time,
@@ -162,6 +163,7 @@ impl Retention {
             span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * slots)),
             promised: config.retained_for(),
             started_at: now,
+            earliest_slot: config.earliest_slot.unwrap_or(Slot::MAX),
             recent: Recent([(now, slot)].into()),
             slot_duration: config.slot_duration,
             pace: config.slot_duration.max(config.retained_for().unwrap_or_default() / retained),
@@ -304,9 +306,11 @@ impl Retention {
     /// Deletes from the catalog what has expired and has no lease left.
     pub fn delete(&mut self, now: Time, members: &Membership, catalog: &mut Catalog) -> Deletion {
         let (slot, calendar) = (members.slot(), members.calendar());
-        // Until a chain has told the slot, it is that of the newest block, which may have come early.
+        // Until a chain has told the slot, it is that of the newest block, which may have come early,
+        // or be of a false slot.
         let is_guess = self.readings.is_none() && members.time_into_slot(now).is_none();
-        let before = calendar.oldest(if is_guess { *members.live_slots().start() } else { slot });
+        let earliest = self.earliest_slot.min(*members.live_slots().start());
+        let before = calendar.oldest(if is_guess { earliest } else { slot });
         let is_due = now >= self.pass.next_at || before < self.pass.before;
         let discarded = if is_due { self.stranded(now, members, catalog) } else { Vec::new() };
         let mut aliases = catalog.forget(discarded.iter().copied());

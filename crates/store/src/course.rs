@@ -1,0 +1,88 @@
+//! The slots that a chain has told: the last of them, and the jumps that a restart may yet undo.
+//!
+//! The file is one frame, overwritten in place. A node that cannot read it doubts every slot, and an old
+//! copy has younger jumps and an earlier slot, from which the next is a jump again. So it need not be on
+//! the disk before anything else. Only a slot that has gone back is synced, since an old copy has a later one.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use swell_protocol::Slot;
+
+use crate::disk::{Disk, PAGE_BYTES};
+use crate::frame::Seal;
+use crate::locked;
+
+const NAME: &str = "slots";
+
+/// What a node has been told of the slots.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Course {
+    /// The last slot that was told.
+    pub slot: Slot,
+    /// Validator sets before this slot may have been deleted without a mark, before this was first written.
+    pub unmarked: Slot,
+    /// Oldest first.
+    pub jumps: Vec<Jump>,
+}
+
+/// A long step of the slot, which may have been a mistake.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Jump {
+    /// The node's running time since.
+    pub age: Duration,
+    /// The slot before it.
+    pub from: Slot,
+    /// The slots whose files stay. There may be none.
+    pub kept: RangeInclusive<Slot>,
+}
+
+#[derive(Default)]
+pub(crate) struct CourseFile {
+    /// What is to be written. This lock is never held across I/O.
+    due: Mutex<Option<Course>>,
+    /// The last slot that the disk may have, as far as that is known.
+    last: Mutex<Slot>,
+}
+
+impl CourseFile {
+    pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Option<Course> {
+        let payload = seal.read(&*disk.open(NAME).ok()?, NAME, 0).ok()??;
+        let (head, jumps) = payload.as_chunks().0.split_first_chunk()?;
+        let [slot, unmarked] = head.map(u64::from_le_bytes);
+        let jump = |words: &[[u8; 8]; 4]| {
+            let [ms, from, first, last] = words.map(u64::from_le_bytes);
+            Jump { age: Duration::from_millis(ms), from, kept: first..=last }
+        };
+        let jumps = jumps.as_chunks().0.iter().map(jump).collect();
+        let mut last = locked(&self.last);
+        *last = slot.max(*last);
+        Some(Course { slot, unmarked, jumps })
+    }
+
+    pub fn set(&self, course: Course) {
+        *locked(&self.due) = Some(course);
+    }
+
+    /// What fails is left for the next call.
+    pub fn flush(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+        let mut last = locked(&self.last);
+        let Some(course) = locked(&self.due).take() else { return Ok(()) };
+        let jumps = course.jumps.iter().flat_map(|Jump { age, from, kept }| {
+            [age.as_millis() as u64, *from, *kept.start(), *kept.end()]
+        });
+        let words = [course.slot, course.unmarked].into_iter().chain(jumps);
+        let payload = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        // Only a whole page mends a bad sector.
+        let mut page = seal.frame(NAME, 0, &payload);
+        page.resize(page.len().next_multiple_of(PAGE_BYTES), 0);
+        let written = disk.create(NAME).and_then(|file| {
+            file.write_at(0, &page)?;
+            if course.slot < *last { file.sync() } else { Ok(()) }
+        });
+        *last = if written.is_ok() { course.slot } else { course.slot.max(*last) };
+        written.inspect_err(|_| _ = locked(&self.due).get_or_insert(course))
+    }
+}
