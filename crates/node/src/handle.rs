@@ -498,8 +498,11 @@ impl Node {
         index: u32,
     ) -> Result<Option<(Commitment, Chunk)>, Error> {
         let read = move |store: &Store| {
+            // Its batch may leave the index during the read, to be scanned again.
+            let before = store.header(root);
             let chunk = store.chunk(root, index).map_err(Error::ReadFailed)?;
-            Ok(store.header(root).map(|header| header.commitment).zip(chunk))
+            let header = before.or_else(|| store.header(root)).ok_or(Error::Unreadable);
+            chunk.map(|chunk| Ok((header?.commitment, chunk))).transpose()
         };
         let reading = async { self.on_disk(&permit(&self.0.jobs.reading).await, read).await? };
         let chunk = tokio::time::timeout(READ_PATIENCE, reading).await;

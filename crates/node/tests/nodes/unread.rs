@@ -55,6 +55,7 @@ impl File for Refusing<Box<dyn File>> {
         self.0.bytes()
     }
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.meet();
         self.allow("read")?;
         // Manifests are shorter than this.
         self.allow(if buffer.len() > 300 { "read chunks" } else { "" })?;
@@ -67,7 +68,23 @@ impl File for Refusing<Box<dyn File>> {
         self.0.truncate(bytes)
     }
     fn sync(&self) -> io::Result<()> {
+        self.allow("sync until a read")?;
         self.allow("sync").and_then(|()| self.0.sync())
+    }
+}
+
+impl<T> Refusing<T> {
+    /// Has a read wait until a retry has synced its file, and begun to scan it. That then waits in turn.
+    fn meet(&self) {
+        let is_retry = std::thread::current().name() == Some("swell-retrier");
+        let steps = ["sync until a read", "until a scan", "until the end"];
+        let [from, to] = [steps[usize::from(is_retry)], steps[usize::from(is_retry) + 1]];
+        if self.allow(from).is_err() {
+            *self.2.lock().unwrap() = Some((to, ".custody"));
+            while self.allow(to).is_err() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
     }
 }
 
@@ -125,6 +142,19 @@ async fn custody_that_is_unread_at_the_start_is_never_missing_and_is_served_once
         assert!(outcome == Outcome::Available(bytes), "{refused:?}");
         eventually(async || fault(&holder).await.is_none()).await;
     }
+}
+
+#[tokio::test]
+async fn a_chunk_that_is_read_while_its_file_is_scanned_again_is_not_called_missing() {
+    let cluster = Cluster::new(1);
+    let (node, _) = start(&cluster, None);
+    let root = node.supply(block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    let (node, refusal) = start(&cluster, Some(("sync", ".custody")));
+    *refusal.lock().unwrap() = Some(("sync until a read", ".custody"));
+    let chunk = node.chunk(root, 0).await;
+    *refusal.lock().unwrap() = None;
+    assert!(!matches!(chunk, Ok(None)));
 }
 
 #[tokio::test]
