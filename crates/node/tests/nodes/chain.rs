@@ -633,6 +633,30 @@ async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a set is gone")]
+async fn known_issue_n_jumps2_a_clock_that_is_ahead_for_a_retention_deletes_the_true_sets() {
+    const SLOT_MS: u64 = 600_000;
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let start = || {
+        let builder = cluster.builder(0).slot_duration(Duration::from_millis(SLOT_MS));
+        builder.genesis_unix_ms(genesis).clock(clock.clone()).start().unwrap()
+    };
+    clock.set_skew_ms(1_000_000 * SLOT_MS as i64);
+    let node = start();
+    clock.skip_ms(120 * SLOT_MS);
+    eventually(async || node.status().await.unwrap().swarm.slot == 1_000_120).await;
+    for (first_slot, slot) in [(110, 121), (130, 122), (140, 123)] {
+        node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        clock.skip_ms(SLOT_MS);
+        eventually(async || node.status().await.unwrap().swarm.slot == 1_000_000 + slot).await;
+    }
+    node.shutdown().await;
+    clock.set_skew_ms(0);
+    assert_eq!(start().status().await.unwrap().swarm.epoch, 110, "a set is gone");
+}
+
+#[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
