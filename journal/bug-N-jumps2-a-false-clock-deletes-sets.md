@@ -1,11 +1,18 @@
-# N-jumps2: a clock that stays ahead deletes the sets of the true slots (open)
+# N-jumps2: a clock that stays ahead deleted the sets of the true slots
 
 **How it showed.** In the random history of seed 910244, once the model no longer excused deleted sets. A clock was far ahead for 124 slots of running time, in which the chain gave sets for the true slots.
 After a restart with a right clock, the set in force was gone. The node [knew of the gap](bug-N-custody34-a-start-before-its-sets.md), and said so.
 
-**Cause.** A clock's leap counts once it has lasted a retention, and a set has no lease of its own.
+**Cause.** A clock's leap counts once it has lasted a retention, and a set has no lease of its own. A lease would not cover a set that has been in force for longer.
 
-**Why it is open.** No mend has been tried. A lease from when a set is given would cover this history, but not a set that has been in force for longer than that.
-To keep every set that a wrong clock could need has no bound, unless the peers' slots are heeded.
+**Fix.** Sets go in order, and a chain may give only 16 future ones. So whatever the clock says, the set in force is among the last 17. A node by the clock keeps the last 16 sets before the oldest that it uses, and up to 256 while they have at most 25,000 seats.
+It holds them in memory too, and writes any whose write had failed. Otherwise the set before such a one would stay, and be used in its slots.
 
-**Test.** `known_issue_n_jumps2_…` in `crates/node/tests/nodes/chain.rs`, which is expected to fail.
+A clock that is put right without a restart finds no epoch for its slot. The node then refused to publish as if out of turn, and showed no fault. It now counts as lacking the set, and its status asks for a restart.
+
+**Limits.** The sets that stay have at most 25,000 different keys, or a start would have no room for new ones. So fewer than 16 stay if each brings over about 1,000 new keys. Sets beyond these bounds are deleted and marked as before.
+Slots that are older than the set in force may be among those.
+
+**Cost.** So many more sets on disk and in memory: 256 of up to 97 validators, 25 of 1,000, or 16 of 10,000. Each start loads them, and its first `set_validators` syncs them again.
+
+**Tests.** `a_clock_that_is_ahead_for_a_retention_…` and `only_the_last_256_sets_…` in `crates/node/tests/nodes/chain.rs`, `a_set_that_a_false_clock_has_passed_…` in `unread.rs`, and `fewer_sets_are_spared_…`. The model no longer excuses a clock.

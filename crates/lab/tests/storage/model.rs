@@ -408,11 +408,7 @@ impl Model {
             let slot = status.swarm.slot;
             self.require(slot == self.slot, || format!("it stays in slot {slot}"));
         }
-        // A clock may have been ahead for over a retention, and is then believed: N-jumps2.
-        let is_gone = |fault: String| {
-            fault.contains("was lost")
-                || (fault.contains("were deleted") && self.slots != Slots::Clock)
-        };
+        let is_gone = |fault: String| fault.contains("was lost") || fault.contains("were deleted");
         let is_sure = status.store.fault.is_none_or(is_gone);
         if self.error == 0 && self.is_told && is_sure {
             let due = self.sets[..self.confirmed].iter().rfind(|&&first| first <= self.slot);

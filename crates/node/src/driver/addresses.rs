@@ -33,6 +33,10 @@ const MAX_GIVEN_EPOCHS: usize = 256;
 /// times the largest roster.
 const MAX_KEYS: usize = 50_000;
 
+/// Each start loads the sets that outstay a clock's word. So they have at most this many keys, which leaves
+/// room for new ones. Those beyond the most that can be future ones also have at most this many seats.
+const MAX_SPARED: usize = MAX_KEYS / 2;
+
 pub struct AddressBook {
     /// A follower dials these and nobody else. Each one's [`PeerId`] is its position here.
     pub upstreams: Vec<Upstream>,
@@ -42,7 +46,7 @@ pub struct AddressBook {
     expired: usize,
     /// What each of them was made from.
     sets: Vec<(Arc<ValidatorSet>, EpochPrint)>,
-    /// The last sets before those, while a restart may undo the jump that has passed them.
+    /// The last sets before those, while a restart may undo the jump or the clock that has passed them.
     pub passed: Vec<Arc<ValidatorSet>>,
     /// How many of the epochs were given to the running node.
     given: usize,
@@ -174,11 +178,27 @@ impl AddressBook {
 
     /// Forgets those epochs for good. If a restart `may_undo` that, the disk may yet need their sets.
     pub fn prune(&mut self, oldest: Slot, may_undo: bool) {
+        self.pass(oldest);
+        self.keep_passed(if may_undo { MAX_GIVEN_EPOCHS } else { 0 });
+    }
+
+    /// The same on a clock's word, which may be false for any length of time. Whatever it says, the
+    /// chain has given the sets of the true slots last, so those are spared.
+    pub fn prune_by_clock(&mut self, oldest: Slot) {
+        if self.over_by(oldest) > 0 {
+            self.pass(oldest);
+            self.keep_passed(spared(&self.passed));
+        }
+    }
+
+    fn keep_passed(&mut self, most: usize) {
+        self.passed.drain(..self.passed.len().saturating_sub(most));
+    }
+
+    fn pass(&mut self, oldest: Slot) {
         let over = self.over_by(oldest);
         self.epochs.drain(..over);
         self.passed.extend(self.sets.drain(..over).map(|(set, _)| set));
-        let most = if may_undo { MAX_GIVEN_EPOCHS } else { 0 };
-        self.passed.drain(..self.passed.len().saturating_sub(most));
         self.given = self.given.min(self.epochs.len());
         self.expired = self.expired.saturating_sub(over);
     }
@@ -284,6 +304,17 @@ impl AddressBook {
     }
 }
 
+/// How many of the last of these sets outstay a clock's word.
+fn spared(passed: &[Arc<ValidatorSet>]) -> usize {
+    let (mut keys, mut seats) = (HashSet::new(), 0);
+    let has_room = |&(newer, set): &(usize, &Arc<ValidatorSet>)| {
+        keys.extend(keys_of(set));
+        seats += set.roster.validators().len();
+        keys.len() <= MAX_SPARED && (newer < MAX_FUTURE_EPOCHS || seats <= MAX_SPARED)
+    };
+    passed.iter().rev().take(MAX_GIVEN_EPOCHS).enumerate().take_while(has_room).count()
+}
+
 fn keys_of(set: &ValidatorSet) -> impl Iterator<Item = PublicKey> {
     set.roster.validators().iter().map(|validator| validator.key)
 }
@@ -302,6 +333,22 @@ mod tests {
     use super::*;
     use crate::UdpSocket;
     use crate::driver::inbox;
+
+    #[test]
+    fn fewer_sets_are_spared_if_they_are_large_or_have_many_keys() {
+        let key = |n: u32| SecretKey::from_bytes(blake3::hash(&n.to_le_bytes()).into()).public();
+        let validator = |key| {
+            let (address, up_mbps, down_mbps, region) = Default::default();
+            Validator { key, stake: 1, address, up_mbps, down_mbps, region }
+        };
+        let all = Vec::from_iter((0..26_000).map(key).map(validator));
+        let set = |validators: &[Validator]| {
+            Arc::new(ValidatorSet::new(0, Roster::new(validators.to_vec()).unwrap(), [0; 32]))
+        };
+        let alike = [10, 1000, 2000].map(|size| spared(&vec![set(&all[..size]); 300]));
+        assert_eq!(alike, [256, 25, 16]);
+        assert_eq!(spared(&Vec::from_iter(all.chunks(2000).map(set))), 12);
+    }
 
     #[test]
     fn a_hung_resolver_does_not_hold_a_dial() {

@@ -328,6 +328,9 @@ impl Host for Driver {
                     self.addresses.brief(&mut self.transport);
                 }
             }
+            Output::Prune(before) if self.timetable.is_some() => {
+                self.addresses.prune_by_clock(before)
+            }
             Output::Prune(before) => {
                 self.addresses.prune(before, self.jumps.first_kept(self.now.time).is_some())
             }
@@ -461,11 +464,24 @@ impl Driver {
     /// Whether this node was given a set for `slot` that it now lacks.
     pub fn lacks_set(&self, slot: Slot) -> bool {
         self.kept.lacks(self.epoch_of(slot).map_or(slot, |epoch| epoch.first_slot()), slot)
+            || self.has_forgotten_set(slot.max(self.swarm().slot()))
+    }
+
+    /// Whether a clock that has gone back to `slot` was past its epoch for so long that only a start finds it.
+    fn has_forgotten_set(&self, slot: Slot) -> bool {
+        let has_passed = self.timetable.is_some() && !self.addresses.passed.is_empty();
+        has_passed && self.epoch_of(slot).is_none()
     }
 
     /// What to tell the operator, if this slot's set was skipped or deleted.
     fn gap_fault(&self) -> Option<String> {
         let now = self.swarm().slot();
+        if self.has_forgotten_set(now) {
+            return Some(format!(
+                "the validator sets up to slot {now} were deleted from memory while the clock was \
+                 ahead, and this node signs nothing in their slots; restart it"
+            ));
+        }
         let in_use = self.epoch_of(now)?.first_slot();
         let Some(slot) = self.kept.gap(in_use, now) else {
             // A start that guesses its slot may be far behind, until the chain speaks.

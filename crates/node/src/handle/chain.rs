@@ -31,17 +31,20 @@ impl Node {
             let (sets, now) = (driver.set_validators(set)?, driver.now.time);
             let (outlived, earlier) =
                 (driver.kept.outlived.clone(), driver.addresses.passed.clone());
-            Ok::<_, Error>((sets, driver.jumps.first_kept(now), outlived, earlier))
+            let spared = driver.timetable.as_ref().and(earlier.first()).map(|set| set.first_slot);
+            Ok::<_, Error>((sets, driver.jumps.first_kept(now), spared, outlived, earlier))
         };
-        let ((sets, after), passed, outlived, earlier) = self.ask(give).await??;
+        let ((sets, after), passed, spared, outlived, earlier) = self.ask(give).await??;
         if is_computed {
             return Ok(());
         }
         // An earlier call may have failed or been cancelled, and this set is of no use without its.
         let keep = move |store: &Store| {
             let (epochs, oldest) = (store.epochs(), sets[0].first_slot);
-            // A restart that undoes a jump needs the sets of the slots that were passed.
-            let first_kept = passed.map_or(Ok(oldest), |slot| epochs.begun_by(slot))?.min(oldest);
+            // A restart that undoes a jump needs the sets of the slots that were passed, and so does
+            // one with a clock that has been put right.
+            let first_kept = passed.map_or(Ok(oldest), |slot| epochs.begun_by(slot))?;
+            let first_kept = first_kept.min(spared.unwrap_or(oldest));
             let earlier = earlier.into_iter().filter(|set| set.first_slot >= first_kept);
             let sets = Vec::from_iter(earlier.chain(sets));
             let slots = Vec::from_iter(sets.iter().map(|set| set.first_slot));

@@ -643,8 +643,7 @@ async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a set is gone")]
-async fn known_issue_n_jumps2_a_clock_that_is_ahead_for_a_retention_deletes_the_true_sets() {
+async fn a_clock_that_is_ahead_for_a_retention_does_not_delete_the_true_sets() {
     const SLOT_MS: u64 = 600_000;
     let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
     let genesis = swell_node::unix_ms();
@@ -661,9 +660,49 @@ async fn known_issue_n_jumps2_a_clock_that_is_ahead_for_a_retention_deletes_the_
         clock.skip_ms(SLOT_MS);
         eventually(async || node.status().await.unwrap().swarm.slot == 1_000_000 + slot).await;
     }
-    node.shutdown().await;
+    assert_eq!(node.status().await.unwrap().store.fault, None);
     clock.set_skew_ms(0);
-    assert_eq!(start().status().await.unwrap().swarm.epoch, 110, "a set is gone");
+    eventually(async || node.status().await.unwrap().swarm.slot == 123).await;
+    let fault = node.status().await.unwrap().store.fault;
+    assert!(fault.is_some_and(|fault| fault.contains("restart it")), "it does not say so");
+    assert!(node.publish(123, block(1, 1000)).await.is_err_and(|error| error.is_transient()));
+    node.shutdown().await;
+    let node = start();
+    assert_eq!(node.status().await.unwrap().swarm.epoch, 110, "a set is gone");
+    node.publish(123, block(1, 1000)).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_the_last_256_sets_that_a_clock_has_passed_stay_and_the_others_are_a_gap() {
+    const SLOT_MS: u64 = 600_000;
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let start = || {
+        let builder = cluster.builder(0).slot_duration(Duration::from_millis(SLOT_MS));
+        let builder = builder.genesis_unix_ms(genesis).retained_slots(100);
+        builder.clock(clock.clone()).start().unwrap()
+    };
+    clock.skip_ms(300 * SLOT_MS);
+    for first_slots in [1..=150, 151..=300] {
+        let node = start();
+        for first_slot in first_slots.clone() {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        clock.skip_ms(120 * SLOT_MS);
+        eventually(async || node.status().await.unwrap().roster.epochs.len() == 1).await;
+        if first_slots.contains(&300) {
+            node.set_validators(Cluster::set(301, &cluster.validators)).await.unwrap();
+        }
+        node.shutdown().await;
+    }
+    let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    assert!((1..=301).filter(has).eq(44..=301));
+    for (slot, signs) in [(43, false), (44, true)] {
+        clock.set_skew_ms((slot - 540) * SLOT_MS as i64);
+        let node = start();
+        assert_eq!(node.publish(slot as u64, block(1, 1000)).await.is_ok(), signs, "in {slot}");
+        node.shutdown().await;
+    }
 }
 
 #[tokio::test]

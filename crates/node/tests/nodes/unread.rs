@@ -252,6 +252,34 @@ async fn a_set_is_confirmed_only_once_those_before_it_are_on_disk() {
 }
 
 #[tokio::test]
+async fn a_set_that_a_false_clock_has_passed_before_it_was_written_leaves_no_gap() {
+    const SLOT_MS: u64 = 600_000;
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let builder = || {
+        let builder = cluster.builder(0).slot_duration(Duration::from_millis(SLOT_MS));
+        builder.genesis_unix_ms(genesis).clock(clock.clone())
+    };
+    let refusal = Refusal::default();
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    clock.set_skew_ms(1_000_000 * SLOT_MS as i64);
+    let node = builder().disk(disk).start().unwrap();
+    give(&node, &cluster, 100).await.unwrap();
+    *refusal.lock().unwrap() = Some(("list", ""));
+    for first_slot in [110, 130] {
+        assert!(matches!(give(&node, &cluster, first_slot).await, Err(Error::EpochNotKept(_))));
+    }
+    clock.skip_ms(120 * SLOT_MS);
+    eventually(async || known(&node).await == [130]).await;
+    *refusal.lock().unwrap() = None;
+    give(&node, &cluster, 140).await.unwrap();
+    node.shutdown().await;
+    clock.set_skew_ms(0);
+    assert_eq!(known(&builder().start().unwrap()).await, [0, 100, 110, 130, 140]);
+}
+
+#[tokio::test]
 async fn a_call_that_is_cancelled_leaves_no_gap_in_the_sets() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).start().unwrap();
