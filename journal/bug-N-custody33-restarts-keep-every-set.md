@@ -12,3 +12,13 @@
 
 **What is left.** If that jump was false, the sets of the false slots are then deleted as they expire, and are a [gap](bug-N-custody34-a-start-before-its-sets.md) after the restart that undoes it. Until that restart the node hears just what the one above hears.
 Test: `known_issue_n_custody33_…`, which is expected to fail.
+
+**The two histories.** In one, a new node joins a chain at slot 1,000, and is given 600 sets in 50 short runs up to slot 2,000. In the other, the chain was really at slot 900, and a 51st start says so. They are the same up to that start, and both tests make them with one function.
+The first must not leave all 600 sets, and the second may need any of them. [What mends a false clock](bug-N-jumps2-a-false-clock-deletes-sets.md) does not help, since here the chain itself has gone on past the sets that are needed.
+
+**What was tried.**
+
+- No cap: the sets are found, but the first history leaves 610 files, and its test fails.
+- To keep the oldest 256 sets and delete those that follow: the cap holds, and the set of slot 1,005 is found. But that of slot 1,505 is gone, so the gap has only moved.
+
+Not tried: to refuse sets at the cap would stop the true chain of the first history. To pack several into a file would lower the count of files, and not what a start loads.
