@@ -11,6 +11,7 @@ use std::time::Duration;
 use rand::seq::{IteratorRandom, SliceRandom};
 use swell_codec::Root;
 
+use super::wanted::ROOTS_PER_PASS;
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::signal::Signal;
@@ -32,6 +33,8 @@ const FINDS_PER_PASS: usize = 4;
 const FIND_PEERS: usize = 8;
 /// A new link is asked for this many roots, which fit in one packet.
 const NEWCOMER_FINDS: usize = 16;
+/// A block that could be found has come by this time.
+const LATE: Duration = Duration::from_secs(12);
 /// Once a root has been asked for this often, each pass also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
 /// Once a root is this old, and while few others look for it, so many passes dial them all, if that takes no
@@ -67,6 +70,8 @@ struct Request {
     is_swept: bool,
     /// The peers that are known to look for it too.
     seekers: IndexSet,
+    /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
+    is_forlorn: bool,
 }
 
 impl Request {
@@ -148,6 +153,7 @@ impl Requests {
                 asked: IndexSet::EMPTY,
                 is_swept: false,
                 seekers: IndexSet::EMPTY,
+                is_forlorn: false,
             },
         );
         true
@@ -196,6 +202,10 @@ impl Requests {
             let share = if haste == Some(Haste::Hurried) { share } else { 0.0 };
             dial_strangers(cx, &mut self.dialled, share, peers);
         }
+        for (_, request) in stuck.iter_mut().filter(|(_, request)| now - request.since >= LATE) {
+            request.is_forlorn =
+                !contacts.is_full_mesh() && request.haste(now, &juries) == Haste::Hurried;
+        }
         stuck.retain(|(_, request)| now >= request.find_at);
         stuck.sort_by_key(|(_, request)| (request.is_swept, Reverse(request.since)));
         let mut budget = FINDS_PER_PASS * FIND_PEERS;
@@ -217,12 +227,20 @@ impl Requests {
     }
 
     /// Asks a peer that has just connected for the roots that are overdue and `is_unknown`.
+    ///
+    /// Its chain hears of only the last few, and any liar can sign a header for a root that only a chain has. So
+    /// forlorn roots, known or not, draw lots for the last places: those that the others leave, or else one.
     pub fn ask_newcomer(&self, cx: &mut Cx, peer: PeerId, is_unknown: impl Fn(Root) -> bool) {
         let mut overdue: Vec<_> =
             self.roots.iter().filter(|(_, r)| cx.now - r.since >= FIRST_FIND).collect();
         overdue.sort_by_key(|(_, request)| Reverse(request.since));
-        let roots = overdue.into_iter().map(|(&root, _)| root);
-        for root in roots.filter(|&root| is_unknown(root)).take(NEWCOMER_FINDS) {
+        let unknown = overdue.iter().filter(|it| is_unknown(*it.0)).take(NEWCOMER_FINDS);
+        let (old, new): (Vec<_>, Vec<_>) = unknown.partition(|it| it.1.is_forlorn);
+        let places = ROOTS_PER_PASS.saturating_sub(new.len()).max(1);
+        let forlorn = overdue.iter().filter(|it| it.1.is_forlorn).map(|it| *it.0);
+        let drawn = forlorn.choose_multiple(&mut cx.rng, places);
+        let others = old.iter().chain(&new).map(|it: &&(&Root, _)| *it.0);
+        for root in others.filter(|root| !drawn.contains(root)).chain(drawn.iter().copied()) {
             cx.send(peer, Message::Find(root));
         }
     }

@@ -13,7 +13,7 @@ use crate::wire::Message;
 use crate::{Dropped, Header, PeerId, Time};
 
 /// The chain hears of so many roots in a pass, which is as many as one peer asks for.
-const ROOTS_PER_PASS: usize = 4;
+pub(super) const ROOTS_PER_PASS: usize = 4;
 /// Passes are so far apart at least, though the chain can bring housekeeping forward.
 const PASS_GAP: Duration = Duration::from_millis(250);
 /// So many askers are remembered, to be told when the block is here: 16 s of them at least.

@@ -7,6 +7,7 @@ use swell_codec::Root;
 
 use super::scripted::*;
 use crate::fixture::*;
+use crate::recovery::Wanted;
 use crate::wire::{Hop, Message};
 use crate::{Event, Header, IndexSet, Input, Output, PeerId};
 
@@ -253,6 +254,62 @@ fn ask_behind_made_up_roots(signed: Option<Header>) {
         node.watch(ms(100)).closed().contains(&stranger)
     });
     assert!(is_closed);
+}
+
+/// How long it is until the chains of nine in ten of the strangers have heard of a root, which a liar may have
+/// `signed`. The client has asked for so many made-up roots `before` it, and so many `after`.
+fn wait_for_strangers_chains(signed: Option<Header>, before: usize, after: usize) -> Duration {
+    let (mut node, wanted) = (Scripted::new(135, SLOT), signed.map_or(root(0), |it| it.id().root));
+    node.answers_dials = true;
+    node.run(ms(8000));
+    let is_stranger = |&peer: &PeerId| node.swarm().peers.links.get(peer).is_none();
+    let mut unaware = BTreeSet::from_iter((1..135).map(PeerId).filter(is_stranger));
+    let (strangers, asked_at) = (unaware.len(), node.now);
+    assert!(strangers > 20, "{strangers}");
+    for root in (1..=before).map(root).chain([wanted]).chain((100..100 + after).map(root)) {
+        node.handle(Input::Fetch(root, node.now + 10 * LIMIT));
+        node.run(ms(1));
+    }
+    let liar = node.swarm().peers.links.live().next().unwrap();
+    signed.into_iter().for_each(|header| node.say(liar, Message::Headers(vec![header])));
+    let mut world = World::new(2);
+    while unaware.len() > strangers / 10 && node.now < asked_at + 10 * LIMIT {
+        let seen = node.watch(ms(250));
+        for peer in seen.told(|it| matches!(it, Message::Find(_))) {
+            let mut theirs = Wanted::default();
+            for root in pick!(seen.messages(peer), Message::Find(root) => *root) {
+                theirs.on_find(&mut world.cx, ME, root);
+            }
+            if theirs.take_due(node.now).contains(&(ME, wanted)) {
+                unaware.remove(&peer);
+            }
+        }
+        // Strangers do not need these links.
+        seen.dials().into_iter().for_each(|peer| node.say(peer, Message::Keep(false)));
+    }
+    node.now - asked_at
+}
+
+#[test]
+fn a_liar_that_signs_a_root_does_not_keep_it_from_strangers_chains() {
+    for before in [0, 4] {
+        let wait = wait_for_strangers_chains(Some(header(OLD_SLOT)), before, 0);
+        assert!(wait < 2 * LIMIT, "{wait:?} behind {before}");
+    }
+}
+
+#[test]
+fn made_up_roots_that_its_client_wants_too_do_not_keep_a_root_from_strangers_for_ever() {
+    for (before, after, most) in [(3, 0, 1), (0, 4, 1), (4, 0, 2), (0, 16, 6), (8, 8, 6)] {
+        let wait = wait_for_strangers_chains(None, before, after);
+        assert!(wait < most * LIMIT, "{wait:?} with {before} before it and {after} after");
+    }
+}
+
+#[test]
+#[should_panic(expected = "strangers hear of it too late")]
+fn known_issue_n_fetch20_a_root_behind_many_made_up_ones_reaches_strangers_late() {
+    assert!(wait_for_strangers_chains(None, 0, 16) < LIMIT, "strangers hear of it too late");
 }
 
 /// How long after its request a block's only holder is asked. The client has waited for `lead` for so many roots

@@ -1,0 +1,26 @@
+# N-fetch20: strangers never hear of a root (narrowed)
+
+**How it showed.** In an attack on the fix of [N-fetch7](bug-N-fetch7-made-up-roots-hide-a-strangers.md), from the asker's end. A node among 135 dials its 81 strangers again and again for a root.
+This is how long it took until nine in ten of their chains had heard of it (scripted):
+
+| | before | now |
+|---|---|---|
+| nothing in the way | 6 s | 6 s |
+| a liar has signed a header for the root | under half in 120 s | 17 s |
+| the client also waits for four older roots that do not exist | under half in 120 s | 21 s |
+| both | under half in 120 s | 18 s |
+| it also waits for 16 newer ones | a third in 120 s | 53 s |
+
+**Cause.** A new link was sent Find only for the 16 newest roots that had no header. Its peer keeps the last four for its chain, which were the oldest of those. The other roots were left to the round of the links,
+which asks eight in 4 s. In the last row a stranger that has the header and the block is not asked either.
+
+**Fix.** A root is *forlorn* once its client has waited 12 s, if there are strangers and most contacts do not look for it too. Forlorn roots, known or not, draw lots for the last four places on each new link.
+They leave up to three of those to younger roots (`recovery/requests.rs`). Nothing changes for a node that has no such root.
+
+**Tests.** `a_liar_that_signs_a_root_does_not_keep_it_…` and `made_up_roots_that_its_client_wants_too_…` in `swarm/tests/seeking.rs`.
+
+**Cost.** Up to four more Finds on each new link, and the stranger keeps that link until its chain has heard of them. Beside a forlorn root, the newest of four younger ones loses its place until it is forlorn too.
+And one of the four oldest unknown roots, which was sure of a place, shares the lot after 12 s with all the hopeless roots that its client alone waits for.
+
+**What is left.** Such a root is now found, but after the 12 s. Test: `known_issue_n_fetch20_…`. A lot from the start would mend the second row, but would tell every chain of each block that a lone client is slow to get, and was not tried.
+No order mends the last row for every number of roots, since a node cannot tell which of them exists.
