@@ -47,7 +47,7 @@ The cost is that the next block waits for the late one.
 
 **The fix caused a bug.** At first a block kept its place unless it stalled. A liar's block that trickled and never ended then held up the next honest one at a node that was catching up. In two such attacks on four seeds each, that took
 2.6 to 3.8 s at worst, against 1.9 to 2.2 before the fix, and 2.0 to 2.3 now. Test: `attacks/a-trickling-block-beside-overdue-ones`. To keep the place only for a block's last quarter left that 3.8 s, and 13.5 in seed 104.
-A liar that times its block to end just before 4 s can still hold the place. That was not measured.
+A liar that times its block to end just before 4 s can still hold the place. See [N-fetch21](bug-N-fetch21-a-timed-block-beside-overdue-ones.md).
 
 What is left is that live blocks and the quarter do not both fit. Under the first rule, in seed 112 a block was still passed when it lacked about 30 chunks, and holders sent those as an old block's, behind the live ones.
 
@@ -55,6 +55,16 @@ These did less, on seeds 101 to 104. To ask a quarter of the downlink in place o
 To halve the backstop's share while it is in advance changed nothing, and nor did bounding the giving way by the live blocks' pauses.
 
 **Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for: a fetch for custody has no backstop, so each still guards that against liars.
+Four were taken out in turn, and 301 of the protocol's tests of fetching were run:
+
+| rule | without it |
+|---|---|
+| a trickle does not hold up a live block | `a_tiny_block_of_a_neighbouring_slot_…` fails. It is about the first 2 s |
+| a fetch for custody waits for one that a client wants | `an_old_block_for_custody_waits_…` fails |
+| a root whose fetches keep failing is sought further | `a_root_is_looked_for_further_…` fails |
+| a live twin is relied on for only 2 s (`is_relied_on`) | all pass, and a twin that nobody sends costs the same, up to 1.9 s |
+
+The last may be needless. It stays, since no trial kept a fetch waiting for over 2 s, and the scenarios were not run without it.
 
 **A second reader** had the client ask for the decoy too, as a chain does for every proposal. The decoy was then overdue first, and took the backstop's whole window for as long as it lasted:
 a block of 64 chunks did not come in 7 s on 4 Mbps (scripted). A live decoy needed about 70% of the link for that, and an old one half, or an eighth beside a live one.

@@ -32,3 +32,6 @@ Treating a block with no recipe in the same way was tried. These are shares of t
 
 It was not kept. A plain block is relayed unasked and without limit, so the cap needs its relays to be held back as well. That would stop a lane at every entry whose own sources are late or lie, and what it does to the 2.8 s has not been measured.
 Bounding every entry would mend a helping peer too, and was not tried: honest proposers give whole lanes to their fastest entries when the others are slow or lie.
+
+**Attacked, and it held.** Five of 16 asked the lone holder for the whole block, for proofs or for answers without end, took new links, claimed to have the block, or asked for trains just before its header.
+It sent 0.93 to 0.96 of the cap, seeded fast or slowly (scripted). The scripted peers give it no piece, which is the open case above.

@@ -17,3 +17,5 @@ has heard of them. The link is now also kept for a root that is not among the ch
 If the chain gets the block later than that, the root is news again after 1,024 more reports, which is 64 s of such a flood.
 
 Tests: `a_liar_that_signs_the_root_again_…`, and `a_stranger_that_waits_with_a_root_of_which_the_chain_has_heard_…` for the links that must not be kept. Each new hopeless root keeps its first askers' links until its first report.
+
+The same two tricks worked at the asker's end: see [N-fetch20](bug-N-fetch20-strangers-never-hear-of-a-root.md).

@@ -19,3 +19,7 @@ Seeds 101 to 120 take 9.0 to 10.5 s from the holder's return. Its uplink alone n
 **Cost.** A client's node may fetch a part of a block that never becomes whole, whenever that part grows. A node sends up to two more Syncs a second.
 
 **What failed.** Seed 1 took 14.0 s if an overdue fetch begins on any claim and the header waits, 14.0 s if a `Watch` does not count, and 14.1 s with both. By reading, the second also has every node dial at full speed when a proposer withholds a block.
+
+**Attacked, and it held.** A third of 100 made claims that grow for ever, at three rates, and sent nothing or a drip. A whole holder's block or eight parts came within 2 s of their first being held, and a neighbour's growing copy in 8.4 s (scripted, 25 cases).
+Up to 60 decoys whose claims grow kept a block for 3.2 s at most. A third of 250 that sent Sync with absurd slots and sets, and never answered, drew 125 Syncs in 70 s.
+With 44 liars that ask for headers and claim all heights, the scenario above took 9.9 and 10.6 s from the holder's return (simulated). It was not checked that they had used up the questions at that moment.

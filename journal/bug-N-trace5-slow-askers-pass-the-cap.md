@@ -69,3 +69,12 @@ The block comes first. Test: `known_issue_n_trace5_validators_whose_downlinks_ha
 
 **What the fix has opened.** A node that has never known a faster downlink still has only one or two bursts. With no rates in the roster, the case above took 21 s on one seed of six, and at most 12.0 s before the fix
 (`known-issues/N-trace4-outages-spoil-the-only-bursts`). Counting a lost burst once did not help it, and took the last row of the table from 2.54 to 2.69. The fix stays: the old bug needed only slow links, and this one needs an empty disk, no rate, slow holders and heavy loss together.
+
+**The last three mends, attacked** (simulated).
+
+- Spurts: in 23 variants of that scenario, with other periods, drips, copies, stops, new links and no proofs, the block came in 7.0 to 9.6 s.
+- The cap: 19 more of the first row's 60 withheld, spurted or sent decoys to the slow ones. The proposer sent 1.96 to 2.08 times the block (two seeds each).
+- Spoiled bursts: with rates in the roster and nobody lying, seeds 101 to 116 took 7.1 to 12.4 s, and one was late; `702784d` had no block after 24 s on that one (`known-issues/N-trace4-outages-spoil-all-the-bursts`).
+  With no rates, seeds 101 and 102 took 19.4 and 9.7 s.
+- With a third lying in five ways, in both of those and on two seeds, 18 runs of 20 were in time. The two others had decoys that feign loss and a queue: 14.3 s with rates, and no block after 24 s without.
+  Two seeds do not tell that from chance. No mend was tried, since more bursts are what passes the cap.
