@@ -84,3 +84,6 @@ The case above and 90 like it, with pauses of up to 2.2 s, keep the 12 s (script
 
 The cost is that live blocks whose pauses are under a quarter of their time are given way to only in part. `faults/live-blocks-beside-overdue-ones` broke its promise on none of 20 seeds from 101 on,
 and its worst live block took 2.06 s (with the fix of N-trace5, simulated).
+
+**Attacked, and it held.** Live decoys came every 1 to 2.5 s, and sent nothing, a trickle, or bursts with pauses of a fifth to four fifths of their time. Beside the old decoy and the seven liars,
+the block came within 10.2 s in all of 120 cases (scripted).

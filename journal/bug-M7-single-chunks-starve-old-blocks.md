@@ -33,4 +33,18 @@ Leeches that ask for no proofs did little better: 11.1 to 11.4 s, in a trial bui
 
 Keeping the favour for contacts was tried again. Alone it gave 12.4 to 13.6 s. With the fix, against leeches that ask for no proofs, it gave 11.2 to 12.2 s, which is no gain.
 
-**What is left.** Seeds 101 to 120 take 9.7 to 12.2 s, and seed 118 is late. The scenario of the known issues now has that seed. The case among 1,000 has not been run again.
+**What is left.** Seeds 101 to 120 take 9.7 to 12.2 s, and seed 118 is late. The scenario of the known issues now has that seed.
+
+**Among 1,000, at `7a5300d`** (simulated, seed 101 only). The liars are a third that claims, drips, redials and asks. This is the wait of the last asker:
+
+| | nobody lies | with liars |
+|---|--:|--:|
+| one holder of 2 MB on the slowest link, one asker | 9.3 s | **12.1 s** |
+| the same, and everybody asks | 5.6 s | 6.6 s |
+| exactly k chunks of 0.18 MB at eight nodes, one asker | 1.1 s | 2.5 s |
+| the same, and everybody asks | not run | 4.0 s |
+| 1 MB that was never announced, 30% down, one slow asker for each of ten or five roots | 10.7 s | 7.9 s |
+| one such root, and everybody asks | not run | 4.6 s |
+
+The first two rows are `scenarios/scarce/*-1000.toml`, timed from the holder's return, which is 1 s after the first request. The others are `tests/sim/scarce.rs` with `SWELL_VALIDATORS=1000 SWELL_SEED=101`.
+A run with liars takes 8 to 15 minutes of a core.
