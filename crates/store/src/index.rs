@@ -307,8 +307,10 @@ impl Index {
         self.segments.iter().map(|(&number, segment)| (number, segment.print)).collect()
     }
 
-    /// Each block is as old as the youngest segment that has some of it.
+    /// Each block is as old as the youngest segment that has some of it, which may be one that is unread.
     pub fn aged(&self, age_of: impl Fn(Contents) -> Age) -> Vec<Input> {
+        let is_incomplete = self.is_incomplete();
+        let age_of = |segment| if is_incomplete { Age::default() } else { age_of(segment) };
         let aged = |(&block, entries): (&BlockId, &Vec<Entry>)| {
             let ages =
                 entries.iter().map(|it| age_of((it.segment, self.segments[&it.segment].print)));

@@ -653,6 +653,54 @@ async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_su
     assert_eq!(failed().await, 0);
 }
 
+/// Opens the store of node 0, which is stopped.
+fn open_store(cluster: &Cluster) -> swell_store::Store {
+    let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+    let chain = swell_protocol::ChainId::named("test");
+    swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap()
+}
+
+/// Leaves on its disk what a process leaves that runs for so many heights, and saves nothing.
+fn run_for(cluster: &Cluster, heights: u64) {
+    let store = open_store(cluster);
+    for heights in [0, heights] {
+        let time = Duration::from_secs(6 * heights);
+        store.grow_older(swell_protocol::Age { time, heights });
+    }
+}
+
+/// A block's header of this slot, by node 1, and its stand-in at node 0. Each has the first k chunks.
+fn twins(bytes: &Bytes, slot: Slot) -> [(swell_protocol::Header, swell_protocol::ToSave); 2] {
+    let chain = swell_protocol::ChainId::named("test");
+    let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
+    let (commitment, k) = (encoded.commitment(), encoded.commitment().layout().k());
+    let signed = swell_protocol::Header::sign(&chain, &key(1), slot, commitment);
+    let stand_in = swell_protocol::Header::stand_in(&chain, &key(0), slot, commitment);
+    [signed, stand_in]
+        .map(|it| (it, swell_protocol::ToSave::FromBlock(encoded.clone(), (0..k).into())))
+}
+
+#[tokio::test]
+async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 11);
+    open_store(&cluster).save(&stand_in, chunks).unwrap();
+    run_for(&cluster, 90);
+    open_store(&cluster).save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
+    run_for(&cluster, 1);
+    // That header has begun its lease again, so this saves nothing.
+    let (node, _) = start_counting(&cluster, 102, None);
+    let root = node.supply(bytes.clone()).await.unwrap();
+    node.shutdown().await;
+    run_for(&cluster, 20);
+
+    let (node, refusal) = start_counting(&cluster, 122, Some("000000000001.custody"));
+    node.advance_slot(123).await.unwrap();
+    *refusal.lock().unwrap() = None;
+    eventually(async || fault(&node).await.is_none()).await;
+    assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied 21 slots ago");
+}
+
 #[tokio::test]
 async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_at_first() {
     let (cluster, mut roots) = (Cluster::new(1), Vec::new());
