@@ -312,8 +312,11 @@ impl Index {
         let is_incomplete = self.is_incomplete();
         let age_of = |segment| if is_incomplete { Age::default() } else { age_of(segment) };
         let aged = |(&block, entries): (&BlockId, &Vec<Entry>)| {
-            let ages =
-                entries.iter().map(|it| age_of((it.segment, self.segments[&it.segment].print)));
+            // A save that a power cut may undo has no age, or a supply would rely on its lease.
+            let ages = entries.iter().map(|it| match it.is_synced {
+                true => age_of((it.segment, self.segments[&it.segment].print)),
+                false => Age::default(),
+            });
             let age = ages.reduce(|a, b| Age {
                 time: a.time.min(b.time),
                 heights: a.heights.min(b.heights),

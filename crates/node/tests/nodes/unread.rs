@@ -702,6 +702,33 @@ async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread(
 }
 
 #[tokio::test]
+async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
+    for has_own_header in [false, true] {
+        let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+        let [signed, stand_in] = twins(&bytes, 11);
+        let (header, chunks) = if has_own_header { signed } else { stand_in.clone() };
+        open_store(&cluster).save(&header, chunks).unwrap();
+        run_for(&cluster, 90);
+        // A process is killed in the middle of this save, and the file can never be synced.
+        open_store(&cluster).save(&stand_in.0, stand_in.1).unwrap();
+        run_for(&cluster, 1);
+        let refusal = Arc::new(Mutex::new(Some(("sync", "000000000001.custody"))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal));
+        let node = cluster.builder(0).retained_slots(100).slot(102).disk(disk).start().unwrap();
+        let root = node.supply(bytes).await.unwrap();
+        node.shutdown().await;
+        // The power fails.
+        std::fs::write(cluster.data_dir(0).join("000000000001.custody"), "").unwrap();
+        run_for(&cluster, 20);
+
+        let (node, _) = start_counting(&cluster, 122, None);
+        node.advance_slot(123).await.unwrap();
+        assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied 21 slots ago");
+    }
+}
+
+#[tokio::test]
 async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_at_first() {
     let (cluster, mut roots) = (Cluster::new(1), Vec::new());
     let (node, _) = start_counting(&cluster, 140, None);

@@ -225,9 +225,9 @@ impl Retention {
             lease.ends_at = lease.ends_at.before(age.time);
             lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
             lease.is_guessed |= is_guessed;
-            lease.is_guess_saved |= is_guessed || *is_stand_in;
-            // No age may mean that the file was not read, and a later process may yet read it.
+            // No age may mean that a file was not read, and a later process may yet read it. Or one was not synced.
             lease.is_on_disk = age != Age::default();
+            lease.is_guess_saved |= lease.is_on_disk && (is_guessed || *is_stand_in);
         }
     }
 

@@ -344,6 +344,15 @@ fn a_second_supply_has_ten_minutes_though_the_longest_retention_in_slots_is_shor
 }
 
 #[test]
+fn a_supply_does_not_rely_on_a_stand_in_that_may_be_unsynced_though_a_later_save_is_synced() {
+    let (mut node, block) = (start(false, Some(100), SLOT), Sample::new(SLOT, 32));
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    node.handle(Input::Aged { block: block.id(), age: Age::default(), has_other_header: true });
+    node.handle(Input::Supplied(block.header.into(), set(0..32)));
+    assert!(supply(&mut node, &block, false), "a power cut would take its lease");
+}
+
+#[test]
 fn a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases() {
     let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
