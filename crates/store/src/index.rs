@@ -452,7 +452,10 @@ fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {
     let is_signed = |entry: &&Entry| has_other_header && !entry.batch.header.is_stand_in(chain);
     let named = entries.iter().rfind(|entry| entry.batch.chunks.is_empty());
     let named = named.or_else(|| entries.iter().find(is_signed)).or(entries.first())?;
-    Some(Held { header: named.batch.header, chunks, unsynced, has_other_header })
+    let header = named.batch.header;
+    let mut synced = entries.iter().filter(|entry| entry.is_synced).map(|it| it.batch.header);
+    let synced_under = synced.clone().next().filter(|_| synced.all(|other| other != header));
+    Some(Held { header, chunks, unsynced, has_other_header, synced_under })
 }
 
 fn has_other_header(entries: &[Entry]) -> bool {

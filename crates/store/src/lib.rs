@@ -159,6 +159,8 @@ pub struct Held {
     pub unsynced: IndexSet,
     /// Whether some were saved under another header, which was a stand-in if this one is not.
     pub has_other_header: bool,
+    /// That other header, if it alone is synced. No receipt may rest on this one until it is saved again.
+    pub synced_under: Option<Header>,
 }
 
 impl Held {
@@ -166,7 +168,9 @@ impl Held {
     pub fn into_inputs(self) -> impl Iterator<Item = Input> {
         let unsynced = Some(self.unsynced.clone()).filter(|chunks| !chunks.is_empty());
         let unsynced = unsynced.map(|chunks| Input::Unsynced(self.header.id(), chunks));
-        std::iter::once(self.into()).chain(unsynced)
+        // A header that takes another's place is saved again.
+        let earlier = self.synced_under.map(|header| Self { header, ..self.clone() }.into());
+        earlier.into_iter().chain([self.into()]).chain(unsynced)
     }
 
     /// The same for what is [found](Store::take_found) after the start. That has no [age](Store::ages),

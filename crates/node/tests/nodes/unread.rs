@@ -729,6 +729,29 @@ async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
 }
 
 #[tokio::test]
+async fn no_receipt_rests_on_a_proposers_header_that_could_not_be_synced() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 1);
+    let store = open_store(&cluster);
+    store.save(&stand_in, chunks).unwrap();
+    // For all that the next process knows, this one is killed before the sync.
+    store.save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
+    drop(store);
+    let (holder, refusal) = start(&cluster, Some(("sync", ".custody")));
+    assert_eq!(holder.header(signed.id().root).await.unwrap(), Some(signed));
+    let nodes = [holder, cluster.builder(1).slot(1).start().unwrap()];
+    advance(&nodes, 1).await;
+    ready(&nodes[1..]).await;
+    let publish = async || nodes[1].publish(1, bytes.clone()).await.unwrap();
+    // The proposer asks for receipts after 2 s.
+    let certificate = publish().await.dispersed(Duration::from_secs(4)).await;
+    assert!(matches!(certificate, Err(Error::NotDispersed)), "a power cut would take the header");
+
+    *refusal.lock().unwrap() = None;
+    publish().await.dispersed(PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_at_first() {
     let (cluster, mut roots) = (Cluster::new(1), Vec::new());
     let (node, _) = start_counting(&cluster, 140, None);

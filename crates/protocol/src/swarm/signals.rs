@@ -146,6 +146,8 @@ impl Swarm {
                     self.recovery.review_custody(&record.header);
                 }
             }
+            // A header may have taken a stand-in's place since.
+            Signal::KeptWhole(block) if !self.custody.is_kept_whole(block) => {}
             Signal::KeptWhole(block) => {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.dispersal.on_kept_whole(cx, record, &self.config, &self.peers);

@@ -216,6 +216,20 @@ fn a_header_that_is_read_late_takes_the_place_of_a_stand_in_and_is_shown_to_its_
     assert!(node.swarm().is_promised(block.id()), "it is still owed as a supplied block");
 }
 
+#[test]
+fn no_receipt_rests_on_a_header_that_is_read_late_until_it_has_been_saved_again() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    node.handle(Input::Supplied(stand_in(ME, SLOT, &block).into(), set(0..32)));
+    let signed_for = |seen: Seen| seen.told(|it| matches!(it, Message::Receipts(..)));
+    // Its file may be one that could not be synced.
+    let seen = node.during(ms(300), |node| {
+        node.is_disk_full = true;
+        node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    });
+    assert_eq!(signed_for(seen), []);
+    assert_eq!(signed_for(node.during(ms(2000), |node| node.is_disk_full = false)), [PROPOSER]);
+}
+
 /// Stand-ins, twins and loans in any order. The network checks every node's invariants after each step.
 fn mix(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
