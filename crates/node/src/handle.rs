@@ -465,12 +465,16 @@ impl Node {
 
     /// The signed header of the latest retained block with this root. A block whose slot a later
     /// validator set gave to another key has none, though [`get`](Self::get) still finds it. While a
-    /// part of the disk that may have one is unread, it gives a [transient](Error::is_transient) error.
+    /// part of the disk that may have one is unread, or its slot's set is lacking, it gives a [transient](Error::is_transient) error.
     pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
         let look = move |driver: &mut Driver| {
             driver.report_losses();
+            // Without its slot's set, a header seems to be signed by the wrong key.
+            let saved = driver.workers.store().header(root).map(|header| header.slot);
+            let mut slots = saved.into_iter().chain([driver.swarm().slot()]);
+            let lacks_set = slots.any(|slot| driver.lacks_set(slot));
             match driver.swarm().header(root) {
-                None if driver.is_unread => Err(Error::Unreadable),
+                None if driver.is_unread || lacks_set => Err(Error::Unreadable),
                 header => Ok(header),
             }
         };

@@ -752,6 +752,33 @@ async fn no_receipt_rests_on_a_proposers_header_that_could_not_be_synced() {
 }
 
 #[tokio::test]
+async fn a_header_is_not_called_missing_while_the_set_of_its_slot_is_unread() {
+    let cluster = Cluster::new(2);
+    let start = |unread: Option<&'static str>, slot| {
+        let refusal = Arc::new(Mutex::new(unread.map(|suffix| ("read", suffix))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+        let builder = cluster.builder_for(0, &cluster.validators[1..]).slot(slot);
+        (builder.disk(disk).start().unwrap(), refusal)
+    };
+    let (node, _) = start(None, 20);
+    node.set_validators(Cluster::set(20, &cluster.validators[..1])).await.unwrap();
+    let root = node.publish(20, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+
+    // It may begin before that set, if the block has come early.
+    for slot in [19, 20] {
+        let (node, refusal) = start(Some("20.epoch"), slot);
+        assert!(node.header(root).await.expect_err("it says that there is none").is_transient());
+        *refusal.lock().unwrap() = None;
+        eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 20))
+            .await;
+        node.shutdown().await;
+    }
+}
+
+#[tokio::test]
 async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_at_first() {
     let (cluster, mut roots) = (Cluster::new(1), Vec::new());
     let (node, _) = start_counting(&cluster, 140, None);
