@@ -353,6 +353,9 @@ impl Custody {
         };
         debug!(block = ?id, chunks = chunks.len(), "custody is in doubt");
         stored.doubtful.add_all(&stored.held.intersection(chunks).difference(&stored.unsynced));
+        // A read that is under way must not make those held that were never synced.
+        let unsynced = stored.unsynced.intersection(chunks);
+        stored.loading = stored.loading.take().map(|loading| loading.difference(&unsynced));
         stored.unsynced = stored.unsynced.difference(chunks);
         stored.held = stored.held.difference(chunks);
         // The news of the loss may have overtaken that of the save.

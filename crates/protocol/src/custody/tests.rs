@@ -233,3 +233,15 @@ fn the_sum_of_a_root_with_many_slots_follows_every_change() {
     custody.load(cx, id, set(0..8));
     assert!(custody.is_loading(id.root));
 }
+
+#[test]
+fn a_read_that_a_loss_has_overtaken_does_not_make_unsynced_chunks_held() {
+    let mut disk = Disk::holding(set(0..4));
+    disk.custody.on_unsynced(disk.id, set(4..32));
+    disk.custody.load(&mut disk.world.cx, disk.id, set(0..32));
+    // That read succeeds. Another then fails, and its news comes first.
+    disk.custody.on_lost(&mut disk.world.cx, disk.id, &set(0..32));
+    let read = Ok(disk.block.pieces(&set(0..32)));
+    disk.custody.on_loaded(&mut disk.world.cx, disk.id, &read);
+    assert_eq!(disk.held(), set(0..4));
+}
