@@ -130,13 +130,21 @@ impl Epochs {
     }
 
     /// Gives an empty description, durably, to the sets that a node has gone on without. They then hide
-    /// no later ones, and a restart still knows of the gap. A file that cannot be read is deleted.
+    /// no later ones, and a restart still knows of the gap. A file that cannot be read is deleted, once
+    /// the set's other file is there.
     pub fn discard(&self, is_skipped: impl Fn(Slot) -> bool) -> io::Result<()> {
         let _writing = locked(&self.synced);
         let mut skipped = self.disk.list()?;
         skipped.retain(|name| slot_of(name).is_some_and(&is_skipped));
         for name in &skipped {
-            self.write(name, &[], true)?.or_else(|_| self.disk.remove(name))?;
+            if self.write(name, &[], true)?.is_err() {
+                let other = slot_of(name).into_iter().flat_map(names).find(|other| other != name);
+                let other = other.expect("a set has two names");
+                // If that cannot be read either, it still shows the gap.
+                _ = self.write(&other, &[], self.disk.list()?.contains(&other))?;
+                self.disk.sync_names()?;
+                self.disk.remove(name)?;
+            }
         }
         self.disk.sync_names()
     }

@@ -345,6 +345,19 @@ async fn a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipp
 }
 
 #[tokio::test]
+async fn a_set_that_is_skipped_stays_a_gap_though_its_file_cannot_be_synced() {
+    let cluster = with_three_sets().await;
+    std::fs::write(cluster.data_dir(0).join("20.epoch"), "").unwrap();
+    let (node, _) = start(&cluster, Some(("sync", "20.epoch")));
+    give(&node, &cluster, 40).await.unwrap();
+    node.shutdown().await;
+    let node = cluster.builder(0).start().unwrap();
+    node.advance_slot(29).await.unwrap();
+    assert_eq!(known(&node).await, [0, 10, 30, 40]);
+    assert!(node.publish(29, "a block").await.is_err(), "it signs by the wrong set");
+}
+
+#[tokio::test]
 async fn custody_that_is_partly_unread_is_listed_whole_or_not_at_all() {
     let (cluster, chain) = (Cluster::new(2), swell_protocol::ChainId::named("test"));
     let encoded = swell_codec::encode(block(1, 200_000)).unwrap();
