@@ -375,6 +375,19 @@ async fn a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipp
 }
 
 #[tokio::test]
+async fn a_set_that_is_skipped_stays_a_gap_though_its_file_cannot_be_synced() {
+    let cluster = with_three_sets().await;
+    std::fs::write(cluster.data_dir(0).join("20.epoch"), "").unwrap();
+    let (node, _) = start(&cluster, Some(("sync", "20.epoch")));
+    give(&node, &cluster, 40).await.unwrap();
+    node.shutdown().await;
+    let node = cluster.builder(0).start().unwrap();
+    node.advance_slot(29).await.unwrap();
+    assert_eq!(known(&node).await, [0, 10, 30, 40]);
+    assert!(node.publish(29, "a block").await.is_err(), "it signs by the wrong set");
+}
+
+#[tokio::test]
 async fn custody_that_is_partly_unread_is_listed_whole_or_not_at_all() {
     let (cluster, chain) = (Cluster::new(2), swell_protocol::ChainId::named("test"));
     let encoded = swell_codec::encode(block(1, 200_000)).unwrap();
@@ -681,6 +694,131 @@ async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_su
     eventually(async || has_lane() || failed().await > 0).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(failed().await, 0);
+}
+
+/// Opens the store of node 0, which is stopped.
+fn open_store(cluster: &Cluster) -> swell_store::Store {
+    let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+    let chain = swell_protocol::ChainId::named("test");
+    swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap()
+}
+
+/// Leaves on its disk what a process leaves that runs for so many heights, and saves nothing.
+fn run_for(cluster: &Cluster, heights: u64) {
+    let store = open_store(cluster);
+    for heights in [0, heights] {
+        let time = Duration::from_secs(6 * heights);
+        store.grow_older(swell_protocol::Age { time, heights });
+    }
+}
+
+/// A block's header of this slot, by node 1, and its stand-in at node 0. Each has the first k chunks.
+fn twins(bytes: &Bytes, slot: Slot) -> [(swell_protocol::Header, swell_protocol::ToSave); 2] {
+    let chain = swell_protocol::ChainId::named("test");
+    let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
+    let (commitment, k) = (encoded.commitment(), encoded.commitment().layout().k());
+    let signed = swell_protocol::Header::sign(&chain, &key(1), slot, commitment);
+    let stand_in = swell_protocol::Header::stand_in(&chain, &key(0), slot, commitment);
+    [signed, stand_in]
+        .map(|it| (it, swell_protocol::ToSave::FromBlock(encoded.clone(), (0..k).into())))
+}
+
+#[tokio::test]
+async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 11);
+    open_store(&cluster).save(&stand_in, chunks).unwrap();
+    run_for(&cluster, 90);
+    open_store(&cluster).save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
+    run_for(&cluster, 1);
+    // That header has begun its lease again, so this saves nothing.
+    let (node, _) = start_counting(&cluster, 102, None);
+    let root = node.supply(bytes.clone()).await.unwrap();
+    node.shutdown().await;
+    run_for(&cluster, 20);
+
+    let (node, refusal) = start_counting(&cluster, 122, Some("000000000001.custody"));
+    node.advance_slot(123).await.unwrap();
+    *refusal.lock().unwrap() = None;
+    eventually(async || fault(&node).await.is_none()).await;
+    assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied 21 slots ago");
+}
+
+#[tokio::test]
+async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
+    for has_own_header in [false, true] {
+        let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+        let [signed, stand_in] = twins(&bytes, 11);
+        let (header, chunks) = if has_own_header { signed } else { stand_in.clone() };
+        open_store(&cluster).save(&header, chunks).unwrap();
+        run_for(&cluster, 90);
+        // A process is killed in the middle of this save, and the file can never be synced.
+        open_store(&cluster).save(&stand_in.0, stand_in.1).unwrap();
+        run_for(&cluster, 1);
+        let refusal = Arc::new(Mutex::new(Some(("sync", "000000000001.custody"))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal));
+        let node = cluster.builder(0).retained_slots(100).slot(102).disk(disk).start().unwrap();
+        let root = node.supply(bytes).await.unwrap();
+        node.shutdown().await;
+        // The power fails.
+        std::fs::write(cluster.data_dir(0).join("000000000001.custody"), "").unwrap();
+        run_for(&cluster, 20);
+
+        let (node, _) = start_counting(&cluster, 122, None);
+        node.advance_slot(123).await.unwrap();
+        assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied 21 slots ago");
+    }
+}
+
+#[tokio::test]
+async fn no_receipt_rests_on_a_proposers_header_that_could_not_be_synced() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 1);
+    let store = open_store(&cluster);
+    store.save(&stand_in, chunks).unwrap();
+    // For all that the next process knows, this one is killed before the sync.
+    store.save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
+    drop(store);
+    let (holder, refusal) = start(&cluster, Some(("sync", ".custody")));
+    assert_eq!(holder.header(signed.id().root).await.unwrap(), Some(signed));
+    let nodes = [holder, cluster.builder(1).slot(1).start().unwrap()];
+    advance(&nodes, 1).await;
+    ready(&nodes[1..]).await;
+    let publish = async || nodes[1].publish(1, bytes.clone()).await.unwrap();
+    // The proposer asks for receipts after 2 s.
+    let certificate = publish().await.dispersed(Duration::from_secs(4)).await;
+    assert!(matches!(certificate, Err(Error::NotDispersed)), "a power cut would take the header");
+
+    *refusal.lock().unwrap() = None;
+    publish().await.dispersed(PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_header_is_not_called_missing_while_the_set_of_its_slot_is_unread() {
+    let cluster = Cluster::new(2);
+    let start = |unread: Option<&'static str>, slot| {
+        let refusal = Arc::new(Mutex::new(unread.map(|suffix| ("read", suffix))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+        let builder = cluster.builder_for(0, &cluster.validators[1..]).slot(slot);
+        (builder.disk(disk).start().unwrap(), refusal)
+    };
+    let (node, _) = start(None, 20);
+    node.set_validators(Cluster::set(20, &cluster.validators[..1])).await.unwrap();
+    let root = node.publish(20, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+
+    // It may begin before that set, if the block has come early.
+    for slot in [19, 20] {
+        let (node, refusal) = start(Some("20.epoch"), slot);
+        assert!(node.header(root).await.expect_err("it says that there is none").is_transient());
+        *refusal.lock().unwrap() = None;
+        eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 20))
+            .await;
+        node.shutdown().await;
+    }
 }
 
 #[tokio::test]
