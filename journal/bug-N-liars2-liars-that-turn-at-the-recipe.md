@@ -16,6 +16,17 @@
 
 **Cost.** A ration that holds somebody back asks up to 127 validators twice a second. A lying proposer's fellows can keep a lone holder from rationing its recipe by sending it a chunk each, where they had to be its providers. The block's own ration begins as before.
 
-That cost breaks a lone holder's cap, and is listed under N-audit4. With the rule for rare chunks switched off by hand, which is the most that such fellows can achieve, a lone holder among 80 sent 4.5 MB for a block of 1 MB (simulated).
-Among 16, with a recipe half as long as its block, two fellows take it from 0.12 of the cap to 3.3 (scripted): `known_issue_n_liars2_…`.
+That cost broke a lone holder's cap. With the rule for rare chunks switched off by hand, which is the most that such fellows can achieve, a lone holder among 80 sent 4.5 MB for a block of 1 MB (simulated).
+Among 16, with a recipe half as long as its block, two fellows took it from 0.12 of the cap to 3.3 (scripted).
 The rule stays, since without it a block of an honest proposer takes 4.7 s again, and liars that had won the subscriptions could do the same before. The tests still pass without the wider set of witnesses, which thus has none.
+
+**The second fix.** Among up to 128 validators every recipe has a ration. Where it seems common, the reserve goes by the block's length: a quarter, or 128 kB. That is many times a usual recipe, so it holds back only one that could use up the cap.
+Test: `fellows_cannot_keep_a_lone_holder_from_rationing_its_recipe`. Its cost is that those who ask one node for more of a recipe than that wait until over a third have it, or 5 s. What fellows can do with the block's own pieces is still N-audit4.
+
+| tried | the cap, beside two fellows (scripted) | `four-of-12-turn-as-the-block-comes`, seeds 1 to 21 (simulated) |
+|---|---|---|
+| as it was | 3.3 | none late, 1.89 s at worst |
+| other members count only if they sent a quarter of the chunks | 0.12, but 3.3 if each sends an eighth | not run |
+| a reserve of `k / 3` where the providers were silent | 0.20 | 2 late, 4.7 s |
+| a reserve of `k / 3` for every recipe | 0.20 | 7 late, 4.7 s |
+| the fix | under 1 | the same 21 times as before |

@@ -118,8 +118,7 @@ fn serving_a_rare_recipe(fellows: usize) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "of the cap beside two fellows")]
-fn known_issue_n_liars2_fellows_keep_a_lone_holder_from_rationing_its_recipe() {
+fn fellows_cannot_keep_a_lone_holder_from_rationing_its_recipe() {
     let [alone, helped] = [0, 2].map(serving_a_rare_recipe);
     assert!(alone <= 0.5, "{alone}");
     assert!(helped <= 1.0, "{helped} of the cap beside two fellows, and {alone} with none");

@@ -23,10 +23,14 @@ use crate::overlay::Overlay;
 use crate::signal::Signal;
 use crate::transfers::env::Env;
 use crate::wire::{Message, PieceId};
-use crate::{Incident, IndexSet, PeerId, Time};
+use crate::{Content, Incident, IndexSet, PeerId, Time};
 
 /// The reserve is one part in this many of k. With less, a network in which half of the caches are empty is slower.
 const RESERVE_PART: u32 = 3;
+/// That of a recipe which seems common is one part in this many of its block, or half of what the cap
+/// allows a small block besides, if that is more.
+const RECIPE_PART: usize = 4;
+const MIN_RECIPE_BYTES: usize = 128_000;
 /// A node that has dealt this share of the chunks stands in for the proposer.
 const STAND_IN_SHARE: f64 = 0.4;
 /// Parts of this many times the block go whatever the cap. Held until it ends, they would meet the next block.
@@ -164,9 +168,16 @@ impl Transfer {
     }
 
     /// A recipe that this node alone has is of no use to others, and would use up its block's cap.
+    /// In a small network the proposer's fellows can make any recipe seem common. So there each has a
+    /// ration, whose reserve goes by the block's length: it is many times a usual recipe.
     pub(super) fn ration_rare_recipe(&mut self, env: &Env) {
-        if self.label.block().is_none() && !self.label.is_items() && self.has_rare_chunks(env) {
+        let Some(Content::Recipe { block, .. }) = self.label.content() else { return };
+        if self.has_rare_chunks(env) {
             self.begin_ration(env);
+        } else if self.epoch().is_some_and(|it| env.overlays.of(it).contacts().is_full_mesh()) {
+            let bytes = block.commitment.layout().block_bytes() as usize / RECIPE_PART;
+            let reserve = (bytes.max(MIN_RECIPE_BYTES) / self.held.layout().chunk_bytes()) as u32;
+            self.ration.get_or_insert_with(|| Ration { reserve, ..Ration::default() });
         }
     }
 
