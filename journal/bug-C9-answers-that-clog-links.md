@@ -13,4 +13,9 @@ each housekeeping (`catalog/evidence.rs`). The rerun still closed one link: the 
 
 **The cost.** Headers of earlier rounds, and of over 112 heights, take several questions. Old evidence spreads in seconds instead of at once, and beyond 256 waiting pairs some is not passed on (`dropped.evidence`).
 
-**What is left.** Not every link hears of every equivocation at once, as each did before. Nothing else has been tried. Test: `known_issue_c9_…`.
+**A second fix.** Eight peers each could miss a node for good. A pair now goes on to the remaining links, at the same pace, when no other is short of its eight. It is the first to make way in a full queue, and ends with its slot's retention.
+So the drip lasts longer: 50 s for a pair with 200 links. Tests: `every_link_hears_of_an_equivocation_that_follows_…` and `evidence_that_eight_have_had_…`.
+
+**What is left.** Not every link hears of every equivocation at once, as each did before. Test: `known_issue_c9_…`.
+That cannot be had together with the deadline. Two headers are two signatures, a key and two roots at the least: 224 bytes, or 45 kB for 200 links, which is 36 ms of 10 Mbps. Liars have 33 of 100 retained slots, and can hand over a pair for
+each at one instant. That is 1.2 s of that link, beside a block that needs 1.6 of its 2 s. Rounds give them many more slots, and live ones too.

@@ -2,7 +2,7 @@
 //!
 //! A liar can make such a pair for every slot that it has had, and each costs its receiver a message
 //! on every link, in front of announcements. So only now and then does a pair go to everybody at once.
-//! The others are told to one peer at each housekeeping, and those peers tell theirs.
+//! The others are told to one peer at each housekeeping, until every link has heard. Those peers tell theirs.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,9 +16,10 @@ use crate::{Dropped, Header, PeerId, Time};
 
 /// A pair goes to everybody at once no more often than this: twice in a slot of 6 s.
 const BROADCAST_GAP: Duration = Duration::from_secs(3);
-/// Any other goes to so many peers. If each does the same, all but one node in 3,000 hear of it.
+/// Any other goes to so many peers first. If each does the same, all but one node in 3,000 hear of it.
+/// The rest are told when no pair is short of that, for as long as its slot is retained.
 const FAN_OUT: usize = 8;
-/// So many pairs wait. The one whose turn is furthest off makes way.
+/// So many pairs wait. One that has had its fan-out makes way, or else the one whose turn is furthest off.
 const MAX_WAITING: usize = 256;
 /// A link on which so many messages wait is told nothing.
 const BUSY_LINK: usize = 8;
@@ -42,14 +43,16 @@ impl Evidence {
             return;
         }
         if self.waiting.len() == MAX_WAITING {
-            self.waiting.pop_back();
+            let passed_on = self.waiting.iter().rposition(|(_, told)| told.len() >= FAN_OUT);
+            self.waiting.remove(passed_on.unwrap_or(MAX_WAITING - 1));
             cx.count_drop(Dropped::Evidence);
         }
         self.waiting.push_front((pair, Vec::new()));
     }
 
     pub fn tend(&mut self, cx: &mut Cx, peers: &Peers) {
-        let Some((pair, mut told)) = self.waiting.pop_front() else { return };
+        let next = self.waiting.iter().position(|(_, told)| told.len() < FAN_OUT);
+        let Some((pair, mut told)) = self.waiting.remove(next.unwrap_or(0)) else { return };
         let untold = Vec::from_iter(peers.links.live().filter(|peer| !told.contains(peer)));
         let is_idle =
             |peer: &PeerId| peers.links.get(*peer).is_some_and(|it| it.backlog() < BUSY_LINK);
@@ -57,7 +60,8 @@ impl Evidence {
             cx.send(peer, Message::Headers(pair.to_vec()));
             told.push(peer);
         }
-        if !untold.is_empty() && told.len() < FAN_OUT {
+        let is_retained = pair[0].slot >= peers.members.oldest_slot();
+        if !untold.is_empty() && (told.len() < FAN_OUT || is_retained) {
             self.waiting.push_back((pair, told));
         }
     }

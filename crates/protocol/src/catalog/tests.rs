@@ -93,8 +93,7 @@ fn a_second_root_is_equivocation_which_every_link_hears_of_once() {
 }
 
 #[test]
-#[should_panic(expected = "a link does not hear of it")]
-fn known_issue_c9_every_link_hears_of_a_second_equivocation_within_three_seconds() {
+fn every_link_hears_of_an_equivocation_that_follows_another_within_three_seconds() {
     let (mut world, mut evidence) = (World::linked(16), Evidence::default());
     for slot in [SLOT, SLOT + 1] {
         let pair = [0, 1].map(|tag| header_by(PROPOSER, slot, 9, tag));
@@ -103,6 +102,43 @@ fn known_issue_c9_every_link_hears_of_a_second_equivocation_within_three_seconds
         let told = sorted(pick!(world.sent(), (peer, Message::Headers(_)) => peer.0));
         assert!(slot > SLOT || told.len() == 15);
         assert_eq!(told, Vec::from_iter(1..16), "a link does not hear of it");
+    }
+}
+
+#[test]
+fn evidence_that_eight_have_had_waits_behind_any_that_they_have_not_and_makes_way_for_it() {
+    let (mut world, mut evidence) = (World::linked(16), Evidence::default());
+    let pair = |tag| [0, 1].map(|size| header_by(PROPOSER, SLOT, 9 + size, tag));
+    let mut drip = |world: &mut World, tags: &[u8], count| {
+        for &tag in tags {
+            evidence.on_found(&mut world.cx, pair(tag), true, &world.peers);
+        }
+        let tend = |_| {
+            evidence.tend(&mut world.cx, &world.peers);
+            pick!(world.sent(), (_, Message::Headers(pair)) => pair[0])
+        };
+        Vec::from_iter((0..count).flat_map(tend))
+    };
+    assert_eq!(drip(&mut world, &[0], 9), [pair(0)[0]; 9]);
+    assert_eq!(drip(&mut world, &[1], 8), [pair(1)[0]; 8]);
+    let told = drip(&mut world, &Vec::from_iter(2..=255), 0);
+    assert!(told.is_empty());
+    // The queue is full, and the first two make way.
+    let told = drip(&mut world, &[2, 3], 256);
+    assert_eq!(told.len(), 256);
+    assert!((2..=255).all(|tag| told.contains(&pair(tag)[0])));
+}
+
+#[test]
+#[should_panic(expected = "a link does not hear of it at once")]
+fn known_issue_c9_every_link_hears_of_a_second_equivocation_at_once() {
+    let (mut world, mut evidence) = (World::linked(16), Evidence::default());
+    for slot in [SLOT, SLOT + 1] {
+        let pair = [0, 1].map(|tag| header_by(PROPOSER, slot, 9, tag));
+        evidence.on_found(&mut world.cx, pair, false, &world.peers);
+        let told = world.sent().len();
+        assert!(slot > SLOT || told == 15);
+        assert_eq!(told, 15, "a link does not hear of it at once");
     }
 }
 
