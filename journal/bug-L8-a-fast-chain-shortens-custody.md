@@ -26,3 +26,7 @@ only among the last 200. And every slot went through every lease, on the network
 `a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases` and `a_fast_chain_does_not_go_through_all_its_leases_in_every_slot`.
 
 **What is left.** Those ten minutes, and the files that a jump keeps, can take the disk past 117 slots. Test: `known_issue_l8_…`.
+
+That cannot be mended. A chain that runs r times as fast as its `slot_duration` has r × T slots in ten minutes, where the default T is the slots of ten minutes. Each block is owed for those ten minutes, without help from peers, and k chunks of random bytes cannot be kept in less than the block's length.
+So any r above 1.17 passes 1.17 T slots, and no way of storing them keeps to the bound's bytes once r is above 1.17 × 1.06 × (1 + 1 / lanes), which is 2.5 at most. The test has r = 10: 1,000 blocks. To refuse those beyond the bound would leave them without certificates.
+As for a jump, a node is told the same slot whether the chain has really gone there or has made a mistake that a restart will undo. Whatever deletes at once in the first case deletes custody that is owed in the second.

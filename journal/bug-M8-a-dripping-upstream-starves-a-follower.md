@@ -12,4 +12,8 @@ Followers also came after every old block, and had the disk only when it was idl
 
 **Cost.** Three small messages for each upstream and 2 s of a slow block. Followers can take a quarter from validators' old blocks.
 
-**What is left.** That cost breaks the promise that followers get only what validators leave. With no share they starve, as above, and nothing else has been tried. Test: `known_issue_m8_…`.
+**What is left.** That cost breaks the promise that followers get only what validators leave. Test: `known_issue_m8_…`.
+
+**Tried** (scripted, beside a validator that asks for 4,096 chunks). With no share, a follower's read of the disk was not even begun in 300 ms. With one piece in 64, it had none of its 64 chunks in the next 500 ms, where it has them all with one in four, and the validator had 753 instead of 682.
+Both fail `validators_that_keep_the_disk_and_the_uplink_busy_…`, and neither was kept. No share keeps both promises. Validators can ask for retained blocks without a pause, and one that has really lost them again asks just as a leech does.
+They then leave nothing. A follower that is sent a piece has had what they did not leave, and one that is sent none never gets its block.

@@ -36,3 +36,14 @@ Keeping every lane within a quarter of the median's uplink would overload one wh
 Spreading evenly even after the slot's items had shown who is good made a block of `late-on-items` wait for the cap to end.
 
 **What is left.** The lot and the even spread give some seeds to entries that were passed over before. Tests: `known_issue_t8_…`.
+
+**Tried for those.** None was kept. The times are of `few/three-of-9-vouch-for-each-other` on seeds 1 to 21, which takes 1.53 s on average as it is, and no block was late in any row (simulated).
+
+| change | its test | mean, in s | why not |
+|---|---|--:|---|
+| no lot for an entry with a round trip of over 0.6 s | passes | the same | It withdraws the guarantee that each entry's first burst goes by lot, and gained nothing: 1.88 s with it and without, where half of nine are 620 ms away (18 seeds) |
+| no lot once an entry of the lane has proved itself | passes, as does the far entry's | the same | It withdraws that guarantee too. A liar can be the first to prove itself, though no run showed harm from that |
+| no cost for more than an even share | the withholder's passes | 1.57 | The nearest entry wins the lane's unconfirmed seeds again, and `in_a_small_network_the_nearest_entry_…` fails |
+| that cost also for an entry that is doubted | still fails, from 100 ms of doubt | 1.61, from 20 ms | It is slower |
+| bursts as long as copying allows | passes | the same | `where_lanes_are_few_or_copying_is_quick_…` fails: every entry has a group before monitors can speak |
+| unconfirmed seeds are taken back no sooner than 0.6 s after the last seed | passes | the same | It only puts the same work off, and with it the mending of a block whose seeds liars all have |

@@ -18,4 +18,12 @@ A second reader found the checker's excuse too wide: a validator that was outsid
 **The first reproduction no longer fits.** It began a new network with two validators of four at slot 500, and published at once. That turn is now withheld (W2), since it cannot be told from two
 wiped nodes of an old chain. With slot 496 told first, the same script shows the bug at 702784d, and not now.
 
-**What is left.** `catching_up` is neither the bytes nor *missing*, one of which is promised. To say *missing* there is the bug above, and nothing else has been tried. Tests: `known_issue_w5_…`.
+**What is left.** `catching_up` is neither the bytes nor *missing*, one of which is promised. Tests: `known_issue_w5_…`.
+
+**Tried.** A node that had run for 12 s said *missing* whether or not it had caught up. Both tests then passed, and so did the others of readiness and `nodes/catching_up.rs`. It was not kept, since it only puts the bug off by 12 s, as any such rule must:
+
+1. The root was never published.
+2. The root is certified and retained. Its holders are those that the node has not heard from yet or, if it is behind or outvoted, validators of a set that it has not been given.
+
+Up to any timeout the node gets the same messages in both. It has no bytes in either, so the only promised answer is *missing*, and a node that gives it in the first gives it in the second. That is the bug above: *missing* for a block that the network holds, from a node
+that knows that it has not caught up. The two demands contradict each other, and the one that gives no wrong answer was kept.
