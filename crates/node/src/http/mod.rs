@@ -225,6 +225,25 @@ fn router(token: blake3::Hash) -> Router<Shared> {
         })
         // Bodies are read through a budget, which has its own limits.
         .layer(DefaultBodyLimit::disable())
+        .layer(from_fn_with_state(token, recognise))
+}
+
+/// The token counts on any path: a chain may ask `/readyz`, and then publish on the same connection.
+async fn recognise(
+    State(token): State<blake3::Hash>,
+    Extension(connection): Extension<Arc<Connection>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if shows(&request, token) {
+        connection.trust();
+    }
+    next.run(request).await
+}
+
+fn shows(request: &Request, token: blake3::Hash) -> bool {
+    let shown = request.headers().get(header::AUTHORIZATION);
+    shown.and_then(|value| hash_of_token(value.to_str().ok()?.as_bytes())) == Some(token)
 }
 
 async fn authorise(
@@ -233,14 +252,11 @@ async fn authorise(
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    let shown = request.headers().get(header::AUTHORIZATION);
-    let shown = shown.and_then(|value| hash_of_token(value.to_str().ok()?.as_bytes()));
-    if shown != Some(token) {
+    if !shows(&request, token) {
         let advice = "the token is missing or wrong; send `Authorization: Bearer TOKEN`, \
                       with the contents of this node's token file";
         return Err(Failure::new(StatusCode::UNAUTHORIZED, "unauthorized", advice));
     }
-    connection.trust();
     tokio::select! {
         biased;
         () = connection.evicted() => Err(Failure::busy()),

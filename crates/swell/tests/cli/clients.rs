@@ -145,6 +145,28 @@ fn idle_strangers_take_neither_the_api_nor_the_disk_from_the_tokens_holder() {
 }
 
 #[test]
+fn strangers_cannot_displace_a_connection_that_showed_the_token_where_none_is_needed() {
+    let node = Alone::start();
+    let shown = ["/healthz", "/readyz", "/metrics", "/openapi.json", "/nowhere"].map(|path| {
+        let stream = node.begin(&format!("GET {path}"), "");
+        read_reply(&stream).unwrap();
+        (path, stream)
+    });
+    let mut guesser = node.connect();
+    guesser.write_all(b"GET /healthz HTTP/1.1\r\nAuthorization: Bearer wrong\r\n\r\n").unwrap();
+    assert_eq!(read_reply(&guesser).unwrap().status, 200);
+
+    let _strangers: Vec<_> = (0..CROWD).map(|_| node.connect()).collect();
+    // The quietest stranger goes first, and the guesser was the last of these to be active.
+    assert_eq!(guesser.read(&mut [0]).unwrap(), 0);
+    for (path, mut stream) in shown {
+        let token = &node.token;
+        write!(stream, "GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").ok();
+        assert_eq!(read_reply(&stream).map(|reply| reply.status), Some(200), "after {path}");
+    }
+}
+
+#[test]
 fn a_crowd_that_waits_for_absent_roots_makes_way_and_is_told_why() {
     let node = Alone::start();
     let path = node.publish(1, 100_000);
