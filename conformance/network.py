@@ -8,6 +8,8 @@ before it is done and a recovery after, so the record never calls a node live wh
 import asyncio
 import contextlib
 import ctypes
+import http.client
+import io
 import json
 import os
 import random
@@ -15,6 +17,7 @@ import re
 import resource
 import shutil
 import signal
+import socket
 import time
 import tomllib
 from asyncio.subprocess import PIPE, STDOUT
@@ -54,6 +57,8 @@ class Network:
         self.processes, self.live, self.tasks = {}, set(), []
         self.on_event = lambda node, event: None
         self.advanced_to, self.epochs, self.relay = 0, [], None
+        # The last body that was sent, and its hash.
+        self.last_sent = b"", None
 
     def note(self, kind, **fields):
         print(json.dumps({"kind": kind, "t": time.time(), **fields}), file=self.record, flush=True)
@@ -340,6 +345,8 @@ class Network:
             body, headers["Content-Type"] = json.dumps(body).encode(), "application/json"
         if body is not None:
             entry["sent"] = self.keep(body)
+            if body:
+                self.last_sent = bytes(body), entry["sent"]
         answer = None
         try:
             async with self.session.request(
@@ -348,18 +355,61 @@ class Network:
                 data=body,
                 headers=headers,
             ) as reply:
-                answer = await reply.read()
+                answer, digest = await self._read(reply)
                 entry.update(status=reply.status, t=time.time())
                 if "Retry-After" in reply.headers:
                     entry["retry_after"] = reply.headers["Retry-After"]
                 if reply.content_type == "application/json":
                     answer = entry["json"] = json.loads(answer)
                 else:
-                    entry["body"] = self.keep(answer)
+                    entry["body"] = digest or self.keep(answer)
         except (aiohttp.ClientError, TimeoutError) as error:
             entry["error"] = repr(error)
         self.note("http", **entry)
         return entry["status"], answer
+
+    async def _read(self, reply):
+        """A whole body, and its hash if that is known.
+
+        This one process is every node's client. To gather and hash a large block once for each
+        would take much of the time that is being measured, so it is compared as it comes.
+        """
+        (known, digest), at = self.last_sent, 0
+        async for piece in reply.content.iter_any():
+            if not known.startswith(piece, at):
+                return known[:at] + piece + await reply.content.read(), None
+            at += len(piece)
+        return (known, digest) if at == len(known) else (known[:at], None)
+
+    def send_now(self, node, path, **claim):
+        """Makes a GET on a new connection before it returns. Gives the task that records its JSON.
+
+        Hundreds of `call`s at once would all begin, and then queue for this process, which is no
+        fault of the node's. This one's time still runs from before its connect.
+        """
+        address = self.apis[node].removeprefix("http://")
+        host, port = address.rsplit(":", 1)
+        head = f"Host: {address}\r\nAuthorization: Bearer {self.tokens[node]}\r\n"
+        entry = {"node": node, "path": path, "began": time.time(), "status": None, **claim}
+        connection = socket.create_connection((host, int(port)), PATIENCE_S)
+        connection.sendall(f"GET {path} HTTP/1.1\r\n{head}\r\n".encode())
+        return self.background(self._record_answer(connection, entry))
+
+    async def _record_answer(self, connection, entry):
+        reader, writer = await asyncio.open_connection(sock=connection)
+        try:
+            async with asyncio.timeout(PATIENCE_S):
+                head = io.BytesIO(await reader.readuntil(b"\r\n\r\n"))
+                status, headers = int(head.readline().split()[1]), http.client.parse_headers(head)
+                body = await reader.readexactly(int(headers["Content-Length"]))
+            entry.update(status=status, t=time.time(), json=json.loads(body))
+            if "Retry-After" in headers:
+                entry["retry_after"] = headers["Retry-After"]
+        except (OSError, EOFError) as error:
+            entry["error"] = repr(error)
+        finally:
+            writer.close()
+        self.note("http", **entry)
 
     async def _follow(self, node, following):
         with contextlib.suppress(aiohttp.ClientError):

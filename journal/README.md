@@ -168,6 +168,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-audit11: questions about unfinished blocks used up a link](bug-N-audit11-questions-use-up-a-link.md)
 - [N-audit12: a block that was supplied just after a late fetch was left out of `/custody`](bug-N-audit12-a-supplied-block-is-not-listed.md)
 - [N-conf1: a connection that showed the token only to a probe stayed a stranger](bug-N-conf1-the-token-on-a-probe-did-not-count.md)
+- [N-conf2: checks 2a and 2i of the conformance suite timed its own client](bug-N-conf2-the-suite-timed-its-own-client.md)
 - [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
 - [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
 - [N-bounds3: headers with no block behind them delayed the refill of older custody](bug-N-bounds3-junk-gaps.md)

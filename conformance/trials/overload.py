@@ -35,7 +35,7 @@ async def overload(net, quick):
 
     def seek_absent():
         path = f"/v1/blocks/{os.urandom(32).hex()}?timeout_ms=8000"
-        return net.background(net.call(victim, path, expect=[404, 429], why="no such block"))
+        return net.send_now(victim, path, expect=[404, 429], why="no such block")
 
     await net.next_slot(20)
     await restart()
