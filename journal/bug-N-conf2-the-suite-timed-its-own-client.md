@@ -41,4 +41,5 @@ Bodies that differ in their first, middle or last byte, or are shorter, longer o
 
 ## What is left
 
+With both changes the full suite ran once on `7a5300d`, with the same seed and cores. All 48 checks held, and caught their forgeries. `timed` had a p99 of 1.08 s, and the worst get of 2i ended 0.18 s after its timeout.
 Both checks still need cores to spare, as the promise does. The first audit's failure of 2b was not traced, since its record is gone, and it did not come again.
