@@ -167,6 +167,8 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-audit9: slow links among eight starve a lane](bug-N-audit9-slow-links-starve-a-lane.md)
 - [N-audit11: questions about unfinished blocks used up a link](bug-N-audit11-questions-use-up-a-link.md)
 - [N-audit12: a block that was supplied just after a late fetch was left out of `/custody`](bug-N-audit12-a-supplied-block-is-not-listed.md)
+- [N-conf1: a connection that showed the token only to a probe stayed a stranger](bug-N-conf1-the-token-on-a-probe-did-not-count.md)
+- [N-conf2: checks 2a and 2i of the conformance suite timed its own client](bug-N-conf2-the-suite-timed-its-own-client.md)
 - [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
 - [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
 - [N-bounds3: headers with no block behind them delayed the refill of older custody](bug-N-bounds3-junk-gaps.md)
@@ -243,6 +245,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
+- [N-conf3: followers of a proposer that repeats a block wait until it stops](bug-N-conf3-followers-of-a-repeated-block.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
