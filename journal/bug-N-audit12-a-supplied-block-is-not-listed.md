@@ -17,3 +17,7 @@
 Such a block's lease already lasts a leeway beyond the retention, and only the listing ended after four slots. So a block that has a lease is now listed for the leeway too, up to an eighth of the retention.
 That takes no state, so it holds after a restart, and nothing is kept for longer. Where the eighth is the less, under 240 slots are retained, and a stand-in in each takes a quarter of the room.
 With slots of over 0.6 s nothing changes. Test: `with_short_slots_a_live_block_is_supplied_without_taking_room_…`.
+
+At first a peer's word counted for the leeway too, so one that was 9 slots late, and not 17, had a block listed beyond the 120 slots that the conformance suite allows. With slots of 100 ms on a busy machine that broke its check 5c.
+A peer's word now counts as it did before. The cost: a node that restarts within that leeway with its clock ahead gives 503 for the block, and still serves it (L11).
+Tests: `with_short_slots_a_late_word_of_a_peer_…`, and `with_short_slots_a_supplied_block_outlasts_a_restart_or_a_leap_…`.

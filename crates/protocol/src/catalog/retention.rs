@@ -270,9 +270,11 @@ impl Retention {
         members: &Membership,
     ) -> bool {
         let retains = |slot| record.header.slot >= members.calendar().oldest_listed(slot);
+        // A peer's word may be late, and that must not add to the leeway.
+        let peer_retains = |slot| record.header.slot >= members.calendar().oldest(slot);
         let is_clock_in_doubt = |readings: &Readings| {
             readings.steady(now, self.slot_duration).is_some_and(retains)
-                || least_of_peers().is_some_and(retains)
+                || least_of_peers().is_some_and(peer_retains)
         };
         record.header.slot >= members.oldest_slot()
             || record.lease.is_some_and(|lease| {

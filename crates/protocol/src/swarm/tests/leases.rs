@@ -751,3 +751,59 @@ fn with_short_slots_a_live_block_is_supplied_without_taking_room_and_listed_for_
         assert!(!is_listed(&node));
     }
 }
+
+/// It is supplied 27 slots late, which takes no save. Its own slot expires 23 slots before the supply's retention is over.
+#[test]
+fn with_short_slots_a_supplied_block_outlasts_a_restart_or_a_leap_after_its_own_slot_has_expired() {
+    let (retained_slots, slot_duration) = (Some(240), ms(100));
+    let config = Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+    let start = |slot| Scripted::with(config.clone(), epoch(validators(0..4)), slot);
+    let block = Sample::new(SLOT, 32);
+    for at in [200, 244, 245, 255, 262] {
+        for (is_restarted, leap) in
+            [(true, 0), (false, 1), (false, 20), (false, 5000), (false, -100), (true, 5000)]
+        {
+            let mut node = start(SLOT).settled();
+            receive(&mut node, &block);
+            go_on(&mut node, 27, 100);
+            assert!(!supply(&mut node, &block, true));
+            go_on(&mut node, at - 27, 100);
+            if is_restarted {
+                let mut age = Age::default();
+                pick!(node.seen.outputs, Output::Age(it) => *it).iter().for_each(|&it| age += it);
+                node = start(SLOT + at);
+                node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+                node.handle(Input::Aged { block: block.id(), age, has_other_header: false });
+                (0..4).map(PeerId).filter(|&it| it != ME).for_each(|it| node.connect(it));
+            }
+            for slot in SLOT + at..SLOT + 267 {
+                node.handle(Input::Slot(slot.strict_add_signed(leap)));
+                let case = format!("from {at}, {is_restarted}, {leap}: in slot {}", slot - SLOT);
+                assert!(node.swarm().is_promised(block.id()), "{case}");
+                node.run(ms(100));
+            }
+            assert!(is_served(&mut node, &block), "from {at}, {is_restarted}, {leap}");
+            node.handle(Input::Slot(SLOT + 267));
+            go_on(&mut node, 40, 100);
+            assert!(node.swarm().commitment(block.id().root).is_none(), "it is kept for too long");
+        }
+    }
+}
+
+/// A peer that is short of time may name a slot that is a second old.
+#[test]
+fn with_short_slots_a_late_word_of_a_peer_does_not_add_to_the_leeway_of_the_listing() {
+    let (retained_slots, slot_duration) = (Some(100), ms(100));
+    let config = Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+    let block = Sample::new(SLOT, 32);
+    for (word, is_listed) in [(100, true), (110, false)] {
+        let mut node = Scripted::with(config.clone(), epoch(validators(0..4)), SLOT + 121);
+        node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+        node.answers_sync = false;
+        node.connect(PEER);
+        node.run(ms(500));
+        node.say(PEER, Message::Synced { slot: SLOT + word, has_blocks: true });
+        assert_eq!(node.swarm().is_promised(block.id()), is_listed, "{word}");
+        assert!(node.swarm().may_be_promised(block.id()));
+    }
+}
