@@ -11,4 +11,6 @@ A save of no chunks would not do, since that names the block's proposer. Parts t
 **Tests.** `a_whole_block_that_has_used_up_its_saves_can_be_supplied` in `crates/node/tests/nodes/unread.rs`, and `a_block_that_is_supplied_after_each_start_…` and the next in `crates/lab/tests/storage/reads.rs`.
 
 **Cost.** The format is the same. Each such supply takes a few pages and an entry in the index, until the block goes. A process needs one in a slot, so only restarts add to them.
-It relies on the chunks that are there, as a supply that needs no save does.
+It reads the first k chunks back.
+
+**The fix's own bug.** At first it relied on them unread, so a chunk that had rotted since the start was acknowledged again, and not written. Tests: `a_supply_of_a_block_with_no_parts_left_…` and the next.

@@ -409,7 +409,7 @@ impl Store {
     }
 
     /// Has the first k chunks of a block that the chain hands over in custody, and counts its age from now.
-    /// If it has used up its parts, one chunk is written again for that, and then only those that it lacks.
+    /// If it has used up its parts, one chunk is written again for that, and then only those that do not read back.
     pub fn supply(&self, header: &Header, block: &Arc<Encoded>) -> Result<(), Fault> {
         assert_eq!(block.commitment().root(), header.id().root, "a save names another block");
         let all = IndexSet::from(0..block.commitment().layout().k());
@@ -418,7 +418,10 @@ impl Store {
             return append(all);
         }
         append(index::renewal())?;
-        let lacked = all.difference(&self.custody.index().sound(header.id()));
+        // Damage shows only in a read. What cannot be read is written again.
+        let loaded = self.load(header.id(), &all).unwrap_or_default();
+        let intact = loaded.chunks.iter().map(Chunk::index).collect();
+        let lacked = all.difference(&self.custody.index().sound(header.id()).intersection(&intact));
         if lacked.is_empty() { Ok(()) } else { append(lacked) }
     }
 

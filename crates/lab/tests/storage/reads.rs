@@ -265,3 +265,47 @@ fn a_supply_writes_what_a_block_with_no_parts_left_lacks() {
     store.supply(&block.header, &block.encoded).unwrap();
     assert_eq!(store.indexes(block.root()).len(), 2 * k);
 }
+
+#[test]
+fn a_supply_of_a_block_with_no_parts_left_does_not_rely_on_chunks_that_have_rotted() {
+    let (disk, block) = (MemoryDisk::default(), Block::new(0, 500_000));
+    let k = block.header.commitment.layout().k();
+    let store = open(&disk);
+    store.save(&block.header, whole(&block)).unwrap();
+    while store.save(&block.header, block.pieces([k])).is_ok() {}
+    swell_lab::disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 250_000).unwrap();
+    store.supply(&block.header, &block.encoded).unwrap();
+    drop(store);
+    let loaded = open(&disk).load(block.id(), &originals(&block)).unwrap();
+    assert!(loaded == block.pieces(0..k), "a chunk was damaged before it was acknowledged");
+}
+
+#[test]
+fn a_renewal_that_succeeds_outlasts_a_power_cut_whatever_could_be_read() {
+    use swell_lab::disk::{FaultyDisk, Unsynced, snapshot};
+
+    let (full, block) = (MemoryDisk::default(), Block::new(0, 50_000));
+    let k = block.header.commitment.layout().k();
+    let store = open(&full);
+    store.save(&block.header, block.pieces(0..k / 2)).unwrap();
+    store.save(&block.header, block.pieces(k..2 * k)).unwrap();
+    while store.save(&block.header, block.pieces([k])).is_ok() {}
+    drop(store);
+    let mut successes = 0;
+    for (changes, seed) in (0..20).flat_map(|changes| (0..4).map(move |seed| (changes, seed))) {
+        let medium = Watched(snapshot(&full).unwrap(), Arc::default());
+        let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
+        let store = open(&disk);
+        medium.state().bad_bytes = 0..seed % 2 * 10_000;
+        disk.cut_power_after(changes);
+        let is_kept = store.supply(&block.header, &block.encoded).is_ok();
+        drop((store, disk));
+        medium.state().bad_bytes = 0..0;
+        if is_kept {
+            successes += 1;
+            let loaded = open(&medium).load(block.id(), &originals(&block)).unwrap();
+            assert!(loaded == block.pieces(0..k), "{changes} changes, seed {seed}");
+        }
+    }
+    assert!((1..80).contains(&successes));
+}
