@@ -12,6 +12,10 @@ One that was not on the last such list starts from the earlier note about every 
 and `the_cleared_signers_come_back_…` in `crates/lab/tests/storage/aside.rs`.
 
 **Cost.** Once notes have been merged, an entry for each validator in memory and in the file `aside`. An earlier build reads those as notes, and doubts everybody as before.
+If that makes over 4,096 that it cannot merge, it deletes the file, as it would any such list.
+
+**The fix's own bug.** A merge went through every set that was held, on the network thread, and liars can cause merges. With 256 sets of 10,000 that took 0.5 s, and 2 s if no two shared a key.
+It now looks at the newest 65,536 places, and any other validator stays in doubt as before the fix. Test: `a_merge_looks_at_few_validators_…`.
 
 **What is left.** A validator of a set that the node is given after the merge is still in doubt until the far slot. It may be one of those strangers: to forget them could let a slot be signed twice, and to know them all has no bound.
 After a restart so are those for whom the file had no room. It has room for 10,000 beside few headers, and for over 2,500 beside 1,024. Test: `known_issue_n_ready12_…`.

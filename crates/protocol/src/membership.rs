@@ -295,9 +295,9 @@ impl Membership {
         &self.epochs[self.position(self.oldest_with_epoch()).unwrap_or(0)..]
     }
 
-    /// The validators of each epoch that is still held, expired or not.
+    /// The validators of each epoch that is still held, expired or not. The newest epoch comes first.
     pub fn held_keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.epochs.iter().flat_map(|epoch| epoch.roster().validators()).map(|it| &it.key)
+        self.epochs.iter().rev().flat_map(|epoch| epoch.roster().validators()).map(|it| &it.key)
     }
 
     /// Whether the epoch with this first slot is still held, expired or not.

@@ -44,6 +44,8 @@ const MAX_HIDING: usize = 64;
 /// The disk takes so many headers, and notes of so many signers whose headers it lacks.
 const MAX_SAVED: usize = 1024;
 const MAX_NOTES: usize = 4096;
+/// A merge looks at so many places in validator sets, the newest first, so that it holds nothing up.
+const MAX_CLEARED: usize = 1 << 16;
 /// A note with this name is about every signer.
 const ANYBODY: u64 = 0;
 
@@ -105,7 +107,7 @@ impl Notes {
         let Some(last) = slots.into_iter().filter(is_merged).max() else { return };
         let own = |name| self.dropped.get(&name).copied().filter(is_merged);
         let clear = |name| (name, self.merged(name).max(own(name)).unwrap_or(0));
-        self.cleared = validators.map(clear).collect();
+        self.cleared = validators.take(MAX_CLEARED).map(clear).collect();
         self.dropped.retain(|_, slot| !is_merged(slot));
         self.add(ANYBODY, last);
     }
@@ -437,5 +439,15 @@ mod tests {
             }
         }
         assert!(both[0].cleared.values().any(|&slot| slot < both[0].dropped[&ANYBODY]));
+    }
+
+    /// There may be 256 sets of 10,000, and a merge runs on the network thread.
+    #[test]
+    fn a_merge_looks_at_few_validators_and_leaves_the_others_in_doubt() {
+        let (mut notes, mut seen) = (Notes::default(), 0);
+        (1..5000).for_each(|name| notes.add(name, 5));
+        notes.merge_oldest(Slot::MAX, (10_000..1_000_000).inspect(|_| seen += 1));
+        assert!(seen < 100_000, "{seen} were looked at");
+        assert_eq!([10_000, 999_999].map(|name| notes.last(name)), [Some(0), Some(5)]);
     }
 }

@@ -1316,3 +1316,29 @@ fn liars_take_no_turn_from_a_node_whose_clock_is_put_right_with_everybodys() {
         assert_eq!(remind(&mut node, 30, &peers), 0);
     }
 }
+
+/// The file and the process have each merged notes. Either may have had one about validator 2.
+#[test]
+fn a_list_that_is_read_late_clears_only_those_whom_neither_side_has_noted() {
+    let name = |peer| u64::from_le_bytes(key(peer).public().0.as_chunks().0[0]);
+    let cleared = |of_two| [(name(PROPOSER), 0)].into_iter().chain(of_two).collect();
+    for (noted_here, noted_there, is_unsure) in [
+        (77, Some(0), false),
+        (2, Some(0), true),
+        (77, Some(FAR), true),
+        (77, None, true),
+        (2, None, true),
+    ] {
+        let dropped = (1..=4096).chain([name(PeerId(noted_here))]).map(|it| (it, FAR)).collect();
+        let set_aside = Some(crate::Aside { dropped, ..Default::default() });
+        let mut peer =
+            Scripted::with(Config { set_aside, ..config(ME) }, named(4), FAR + 100).settled();
+        peer.handle(Input::Slot(FAR + 101));
+        peer.handle(Input::Slot(MY_SLOT));
+        let cleared = cleared(noted_there.map(|slot| (name(PeerId(2)), slot)));
+        let dropped = [(0, FAR + 5)].into();
+        peer.handle(Input::Aside(Some(crate::Aside { headers: Vec::new(), dropped, cleared })));
+        assert!(!is_unsure_of(&mut peer, PROPOSER));
+        assert_eq!(is_unsure_of(&mut peer, PeerId(2)), is_unsure, "{noted_here}, {noted_there:?}");
+    }
+}
