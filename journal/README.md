@@ -234,6 +234,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready10: strangers' headers could make a peer unsure of everybody](bug-N-ready10-strangers-put-everybody-in-doubt.md)
 - [N-ready11: a node whose clock was ahead could drop its own header unchecked](bug-N-ready11-an-own-header-that-seemed-old.md)
 - [N-ready12: strangers' headers and a false jump can make a peer unsure of everybody](bug-N-ready12-strangers-notes-and-a-false-jump.md)
+- [N-ready30: a file `aside` that was read late could be taken for lost at the next start](bug-N-ready30-a-mark-that-stays.md)
 - [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)

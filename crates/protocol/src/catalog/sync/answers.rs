@@ -136,6 +136,8 @@ pub(crate) struct Answers {
     saved: Option<Aside>,
     /// Whether it has been given nothing yet, and may have a list that could not be read.
     may_have_old_list: bool,
+    /// Whether it was given one before that was read. It has then marked the old one as out of date.
+    is_marked: bool,
 }
 
 impl Answers {
@@ -152,9 +154,11 @@ impl Answers {
             hiding: BTreeSet::new(),
             is_unread: false,
             may_have_old_list: saved.is_none(),
+            is_marked: false,
             saved: None,
         };
         answers.on_read(saved);
+        answers.is_marked = false;
         answers
     }
 
@@ -200,7 +204,8 @@ impl Answers {
         }
         self.has_changed = may_lack;
         let list = if may_lack { None } else { self.list(members) };
-        if list != self.saved || (self.may_have_old_list && !self.aside.is_empty()) {
+        let is_marked = std::mem::take(&mut self.is_marked);
+        if is_marked || list != self.saved || (self.may_have_old_list && !self.aside.is_empty()) {
             self.may_have_old_list = false;
             self.saved.clone_from(&list);
             cx.output(Output::SetAside(list));
@@ -234,6 +239,7 @@ impl Answers {
             headers.iter().for_each(|&header| self.keep(header));
             self.notes.add_all(&Notes { dropped: dropped.clone(), cleared: cleared.clone() });
         }
+        self.is_marked = old.is_some() && !self.may_have_old_list;
         (self.saved, self.has_changed) = (old, true);
     }
 

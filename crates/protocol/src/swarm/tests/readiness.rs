@@ -1342,3 +1342,18 @@ fn a_list_that_is_read_late_clears_only_those_whom_neither_side_has_noted() {
         assert_eq!(is_unsure_of(&mut peer, PeerId(2)), is_unsure, "{noted_here}, {noted_there:?}");
     }
 }
+
+/// The disk has marked the file as out of date, and only a write takes the mark away.
+#[test]
+fn a_list_that_is_read_after_the_disk_was_given_another_is_written_again() {
+    let mut peer = Scripted::with(Config { set_aside: None, ..told() }, named(4), MY_SLOT);
+    let lists = |seen: Seen| pick!(seen.outputs, Output::SetAside(it) => it.clone());
+    let seen = peer.during(ms(2000), |peer| {
+        let stand_in = peer.swarm().stand_in(header(1).commitment).unwrap();
+        peer.handle(Input::Supplied(stand_in.into(), set(0..32)));
+    });
+    assert_eq!(lists(seen), [Some(Default::default())]);
+    let old = Some(vec![header_by(PROPOSER, MY_SLOT, 9, 0)].into());
+    let seen = peer.during(ms(5000), |peer| peer.handle(Input::Aside(old.clone())));
+    assert!(lists(seen) == [old], "the next process will take it for lost");
+}
