@@ -318,11 +318,16 @@ impl Index {
         self.segments.iter().map(|(&number, segment)| (number, segment.print)).collect()
     }
 
-    /// Each block is as old as the youngest segment that has some of it.
+    /// Each block is as old as the youngest segment that has some of it, which may be one that is unread.
     pub fn aged(&self, age_of: impl Fn(Contents) -> Age) -> Vec<Input> {
+        let is_incomplete = self.is_incomplete();
+        let age_of = |segment| if is_incomplete { Age::default() } else { age_of(segment) };
         let aged = |(&block, entries): (&BlockId, &Vec<Entry>)| {
-            let ages =
-                entries.iter().map(|it| age_of((it.segment, self.segments[&it.segment].print)));
+            // A save that a power cut may undo has no age, or a supply would rely on its lease.
+            let ages = entries.iter().map(|it| match it.is_synced {
+                true => age_of((it.segment, self.segments[&it.segment].print)),
+                false => Age::default(),
+            });
             let age = ages.reduce(|a, b| Age {
                 time: a.time.min(b.time),
                 heights: a.heights.min(b.heights),
@@ -463,7 +468,10 @@ fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {
     let is_signed = |entry: &&Entry| has_other_header && !entry.batch.header.is_stand_in(chain);
     let named = entries.iter().rfind(|entry| entry.batch.chunks.is_empty());
     let named = named.or_else(|| entries.iter().find(is_signed)).or(entries.first())?;
-    Some(Held { header: named.batch.header, chunks, unsynced, has_other_header })
+    let header = named.batch.header;
+    let mut synced = entries.iter().filter(|entry| entry.is_synced).map(|it| it.batch.header);
+    let synced_under = synced.clone().next().filter(|_| synced.all(|other| other != header));
+    Some(Held { header, chunks, unsynced, has_other_header, synced_under })
 }
 
 fn has_other_header(entries: &[Entry]) -> bool {

@@ -163,6 +163,8 @@ pub struct Held {
     pub unsynced: IndexSet,
     /// Whether some were saved under another header, which was a stand-in if this one is not.
     pub has_other_header: bool,
+    /// That other header, if it alone is synced. No receipt may rest on this one until it is saved again.
+    pub synced_under: Option<Header>,
 }
 
 impl Held {
@@ -170,7 +172,9 @@ impl Held {
     pub fn into_inputs(self) -> impl Iterator<Item = Input> {
         let unsynced = Some(self.unsynced.clone()).filter(|chunks| !chunks.is_empty());
         let unsynced = unsynced.map(|chunks| Input::Unsynced(self.header.id(), chunks));
-        std::iter::once(self.into()).chain(unsynced)
+        // A header that takes another's place is saved again.
+        let earlier = self.synced_under.map(|header| Self { header, ..self.clone() }.into());
+        earlier.into_iter().chain([self.into()]).chain(unsynced)
     }
 
     /// The same for what is [found](Store::take_found) after the start. That has no [age](Store::ages),
@@ -415,7 +419,7 @@ impl Store {
     }
 
     /// Has the first k chunks of a block that the chain hands over in custody, and counts its age from now.
-    /// If it has used up its parts, one chunk is written again for that, and then only those that it lacks.
+    /// If it has used up its parts, one chunk is written again for that, and then only those that do not read back.
     pub fn supply(&self, header: &Header, block: &Arc<Encoded>) -> Result<(), Fault> {
         assert_eq!(block.commitment().root(), header.id().root, "a save names another block");
         let all = IndexSet::from(0..block.commitment().layout().k());
@@ -424,7 +428,10 @@ impl Store {
             return append(all);
         }
         append(index::renewal())?;
-        let lacked = all.difference(&self.custody.index().sound(header.id()));
+        // Damage shows only in a read. What cannot be read is written again.
+        let loaded = self.load(header.id(), &all).unwrap_or_default();
+        let intact = loaded.chunks.iter().map(Chunk::index).collect();
+        let lacked = all.difference(&self.custody.index().sound(header.id()).intersection(&intact));
         if lacked.is_empty() { Ok(()) } else { append(lacked) }
     }
 

@@ -227,9 +227,9 @@ impl Retention {
             lease.ends_at = lease.ends_at.before(age.time);
             lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
             lease.is_guessed |= is_guessed;
-            lease.is_guess_saved |= is_guessed || *is_stand_in;
-            // No age may mean that the file was not read, and a later process may yet read it.
+            // No age may mean that a file was not read, and a later process may yet read it. Or one was not synced.
             lease.is_on_disk = age != Age::default();
+            lease.is_guess_saved |= lease.is_on_disk && (is_guessed || *is_stand_in);
         }
     }
 
@@ -272,9 +272,11 @@ impl Retention {
         members: &Membership,
     ) -> bool {
         let retains = |slot| record.header.slot >= members.calendar().oldest_listed(slot);
+        // A peer's word may be late, and that must not add to the leeway.
+        let peer_retains = |slot| record.header.slot >= members.calendar().oldest(slot);
         let is_clock_in_doubt = |readings: &Readings| {
             readings.steady(now, self.slot_duration).is_some_and(retains)
-                || least_of_peers().is_some_and(retains)
+                || least_of_peers().is_some_and(peer_retains)
         };
         record.header.slot >= members.oldest_slot()
             || record.lease.is_some_and(|lease| {

@@ -44,6 +44,8 @@ const MAX_HIDING: usize = 64;
 /// The disk takes so many headers, and notes of so many signers whose headers it lacks.
 const MAX_SAVED: usize = 1024;
 const MAX_NOTES: usize = 4096;
+/// A merge looks at so many places in validator sets, the newest first, so that it holds nothing up.
+const MAX_CLEARED: usize = 1 << 16;
 /// A note with this name is about every signer.
 const ANYBODY: u64 = 0;
 
@@ -105,7 +107,7 @@ impl Notes {
         let Some(last) = slots.into_iter().filter(is_merged).max() else { return };
         let own = |name| self.dropped.get(&name).copied().filter(is_merged);
         let clear = |name| (name, self.merged(name).max(own(name)).unwrap_or(0));
-        self.cleared = validators.map(clear).collect();
+        self.cleared = validators.take(MAX_CLEARED).map(clear).collect();
         self.dropped.retain(|_, slot| !is_merged(slot));
         self.add(ANYBODY, last);
     }
@@ -134,6 +136,8 @@ pub(crate) struct Answers {
     saved: Option<Aside>,
     /// Whether it has been given nothing yet, and may have a list that could not be read.
     may_have_old_list: bool,
+    /// Whether it was given one before that was read. It has then marked the old one as out of date.
+    is_marked: bool,
 }
 
 impl Answers {
@@ -150,9 +154,11 @@ impl Answers {
             hiding: BTreeSet::new(),
             is_unread: false,
             may_have_old_list: saved.is_none(),
+            is_marked: false,
             saved: None,
         };
         answers.on_read(saved);
+        answers.is_marked = false;
         answers
     }
 
@@ -198,7 +204,8 @@ impl Answers {
         }
         self.has_changed = may_lack;
         let list = if may_lack { None } else { self.list(members) };
-        if list != self.saved || (self.may_have_old_list && !self.aside.is_empty()) {
+        let is_marked = std::mem::take(&mut self.is_marked);
+        if is_marked || list != self.saved || (self.may_have_old_list && !self.aside.is_empty()) {
             self.may_have_old_list = false;
             self.saved.clone_from(&list);
             cx.output(Output::SetAside(list));
@@ -232,6 +239,7 @@ impl Answers {
             headers.iter().for_each(|&header| self.keep(header));
             self.notes.add_all(&Notes { dropped: dropped.clone(), cleared: cleared.clone() });
         }
+        self.is_marked = old.is_some() && !self.may_have_old_list;
         (self.saved, self.has_changed) = (old, true);
     }
 
@@ -437,5 +445,15 @@ mod tests {
             }
         }
         assert!(both[0].cleared.values().any(|&slot| slot < both[0].dropped[&ANYBODY]));
+    }
+
+    /// There may be 256 sets of 10,000, and a merge runs on the network thread.
+    #[test]
+    fn a_merge_looks_at_few_validators_and_leaves_the_others_in_doubt() {
+        let (mut notes, mut seen) = (Notes::default(), 0);
+        (1..5000).for_each(|name| notes.add(name, 5));
+        notes.merge_oldest(Slot::MAX, (10_000..1_000_000).inspect(|_| seen += 1));
+        assert!(seen < 100_000, "{seen} were looked at");
+        assert_eq!([10_000, 999_999].map(|name| notes.last(name)), [Some(0), Some(5)]);
     }
 }
