@@ -53,4 +53,4 @@ A Sync takes 0.4 ms, at a price of 50, and each other kind that was timed under 
 Two of the loose bounds are open bugs: [N-bounds2](bug-N-bounds2-saved-up-headers.md) and [N-bounds3](bug-N-bounds3-junk-gaps.md).
 
 The swarm fuzzer then found two faults of its own, and none of the node's. It did not know that a client's word now gives a stand-in for a slot that has expired or is yet to come, whoever signed the header,
-so a run now ends once a forged block that a client has asked for is of such a slot. And it checked every piece that had overtaken its header again with each packet, which could take a minute.
+so it now lets a forged block's bytes in if a client has asked for it in such a slot. And it checked every piece that had overtaken its header again with each packet, which could take a minute.

@@ -333,4 +333,4 @@ A last reader went through every test, scenario, check and fuzzer that has lost 
 | `conformance/chain_promises.py` | the old 10b was wrong |
 | `scripts/check-monitoring.py` | kept (W9) |
 | `fuzz`: what a follower is told | **looser** by Synced. The old rule is now kept (W5), and a scripted test counts every Synced |
-| `fuzz`: forged blocks | **looser**: a script ends once a client has asked for the forged block and its slot is not one that the node can judge. The node takes the client's word there, by a rule that `702784d` had too, but the later steps go unchecked |
+| `fuzz`: forged blocks | once a client has asked for the forged block in a slot that the node cannot judge, its bytes may get in: the node takes the client's word there, by a rule that `702784d` had too. The script now goes on with every other check, so the forged header must still not be passed on. 1,957 scripts that were steered into that case raised no alarm |
