@@ -50,3 +50,6 @@ Those that the threat model gives over 2.8 s were simulated again, and so was `a
 | `filled-lanes`, its first block | 2.68 to 2.79 s on four seeds, and 3.08 on a fifth | `T6-a-third-that-knows-the-deal` |
 | `junk-within-grants`, its first block | 2.43 to 2.58 s on six seeds | none |
 | `attack-third-100` with trains withheld, 12 s after the start | 2.24 to 2.51 s on six seeds. The run that took 3.2 s is not in the repository, so this may not be its attack | none |
+
+In `T6-a-third-that-knows-the-deal` the whole network is slow: the median receiver takes 2.42 s, and three of 166 take 3.08 to 3.13. Those three moved lanes 4 to 9 times.
+The mean validator sends 4.9 times the block as relays, and the busiest uplinks are of 12.5 Mbps. No single cause was found in that one run, and no mend was tried.
