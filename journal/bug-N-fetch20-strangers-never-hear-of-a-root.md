@@ -8,8 +8,8 @@ This is how long it took until nine in ten of their chains had heard of it (scri
 | nothing in the way | 6 s | 6 s |
 | a liar has signed a header for the root | under half in 120 s | 17 s |
 | the client also waits for four older roots that do not exist | under half in 120 s | 21 s |
-| both | under half in 120 s | 18 s |
-| it also waits for 16 newer ones | a third in 120 s | 53 s |
+| both | under half in 120 s | 16 s |
+| it also waits for 16 newer ones | a third in 120 s | 46 s |
 
 **Cause.** A new link was sent Find only for the 16 newest roots that had no header. Its peer keeps the last four for its chain, which were the oldest of those. The other roots were left to the round of the links,
 which asks eight in 4 s. In the last row a stranger that has the header and the block is not asked either.
@@ -20,7 +20,13 @@ They leave up to three of those to younger roots (`recovery/requests.rs`). Nothi
 **Tests.** `a_liar_that_signs_a_root_does_not_keep_it_…` and `made_up_roots_that_its_client_wants_too_…` in `swarm/tests/seeking.rs`.
 
 **Cost.** Up to four more Finds on each new link, and the stranger keeps that link until its chain has heard of them. Beside a forlorn root, the newest of four younger ones loses its place until it is forlorn too.
-And one of the four oldest unknown roots, which was sure of a place, shares the lot after 12 s with all the hopeless roots that its client alone waits for.
+And one of the four oldest unknown roots, which was sure of a place, shares half of the places or more, after 12 s, with the other unknown roots that its client alone waits for.
 
 **What is left.** Such a root is now found, but after the 12 s. Test: `known_issue_n_fetch20_…`. A lot from the start would mend the second row, but would tell every chain of each block that a lone client is slow to get, and was not tried.
 No order mends the last row for every number of roots, since a node cannot tell which of them exists.
+
+**Attacked, and mended** (scripted). With one lot for all, 40 roots that a liar had signed and never sent took an unknown root's place: strangers that could be reached from 13 s on heard of it after 88 s, and after 18 s before the fix.
+Known and unknown roots now take the places in turn, and it is 18 s again. Test: `signed_decoys_do_not_take_an_unknown_roots_place_…`.
+
+The rest held. With 4,096 roots wanted, a third that dials again drew 20 Finds on a link, beside the usual round's (`a_new_link_is_asked_little_…`). A third of the links that say they seek the root too left it at 17 s.
+A new root behind 40 signed and 100 made-up ones was heard of in 5 s.

@@ -238,7 +238,7 @@ impl Requests {
         let (old, new): (Vec<_>, Vec<_>) = unknown.partition(|it| it.1.is_forlorn);
         let places = ROOTS_PER_PASS.saturating_sub(new.len()).max(1);
         let forlorn = overdue.iter().filter(|it| it.1.is_forlorn).map(|it| *it.0);
-        let drawn = forlorn.choose_multiple(&mut cx.rng, places);
+        let drawn = draw_lots(cx, forlorn.partition(|&root| is_unknown(root)), places);
         let others = old.iter().chain(&new).map(|it: &&(&Root, _)| *it.0);
         for root in others.filter(|root| !drawn.contains(root)).chain(drawn.iter().copied()) {
             cx.send(peer, Message::Find(root));
@@ -248,6 +248,15 @@ impl Requests {
     pub fn check_invariants(&self) {
         assert!(self.roots.len() <= MAX_REQUESTS);
     }
+}
+
+/// Fills so many places from two kinds of root in turn, so that no number of one kind crowds out the other.
+fn draw_lots(cx: &mut Cx, kinds: (Vec<Root>, Vec<Root>), places: usize) -> Vec<Root> {
+    let mut kinds = Vec::from_iter([kinds.0, kinds.1].into_iter().filter(|it| !it.is_empty()));
+    kinds.shuffle(&mut cx.rng);
+    kinds.iter_mut().for_each(|roots| roots.shuffle(&mut cx.rng));
+    let turns = (0..places).flat_map(|nth| kinds.iter().filter_map(move |roots| roots.get(nth)));
+    turns.take(places).copied().collect()
 }
 
 /// Dials validators of the retained epochs: at random, but those that were `dialled` longest ago first.

@@ -259,19 +259,27 @@ fn ask_behind_made_up_roots(signed: Option<Header>) {
 /// How long it is until the chains of nine in ten of the strangers have heard of a root, which a liar may have
 /// `signed`. The client has asked for so many made-up roots `before` it, and so many `after`.
 fn wait_for_strangers_chains(signed: Option<Header>, before: usize, after: usize) -> Duration {
-    let (mut node, wanted) = (Scripted::new(135, SLOT), signed.map_or(root(0), |it| it.id().root));
+    let wanted = signed.map_or(root(0), |it| it.id().root);
+    wait_for_strangers_to_hear_of(wanted, |node| {
+        for root in (1..=before).map(root).chain([wanted]).chain((100..100 + after).map(root)) {
+            node.handle(Input::Fetch(root, node.now + 10 * LIMIT));
+            node.run(ms(1));
+        }
+        let liar = node.swarm().peers.links.live().next().unwrap();
+        signed.into_iter().for_each(|header| node.say(liar, Message::Headers(vec![header])));
+    })
+}
+
+/// The same for any root, with the requests that `ask` makes.
+fn wait_for_strangers_to_hear_of(wanted: Root, ask: impl FnOnce(&mut Scripted)) -> Duration {
+    let mut node = Scripted::new(135, SLOT);
     node.answers_dials = true;
     node.run(ms(8000));
     let is_stranger = |&peer: &PeerId| node.swarm().peers.links.get(peer).is_none();
     let mut unaware = BTreeSet::from_iter((1..135).map(PeerId).filter(is_stranger));
     let (strangers, asked_at) = (unaware.len(), node.now);
     assert!(strangers > 20, "{strangers}");
-    for root in (1..=before).map(root).chain([wanted]).chain((100..100 + after).map(root)) {
-        node.handle(Input::Fetch(root, node.now + 10 * LIMIT));
-        node.run(ms(1));
-    }
-    let liar = node.swarm().peers.links.live().next().unwrap();
-    signed.into_iter().for_each(|header| node.say(liar, Message::Headers(vec![header])));
+    ask(&mut node);
     let mut world = World::new(2);
     while unaware.len() > strangers / 10 && node.now < asked_at + 10 * LIMIT {
         let seen = node.watch(ms(250));
@@ -303,6 +311,48 @@ fn made_up_roots_that_its_client_wants_too_do_not_keep_a_root_from_strangers_for
     for (before, after, most) in [(3, 0, 1), (0, 4, 1), (4, 0, 2), (0, 16, 6), (8, 8, 6)] {
         let wait = wait_for_strangers_chains(None, before, after);
         assert!(wait < most * LIMIT, "{wait:?} with {before} before it and {after} after");
+    }
+}
+
+/// The client waits for 40 roots that a liar has signed and never sent.
+fn ask_for_signed_decoys(node: &mut Scripted) {
+    let liar = node.swarm().peers.links.live().next().unwrap();
+    for nth in 0..40 {
+        let header = header_by(PROPOSER, SLOT - 10 - nth, 100_000 + nth, 1);
+        node.handle(Input::Fetch(header.id().root, node.now + 20 * LIMIT));
+        node.say(liar, Message::Headers(vec![header]));
+    }
+}
+
+/// For the first 13 s no stranger can be reached, so all these roots are forlorn by then.
+#[test]
+fn signed_decoys_do_not_take_an_unknown_roots_place_with_strangers() {
+    let wait = wait_for_strangers_to_hear_of(root(0), |node| {
+        ask_for_signed_decoys(node);
+        node.handle(Input::Fetch(root(0), node.now + 20 * LIMIT));
+        node.answers_dials = false;
+        for _ in 0..52 {
+            let dials = node.watch(ms(250)).dials();
+            dials.into_iter().for_each(|peer| node.handle(Input::Disconnected(peer)));
+        }
+        node.answers_dials = true;
+    });
+    assert!(wait < ms(13_000) + LIMIT, "{wait:?}");
+}
+
+/// A third says that it seeks the root too, and keeps dialling.
+#[test]
+fn a_new_link_is_asked_little_however_many_roots_are_forlorn() {
+    let mut node = Scripted::ready(135, SLOT);
+    ask_for_signed_decoys(&mut node);
+    (0..4200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + 10 * LIMIT)));
+    node.run(LIMIT + ms(500));
+    for liar in (90..135).map(PeerId) {
+        node.say(liar, Message::Find(root(0)));
+        let seen = node.during(ms(4), |node| redial(node, liar));
+        let finds = pick!(seen.messages(liar), Message::Find(root) => *root);
+        // A pass of housekeeping may add four.
+        assert!((16..=20 + 4).contains(&finds.len()), "{}", finds.len());
     }
 }
 
