@@ -42,9 +42,10 @@ Keeping the favour for contacts was tried again. Alone it gave 12.4 to 13.6 s. W
 | one holder of 2 MB on the slowest link, one asker | 9.3 s | **12.1 s** |
 | the same, and everybody asks | 5.6 s | 6.6 s |
 | exactly k chunks of 0.18 MB at eight nodes, one asker | 1.1 s | 2.5 s |
-| the same, and everybody asks | not run | 4.0 s |
+| the same, and everybody asks | 6.4 s; none in 14 s before the fix of [N-fetch23](bug-N-fetch23-scattered-parts-stay-apart.md) | 4.0 s |
 | 1 MB that was never announced, 30% down, one slow asker for each of ten or five roots | 10.7 s | 7.9 s |
-| one such root, and everybody asks | not run | 4.6 s |
+| one such root, and everybody asks | 5.2 s | 4.6 s |
 
 The first two rows are `scenarios/scarce/*-1000.toml`, timed from the holder's return, which is 1 s after the first request. The others are `tests/sim/scarce.rs` with `SWELL_VALIDATORS=1000 SWELL_SEED=101`.
+The two in which everybody asks and nobody lies, for scattered chunks and for an unannounced root, were run with the first fix of N-fetch20.
 A run with liars takes 8 to 15 minutes of a core.

@@ -88,6 +88,12 @@ fn one_asker_finds_k_scattered_chunks_among_liars() {
 
 #[test]
 #[ignore = "long: .ci/run runs it"]
+fn everybody_finds_k_scattered_chunks() {
+    exactly_k_chunks_are_enough(250, "", true);
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
 fn everybody_finds_k_scattered_chunks_among_liars() {
     exactly_k_chunks_are_enough(100, LIARS, true);
 }
@@ -176,6 +182,12 @@ fn an_unannounced_root_is_found_by_one_slow_asker() {
 #[ignore = "long: .ci/run runs it"]
 fn an_unannounced_root_is_found_by_one_slow_asker_among_liars() {
     unannounced_roots_are_found(100, LIARS, 5, 5);
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn an_unannounced_root_is_found_by_everybody() {
+    unannounced_roots_are_found(100, "", 1, usize::MAX);
 }
 
 #[test]

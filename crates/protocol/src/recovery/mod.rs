@@ -46,6 +46,8 @@ const TWINS_IN_VIEW: usize = 16;
 struct Attempts {
     count: u32,
     last_at: Time,
+    /// The most chunks that were on offer when one began.
+    offered: u32,
 }
 
 pub(crate) struct Recovery {
@@ -191,7 +193,7 @@ impl Recovery {
             let id = record.header.id();
             if since.is_some() && !is_remote && attempts == 0 {
                 if std::mem::take(&mut may_read) {
-                    self.start(cx, id, Goal::Block);
+                    self.start(cx, id, Goal::Block, env);
                 }
             } else if since.is_some() && catalog.is_condemned(id.root) {
                 self.answer(cx, id.root, Answer::Invalid(None));
@@ -201,7 +203,7 @@ impl Recovery {
                 let Some(goal) = self.pursue(cx, record, holders, env) else { continue };
                 if may_start || (may_rescue && self.is_overdue(cx.now, id.root)) {
                     (may_start, may_rescue) = (false, false);
-                    self.start(cx, id, goal);
+                    self.start(cx, id, goal, env);
                 } else {
                     self.is_waiting_for_room = true;
                 }
@@ -228,14 +230,18 @@ impl Recovery {
         });
         // If it waited until its links have all, the block would cross two slow links one after the other.
         let is_growing = env.holders.get(id.root).is_some_and(|lookup| lookup.is_growing(cx.now));
-        let early = (is_growing && self.is_overdue(cx.now, id.root)).then_some(Goal::Block);
+        // If all seek it and its parts lie far apart, nobody's links have enough until all take what there is.
+        let is_scattered = self.requests.is_shared(id.root) && offered(id, env) > attempts.offered;
+        let is_early = (is_growing || is_scattered) && self.is_overdue(cx.now, id.root);
+        let early = is_early.then_some(Goal::Block);
         goal.or(early).filter(|_| may_go && is_due && !record.lacks_room)
     }
 
-    fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal) {
+    fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal, env: &Env) {
         let attempts = self.attempts.entry(id).or_default();
         attempts.count += 1;
         attempts.last_at = cx.now;
+        attempts.offered = attempts.offered.max(offered(id, env));
         debug!(block = ?id, is_whole = goal == Goal::Block, attempts.count, "a fetch starts");
         cx.raise(Signal::Fetch(id, goal));
         self.wake();
@@ -276,6 +282,12 @@ fn take_turns(cx: &mut Cx, requested: impl Iterator<Item = BlockId>, env: &Env) 
     for (_, id) in BTreeSet::from_iter(requested.filter_map(place)) {
         cx.raise(Signal::Seek(id, Seek { is_urgent: true, is_short: true }));
     }
+}
+
+/// How many chunks links claim that are not in this node's custody.
+fn offered(id: BlockId, env: &Env) -> u32 {
+    let lookup = env.holders.get(id.root);
+    lookup.map_or(0, |it| it.offered().difference(&env.custody.held_of(id.root)).len())
 }
 
 fn k_of(record: &Record) -> u32 {

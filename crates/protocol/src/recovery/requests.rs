@@ -72,6 +72,8 @@ struct Request {
     seekers: IndexSet,
     /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
     is_forlorn: bool,
+    /// Whether most contacts look for it too, in such a network.
+    is_shared: bool,
 }
 
 impl Request {
@@ -126,6 +128,11 @@ impl Requests {
         self.roots.get(&root).map(|request| request.since)
     }
 
+    /// Whether this root is left to its holders' neighbours to find, since most contacts look for it too.
+    pub fn is_shared(&self, root: Root) -> bool {
+        self.roots.get(&root).is_some_and(|request| request.is_shared)
+    }
+
     pub fn roots(&self) -> impl Iterator<Item = Root> {
         self.roots.keys().copied()
     }
@@ -154,6 +161,7 @@ impl Requests {
                 is_swept: false,
                 seekers: IndexSet::EMPTY,
                 is_forlorn: false,
+                is_shared: false,
             },
         );
         true
@@ -202,9 +210,10 @@ impl Requests {
             let share = if haste == Some(Haste::Hurried) { share } else { 0.0 };
             dial_strangers(cx, &mut self.dialled, share, peers);
         }
-        for (_, request) in stuck.iter_mut().filter(|(_, request)| now - request.since >= LATE) {
-            request.is_forlorn =
-                !contacts.is_full_mesh() && request.haste(now, &juries) == Haste::Hurried;
+        for (_, request) in &mut stuck {
+            let haste = (!contacts.is_full_mesh()).then(|| request.haste(now, &juries));
+            request.is_forlorn = haste == Some(Haste::Hurried) && now - request.since >= LATE;
+            request.is_shared = haste == Some(Haste::Shared);
         }
         stuck.retain(|(_, request)| now >= request.find_at);
         stuck.sort_by_key(|(_, request)| (request.is_swept, Reverse(request.since)));

@@ -195,6 +195,30 @@ fn a_part_of_a_block_that_has_stopped_growing_is_not_fetched_again_and_again() {
     assert_eq!([100, 200, 200, 200].map(&mut is_asked), [false, true, false, false]);
 }
 
+/// The other parts may be with strangers, whose neighbours do the same.
+#[test]
+fn a_part_of_a_block_that_all_seek_is_fetched_once_where_there_are_strangers() {
+    let asks = |size: u32, do_all_seek: bool| {
+        let (mut node, block) = (Scripted::ready(size, SLOT), Sample::new(OLD_SLOT, 640));
+        node.handle(Input::Fetch(block.id().root, node.now + 10 * LIMIT));
+        node.say(PROPOSER, Message::Headers(vec![block.header]));
+        for peer in Vec::from_iter(node.swarm().peers.links.live().filter(|_| do_all_seek)) {
+            node.say(peer, Message::Find(block.id().root));
+        }
+        [(); 3].map(|()| {
+            let mut is_asked = false;
+            assert!(!comes(&mut node, &block, &[(HOLDER, set(0..100))], |node, seen| {
+                node.say(HOLDER, Message::Keep(true));
+                is_asked |= !seen.told(|it| matches!(it, Message::Want { .. })).is_empty();
+            }));
+            is_asked
+        })
+    };
+    assert_eq!(asks(135, true), [true, false, false]);
+    assert_eq!(asks(135, false), [false; 3]);
+    assert_eq!(asks(31, true), [false; 3]);
+}
+
 #[test]
 fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
     ask_behind_made_up_roots(None);
