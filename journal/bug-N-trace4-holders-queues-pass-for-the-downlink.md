@@ -40,3 +40,12 @@ That takes 5.3 to 7.4 s on 20 new seeds, and the proposer sends at most 1.7 time
 
 The condition keeps N-trace5 from growing with the roster: without it every slow validator would draw bursts, and not only those that are linked (by reading; not measured). One whose link has really fallen, or that the roster overrates, now does.
 A node with an empty disk and no rate in the roster cannot be told from a slow one, and still takes 16 s: `known-issues/N-trace4-the-proposer-is-not-linked`.
+
+**Outages, traced** (`known-issues/N-trace4-outages-spoil-all-the-bursts`, simulated). Two bursts did pass, and the draws after them were ended as useless. In the first the proposer went silent, as it does while it leaves a new asker to the holders.
+In the second a repeated Want had brought the burst twice, and the proposer then sent 25 chunks a second, as a debt would make it. Neither mend was kept:
+
+| tried | the scenario's seed (12.4 s) | seeds 201 to 216 (8.1 to 12.4 s, two late) |
+|---|--:|---|
+| Forgiving the proposer's debt for 0.2 s and a round trip after a burst has passed | 10.6 s | the same two late, by as much; one other 0.6 s slower |
+| Waiting 6 s for a proposer that goes silent after such a burst | 12.0 s | not run |
+| Both | 12.0 s | not run |
