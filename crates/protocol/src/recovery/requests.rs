@@ -72,6 +72,8 @@ struct Request {
     seekers: IndexSet,
     /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
     is_forlorn: bool,
+    /// Whether most contacts look for it too, in such a network.
+    is_shared: bool,
 }
 
 impl Request {
@@ -126,6 +128,11 @@ impl Requests {
         self.roots.get(&root).map(|request| request.since)
     }
 
+    /// Whether this root is left to its holders' neighbours to find, since most contacts look for it too.
+    pub fn is_shared(&self, root: Root) -> bool {
+        self.roots.get(&root).is_some_and(|request| request.is_shared)
+    }
+
     pub fn roots(&self) -> impl Iterator<Item = Root> {
         self.roots.keys().copied()
     }
@@ -154,6 +161,7 @@ impl Requests {
                 is_swept: false,
                 seekers: IndexSet::EMPTY,
                 is_forlorn: false,
+                is_shared: false,
             },
         );
         true
@@ -202,9 +210,10 @@ impl Requests {
             let share = if haste == Some(Haste::Hurried) { share } else { 0.0 };
             dial_strangers(cx, &mut self.dialled, share, peers);
         }
-        for (_, request) in stuck.iter_mut().filter(|(_, request)| now - request.since >= LATE) {
-            request.is_forlorn =
-                !contacts.is_full_mesh() && request.haste(now, &juries) == Haste::Hurried;
+        for (_, request) in &mut stuck {
+            let haste = (!contacts.is_full_mesh()).then(|| request.haste(now, &juries));
+            request.is_forlorn = haste == Some(Haste::Hurried) && now - request.since >= LATE;
+            request.is_shared = haste == Some(Haste::Shared);
         }
         stuck.retain(|(_, request)| now >= request.find_at);
         stuck.sort_by_key(|(_, request)| (request.is_swept, Reverse(request.since)));
@@ -238,7 +247,7 @@ impl Requests {
         let (old, new): (Vec<_>, Vec<_>) = unknown.partition(|it| it.1.is_forlorn);
         let places = ROOTS_PER_PASS.saturating_sub(new.len()).max(1);
         let forlorn = overdue.iter().filter(|it| it.1.is_forlorn).map(|it| *it.0);
-        let drawn = forlorn.choose_multiple(&mut cx.rng, places);
+        let drawn = draw_lots(cx, forlorn.partition(|&root| is_unknown(root)), places);
         let others = old.iter().chain(&new).map(|it: &&(&Root, _)| *it.0);
         for root in others.filter(|root| !drawn.contains(root)).chain(drawn.iter().copied()) {
             cx.send(peer, Message::Find(root));
@@ -248,6 +257,15 @@ impl Requests {
     pub fn check_invariants(&self) {
         assert!(self.roots.len() <= MAX_REQUESTS);
     }
+}
+
+/// Fills so many places from two kinds of root in turn, so that no number of one kind crowds out the other.
+fn draw_lots(cx: &mut Cx, kinds: (Vec<Root>, Vec<Root>), places: usize) -> Vec<Root> {
+    let mut kinds = Vec::from_iter([kinds.0, kinds.1].into_iter().filter(|it| !it.is_empty()));
+    kinds.shuffle(&mut cx.rng);
+    kinds.iter_mut().for_each(|roots| roots.shuffle(&mut cx.rng));
+    let turns = (0..places).flat_map(|nth| kinds.iter().filter_map(move |roots| roots.get(nth)));
+    turns.take(places).copied().collect()
 }
 
 /// Dials validators of the retained epochs: at random, but those that were `dialled` longest ago first.
