@@ -4,8 +4,9 @@
 
 **Cause.** Such a node searches for an unknown root while the peers' half has room, and a block that is searched for is kept. Searches that were under way did not count.
 
-**Fix.** They count.
+**Fix.** They count, for as long as their requests stand. A first fix counted each for its 2 s, but a request lingers for a second more, and until the next housekeeping.
+So two roots that were asked for 2.1 s apart could still take one place, and leave the chain 199.
 
-**Test.** `searches_for_its_own_follower_leave_the_chain_half_…`.
+**Tests.** `searches_for_its_own_follower_leave_the_chain_half_…` and `a_search_for_its_own_follower_holds_its_place_…`.
 
 **Cost.** Near the limit, a search is refused a few places sooner. The root is still reported to the chain, and lent.

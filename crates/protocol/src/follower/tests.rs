@@ -463,3 +463,31 @@ fn searches_for_its_own_follower_leave_the_chain_half_of_the_room_for_supplied_b
     blocks.iter().for_each(|block| rig.handle(Input::Lent(block.encoded.clone())));
     assert_eq!((10_000..10_000 + 2 * half).filter(|&it| supply(&mut rig, it)).count() as u64, half);
 }
+
+#[test]
+fn a_search_for_its_own_follower_holds_its_place_for_as_long_as_it_takes_an_answer() {
+    let supply = |rig: &mut Rig, number| {
+        let header = rig.follower.swarm().stand_in(header_by(ME, 0, number, 0).commitment);
+        let saved = header.map(|it| Input::Supplied(it.into(), set(0..0)));
+        saved.map(|input| rig.follower.handle(rig.now, input)).is_some()
+    };
+    let blocks = [1, 2].map(|slot| Sample::new(slot, 32));
+    for gap in [1900, 2100, 2900, 3010, 3500] {
+        let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
+        let half = 2 * rig.follower.swarm().calendar().retained();
+        assert!((1..half).all(|number| supply(&mut rig, 1000 + number)));
+        rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
+        let mut link = Link::new(rig.now, PACKET_BYTES);
+        for (block, pause) in blocks.iter().zip([260, gap]) {
+            rig.run(ms(pause));
+            link.send(Message::Find(block.id().root));
+            let intake = Intake { grant: 0.0, own_queue: ms(0) };
+            while let Some(packet) = link.poll(rig.now, intake, &mut Vec::new()) {
+                rig.handle(Input::Packet(own, packet));
+            }
+        }
+        blocks.iter().for_each(|block| rig.handle(Input::Lent(block.encoded.clone())));
+        let left = (10_000..10_000 + 2 * half).filter(|&it| supply(&mut rig, it)).count();
+        assert_eq!(left as u64, half, "the second came {gap} ms after the first");
+    }
+}

@@ -283,8 +283,9 @@ impl Serving {
         Some(now + SEARCH)
     }
 
-    pub fn searches_under_way(&self, now: Time) -> u64 {
-        self.searches.iter().filter(|&&(_, began_at)| now - began_at <= SEARCH).count() as u64
+    /// The roots that it was lately allowed to look for.
+    pub fn searched(&self) -> impl Iterator<Item = Root> {
+        self.searches.iter().map(|&(root, _)| root)
     }
 }
 

@@ -87,8 +87,10 @@ impl Swarm {
             && let Some(until) = self.serving.may_search(self.cx.now, id, root)
         {
             // A validator would have been told of a block, but a follower that was away is not. A root
-            // of which there is no record will take a stand-in's room on the disk.
-            let others = self.serving.searches_under_way(self.cx.now) - 1;
+            // of which there is no record will take a stand-in's room on the disk, for as long as its
+            // request stands, which is beyond `until`.
+            let is_open = |other: &Root| *other != root && self.recovery.is_requested(*other);
+            let others = self.serving.searched().filter(is_open).count() as u64;
             let has_room = self.catalog.has_room_for_search(others, &self.peers.members);
             if known.is_some() || (self.is_follower() && has_room) {
                 self.recovery.on_request(&mut self.cx, root, until);
