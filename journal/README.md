@@ -269,6 +269,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store33: a header was called missing while its slot's validator set was unread](bug-N-store33-a-header-of-an-unread-set.md)
 - [N-store34: chunks that were never synced counted as held, if a failed read overtook one that had worked](bug-N-store34-a-loss-overtakes-a-read.md)
 - [N-store35: a skipped validator set left no trace if its file could not be synced](bug-N-store35-a-skipped-set-leaves-no-trace.md)
+- [N-store40: no block grew old across restarts while one file of custody was unread](bug-N-store40-nothing-grows-old-beside-an-unread-file.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)

@@ -10,3 +10,4 @@ went to another file. That began its lease again, so a `supply` succeeded with n
 **Test.** `a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread`.
 
 **Cost.** After such a start every lease begins again, as when `ages` is lost. So custody may stay for one more retention, and a block that is supplied again is saved again.
+With a file that stays unread, that had no bound: [N-store40](bug-N-store40-nothing-grows-old-beside-an-unread-file.md) narrows the fix to the blocks that the file may have.

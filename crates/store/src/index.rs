@@ -22,6 +22,9 @@ const MAX_PARTS: usize = 16;
 /// So many segments stay open, and can be read when the process has no descriptor to spare. The
 /// retained slots fill about 15, stand-ins as many again, and each restart adds one or two.
 const MAX_OPEN_SEGMENTS: usize = 64;
+/// Under this print a segment ages from the first start that could not read it. No later process saves
+/// to it, so whatever it has is at least that old.
+const UNREAD_PRINT: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(crate) struct Index {
@@ -78,6 +81,8 @@ struct Segment {
     slots: Option<(Slot, Slot)>,
     /// A sum over its batches, which tells it from what it was before its last save.
     print: u64,
+    /// Whether this process has failed to scan it.
+    was_unread: bool,
     file: Option<Arc<dyn File>>,
 }
 
@@ -121,8 +126,10 @@ impl Index {
     /// Says whether the segment is still there, and in trouble.
     pub fn set_trouble(&mut self, number: u64, trouble: Option<Trouble>) -> bool {
         self.troubles.remove(&number);
-        let trouble = trouble.filter(|_| self.segments.contains_key(&number));
-        self.troubles.extend(trouble.map(|trouble| (number, trouble)));
+        if let Some((trouble, segment)) = trouble.zip(self.segments.get_mut(&number)) {
+            segment.was_unread |= !trouble.is_scanned;
+            self.troubles.insert(number, trouble);
+        }
         self.troubles.contains_key(&number)
     }
 
@@ -315,23 +322,29 @@ impl Index {
     }
 
     pub fn contents(&self) -> Vec<Contents> {
-        self.segments.iter().map(|(&number, segment)| (number, segment.print)).collect()
+        let contents = |(&number, segment): (&u64, &Segment)| {
+            let unread = segment.was_unread.then_some((number, UNREAD_PRINT));
+            unread.into_iter().chain([(number, segment.print)])
+        };
+        self.segments.iter().flat_map(contents).collect()
     }
 
     /// Each block is as old as the youngest segment that has some of it, which may be one that is unread.
     pub fn aged(&self, age_of: impl Fn(Contents) -> Age) -> Vec<Input> {
-        let is_incomplete = self.is_incomplete();
-        let age_of = |segment| if is_incomplete { Age::default() } else { age_of(segment) };
+        let least =
+            |a: Age, b: Age| Age { time: a.time.min(b.time), heights: a.heights.min(b.heights) };
+        let unread = self.troubles.iter().filter(|(_, trouble)| !trouble.is_scanned);
+        let unread = unread.map(|(&number, _)| age_of((number, UNREAD_PRINT))).reduce(least);
         let aged = |(&block, entries): (&BlockId, &Vec<Entry>)| {
             // A save that a power cut may undo has no age, or a supply would rely on its lease.
             let ages = entries.iter().map(|it| match it.is_synced {
                 true => age_of((it.segment, self.segments[&it.segment].print)),
                 false => Age::default(),
             });
-            let age = ages.reduce(|a, b| Age {
-                time: a.time.min(b.time),
-                heights: a.heights.min(b.heights),
-            })?;
+            let age = ages.reduce(least)?;
+            // It is right or none: a supply would rely on a smaller one, and the next process may know better.
+            let is_right = unread.is_none_or(|unread| least(age, unread) == age);
+            let age = if is_right { age } else { Age::default() };
             Some(Input::Aged { block, age, has_other_header: has_other_header(entries) })
         };
         self.blocks.iter().filter_map(aged).collect()

@@ -705,7 +705,10 @@ fn open_store(cluster: &Cluster) -> swell_store::Store {
 
 /// Leaves on its disk what a process leaves that runs for so many heights, and saves nothing.
 fn run_for(cluster: &Cluster, heights: u64) {
-    let store = open_store(cluster);
+    grow_older(&open_store(cluster), heights);
+}
+
+fn grow_older(store: &swell_store::Store, heights: u64) {
     for heights in [0, heights] {
         let time = Duration::from_secs(6 * heights);
         store.grow_older(swell_protocol::Age { time, heights });
@@ -742,6 +745,38 @@ async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread(
     *refusal.lock().unwrap() = None;
     eventually(async || fault(&node).await.is_none()).await;
     assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied 21 slots ago");
+}
+
+#[tokio::test]
+async fn blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read() {
+    for is_read_late in [false, true] {
+        let cluster = Cluster::new(2);
+        let run_for = |heights, saved: Option<(_, swell_protocol::ToSave)>| {
+            let refusal = Arc::new(Mutex::new(Some(("read", "000000000000.custody"))));
+            let directory = Directory::new(cluster.data_dir(0)).unwrap();
+            let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+            let chain = swell_protocol::ChainId::named("test");
+            let store = swell_store::Store::open(disk, &chain, &key(0), Default::default());
+            let store = store.unwrap();
+            if is_read_late {
+                *refusal.lock().unwrap() = None;
+                store.retry();
+            }
+            saved.into_iter().for_each(|(header, chunks)| store.save(&header, chunks).unwrap());
+            grow_older(&store, heights);
+        };
+        let [[_, unread], [_, later]] = [1, 2].map(|seed| twins(&block(seed, 1000), 11));
+        let root = later.0.id().root;
+        open_store(&cluster).save(&unread.0, unread.1).unwrap();
+        run_for(60, Some(later));
+        run_for(60, None);
+
+        let (node, refusal) = start_counting(&cluster, 131, Some("000000000000.custody"));
+        node.advance_slot(132).await.unwrap();
+        *refusal.lock().unwrap() = None;
+        eventually(async || fault(&node).await.is_none()).await;
+        assert!(node.chunk(root, 0).await.unwrap().is_none(), "its lease has begun again");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,14 @@
+# N-store40: no block grew old across restarts while one file of custody was unread
+
+**How it showed.** On a real node, in an attack on [N-store30](bug-N-store30-a-block-seems-older-than-its-last-save.md), whose fix caused it. One segment could not be read at any start. A block that was saved
+later was still kept after 120 heights, with a retention of 100. A node that is restarted more often than its leases last would have deleted no leased block, and filled its disk.
+
+**Cause.** Such a start gave no block an age, though no process saves to an earlier one's segment.
+
+**Fix.** A segment that a start cannot read ages from then on, under a print of its own. What has been read of it would not do for that, since it may match an entry from before its last save.
+A block that is no older than every unread segment has its age, which none of them can change. The others still have none.
+
+**Test.** `blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read`.
+
+**Cost.** One more entry in `ages` for each such segment, which earlier releases ignore. The blocks from before the failure still begin their leases again at each start, until one reads the file or a process outlasts them.
+So they do if each start fails on a file that the one before could read.
