@@ -240,7 +240,8 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
-- [N-conf3: followers of a proposer that repeats a block wait until it stops](bug-N-conf3-followers-of-a-repeated-block.md)
+- [N-conf3: followers of a proposer that repeats a block wait for many slots](bug-N-conf3-followers-of-a-repeated-block.md)
+- [N-conf4: a root that is repeated in short slots has several allowances at once](bug-N-conf4-overlapping-allowances.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)

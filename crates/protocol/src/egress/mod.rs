@@ -117,8 +117,8 @@ pub(crate) struct Egress {
     accounts: FxHashMap<Alias, Account>,
     /// Who pays for each blob.
     payers: FxHashMap<Alias, Payer>,
-    /// The roots that have lately been capped, and until when.
-    shut_roots: FxHashMap<Root, Time>,
+    /// The roots that have lately been capped, until when, and under which block.
+    shut_roots: FxHashMap<Root, (Time, Alias)>,
     /// One for each retained slot at most.
     items: BTreeMap<Slot, Items>,
     /// One for each link at most.
@@ -205,6 +205,12 @@ impl Egress {
     /// Until when a block sends nothing, because its root is capped under another slot.
     pub fn shut_until(&self, block: Alias) -> Time {
         self.accounts.get(&block).map_or(Time::ZERO, |account| account.shut_until)
+    }
+
+    /// The block whose cap has shut this one, if one has.
+    pub fn shut_by(&self, now: Time, root: Root, block: Alias) -> Option<Alias> {
+        let (_, twin) = self.shut_roots.get(&root).filter(|_| now < self.shut_until(block))?;
+        Some(*twin).filter(|&twin| self.caps(now, twin))
     }
 
     /// Whether this is a block of this node's own, and all that is sent of it counts against the cap.
@@ -367,16 +373,16 @@ impl Egress {
     /// These blocks have one root. While any of them is capped, the others send nothing: anybody can
     /// sign a root again, and would then draw its chunks beside the cap, and ahead of its seeds.
     pub fn shut_twins(&mut self, now: Time, root: Root, twins: &[Alias]) {
-        let ends = twins.iter().filter_map(|&twin| self.allowance(twin)).map(Allowance::ends_at);
-        let Some(until) = ends.max().filter(|&until| now < until) else { return };
-        self.shut_roots.retain(|_, until| now < *until);
-        self.shut_roots.insert(root, until);
+        let ends = twins.iter().filter_map(|&twin| Some((self.allowance(twin)?.ends_at(), twin)));
+        let Some(last) = ends.max().filter(|&(until, _)| now < until) else { return };
+        self.shut_roots.retain(|_, (until, _)| now < *until);
+        self.shut_roots.insert(root, last);
         twins.iter().for_each(|&twin| self.shut_twin(now, root, twin));
     }
 
     /// The same for one more block of a root, which may have thousands.
     pub fn shut_twin(&mut self, now: Time, root: Root, twin: Alias) {
-        if let Some(&until) = self.shut_roots.get(&root).filter(|&&until| now < until) {
+        if let Some(&(until, _)) = self.shut_roots.get(&root).filter(|(until, _)| now < *until) {
             let until = if self.caps(now, twin) { Time::ZERO } else { until };
             self.accounts.entry(twin).or_default().shut_until = until;
         }

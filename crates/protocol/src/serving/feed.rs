@@ -39,6 +39,8 @@ pub(super) struct Feed {
     proofs: IndexSet,
     /// How many chunks have been sent, and are not known to be lost.
     sent: u32,
+    /// Whether it goes on from another feed, so that `rest` is what has been sent before.
+    is_resumed: bool,
 }
 
 impl Feed {
@@ -51,7 +53,19 @@ impl Feed {
         }
         let rest = IndexSet::from(0..layout.n()).difference(&first);
         let (id, alias, proofs) = (record.header.id(), record.alias, IndexSet::EMPTY);
-        Self { id, alias, commitment, is_live, first, rest, proofs, sent: 0 }
+        Self { id, alias, commitment, is_live, first, rest, proofs, sent: 0, is_resumed: false }
+    }
+
+    /// Begins with what an `earlier` feed of this root has not sent. Only the order changes: the
+    /// follower may have lost the others, so it is still owed k chunks.
+    pub fn resume(&mut self, earlier: &Self) {
+        let all = IndexSet::from(0..self.commitment.layout().n());
+        self.rest = all.difference(&earlier.first);
+        if !earlier.is_resumed || earlier.first.is_empty() {
+            self.rest = self.rest.difference(&earlier.rest);
+        }
+        self.first = all.difference(&self.rest);
+        self.is_resumed = true;
     }
 
     pub fn is_done(&self) -> bool {

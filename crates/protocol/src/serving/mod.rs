@@ -115,6 +115,8 @@ struct Seat {
     session: Session,
     /// In the order of serving: live blocks before old ones, and each as they were asked for.
     feeds: Vec<Feed>,
+    /// The feed that it has just stopped. It may be about to ask for that root under another slot.
+    stopped: Option<Feed>,
     /// The chunks that were last read for it, and when.
     read: Option<(Root, Verified)>,
     read_at: Time,
@@ -199,6 +201,7 @@ impl Serving {
             id,
             session: Session::new(now, packet_bytes),
             feeds: Vec::new(),
+            stopped: None,
             read: None,
             read_at: now,
             waits_for: None,
@@ -242,14 +245,19 @@ impl Serving {
         taken.map(|(_, messages)| messages).unwrap_or_default()
     }
 
+    /// `is_capped` says that a proposer's cap limits this block. No one slot's allowance may then be
+    /// enough for all followers, so one that turns to it from another slot of its root goes on.
     pub fn on_follow(
         &mut self,
         cx: &mut Cx,
         id: FollowerId,
         (record, is_live): (&Record, bool),
         stripe: Stripe,
+        is_capped: bool,
     ) {
-        let Some(Seat { feeds, precedence, precedence_since, .. }) = self.seat(id) else { return };
+        let Some(Seat { feeds, stopped, precedence, precedence_since, .. }) = self.seat(id) else {
+            return;
+        };
         let root = record.header.id().root;
         if feeds.iter().any(|feed| feed.id.root == root) {
             return;
@@ -261,12 +269,17 @@ impl Serving {
             *precedence_since = record.seen_at;
         }
         let position = feeds.partition_point(|feed| feed.is_live || !is_live);
-        feeds.insert(position, Feed::new(record, is_live, stripe));
+        let mut feed = Feed::new(record, is_live, stripe);
+        let is_twin = |earlier: &Feed| earlier.id.root == root && earlier.id != feed.id;
+        if let Some(earlier) = stopped.take().filter(|it| is_capped && is_twin(it)) {
+            feed.resume(&earlier);
+        }
+        feeds.insert(position, feed);
     }
 
     pub fn on_stop(&mut self, id: FollowerId, root: Root) {
         if let Some(seat) = self.seat(id) {
-            seat.feeds.retain(|feed| feed.id.root != root);
+            seat.stopped = seat.feeds.extract_if(.., |feed| feed.id.root == root).next();
             seat.read.take_if(|(of, _)| *of == root);
         }
     }

@@ -57,6 +57,21 @@ fn chunks_whose_proof_was_lost_do_not_count_towards_k() {
     assert_eq!(chunks(&drain(&mut feed, &holding(&block, 0..128), true)), Vec::from_iter(0..64));
 }
 
+#[test]
+fn a_feed_that_goes_on_from_another_repeats_no_chunk_until_all_have_gone_and_still_sends_k() {
+    let (block, mut world) = (Sample::new(SLOT, 32), World::new(4));
+    let (held, record) = (holding(&block, 0..64), world.know(block.header));
+    let (mut feed, mut sent) = (Feed::new(record, true, Stripe::NONE), Vec::new());
+    for _ in 0..20 {
+        sent.extend(chunks(&Vec::from_iter((0..16).map(|_| feed.next(&held, true).unwrap().0))));
+        let earlier = std::mem::replace(&mut feed, Feed::new(record, true, Stripe::NONE));
+        feed.resume(&earlier);
+    }
+    assert_eq!(sorted(sent[..64].to_vec()), Vec::from_iter(0..64));
+    assert!(IndexSet::from_iter(sent[64..].iter().map(|&it| u32::from(it))).len() >= 32);
+    assert_eq!(chunks(&drain(&mut feed, &held, true)).len(), 32, "it may have lost them");
+}
+
 /// A validator that no other validator answers, and the far end of its link to a follower.
 struct Rig {
     swarm: Swarm,
@@ -157,7 +172,7 @@ fn a_follower_may_have_only_so_many_blocks_open() {
     let cx = &mut Cx::new(START, [0; 32]);
     serving.on_connected(START, FOLLOWER, PACKET_BYTES);
     for slot in SLOT - 1 - MAX_FEEDS as u64..SLOT {
-        serving.on_follow(cx, FOLLOWER, (world.know(header(slot)), slot % 2 == 0), HALF);
+        serving.on_follow(cx, FOLLOWER, (world.know(header(slot)), slot % 2 == 0), HALF, false);
     }
     assert_eq!(cx.counters.dropped.get(Dropped::Request), 1);
     assert!(serving.seats[0].feeds.is_sorted_by_key(|feed| (!feed.is_live, feed.id)));
@@ -174,7 +189,7 @@ fn a_follower_with_no_other_upstream_goes_first_once_for_each_new_block() {
     let mut pieces_of_sole = || {
         for (id, stripe) in [(FOLLOWER, HALF), (SOLE, Stripe { index: 0, count: 1 })] {
             serving.on_stop(id, block.id().root);
-            serving.on_follow(cx, id, (record, true), stripe);
+            serving.on_follow(cx, id, (record, true), stripe, false);
         }
         let mut next = || {
             cx.now += ms(2000);
@@ -240,7 +255,7 @@ fn a_loss_goes_to_its_own_feed_and_a_follower_that_takes_no_messages_is_dropped(
     let (held, record) = (holding(&block, 0..64), world.know(block.header));
     let (mut serving, cx) = (Serving::default(), &mut Cx::new(START, [0; 32]));
     serving.on_connected(START, FOLLOWER, PACKET_BYTES);
-    serving.on_follow(cx, FOLLOWER, (record, true), HALF);
+    serving.on_follow(cx, FOLLOWER, (record, true), HALF, false);
     let seat = &mut serving.seats[0];
     drain(&mut seat.feeds[0], &held, true);
     let lost = |alias, index| Shipment { alias, id: PieceId::Chunk(index), hop: Hop::Relay };

@@ -69,7 +69,10 @@ impl Swarm {
                 self.catalog.give_alias(block);
                 if let Some(record) = self.catalog.unexpired(block) {
                     let is_live = self.is_live(record);
-                    self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe);
+                    let (now, alias) = (self.cx.now, record.alias);
+                    let is_capped =
+                        self.egress.caps(now, alias) || now < self.egress.shut_until(alias);
+                    self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe, is_capped);
                 }
             }
             Message::Stop(block) => self.serving.on_stop(id, block.root),
@@ -133,8 +136,16 @@ impl Swarm {
             egress.charge_control(cx, id.connection(), packet.wire_bytes());
             return Some((id.connection(), packet));
         }
+        // A follower that asks under a slot that is shut has its turn at the allowance of the one that
+        // is capped. Others would spend all of that before it had asked again.
+        let payer = |id: BlockId| {
+            let twin = egress.shut_by(now, id.root, self.catalog.get(id)?.alias);
+            let twin = twin.and_then(|it| self.catalog.id_of(it)).filter(|it| it.root == id.root);
+            self.catalog.get(twin.unwrap_or(id))
+        };
         let source = |seat: FollowerId, id: BlockId| {
-            let Some(record) = self.catalog.get(id) else { return Source::Nothing };
+            let Some(record) = payer(id) else { return Source::Nothing };
+            let id = record.header.id();
             // While a proposer's cap lasts, followers get only what validators have left of it.
             let is_reserved = egress.caps(now, record.alias)
                 && (self.dispersal.is_needed()
@@ -152,17 +163,21 @@ impl Swarm {
             }
         };
         let next = serving.next_piece(now, egress.has_room(now, egress.lowest_pace(now)), source);
+        let mut draw = None;
         if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
             let bytes = packet.wire_bytes();
+            let payer = self.catalog.id_of(piece.alias).and_then(payer);
+            let payer = payer.map_or(piece.alias, |record| record.alias);
             egress.on_paced(now, None, Pace::Scavenger);
             self.transfers.renew_loan(now, piece.alias);
-            egress.charge_piece(cx, id.connection(), piece.alias, Purpose::Follower, bytes);
+            egress.charge_piece(cx, id.connection(), payer, Purpose::Follower, bytes);
+            draw = Some((payer, (id.connection(), piece.hop), bytes));
         }
         if next.is_some() || serving.waits_for_disk() {
             self.wake();
         }
-        if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
-            self.count_draw(piece.alias, (id.connection(), piece.hop), packet.wire_bytes());
+        if let Some((payer, to, bytes)) = draw {
+            self.count_draw(payer, to, bytes);
         }
         next.map(|(id, packet)| (id.connection(), packet))
     }

@@ -383,6 +383,29 @@ fn draw_a_repeated_root(asker: PeerId) {
 }
 
 #[test]
+fn a_follower_that_asks_under_the_earlier_slot_of_a_repeated_root_draws_on_the_later_allowance() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    node.add_epoch(MY_SLOT + 1, 4, ME);
+    let block = Sample::new(MY_SLOT, 256);
+    node.publish(&block);
+    (1..4).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    node.run(ms(6500));
+    let sent = |node: &Scripted| {
+        let bytes = &node.swarm().counters().sent_bytes;
+        bytes.total() - bytes.get(crate::Purpose::Train)
+    };
+    let (before, again) = (sent(&node), Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
+    node.handle(Input::Slot(MY_SLOT + 1));
+    node.publish(&again);
+    (1..4).for_each(|peer| sign(&mut node, PeerId(peer), &again));
+    let drawn = draw(&mut node, FollowerId(0).connection(), &block, 3)
+        + draw(&mut node, FollowerId(1).connection(), &block, 3);
+    assert!(drawn >= 1.0, "{drawn} times the block");
+    let sent = sent(&node) - before;
+    assert!(sent < block.layout().block_bytes() * 12 / 5 + 164_000, "{sent}");
+}
+
+#[test]
 fn a_restarted_proposer_refers_or_paces_its_askers() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
