@@ -64,6 +64,8 @@ pub(crate) struct Membership {
     outrun: Option<Slot>,
     slot_began_at: Time,
     has_seen_slot_begin: bool,
+    /// Until one has begun, the chain may yet tell this slot, or any later one.
+    earliest_slot: Slot,
     slot_duration: Duration,
     calendar: Calendar,
     least_step_back: Slot,
@@ -88,6 +90,7 @@ impl Membership {
             outrun: None,
             slot_began_at: now,
             has_seen_slot_begin: false,
+            earliest_slot: config.earliest_slot.unwrap_or(slot).min(slot),
             slot_duration: config.slot_duration,
             calendar: config.calendar(),
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
@@ -125,9 +128,12 @@ impl Membership {
 
     /// Whether the chain may name this proposer. It cannot take a name back.
     pub fn may_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
+        if slot < self.oldest_slot() { Ok(()) } else { self.check_name(slot, key) }
+    }
+
+    fn check_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
         let epoch = self.epoch_of(slot);
         match self.proposer(slot) {
-            _ if slot < self.oldest_slot() => Ok(()),
             Some(known) if known == key => Ok(()),
             _ if epoch.is_some_and(|epoch| !epoch.is_told()) => Err(ProposerError::Scheduled(slot)),
             Some(_) => Err(ProposerError::Taken(slot)),
@@ -145,8 +151,10 @@ impl Membership {
 
     /// Takes the chain's word on a proposer, and says whether that is news.
     pub fn name(&mut self, slot: Slot, key: PublicKey) -> bool {
-        let is_news =
-            slot >= self.oldest_slot() && self.is_untold(slot) && self.may_name(slot, key).is_ok();
+        let reached = if self.has_seen_slot_begin { self.slot } else { self.earliest_slot };
+        let is_news = slot >= self.calendar.oldest(reached)
+            && self.is_untold(slot)
+            && self.check_name(slot, key).is_ok();
         if is_news {
             if self.told.len() >= MAX_TOLD {
                 self.told.pop_first();

@@ -459,6 +459,23 @@ async fn a_validator_that_restarts_after_a_false_jump_takes_part_again_once_it_i
 }
 
 #[tokio::test]
+async fn a_node_that_begins_in_a_false_slot_keeps_a_proposer_that_is_named_before_the_right_one() {
+    let cluster = Cluster::new(1);
+    let start = || [cluster.builder_in(0, told(&cluster)).retained_slots(100).start().unwrap()];
+    let nodes = start();
+    for slot in [140, 1_000_000] {
+        begin(&nodes, slot, 0).await;
+        let root = nodes[0].publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+        eventually(async || !nodes[0].custody(root).unwrap().is_empty()).await;
+    }
+    nodes[0].shutdown().await;
+    let [node] = start();
+    node.set_proposer(141, key(0).public()).await.unwrap();
+    node.advance_slot(141).await.unwrap();
+    node.publish(141, block(1, 1000)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jump() {
     let cluster = Cluster::new(2);
     let start = |index| cluster.builder_in(index, told(&cluster)).retained_slots(100).slot(140);
