@@ -402,7 +402,7 @@ impl Builder {
         let is_unread = store.is_incomplete();
         let course = jumps.resume(&store, signed.last().copied().unwrap_or(0));
         // Blocks beyond the last slot that was told are of false slots, or later than the record.
-        let (last, unmarked) = (*calendar.live(course.slot).end(), course.unmarked);
+        let last = *calendar.live(course.slot).end();
         let newest = signed.iter().copied().rfind(|&slot| slot <= last).unwrap_or(0);
         // All that were found are of false slots, if the chain is well before them.
         let first_found = signed.first().copied().unwrap_or(0);
@@ -424,7 +424,7 @@ impl Builder {
         let terms = Terms { calendar, follower: is_follower.then(|| config.key.public()) };
         let own = later.last().unwrap_or(&self.first).first_slot;
         let mut kept = KeptSets::read(&store, terms, own, own);
-        kept.doubt_before(unmarked);
+        kept.doubt_before(jumps.unmarked().unwrap_or(0));
         for set in kept.take(own, calendar.oldest(earliest), None) {
             tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
             later.push(set);

@@ -13,7 +13,7 @@ use swell_protocol::Slot;
 
 use crate::disk::{Disk, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::locked;
+use crate::{Store, locked};
 
 const NAME: &str = "slots";
 
@@ -23,6 +23,7 @@ pub struct Course {
     /// The last slot that was told.
     pub slot: Slot,
     /// Validator sets before this slot may have been deleted without a mark, before this was first written.
+    /// It is `Slot::MAX` until the directory has been read far enough to tell.
     pub unmarked: Slot,
     /// Oldest first.
     pub jumps: Vec<Jump>,
@@ -37,6 +38,24 @@ pub struct Jump {
     pub from: Slot,
     /// The slots whose files stay. There may be none.
     pub kept: RangeInclusive<Slot>,
+}
+
+impl Store {
+    /// What [`Course::unmarked`] is where there is no record, if the disk can say. An earlier build deleted
+    /// sets without a mark, but none that followed its slot.
+    pub fn unmarked(&self) -> Option<Slot> {
+        let Some(first_set) = self.epochs.first().ok()? else { return Some(0) };
+        let is_guard_read = self.guard.is_open();
+        let headers = self.inventory().into_iter().map(|held| held.header);
+        let signed = headers.filter(|header| !header.is_stand_in(&self.owner.0));
+        let mut reached =
+            signed.map(|header| header.slot).rev().take(1).chain(self.guard.last_slot());
+        if reached.any(|slot| slot >= first_set) {
+            Some(first_set)
+        } else {
+            is_guard_read.then_some(0)
+        }
+    }
 }
 
 #[derive(Default)]

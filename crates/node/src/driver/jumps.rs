@@ -19,6 +19,7 @@ const WINDOW_PART: u32 = 8;
 const MAX_IN_WINDOW: usize = 8;
 
 const NO_SLOTS: RangeInclusive<Slot> = RangeInclusive::new(Slot::MAX, 0);
+const UNKNOWN: Slot = Slot::MAX;
 
 pub struct Jumps {
     calendar: Calendar,
@@ -42,20 +43,28 @@ impl Jumps {
     pub fn resume(&mut self, store: &Store, last: Slot) -> &Course {
         let unknown = || {
             let kept = if store.was_used() { 0..=last } else { NO_SLOTS };
-            // An earlier build deleted sets without a mark, but none that followed its slot.
-            let reached = last.max(store.guard().last_slot().unwrap_or(0));
-            let first_set = store.epochs().first().ok().flatten();
-            let unmarked = first_set.filter(|&slot| slot <= reached).unwrap_or(0);
             Course {
                 slot: last,
-                unmarked,
+                unmarked: UNKNOWN,
                 jumps: vec![Jump { age: Duration::ZERO, from: 0, kept }],
             }
         };
         if !self.span.is_zero() {
             self.course = store.course().unwrap_or_else(unknown);
         }
+        if self.unmarked().is_none() {
+            self.set_unmarked(store.unmarked().unwrap_or(UNKNOWN));
+        }
         &self.course
+    }
+
+    /// The slot before which sets may have been deleted without a mark, once the disk has shown that.
+    pub fn unmarked(&self) -> Option<Slot> {
+        Some(self.course.unmarked).filter(|&slot| slot != UNKNOWN)
+    }
+
+    pub fn set_unmarked(&mut self, slot: Slot) {
+        self.course.unmarked = slot;
     }
 
     /// What the next process needs. With a clock it needs nothing.

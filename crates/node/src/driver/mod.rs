@@ -172,9 +172,10 @@ impl Driver {
         self.refusal = self.refusal.take().or_else(|| self.workers.store().take_refusal());
         self.use_kept_sets(None);
         let sets = self.kept.unread_before(Slot::MAX).is_some();
-        if sets || self.workers.store().has_unread() {
+        let unmarked = self.jumps.unmarked().is_none();
+        if sets || unmarked || self.workers.store().has_unread() {
             let sets = sets.then(|| (self.kept.terms, self.kept.after, self.addresses.newest()));
-            self.workers.retry(sets);
+            self.workers.retry(sets, unmarked);
         }
     }
 
@@ -430,7 +431,7 @@ impl Driver {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
         // The slot's turn and its stakes may be another set's than this node goes by.
-        if self.lacks_set(slot) {
+        if self.lacks_set(slot) || self.jumps.unmarked().is_none() {
             return Err(PublishError::CatchingUp);
         }
         turn::may_publish(self, slot, bytes, root)?;

@@ -241,9 +241,9 @@ impl Workers {
         full.then_some(Input::Loaded(block, Err(DiskError)))
     }
 
-    /// Reads again what is unread, and with [`KeptSets::read`]'s arguments the validator sets too. If
-    /// the last attempt is not over, the next call makes up for this one.
-    pub fn retry(&mut self, sets: Option<(Terms, Slot, Slot)>) {
+    /// Reads again what is unread, and with [`KeptSets::read`]'s arguments the validator sets too. It
+    /// may also look for [`Store::unmarked`]. If the last attempt is not over, the next call makes up for this one.
+    pub fn retry(&mut self, sets: Option<(Terms, Slot, Slot)>, lacks_unmarked: bool) {
         if self.retried_at.is_some_and(|at| at.elapsed() < RETRY_GAP) {
             return;
         }
@@ -259,7 +259,14 @@ impl Workers {
                 driver.use_kept_sets(None);
             });
             store.retry();
-            mailer.send_blocking(|driver| driver.report_losses());
+            let unmarked = lacks_unmarked.then(|| store.unmarked()).flatten();
+            mailer.send_blocking(move |driver| {
+                if let Some(slot) = unmarked {
+                    driver.kept.doubt_before(slot);
+                    driver.jumps.set_unmarked(slot);
+                }
+                driver.report_losses();
+            });
         });
     }
 

@@ -646,6 +646,21 @@ async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap()
 }
 
 #[tokio::test]
+#[should_panic(expected = "it signs by the wrong set")]
+async fn known_issue_n_custody34_nor_are_those_that_it_deleted_after_this_build_had_run() {
+    let (cluster, other) = (with_deleted_sets().await, Cluster::new(1));
+    let node = cluster.builder(0).retained_slots(100).slot(1300).start().unwrap();
+    node.publish(1300, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    as_of_an_earlier_build(&cluster);
+    other.builder(0).retained_slots(100).slot(1000).start().unwrap().shutdown().await;
+    std::fs::copy(other.data_dir(0).join("slots"), cluster.data_dir(0).join("slots")).unwrap();
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
+    node.advance_slot(1010).await.unwrap();
+    assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
+}
+
+#[tokio::test]
 async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();

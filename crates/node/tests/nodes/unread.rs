@@ -291,6 +291,34 @@ async fn sets_that_are_unread_at_the_start_come_into_use_once_they_are_read() {
 }
 
 #[tokio::test]
+async fn sets_that_an_earlier_build_deleted_are_a_gap_though_the_first_start_cannot_list_them() {
+    for restarts in [false, true] {
+        let cluster = with_three_sets().await;
+        let (node, _) = start(&cluster, None);
+        node.advance_slot(300).await.unwrap();
+        node.publish(300, block(1, 1000)).await.unwrap();
+        node.shutdown().await;
+        for name in ["10.epoch", "slots"] {
+            std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap();
+        }
+        let (mut node, refusal) = start(&cluster, Some(("list", "")));
+        *refusal.lock().unwrap() = None;
+        eventually(async || fault(&node).await.is_none()).await;
+        if restarts {
+            node.shutdown().await;
+            node = start(&cluster, None).0;
+        }
+        node.advance_slot(15).await.unwrap();
+        let signed =
+            tokio::time::timeout(Duration::from_millis(500), node.publish(15, block(2, 1000)));
+        assert!(!signed.await.is_ok_and(|it| it.is_ok()), "it signs by the wrong set");
+        eventually(async || fault(&node).await.is_some_and(|it| it.contains("were deleted"))).await;
+        node.advance_slot(20).await.unwrap();
+        eventually(async || node.publish(20, block(2, 1000)).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
 async fn a_set_that_is_damaged_hides_none_that_is_confirmed_later() {
     for (given, expected) in [(20, [0, 10, 20, 30]), (40, [0, 10, 30, 40])] {
         let cluster = with_three_sets().await;
