@@ -3,6 +3,7 @@
 //! The file is one frame, overwritten in place. A node that cannot read it doubts every slot, and an old
 //! copy has younger jumps and an earlier slot, from which the next is a jump again. So it need not be on
 //! the disk before anything else. Only a slot that has gone back is synced, since an old copy has a later one.
+//! If that fails, the file is deleted.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -62,13 +63,17 @@ impl Store {
 pub(crate) struct CourseFile {
     /// What is to be written. This lock is never held across I/O.
     due: Mutex<Option<Course>>,
-    /// The last slot that the disk may have, as far as that is known.
+    /// The last slot that the disk may have.
     last: Mutex<Slot>,
 }
 
 impl CourseFile {
     pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Option<Course> {
-        let payload = seal.read(&*disk.open(NAME).ok()?, NAME, 0).ok()??;
+        let read = disk.open(NAME).and_then(|file| seal.read(&*file, NAME, 0));
+        if read.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            *locked(&self.last) = Slot::MAX;
+        }
+        let payload = read.ok()??;
         let (head, jumps) = payload.as_chunks().0.split_first_chunk()?;
         let [slot, unmarked] = head.map(u64::from_le_bytes);
         let jump = |words: &[[u8; 8]; 4]| {
@@ -97,10 +102,14 @@ impl CourseFile {
         // Only a whole page mends a bad sector.
         let mut page = seal.frame(NAME, 0, &payload);
         page.resize(page.len().next_multiple_of(PAGE_BYTES), 0);
+        let goes_back = course.slot < *last;
         let written = disk.create(NAME).and_then(|file| {
             file.write_at(0, &page)?;
-            if course.slot < *last { file.sync() } else { Ok(()) }
+            if goes_back { file.sync().and_then(|()| disk.sync_names()) } else { Ok(()) }
         });
+        if goes_back && written.is_err() {
+            disk.remove(NAME).and_then(|()| disk.sync_names()).ok();
+        }
         *last = if written.is_ok() { course.slot } else { course.slot.max(*last) };
         written.inspect_err(|_| _ = locked(&self.due).get_or_insert(course))
     }

@@ -280,6 +280,29 @@ fn a_slot_that_has_gone_back_outlasts_a_power_cut_once_any_write_of_it_has_succe
 }
 
 #[test]
+fn a_slot_that_has_gone_back_and_cannot_be_written_leaves_no_later_one() {
+    for (call, is_read) in
+        [Call::Write, Call::Sync].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let _case = Case(format!("{call:?}, read: {is_read}"));
+        let below = MemoryDisk::default();
+        let store = open(&below);
+        store.note_course(course(1001));
+        store.write_course();
+        drop(store);
+        let disk = Failing::over(&below);
+        let store = open(&disk);
+        disk.fail(ANY, "slots", 0..usize::from(!is_read));
+        assert_eq!(store.course().is_some(), is_read);
+        disk.fail(if call == Call::Write { &[Call::Write] } else { &[Call::Sync] }, "slots", 0..1);
+        store.note_course(course(5));
+        store.write_course();
+        drop(store);
+        assert_eq!(open(&below).course(), None);
+    }
+}
+
+#[test]
 fn the_told_slots_mend_their_bad_sector() {
     let disk = Failing::over(&MemoryDisk::default());
     let store = open(&disk);
