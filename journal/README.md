@@ -167,6 +167,8 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-audit9: slow links among eight starve a lane](bug-N-audit9-slow-links-starve-a-lane.md)
 - [N-audit11: questions about unfinished blocks used up a link](bug-N-audit11-questions-use-up-a-link.md)
 - [N-audit12: a block that was supplied just after a late fetch was left out of `/custody`](bug-N-audit12-a-supplied-block-is-not-listed.md)
+- [N-conf1: a connection that showed the token only to a probe stayed a stranger](bug-N-conf1-the-token-on-a-probe-did-not-count.md)
+- [N-conf2: checks 2a and 2i of the conformance suite timed its own client](bug-N-conf2-the-suite-timed-its-own-client.md)
 - [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
 - [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
 - [N-bounds3: headers with no block behind them delayed the refill of older custody](bug-N-bounds3-junk-gaps.md)
@@ -217,6 +219,9 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
 - [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
 - [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
+- [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
+- [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
+- [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
 - [N-jumps1: a chunk that had just been read was called missing](bug-N-jumps1-a-chunk-loses-its-header.md)
 - [N-jumps2: a clock that stays ahead deletes the sets of the true slots (open)](bug-N-jumps2-a-false-clock-deletes-sets.md)
 - [N-jumps10: a node that began in a false slot dropped the proposers that it was told](bug-N-jumps10-a-name-before-the-right-slot.md)
@@ -243,6 +248,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
+- [N-conf3: followers of a proposer that repeats a block wait until it stops](bug-N-conf3-followers-of-a-repeated-block.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
@@ -263,6 +269,12 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store12: a whole block with 16 saves in one slot could not be supplied again](bug-N-store12-a-whole-block-with-16-saves.md)
 - [N-store20: a follower could have a lent block kept, in the chain's room](bug-N-store20-a-follower-has-a-loan-kept.md)
 - [N-store21: searches for followers passed the peers' half of the room](bug-N-store21-searches-pass-the-peers-half.md)
+- [N-store30: a block was taken for old while the file of its last save was unread](bug-N-store30-a-block-seems-older-than-its-last-save.md)
+- [N-store31: a supply relied on a save that could not be synced](bug-N-store31-a-supply-relies-on-an-unsynced-save.md)
+- [N-store32: a receipt rested on a proposer's header that could not be synced](bug-N-store32-a-receipt-rests-on-an-unsynced-header.md)
+- [N-store33: a header was called missing while its slot's validator set was unread](bug-N-store33-a-header-of-an-unread-set.md)
+- [N-store34: chunks that were never synced counted as held, if a failed read overtook one that had worked](bug-N-store34-a-loss-overtakes-a-read.md)
+- [N-store35: a skipped validator set left no trace if its file could not be synced](bug-N-store35-a-skipped-set-leaves-no-trace.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
