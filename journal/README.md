@@ -219,12 +219,15 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
 - [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
 - [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
-- [N-jumps1: a chunk that had just been read was called missing](bug-N-jumps1-a-chunk-loses-its-header.md)
-- [N-jumps2: a clock that stays ahead deleted the sets of the true slots](bug-N-jumps2-a-false-clock-deletes-sets.md)
 - [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
 - [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
 - [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
 - [N-fetch23: scattered parts stay apart if everybody asks](bug-N-fetch23-scattered-parts-stay-apart.md)
+- [N-jumps1: a chunk that had just been read was called missing](bug-N-jumps1-a-chunk-loses-its-header.md)
+- [N-jumps2: a clock that stays ahead deleted the sets of the true slots](bug-N-jumps2-a-false-clock-deletes-sets.md)
+- [N-jumps10: a node that began in a false slot dropped the proposers that it was told](bug-N-jumps10-a-name-before-the-right-slot.md)
+- [N-jumps11: a start that could not list its directory took no set for deleted](bug-N-jumps11-an-unlisted-directory-leaves-no-gap.md)
+- [N-jumps12: a record that could not be written shortened the time to undo the next jump](bug-N-jumps12-a-record-of-an-undone-jump.md)
 - [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
 - [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
 - [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)

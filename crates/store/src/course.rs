@@ -3,6 +3,7 @@
 //! The file is one frame, overwritten in place. A node that cannot read it doubts every slot, and an old
 //! copy has younger jumps and an earlier slot, from which the next is a jump again. So it need not be on
 //! the disk before anything else. Only a slot that has gone back is synced, since an old copy has a later one.
+//! If that fails, the file is deleted.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -13,7 +14,7 @@ use swell_protocol::Slot;
 
 use crate::disk::{Disk, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::locked;
+use crate::{Store, locked};
 
 const NAME: &str = "slots";
 
@@ -23,6 +24,7 @@ pub struct Course {
     /// The last slot that was told.
     pub slot: Slot,
     /// Validator sets before this slot may have been deleted without a mark, before this was first written.
+    /// It is `Slot::MAX` until the directory has been read far enough to tell.
     pub unmarked: Slot,
     /// Oldest first.
     pub jumps: Vec<Jump>,
@@ -39,17 +41,39 @@ pub struct Jump {
     pub kept: RangeInclusive<Slot>,
 }
 
+impl Store {
+    /// What [`Course::unmarked`] is where there is no record, if the disk can say. An earlier build deleted
+    /// sets without a mark, but none that followed its slot.
+    pub fn unmarked(&self) -> Option<Slot> {
+        let Some(first_set) = self.epochs.first().ok()? else { return Some(0) };
+        let is_guard_read = self.guard.is_open();
+        let headers = self.inventory().into_iter().map(|held| held.header);
+        let signed = headers.filter(|header| !header.is_stand_in(&self.owner.0));
+        let mut reached =
+            signed.map(|header| header.slot).rev().take(1).chain(self.guard.last_slot());
+        if reached.any(|slot| slot >= first_set) {
+            Some(first_set)
+        } else {
+            is_guard_read.then_some(0)
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct CourseFile {
     /// What is to be written. This lock is never held across I/O.
     due: Mutex<Option<Course>>,
-    /// The last slot that the disk may have, as far as that is known.
+    /// The last slot that the disk may have.
     last: Mutex<Slot>,
 }
 
 impl CourseFile {
     pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Option<Course> {
-        let payload = seal.read(&*disk.open(NAME).ok()?, NAME, 0).ok()??;
+        let read = disk.open(NAME).and_then(|file| seal.read(&*file, NAME, 0));
+        if read.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            *locked(&self.last) = Slot::MAX;
+        }
+        let payload = read.ok()??;
         let (head, jumps) = payload.as_chunks().0.split_first_chunk()?;
         let [slot, unmarked] = head.map(u64::from_le_bytes);
         let jump = |words: &[[u8; 8]; 4]| {
@@ -78,10 +102,14 @@ impl CourseFile {
         // Only a whole page mends a bad sector.
         let mut page = seal.frame(NAME, 0, &payload);
         page.resize(page.len().next_multiple_of(PAGE_BYTES), 0);
+        let goes_back = course.slot < *last;
         let written = disk.create(NAME).and_then(|file| {
             file.write_at(0, &page)?;
-            if course.slot < *last { file.sync() } else { Ok(()) }
+            if goes_back { file.sync().and_then(|()| disk.sync_names()) } else { Ok(()) }
         });
+        if goes_back && written.is_err() {
+            disk.remove(NAME).and_then(|()| disk.sync_names()).ok();
+        }
         *last = if written.is_ok() { course.slot } else { course.slot.max(*last) };
         written.inspect_err(|_| _ = locked(&self.due).get_or_insert(course))
     }

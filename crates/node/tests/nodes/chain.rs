@@ -459,6 +459,23 @@ async fn a_validator_that_restarts_after_a_false_jump_takes_part_again_once_it_i
 }
 
 #[tokio::test]
+async fn a_node_that_begins_in_a_false_slot_keeps_a_proposer_that_is_named_before_the_right_one() {
+    let cluster = Cluster::new(1);
+    let start = || [cluster.builder_in(0, told(&cluster)).retained_slots(100).start().unwrap()];
+    let nodes = start();
+    for slot in [140, 1_000_000] {
+        begin(&nodes, slot, 0).await;
+        let root = nodes[0].publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+        eventually(async || !nodes[0].custody(root).unwrap().is_empty()).await;
+    }
+    nodes[0].shutdown().await;
+    let [node] = start();
+    node.set_proposer(141, key(0).public()).await.unwrap();
+    node.advance_slot(141).await.unwrap();
+    node.publish(141, block(1, 1000)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jump() {
     let cluster = Cluster::new(2);
     let start = |index| cluster.builder_in(index, told(&cluster)).retained_slots(100).slot(140);
@@ -624,6 +641,21 @@ async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap()
     let cluster = with_deleted_sets().await;
     as_of_an_earlier_build(&cluster);
     let node = cluster.builder(0).retained_slots(100).slot(1010).start().unwrap();
+    node.advance_slot(1010).await.unwrap();
+    assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it signs by the wrong set")]
+async fn known_issue_n_custody34_nor_are_those_that_it_deleted_after_this_build_had_run() {
+    let (cluster, other) = (with_deleted_sets().await, Cluster::new(1));
+    let node = cluster.builder(0).retained_slots(100).slot(1300).start().unwrap();
+    node.publish(1300, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    as_of_an_earlier_build(&cluster);
+    other.builder(0).retained_slots(100).slot(1000).start().unwrap().shutdown().await;
+    std::fs::copy(other.data_dir(0).join("slots"), cluster.data_dir(0).join("slots")).unwrap();
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
     node.advance_slot(1010).await.unwrap();
     assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
 }
