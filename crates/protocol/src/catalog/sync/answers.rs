@@ -456,4 +456,31 @@ mod tests {
         assert!(seen < 100_000, "{seen} were looked at");
         assert_eq!([10_000, 999_999].map(|name| notes.last(name)), [Some(0), Some(5)]);
     }
+
+    #[test]
+    fn no_note_is_lost_when_merges_pass_over_validators_that_earlier_ones_cleared() {
+        use rand::SeedableRng;
+
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut both, mut truth) = (<[Notes; 2]>::default(), [BTreeMap::new(), BTreeMap::new()]);
+        for round in 0..24 {
+            let side = rng.random_range(0..2);
+            for _ in 0..3000 {
+                let (name, slot) = (rng.random_range(1..90_000), rng.random_range(0..100 + round));
+                both[side].add(name, slot);
+                truth[side].entry(name).and_modify(|it| *it = slot.max(*it)).or_insert(slot);
+            }
+            let from = rng.random_range(1..90_000);
+            both[side].merge_oldest(rng.random_range(0..200), (from..90_000).chain(1..from));
+            if round % 5 == 4 {
+                let other = both[1 - side].clone();
+                both[side].add_all(&other);
+                for (name, slot) in truth[1 - side].clone() {
+                    truth[side].entry(name).and_modify(|it| *it = slot.max(*it)).or_insert(slot);
+                }
+            }
+            assert!(truth[side].iter().all(|(&name, &slot)| both[side].last(name) >= Some(slot)));
+        }
+        assert!(both.iter().all(|notes| !notes.cleared.is_empty()));
+    }
 }

@@ -1357,3 +1357,45 @@ fn a_list_that_is_read_after_the_disk_was_given_another_is_written_again() {
     let seen = peer.during(ms(5000), |peer| peer.handle(Input::Aside(old.clone())));
     assert!(lists(seen) == [old], "the next process will take it for lost");
 }
+
+/// In every order of these steps, a file that is not marked has each header that the node can show.
+#[test]
+fn a_list_that_takes_the_mark_away_lacks_no_header() {
+    let old = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let mut unmarked = 0;
+    for order in 0..4u32.pow(4) {
+        let mut peer = Scripted::with(Config { set_aside: None, ..told() }, named(4), MY_SLOT);
+        peer.connect(PeerId(2));
+        let (mut file, mut is_read, mut is_marked) = (Some(vec![old].into()), false, false);
+        let mut shown = vec![old];
+        for step in 0..4u8 {
+            let signed = header_by(PROPOSER, MY_SLOT + 1 + u64::from(step), 20, step);
+            let seen = peer.during(ms(300), |peer| match order >> (2 * step) & 3 {
+                0 if !std::mem::replace(&mut is_read, true) => {
+                    peer.handle(Input::Aside(file.clone()));
+                }
+                1 => {
+                    let stand_in = peer.swarm().stand_in(signed.commitment).unwrap();
+                    peer.handle(Input::Supplied(stand_in.into(), set(0..32)));
+                }
+                2 => {
+                    peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+                    peer.say(PeerId(2), Message::Headers(vec![signed]));
+                    shown.push(signed);
+                }
+                _ => {}
+            });
+            for list in pick!(seen.outputs, Output::SetAside(it) => it.clone()) {
+                is_marked = !is_read;
+                file = if is_read { list } else { file };
+            }
+            assert!(!(is_read && is_marked), "order {order}, step {step}: the mark stays");
+            if !is_marked {
+                let crate::Aside { headers, .. } = file.as_ref().unwrap();
+                assert!(shown.iter().all(|it| headers.contains(it)), "order {order}, step {step}");
+                unmarked += usize::from(shown.len() > 1);
+            }
+        }
+    }
+    assert!(unmarked > 0);
+}
