@@ -220,6 +220,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
 - [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
 - [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)
+- [N-list1: a peer's late word kept expired blocks listed](bug-N-list1-a-late-word-keeps-a-block-listed.md)
 - [N-lot1: the lot among entries made an honest block late](bug-N-lot1-the-lot-made-an-honest-block-late.md)
 - [N-rates1: checking a disputed rate passed the budget for padding](bug-N-rates1-a-check-passes-the-budget-for-padding.md)
 - [N-ready1: a rich node of a large network was not cleared to sign](bug-N-ready1-a-rich-node-was-not-cleared-to-sign.md)

@@ -58,6 +58,8 @@ const SHORT_QUESTIONS: usize = 48;
 /// When a peer turns out to be ahead, or no longer so, this many others are asked. If all are ahead the
 /// questions soon reach everybody, and if only a third say so they die out.
 const FOLLOW_UPS: usize = 2;
+/// Where the leeway is more slots than this, a word that is further behind may only have been held up by a pause.
+const LATE: u64 = 4;
 /// So many jurors are dialled at each housekeeping. So are as many others while most contacts are
 /// ahead, and a third of 1,000 then takes 11 s. Each link is kept for several round trips.
 const DIALS: usize = 8;
@@ -131,6 +133,8 @@ pub(crate) struct Sync {
     proven_slot: Option<Slot>,
     /// How many of the peers that are not ahead, and of those that are, are to be asked again.
     follow_ups: [usize; 2],
+    /// The peers that are asked once more, since their word may be [`LATE`].
+    late: IndexSet,
 }
 
 impl Sync {
@@ -163,6 +167,7 @@ impl Sync {
             has_chain_begun: config.last_signed.is_some(),
             proven_slot: None,
             follow_ups: [0; 2],
+            late: IndexSet::EMPTY,
         }
     }
 
@@ -369,7 +374,7 @@ impl Sync {
     }
 
     /// Asks the contacts and jurors that could vouch, those whose slots may have changed as another's
-    /// has, and if it `needs_proof` of being behind, every link that has not said so.
+    /// has or whose word may be late, and if it `needs_proof` of being behind, every link that has not said so.
     fn ask_for_words(
         &mut self,
         cx: &mut Cx,
@@ -388,6 +393,8 @@ impl Sync {
         let mut due =
             BTreeSet::from_iter(free().filter(|&peer| self.needs_own(now, peer, members)));
         due.extend(peers.links.live().filter(|it| needs_proof && unasked(it) && is_due(it, false)));
+        let is_late = |peer: &PeerId| self.is_synced && self.late.contains(peer.0);
+        due.extend(peers.links.live().filter(is_late).filter(unasked));
         for is_ahead in [false, true] {
             let count = self.follow_ups[usize::from(is_ahead)];
             let others = free().filter(|peer| is_due(peer, is_ahead));
@@ -489,6 +496,12 @@ impl Sync {
             self.settles_at = now + PATIENCE;
         }
         words.insert(peer, word);
+        let may_be_late = self.slots_follow_clock
+            && members.leeway() > LATE
+            && slot < members.calendar().before(members.slot(), LATE);
+        if !self.late.remove(peer.0) && may_be_late {
+            self.late.insert(peer.0);
+        }
         self.first_answer_at = self.first_answer_at.min(now);
         if !self.is_synced {
             self.answered.insert(peer);

@@ -807,3 +807,84 @@ fn with_short_slots_a_late_word_of_a_peer_does_not_add_to_the_leeway_of_the_list
         assert!(node.swarm().may_be_promised(block.id()));
     }
 }
+
+/// A node with slots of 100 ms, which keeps a block for 130 of them and lists it for 112.
+fn with_short_slots(slot: Slot) -> Scripted {
+    let (retained_slots, slot_duration) = (Some(100), ms(100));
+    let config = Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+    Scripted::with(config, epoch(validators(0..4)), slot).settled()
+}
+
+/// Begins a slot, and gives the peers that are asked for theirs.
+fn asked_in_next_slot(node: &mut Scripted) -> Vec<PeerId> {
+    let seen = node.during(ms(100), |node| node.handle(Input::Slot(node.swarm().slot() + 1)));
+    let is_sync = |it: &Message| matches!(it, Message::Sync { .. });
+    (1..4).map(PeerId).filter(|&peer| seen.messages(peer).iter().any(is_sync)).collect()
+}
+
+/// Just before the block expires, a peer's answer is held up for 2 s. The peer may then go.
+fn is_listed_after_a_late_word(goes: bool) -> bool {
+    let (mut node, block) = (with_short_slots(SLOT), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    go_on(&mut node, 83, 100);
+    node.answers_sync = false;
+    let peer = std::iter::repeat_with(|| asked_in_next_slot(&mut node)).flatten().next().unwrap();
+    let slot = node.swarm().slot();
+    node.answers_sync = true;
+    go_on(&mut node, 20, 100);
+    node.say(peer, Message::Synced { slot, has_blocks: true });
+    if goes {
+        node.disconnect(peer);
+    }
+    let left = SLOT + 121 - node.swarm().slot();
+    go_on(&mut node, left, 100);
+    let is_listed = node.swarm().is_promised(block.id());
+    if goes {
+        node.connect(peer);
+    }
+    assert!(is_served(&mut node, &block));
+    is_listed
+}
+
+#[test]
+fn with_short_slots_a_word_that_was_held_up_does_not_keep_an_old_block_listed() {
+    assert!(!is_listed_after_a_late_word(false));
+}
+
+#[test]
+#[should_panic(expected = "it is listed at the age of 121")]
+fn known_issue_n_list1_a_late_word_of_a_peer_that_then_goes_keeps_an_old_block_listed() {
+    assert!(!is_listed_after_a_late_word(true), "it is listed at the age of 121");
+}
+
+/// The clock has been 5 s ahead since the start, and the peers take 2 s to answer with the slot that they are then in.
+#[test]
+fn with_short_slots_slow_peers_keep_a_block_listed_under_a_clock_that_is_ahead() {
+    let (mut node, block) = (with_short_slots(SLOT + 50), Sample::new(SLOT, 32));
+    node.answers_sync = false;
+    fetch(&mut node, &block);
+    let (mut open, mut questions) = (Vec::new(), 0);
+    for slot in SLOT + 1..=SLOT + 100 {
+        open.extend(asked_in_next_slot(&mut node).into_iter().map(|peer| (slot + 20, peer)));
+        for (_, peer) in open.extract_if(.., |&mut (due, _)| due <= slot) {
+            node.say(peer, Message::Synced { slot, has_blocks: true });
+            questions += 1;
+        }
+        assert!(node.swarm().is_promised(block.id()), "at the age of {}", slot - SLOT);
+    }
+    assert!(questions > 0);
+}
+
+#[test]
+fn a_peer_that_always_names_an_early_slot_is_asked_only_twice_as_often() {
+    let mut node = with_short_slots(SLOT + 50);
+    node.answers_sync = false;
+    let mut questions = 0;
+    for _ in 0..150 {
+        for peer in asked_in_next_slot(&mut node) {
+            node.say(peer, Message::Synced { slot: 0, has_blocks: true });
+            questions += 1;
+        }
+    }
+    assert!((10..=22).contains(&questions), "{questions} in 15 s");
+}
