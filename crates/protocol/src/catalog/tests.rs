@@ -121,8 +121,8 @@ fn evidence_that_eight_have_had_waits_behind_any_that_they_have_not_and_makes_wa
     };
     assert_eq!(drip(&mut world, &[0], 9), [pair(0)[0]; 9]);
     assert_eq!(drip(&mut world, &[1], 8), [pair(1)[0]; 8]);
-    let told = drip(&mut world, &Vec::from_iter(2..=255), 0);
-    assert!(told.is_empty());
+    // The newest has its turn, and so is last in the queue.
+    assert_eq!(drip(&mut world, &Vec::from_iter(2..=255), 1), [pair(255)[0]]);
     // The queue is full, and the first two make way.
     let told = drip(&mut world, &[2, 3], 256);
     assert_eq!(told.len(), 256);
