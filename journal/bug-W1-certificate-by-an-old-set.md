@@ -11,7 +11,7 @@ witness for a node that starts, so there is no gap before the votes are counted,
 
 **The cost.** A proposer whose chain gives it a set that has begun, before it gives it to the others, waits for them.
 
-**What is left.** Such a proposer does not certify with over half of the stake, as is promised. Test: `known_issue_w1_…`.
+**What is left.** Such a proposer does not certify with over half of the stake, as is promised. Test: `known_issue_w1_a_node_that_is_behind_…`.
 
 **Tried.** It was also taken as enough if the others that are in its epoch hold over half of the stake (`confirmed_epoch`). That test then passed, as did the others of readiness and agreement. It was not kept, because of these two histories.
 In both, nine have equal stakes in the set that the node knows. Three are silent, and five say that they are nine slots ahead, that they go by that set, and sign.
@@ -21,3 +21,18 @@ In both, nine have equal stakes in the set that the node knows. Three are silent
 
 The node gets the same messages at the same times, and has the same disk. So whatever certifies in the first gives a false certificate in the second, which is the bug above.
 No share rules that out: the present one only needs one more honest validator to lack the set, and a node that nobody shows to be behind or outvoted has no sign of it at all.
+
+## A node that nobody outvotes
+
+**How it showed** (scripted). Such a node certified by the old set, in two ways.
+
+1. Only the node lacked the set, and nobody lied. It had 45% of the old stake, so the two that answered, with 40%, did not outvote it. Their receipts made a certificate with 2 of 21 of the new stake.
+2. Of nine with equal old stakes, the node and two others lacked the set, and three lied. The five signed, and had 5 of 306 of the new stake. It made no difference whether the other three were away or told the truth.
+
+**Tried,** for the first. A receipt did not count while its signer says that it has a later set for the block's slot. Either the signer lies, or the stakes are the wrong ones, so no certificate that is owed needs it.
+`known_issue_w1_receipts_…` then passed. But the end of `an_outvoted_node_neither_signs_nor_certifies` failed, which wants a certificate while two of its three signers still say that they have a later set. So it was left out.
+
+**The second cannot be mended.** Take a history with no later set, in which the five are honest and the other three are away, or lie that there is one. Five of nine are live and honest, so a certificate is owed within 5 s.
+The node has the same disk, the same calls and the same messages in both. Only its chain could tell them apart, by giving it the set. Test: `known_issue_w1_a_node_that_nobody_outvotes_…`.
+
+That would leave the first way open for signers that have no link to the proposer, whose receipts a collector brings: a receipt does not name its signer's set. To name it would change the format of receipts and certificates, which has not been tried.

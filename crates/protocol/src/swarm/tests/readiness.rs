@@ -1136,6 +1136,92 @@ fn known_issue_w1_a_node_that_is_behind_certifies_with_over_half_of_the_stake() 
     }
 }
 
+/// The chain has a later set, which gives nearly all the stake to peers 6 to 8. This node has lost it,
+/// as have peers 1 and 2, and peers 3 to 5 lie. The rich are out of reach, or else tell the truth.
+/// Gives what the chain says of each certificate.
+fn certifying_without_the_later_set(rich_answer: bool) -> Vec<Result<(), crate::BadCertificate>> {
+    let mut list = validators(0..9);
+    list[6..].iter_mut().for_each(|rich| rich.stake *= 100);
+    let (mut informed, schedule) =
+        (Scripted::new(9, MY_SLOT), Arc::new(crate::Listed(vec![ME.index()])));
+    let later = informed.epoch.next(MY_SLOT, Roster::new(list).unwrap(), [1; 32], schedule);
+    let later = Arc::new(later);
+    informed.handle(Input::Epoch(later.clone()));
+    let (stale, true_word) = (word_of(Scripted::new(9, MY_SLOT)), word_of(informed));
+
+    let linked = if rich_answer { 1..9 } else { 1..6 };
+    let mut node = started(Scripted::new(9, MY_SLOT), linked.clone());
+    for peer in linked {
+        node.say(PeerId(peer), if peer < 6 { stale.clone() } else { true_word.clone() });
+    }
+    answer(&mut node, 5, |_| Some(MY_SLOT));
+    assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+    let block = Sample::new(MY_SLOT, 32);
+    let seen = node.during(ms(5000), |node| {
+        node.publish(&block);
+        for peer in (1..6).map(PeerId) {
+            let receipt = Receipt::sign(&told().chain, &key(peer), block.id(), set(0..32));
+            let receipts = vec![(receipt.signer, receipt.signature)];
+            node.say(peer, Message::Receipts(block.id(), receipts));
+        }
+    });
+    pick!(seen.outputs, Output::Event(Event::Dispersed(it)) => it.verify(&told().chain, &later))
+}
+
+#[test]
+#[should_panic(expected = "the chain's set refuses both certificates")]
+fn known_issue_w1_a_node_that_nobody_outvotes_certifies_by_an_old_set() {
+    let [away, heard] = [false, true].map(certifying_without_the_later_set);
+    let is_false = |checks: &[Result<_, _>]| checks.iter().any(Result::is_err);
+    assert_eq!(is_false(&away), is_false(&heard), "{away:?} and {heard:?}");
+    assert!(!is_false(&away), "the chain's set refuses both certificates: {away:?} and {heard:?}");
+}
+
+/// Nobody lies, and only this node lacks the later set. Its own old stake keeps it from being outvoted.
+#[test]
+#[should_panic(expected = "certificates by the old set")]
+fn known_issue_w1_receipts_of_those_who_have_a_later_set_make_no_certificate() {
+    let with_stakes = |stakes: [u64; 5]| {
+        let mut list = validators(0..5);
+        list.iter_mut().zip(stakes).for_each(|(validator, stake)| validator.stake = stake);
+        list
+    };
+    let start = || Scripted::with(config(ME), epoch(with_stakes([9, 4, 4, 2, 1])), MY_SLOT);
+    let block = Sample::new(MY_SLOT, 32);
+    for first_slot in [MY_SLOT, MY_SLOT + 1] {
+        let (mut informed, mut node) = (start(), start().settled());
+        let roster = Roster::new(with_stakes([1, 1, 1, 9, 9])).unwrap();
+        let schedule = Arc::new(crate::Listed(vec![ME.index()]));
+        let later = Arc::new(informed.epoch.next(first_slot, roster, [1; 32], schedule));
+        informed.handle(Input::Epoch(later.clone()));
+        let word = word_of(informed);
+        (3..5).for_each(|peer| node.disconnect(PeerId(peer)));
+        (1..3).for_each(|peer| node.say(PeerId(peer), word.clone()));
+        node.run(ms(300));
+        let certificates = |node: &mut Scripted, signers: std::ops::Range<u32>| {
+            let seen = node.during(ms(4000), |node| {
+                node.publish(&block);
+                for peer in signers.map(PeerId) {
+                    let receipt = Receipt::sign(&told().chain, &key(peer), block.id(), set(0..32));
+                    let receipts = vec![(receipt.signer, receipt.signature)];
+                    node.say(PeerId(1), Message::Receipts(block.id(), receipts));
+                }
+            });
+            pick!(seen.outputs, Output::Event(Event::Dispersed(it)) => it.clone())
+        };
+        // A set that begins after the block's slot changes nothing.
+        let made = certificates(&mut node, 1..3).len();
+        assert_eq!(made, usize::from(first_slot > MY_SLOT), "certificates by the old set");
+        if first_slot == MY_SLOT {
+            // The receipts are kept, and count once the node has the set.
+            node.handle(Input::Epoch(later.clone()));
+            let made = certificates(&mut node, 3..4);
+            assert_eq!(made[0].verify(&told().chain, &later), Ok(()));
+            assert_eq!(made[0].signed_stake(&later), 11);
+        }
+    }
+}
+
 /// A node that has lost its disk, and whose clock is far ahead. Peer 1 is about to answer it.
 fn asking_from_ahead() -> Scripted {
     let mut node = started(Scripted::new(4, FAR), 1..3);
