@@ -29,10 +29,13 @@ No share rules that out: the present one only needs one more honest validator to
 1. Only the node lacked the set, and nobody lied. It had 45% of the old stake, so the two that answered, with 40%, did not outvote it. Their receipts made a certificate with 2 of 21 of the new stake.
 2. Of nine with equal old stakes, the node and two others lacked the set, and three lied. The five signed, and had 5 of 306 of the new stake. It made no difference whether the other three were away or told the truth.
 
-**Tried,** for the first. A receipt did not count while its signer says that it has a later set for the block's slot. Either the signer lies, or the stakes are the wrong ones, so no certificate that is owed needs it.
-`known_issue_w1_receipts_…` then passed. But the end of `an_outvoted_node_neither_signs_nor_certifies` failed, which wants a certificate while two of its three signers still say that they have a later set. So it was left out.
+**A second fix,** for the first. A receipt does not count while its signer says that it has a later set for the block's slot. Either the signer lies, or the stakes are the wrong ones, so no certificate that is owed needs it.
+The receipt is kept, and counts once the node has the set. Test: `the_receipts_of_those_who_have_a_later_set_…`.
+
+**Its cost.** A proposer that is given a set after its peers may wait for it, even if the stakes are the same.
+The end of `an_outvoted_node_neither_signs_nor_certifies` wanted a certificate while half of the stake still said that it had a later set, which is this bug. It now wants none then, and one as soon as another peer agrees.
 
 **The second cannot be mended.** Take a history with no later set, in which the five are honest and the other three are away, or lie that there is one. Five of nine are live and honest, so a certificate is owed within 5 s.
 The node has the same disk, the same calls and the same messages in both. Only its chain could tell them apart, by giving it the set. Test: `known_issue_w1_a_node_that_nobody_outvotes_…`.
 
-That would leave the first way open for signers that have no link to the proposer, whose receipts a collector brings: a receipt does not name its signer's set. To name it would change the format of receipts and certificates, which has not been tried.
+The first way is also still open for signers that have no link to the proposer, whose receipts a collector brings: a receipt does not name its signer's set. To name it would change the format of receipts and certificates, which has not been tried.

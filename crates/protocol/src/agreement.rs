@@ -149,6 +149,13 @@ impl Agreement {
         (own.0 == epoch.first_slot() && are_enough).then_some(own.0)
     }
 
+    /// The peers that say they have a later set than this node's last, each with the slot where it begins.
+    pub fn later_sets(&self, members: &Membership) -> BTreeMap<PeerId, Slot> {
+        let last = members.epochs().last().map_or(0, |epoch| epoch.first_slot());
+        let later = |its: &Prints| its.epochs.iter().map(|it| it.0).find(|&first| first > last);
+        self.heard.iter().filter_map(|(&peer, its)| Some((peer, later(its)?))).collect()
+    }
+
     /// Whether the peer goes by another set, if it has said.
     pub fn differs(&self, peer: PeerId) -> Option<bool> {
         self.heard.get(&peer).map(|its| !self.own.agrees(its))

@@ -71,6 +71,8 @@ pub(crate) struct Membership {
     is_out_of_step: bool,
     /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
     confirmed_epoch: Option<Slot>,
+    /// Where a set begins that a peer says it has, and this node lacked when it last looked.
+    later_sets: BTreeMap<PeerId, Slot>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -94,6 +96,7 @@ impl Membership {
             slots_follow_clock: config.slots_follow_clock,
             is_out_of_step: false,
             confirmed_epoch: None,
+            later_sets: BTreeMap::new(),
             far_turn: OnceCell::new(),
         }
     }
@@ -183,6 +186,16 @@ impl Membership {
     /// Whether a certificate may be made by this epoch's stakes. Out of step, they may be an old set's.
     pub fn trusts_stakes(&self, epoch: &Epoch) -> bool {
         !self.is_out_of_step || self.confirmed_epoch == Some(epoch.first_slot())
+    }
+
+    /// Whether a peer says that a later set than this epoch's has the slot. It then lies, or else the
+    /// epoch's stakes are the wrong ones, so no certificate that is owed needs its receipt.
+    pub fn disowns(&self, peer: PeerId, epoch: &Epoch, slot: Slot) -> bool {
+        self.later_sets.get(&peer).is_some_and(|&first| epoch.first_slot() < first && first <= slot)
+    }
+
+    pub fn set_later_sets(&mut self, later_sets: BTreeMap<PeerId, Slot>) {
+        self.later_sets = later_sets;
     }
 
     pub fn set_confirmed_epoch(&mut self, first_slot: Option<Slot>) {

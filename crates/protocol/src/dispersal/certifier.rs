@@ -170,8 +170,9 @@ impl Certifier {
         if self.certificate.is_some() || !peers.members.is_my_slot(self.header.slot) {
             return;
         }
-        let stake: u128 =
-            self.signers.iter().map(|peer| u128::from(epoch.stake(PeerId(peer)))).sum();
+        let signers = self.signers.iter().map(PeerId);
+        let signers = signers.filter(|&peer| !peers.members.disowns(peer, epoch, self.header.slot));
+        let stake: u128 = signers.map(|peer| u128::from(epoch.stake(peer))).sum();
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
         let needed = if can_wait { epoch.total_stake() / 2 } else { epoch.total_stake() / 3 };
         if stake > needed && peers.members.trusts_stakes(epoch) {

@@ -550,6 +550,7 @@ impl Swarm {
         self.peers.members.set_out_of_step(is_out_of_step);
         let confirmed = is_out_of_step.then(|| self.agreement.confirmed_epoch(&self.peers.members));
         self.peers.members.set_confirmed_epoch(confirmed.flatten());
+        self.peers.members.set_later_sets(self.agreement.later_sets(&self.peers.members));
     }
 
     fn shut_twins(&mut self, root: Root) {

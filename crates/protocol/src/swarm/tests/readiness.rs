@@ -864,7 +864,10 @@ fn an_outvoted_node_neither_signs_nor_certifies() {
         }
     })));
     let word = word_of(Scripted::new(4, MY_SLOT));
-    assert!(is_certified(node.during(ms(600), |node| node.say(PeerId(2), word))));
+    // It is no longer outvoted. But half of the stake still has a later set, and cannot all be lying.
+    assert!(!is_certified(node.during(ms(600), |node| node.say(PeerId(2), word.clone()))));
+    assert!(!node.swarm().is_outvoted());
+    assert!(is_certified(node.during(ms(600), |node| node.say(PeerId(1), word))));
 }
 
 #[test]
@@ -1179,8 +1182,7 @@ fn known_issue_w1_a_node_that_nobody_outvotes_certifies_by_an_old_set() {
 
 /// Nobody lies, and only this node lacks the later set. Its own old stake keeps it from being outvoted.
 #[test]
-#[should_panic(expected = "certificates by the old set")]
-fn known_issue_w1_receipts_of_those_who_have_a_later_set_make_no_certificate() {
+fn the_receipts_of_those_who_have_a_later_set_for_the_slot_make_no_certificate() {
     let with_stakes = |stakes: [u64; 5]| {
         let mut list = validators(0..5);
         list.iter_mut().zip(stakes).for_each(|(validator, stake)| validator.stake = stake);
@@ -1210,8 +1212,7 @@ fn known_issue_w1_receipts_of_those_who_have_a_later_set_make_no_certificate() {
             pick!(seen.outputs, Output::Event(Event::Dispersed(it)) => it.clone())
         };
         // A set that begins after the block's slot changes nothing.
-        let made = certificates(&mut node, 1..3).len();
-        assert_eq!(made, usize::from(first_slot > MY_SLOT), "certificates by the old set");
+        assert_eq!(certificates(&mut node, 1..3).len(), usize::from(first_slot > MY_SLOT));
         if first_slot == MY_SLOT {
             // The receipts are kept, and count once the node has the set.
             node.handle(Input::Epoch(later.clone()));
