@@ -221,6 +221,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
 - [N-jumps1: a chunk that had just been read was called missing](bug-N-jumps1-a-chunk-loses-its-header.md)
 - [N-jumps2: a clock that stays ahead deleted the sets of the true slots](bug-N-jumps2-a-false-clock-deletes-sets.md)
+- [N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
 - [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
 - [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
 - [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)

@@ -10,8 +10,13 @@ It holds them in memory too, and writes any whose write had failed. Otherwise th
 
 A clock that is put right without a restart finds no epoch for its slot. The node then refused to publish as if out of turn, and showed no fault. It now counts as lacking the set, and its status asks for a restart.
 
-**Limits.** The sets that stay have at most 25,000 different keys, or a start would have no room for new ones. So fewer than 16 stay if each brings over about 1,000 new keys. Sets beyond these bounds are deleted and marked as before.
+**Limits.** The sets that stay have at most 25,000 different keys, since every epoch has a table of all the keys before it. So fewer than 16 stay if each brings over about 1,000 new keys. Sets beyond these bounds are deleted and marked as before.
 Slots that are older than the set in force may be among those.
+
+`known_issue_n_jumps2_…` shows it with three sets of 8,400. A higher limit was not tried: 17 sets can have 170,000 keys, and to load them all would pass the bound on those tables.
+
+**A bug of the first fix.** The spared keys counted towards the 50,000 of the next process. With 10,000 new keys in each set, a restart had no room for the next set, and only the writing of a set deletes any. So the node was refused that set for good.
+A start by the clock now has room for up to 25,000 keys more, as far as they are only in expired sets. Test: `the_sets_that_a_clock_has_passed_leave_…`.
 
 **Cost.** So many more sets on disk and in memory: 256 of up to 97 validators, 25 of 1,000, or 16 of 10,000. Each start loads them, and its first `set_validators` syncs them again.
 

@@ -440,6 +440,9 @@ impl Builder {
         let mut transport = Transport::new(&config.chain, &config.key, socket);
         transport.seats = self.following.seats();
         let mut addresses = list_epochs(self.first, later, slot, calendar, mailer.clone())?;
+        if timetable.is_some() {
+            addresses.allow_for_spared();
+        }
         addresses.upstreams = self.following.upstreams;
         addresses.brief(&mut transport);
         let epochs = addresses.epochs();

@@ -33,8 +33,8 @@ const MAX_GIVEN_EPOCHS: usize = 256;
 /// times the largest roster.
 const MAX_KEYS: usize = 50_000;
 
-/// Each start loads the sets that outstay a clock's word. So they have at most this many keys, which leaves
-/// room for new ones. Those beyond the most that can be future ones also have at most this many seats.
+/// Each start loads the sets that outstay a clock's word. So they have at most this many keys, which come on
+/// top of that limit. Those beyond the most that can be future ones also have at most this many seats.
 const MAX_SPARED: usize = MAX_KEYS / 2;
 
 pub struct AddressBook {
@@ -52,6 +52,8 @@ pub struct AddressBook {
     given: usize,
     /// The keys of every set since the start.
     keys: HashSet<PublicKey>,
+    /// How many those may be.
+    max_keys: usize,
     /// How often each validator that is about to move has been dialled.
     movers: BTreeMap<PeerId, usize>,
     names: BTreeMap<PeerId, Name>,
@@ -97,6 +99,7 @@ impl AddressBook {
             expired: 0,
             given: 0,
             keys: keys_of(&first).collect(),
+            max_keys: MAX_KEYS,
             sets: vec![(Arc::new(first), print)],
             passed: Vec::new(),
             movers,
@@ -138,12 +141,20 @@ impl AddressBook {
             return Err(Error::TooManyEpochs);
         }
         let new_keys = keys_of(&set).filter(|key| !self.keys.contains(key)).count();
-        if new_keys > MAX_KEYS.saturating_sub(self.keys.len()) {
+        if new_keys > self.max_keys.saturating_sub(self.keys.len()) {
             return Err(Error::TooManyKeys);
         }
         let epoch = self.push(set)?;
         self.given += usize::from(epoch.is_some());
         Ok(epoch)
+    }
+
+    /// Makes room for the keys that a start has only from sets which were spared. Those leave the disk
+    /// when another is written, so if they could keep that one out, no restart would help.
+    pub fn allow_for_spared(&mut self) {
+        let others = self.sets[..1].iter().chain(&self.sets[self.expired..]);
+        let others: HashSet<_> = others.flat_map(|(set, _)| keys_of(set)).collect();
+        self.max_keys = MAX_KEYS + (self.keys.len() - others.len()).min(MAX_SPARED);
     }
 
     fn knows(&self, set: &ValidatorSet) -> bool {

@@ -705,6 +705,96 @@ async fn only_the_last_256_sets_that_a_clock_has_passed_stay_and_the_others_are_
     }
 }
 
+const LONG_SLOT_MS: u64 = 600_000;
+
+/// Only the test moves such a node into another slot.
+fn by_clock(builder: Builder, genesis: u64, clock: &swell_node::Clock) -> Node {
+    let builder = builder.slot_duration(Duration::from_millis(LONG_SLOT_MS)).retained_slots(100);
+    builder.genesis_unix_ms(genesis).clock(clock.clone()).start().unwrap()
+}
+
+async fn let_slots_pass(node: &Node, clock: &swell_node::Clock, slots: u64) {
+    let slot = node.status().await.unwrap().swarm.slot + slots;
+    clock.skip_ms(slots * LONG_SLOT_MS);
+    eventually(async || node.status().await.unwrap().swarm.slot == slot).await;
+}
+
+/// The cluster's validators, and so many others that are in no other set.
+fn with_new_keys(cluster: &Cluster, first_slot: u64, others: u64) -> ValidatorSet {
+    let other = |n: u64| {
+        let seed = blake3::hash(&(first_slot << 32 | n).to_le_bytes());
+        let mut validator = cluster.validators[0].clone();
+        validator.key = swell_protocol::SecretKey::from_bytes(seed.into()).public();
+        validator.address = None;
+        validator
+    };
+    let all = cluster.validators.iter().cloned().chain((0..others).map(other));
+    Cluster::set(first_slot, &Vec::from_iter(all))
+}
+
+#[tokio::test]
+async fn the_sets_that_a_clock_has_passed_leave_a_restart_room_for_new_keys() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let set = |first_slot| with_new_keys(&cluster, first_slot, 9999);
+    let (first, last) = (set(0), set(1000));
+    let node = by_clock(cluster.builder_in(0, first.clone()), genesis, &clock);
+    for first_slot in [1, 2, 3] {
+        node.set_validators(set(first_slot)).await.unwrap();
+    }
+    for slots in [10, 120, 120] {
+        let_slots_pass(&node, &clock, slots).await;
+    }
+    eventually(async || node.status().await.unwrap().roster.epochs.len() == 1).await;
+    node.set_validators(set(500)).await.unwrap();
+    assert!(matches!(node.set_validators(last.clone()).await, Err(Error::TooManyKeys)));
+    node.shutdown().await;
+    let node = by_clock(cluster.builder_in(0, first), genesis, &clock);
+    node.set_validators(last).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "a set is gone")]
+async fn known_issue_n_jumps2_a_false_clock_deletes_true_sets_that_have_many_keys() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    clock.set_skew_ms(1_000_000 * LONG_SLOT_MS as i64);
+    let node = by_clock(cluster.builder(0), genesis, &clock);
+    let_slots_pass(&node, &clock, 120).await;
+    for (first_slot, others) in [(110, 8400), (130, 8400), (140, 8400), (150, 0), (160, 0)] {
+        node.set_validators(with_new_keys(&cluster, first_slot, others)).await.unwrap();
+        let_slots_pass(&node, &clock, 1).await;
+    }
+    node.shutdown().await;
+    clock.set_skew_ms(0);
+    let node = by_clock(cluster.builder(0), genesis, &clock);
+    let status = node.status().await.unwrap();
+    if status.swarm.epoch != 110 {
+        assert!(status.store.fault.is_some_and(|fault| fault.contains("were deleted")));
+        assert!(node.publish(125, block(1, 1000)).await.is_err(), "it signs by another set");
+        panic!("a set is gone");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "sets pile up")]
+async fn known_issue_n_jumps20_a_node_by_the_clock_that_keeps_restarting_deletes_no_set() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    for run in 0..4 {
+        let node = by_clock(cluster.builder(0), genesis, &clock);
+        let_slots_pass(&node, &clock, 95).await;
+        for first_slot in run * 95 + 1..=run * 95 + 95 {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        node.shutdown().await;
+    }
+    // 256 are spared, and about 100 are retained.
+    let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    let sets = (1..=380).filter(has).count();
+    assert!(sets < 380, "sets pile up: {sets}");
+}
+
 #[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);
