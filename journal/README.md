@@ -219,6 +219,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
 - [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
 - [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
+- [N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
 - [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
 - [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
 - [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
