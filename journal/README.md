@@ -167,8 +167,6 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-audit9: slow links among eight starve a lane](bug-N-audit9-slow-links-starve-a-lane.md)
 - [N-audit11: questions about unfinished blocks used up a link](bug-N-audit11-questions-use-up-a-link.md)
 - [N-audit12: a block that was supplied just after a late fetch was left out of `/custody`](bug-N-audit12-a-supplied-block-is-not-listed.md)
-- [N-conf1: a connection that showed the token only to a probe stayed a stranger](bug-N-conf1-the-token-on-a-probe-did-not-count.md)
-- [N-conf2: checks 2a and 2i of the conformance suite timed its own client](bug-N-conf2-the-suite-timed-its-own-client.md)
 - [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
 - [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
 - [N-bounds3: headers with no block behind them delayed the refill of older custody](bug-N-bounds3-junk-gaps.md)
@@ -180,6 +178,10 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-bounds9: three tables have grown](bug-N-bounds9-three-tables-have-grown.md)
 - [N-cap1: four ways round the proposer's cap](bug-N-cap1-ways-round-the-cap.md)
 - [N-cap2: referrals could spend a capped proposer's overhead](bug-N-cap2-referrals-spend-the-overhead.md)
+- [N-conf1: a connection that showed the token only to a probe stayed a stranger](bug-N-conf1-the-token-on-a-probe-did-not-count.md)
+- [N-conf2: checks 2a and 2i of the conformance suite timed its own client](bug-N-conf2-the-suite-timed-its-own-client.md)
+- [N-conf3: followers of a proposer that repeats a block wait for many slots](bug-N-conf3-followers-of-a-repeated-block.md)
+- [N-conf4: a root that is repeated in short slots has several allowances at once](bug-N-conf4-overlapping-allowances.md)
 - [N-custody1: one failed save left a node unready for 29 s](bug-N-custody1-one-failed-save-leaves-a-node-unready.md)
 - [N-custody2: beyond its room, a replay's small blocks waited as long as the largest](bug-N-custody2-a-long-replay-waits-too-long.md)
 - [N-custody3: a jump of the slot dropped an available block that waited for a slow disk](bug-N-custody3-a-jump-drops-a-block-that-waits-for-the-disk.md)
@@ -204,7 +206,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody32: a jump was final if the only signed blocks were of false slots](bug-N-custody32-only-false-blocks.md)
 - [N-custody33: a node that kept restarting deleted no validator set](bug-N-custody33-restarts-keep-every-set.md)
 - [N-custody34: a start in a slot whose set was deleted goes by an earlier set](bug-N-custody34-a-start-before-its-sets.md)
-- [N-custody35: a node that restarts after a long gap is not ready until it is told the slot](bug-N-custody35-not-ready-after-a-gap.md)
+- [N-custody35: a node that restarted after a long gap was not ready until it was told the slot](bug-N-custody35-not-ready-after-a-gap.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)
@@ -219,7 +221,6 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
 - [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
 - [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
-- [N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
 - [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
 - [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
 - [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
@@ -229,6 +230,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-jumps10: a node that began in a false slot dropped the proposers that it was told](bug-N-jumps10-a-name-before-the-right-slot.md)
 - [N-jumps11: a start that could not list its directory took no set for deleted](bug-N-jumps11-an-unlisted-directory-leaves-no-gap.md)
 - [N-jumps12: a record that could not be written shortened the time to undo the next jump](bug-N-jumps12-a-record-of-an-undone-jump.md)
+- [N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
 - [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
 - [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
 - [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)
@@ -252,8 +254,6 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
-- [N-conf3: followers of a proposer that repeats a block wait for many slots](bug-N-conf3-followers-of-a-repeated-block.md)
-- [N-conf4: a root that is repeated in short slots has several allowances at once](bug-N-conf4-overlapping-allowances.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)

@@ -1,4 +1,4 @@
-# N-custody35: a node that restarts after a long gap is not ready until it is told the slot
+# N-custody35: a node that restarted after a long gap was not ready until it was told the slot
 
 **How it showed.** The reproduction of W3 with short slots stopped giving an answer. Its node has blocks of slots 20 and 100, is restarted, and is waited for. It never became ready, since its chain did not speak again.
 A copy that does not wait shows W3 at `702784d`, and not now: both blocks are available at once, and the node is ready when it has been told the slot.

@@ -9,4 +9,6 @@ The next was told a false slot again, and within a retention's time it had lost 
 
 **Test.** `a_slot_that_has_gone_back_and_cannot_be_written_…` in `crates/lab/tests/storage/failures.rs`.
 
-**Cost.** A sync of the directory when the slot goes back, and two syncs after an unread record. A disk that will neither write nor delete the file still has the old one.
+**Cost.** A sync of the directory when the slot goes back, and two syncs after an unread record.
+
+**What is left.** A disk that will neither write nor delete the file still has the old one. That has no test.

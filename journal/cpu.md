@@ -108,7 +108,7 @@ lighter cipher, which the transport's seam allows.
 
 The scenarios with 16 MB blocks and 64 validators were 0.2 to 0.4 s slower on real processes than
 simulated. Everything in this section is real, on a quiet EPYC, with temporary timestamps at each stage
-and each thread's CPU time from `/proc`. Its speed varied by a third from one session to the next,
+and each thread's CPU time from `/proc`. Its speed varied by a third from one set of runs to the next,
 so only figures in one table or sentence compare.
 
 | at `526b652`, one block | the last piece is in, median | the last client has it | CPU in between, ms a node: coding | hand-over | custody |

@@ -22,7 +22,8 @@ On real processes, only the earlier fixes were measured: 702784d beside c9f435f,
 
 The real costs are in availability. A node that cannot be sure now says "ask again" or gives up a turn, where it used to say *missing* or sign (W2, W5, W6).
 So while over a third of the stake is away, behind NAT or on wrong clocks, a proposer that has just started can lose a turn that it used to keep. With over a third of the clocks far ahead, a node whose own is right believes them, and calls its slot expired.
-A new network with told slots and its own keys needs two thirds up to begin. A node by the clock keeps 16 to 256 expired validator sets, and loads them at each start (N-jumps2). Custody can take twice the disk for a while after a long stop (L11).
+A new network with told slots and its own keys needs two thirds up to begin. A node by the clock keeps up to 256 expired validator sets, and loads them at each start (N-jumps2). Custody can take twice the disk for a while after a long stop (L11).
 
 Two fixes of fetching have opened smaller bugs, and stay because the old ones were worse. The fix of N-trace4 let slow askers draw far more from a proposer (N-trace5), of which a part is left. Giving way to live blocks let decoys hold an old one for 13.6 s (M5), which is now mended.
+Counting the cap by root makes followers of a repeated block wait (N-conf3), and a liar's timed block delays the next for longer than it did at a node that is catching up (N-fetch21).
 Undoing false jumps costs a node that catches up by a jump up to three retentions of disk, for a retention's time (N-custody15). Peers may fill half of the room for supplied blocks, so the chain is sure of two for each retained slot (C7).
