@@ -405,6 +405,94 @@ fn a_follower_that_asks_under_the_earlier_slot_of_a_repeated_root_draws_on_the_l
     assert!(sent < block.layout().block_bytes() * 12 / 5 + 164_000, "{sent}");
 }
 
+/// Publishes one root in four slots, and returns the blocks, and the bytes sent before the last.
+fn repeat_a_root(gap_ms: u64, is_signed: bool) -> (Scripted, Vec<Sample>, u64) {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let (mut blocks, mut before) = (Vec::new(), 0);
+    for slot in (0..4).map(|turn| MY_SLOT + turn) {
+        node.add_epoch(slot + 1, 4, ME);
+        node.run(ms(gap_ms));
+        let block = Sample::new(MY_SLOT, 256).signed_for(slot);
+        before = capped_bytes(&node);
+        node.handle(Input::Slot(slot));
+        node.publish(&block);
+        (1..4).filter(|_| is_signed).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+        blocks.push(block);
+    }
+    (node, blocks, before)
+}
+
+fn capped_bytes(node: &Scripted) -> u64 {
+    let bytes = &node.swarm().counters().sent_bytes;
+    bytes.total() - bytes.get(crate::Purpose::Train)
+}
+
+/// Three followers stop and ask again under another slot every 100 ms, for 6 s.
+fn hop_between_slots(gap_ms: u64, is_signed: bool) -> (usize, u64) {
+    let (mut node, blocks, before) = repeat_a_root(gap_ms, is_signed);
+    let followers = [0, 1, 2].map(|id| FollowerId(id).connection());
+    followers.iter().for_each(|&peer| node.connect(peer));
+    let mut pieces = 0;
+    for turn in 0..60 {
+        let seen = node.during(ms(100), |node| {
+            for (offset, &peer) in followers.iter().enumerate() {
+                let id = blocks[(turn + offset) % 4].id();
+                node.say(peer, Message::Stop(id));
+                node.say(peer, Message::Follow(id, Stripe { index: 0, count: 1 + offset as u8 }));
+            }
+        });
+        pieces += followers.iter().map(|&peer| seen.pieces(peer).len()).sum::<usize>();
+    }
+    (pieces, capped_bytes(&node) - before)
+}
+
+#[test]
+fn followers_that_hop_between_the_shut_slots_of_a_root_stay_within_its_cap() {
+    let cap = Sample::new(MY_SLOT, 256).layout().block_bytes() * 12 / 5 + 164_000;
+    let (pieces, sent) = hop_between_slots(6500, true);
+    assert!(pieces >= 256 && sent < cap, "{pieces} pieces, and {sent} bytes");
+}
+
+#[test]
+fn a_validator_goes_before_followers_that_ask_under_shut_slots() {
+    let (mut node, blocks, _) = repeat_a_root(6500, true);
+    let layout = blocks[3].layout();
+    let seen = node.during(ms(3000), |node| {
+        for (id, block) in (0..3).zip(&blocks) {
+            let follower = FollowerId(id).connection();
+            node.connect(follower);
+            node.say(follower, Message::Follow(block.id(), Stripe { index: 0, count: 1 }));
+        }
+        let (proofs, chunks) = (set(0..layout.groups()), set(0..layout.k()));
+        node.say(PeerId(2), Message::Want { block: blocks[3].id(), proofs, chunks });
+    });
+    assert_eq!(seen.chunks(PeerId(2)).len(), layout.k());
+}
+
+#[test]
+fn followers_under_a_shut_slot_get_nothing_until_the_capped_one_is_certified() {
+    assert_eq!(hop_between_slots(6500, false).0, 0);
+}
+
+#[test]
+#[should_panic(expected = "over the cap")]
+fn known_issue_n_conf4_followers_draw_on_each_allowance_of_a_repeated_root() {
+    let cap = Sample::new(MY_SLOT, 256).layout().block_bytes() * 12 / 5 + 164_000;
+    let sent = [5000, 3000, 1000, 200].map(|gap_ms| hop_between_slots(gap_ms, true).1);
+    assert!(sent.iter().all(|&sent| sent < cap), "over the cap of {cap}: {sent:?}");
+}
+
+#[test]
+#[should_panic(expected = "over the cap")]
+fn known_issue_n_conf4_validators_draw_on_each_allowance_of_a_repeated_root() {
+    let (mut node, blocks, before) = repeat_a_root(200, true);
+    for (peer, block) in (1..4).zip(&blocks) {
+        draw(&mut node, PeerId(peer), block, 2);
+    }
+    let sent = capped_bytes(&node) - before;
+    assert!(sent < blocks[0].layout().block_bytes() * 12 / 5 + 164_000, "over the cap: {sent}");
+}
+
 #[test]
 fn a_restarted_proposer_refers_or_paces_its_askers() {
     let mut node = Scripted::ready(7, MY_SLOT);
