@@ -7,8 +7,13 @@ later was still kept after 120 heights, with a retention of 100. A node that is 
 
 **Fix.** A segment that a start cannot read ages from then on, under a print of its own. What has been read of it would not do for that, since it may match an entry from before its last save.
 A block that is no older than every unread segment has its age, which none of them can change. The others still have none.
+That print has the file's length in it. With a constant, a file took the age of a deleted one that had its number, and a block that had just been saved again seemed 90 heights old.
 
-**Test.** `blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read`.
+**Tests.** `blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read` and `an_unread_file_does_not_take_the_age_of_a_deleted_one_…`.
 
-**Cost.** One more entry in `ages` for each such segment, which earlier releases ignore. The blocks from before the failure still begin their leases again at each start, until one reads the file or a process outlasts them.
-So they do if each start fails on a file that the one before could read.
+**Cost.** One more entry in `ages` for each such segment, which earlier releases ignore.
+
+**Open.** Tests: `known_issue_n_store40_…`.
+- The blocks from before the failure still begin their leases again at each start, until one reads the file or a process outlasts them.
+  All blocks do if each start fails on a file that the one before could read. Then the disk has no bound, unless a process lasts a retention.
+- The length does not tell two files apart that are as long, or of which neither can be opened. A number is used again only if the newest file has been deleted, and `ages` is unread or its last writes are undone by a power cut.

@@ -22,9 +22,6 @@ const MAX_PARTS: usize = 16;
 /// So many segments stay open, and can be read when the process has no descriptor to spare. The
 /// retained slots fill about 15, stand-ins as many again, and each restart adds one or two.
 const MAX_OPEN_SEGMENTS: usize = 64;
-/// Under this print a segment ages from the first start that could not read it. No later process saves
-/// to it, so whatever it has is at least that old.
-const UNREAD_PRINT: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(crate) struct Index {
@@ -84,6 +81,14 @@ struct Segment {
     /// Whether this process has failed to scan it.
     was_unread: bool,
     file: Option<Arc<dyn File>>,
+}
+
+impl Segment {
+    /// Under this print it ages from the first start that could not read it. No later process saves to it,
+    /// so whatever it has is at least that old. Only its length tells it from a deleted one with its number.
+    fn unread_print(&self) -> u64 {
+        u64::MAX - self.bytes
+    }
 }
 
 impl Entry {
@@ -323,7 +328,7 @@ impl Index {
 
     pub fn contents(&self) -> Vec<Contents> {
         let contents = |(&number, segment): (&u64, &Segment)| {
-            let unread = segment.was_unread.then_some((number, UNREAD_PRINT));
+            let unread = segment.was_unread.then_some((number, segment.unread_print()));
             unread.into_iter().chain([(number, segment.print)])
         };
         self.segments.iter().flat_map(contents).collect()
@@ -334,7 +339,8 @@ impl Index {
         let least =
             |a: Age, b: Age| Age { time: a.time.min(b.time), heights: a.heights.min(b.heights) };
         let unread = self.troubles.iter().filter(|(_, trouble)| !trouble.is_scanned);
-        let unread = unread.map(|(&number, _)| age_of((number, UNREAD_PRINT))).reduce(least);
+        let unread = unread.map(|(&number, _)| (number, self.segments[&number].unread_print()));
+        let unread = unread.map(&age_of).reduce(least);
         let aged = |(&block, entries): (&BlockId, &Vec<Entry>)| {
             // A save that a power cut may undo has no age, or a supply would rely on its lease.
             let ages = entries.iter().map(|it| match it.is_synced {

@@ -779,6 +779,83 @@ async fn blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read() 
     }
 }
 
+/// Opens the store of node 0, on a disk that cannot read the files whose names end so.
+fn open_beside(cluster: &Cluster, unread: &'static str) -> swell_store::Store {
+    let refusal = Arc::new(Mutex::new(Some(("read", unread))));
+    let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal);
+    let chain = swell_protocol::ChainId::named("test");
+    swell_store::Store::open(Arc::new(disk), &chain, &key(0), Default::default()).unwrap()
+}
+
+/// In heights.
+fn age_of(store: &swell_store::Store, id: BlockId) -> u64 {
+    let age = |input| match input {
+        Input::Aged { block, age, .. } if block == id => Some(age.heights),
+        _ => None,
+    };
+    store.ages().into_iter().find_map(age).unwrap()
+}
+
+/// An unread file is deleted. A start that cannot read `ages` gives its number to a block's second save,
+/// and the next start cannot read that. Gives the block's age.
+fn age_after_a_number_is_used_again(is_as_long: bool) -> u64 {
+    let cluster = Cluster::new(2);
+    let [[(signed, _), kept], [_, deleted]] = [1, 2].map(|seed| twins(&block(seed, 1000), 11));
+    open_store(&cluster).save(&kept.0, kept.1.clone()).unwrap();
+    open_store(&cluster).save(&deleted.0, deleted.1).unwrap();
+    grow_older(&open_beside(&cluster, "1.custody"), 90);
+    std::fs::remove_file(cluster.data_dir(0).join("000000000001.custody")).unwrap();
+    let chunks = if is_as_long { kept.1 } else { swell_codec::Pieces::from_iter([]).into() };
+    open_beside(&cluster, "ages").save(&signed, chunks).unwrap();
+    age_of(&open_beside(&cluster, "1.custody"), signed.id())
+}
+
+#[test]
+fn an_unread_file_does_not_take_the_age_of_a_deleted_one_with_its_number() {
+    assert_eq!(age_after_a_number_is_used_again(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "it has just been saved")]
+fn known_issue_n_store40_an_unread_file_is_told_from_a_deleted_one_of_its_number_and_length() {
+    assert_eq!(age_after_a_number_is_used_again(true), 0, "it has just been saved");
+}
+
+/// Saves a block to each of three files, and then runs for 60 heights beside each of these unread files.
+/// Gives the age that the last start knows for the third block.
+fn age_beside(unread: [&'static str; 3]) -> u64 {
+    let cluster = Cluster::new(2);
+    let blocks = [1, 2, 3].map(|seed| {
+        let [_, (header, chunks)] = twins(&block(seed, 1000), 11);
+        open_store(&cluster).save(&header, chunks).unwrap();
+        header.id()
+    });
+    run_for(&cluster, 1);
+    let ages = unread.map(|name| {
+        let store = open_beside(&cluster, name);
+        let age = age_of(&store, blocks[2]);
+        grow_older(&store, 60);
+        age
+    });
+    ages[2]
+}
+
+#[test]
+#[should_panic(expected = "its lease has begun again")]
+fn known_issue_n_store40_a_block_from_before_a_file_failed_grows_old_across_restarts() {
+    assert_eq!(age_beside(["no file"; 3]), 121);
+    assert!(age_beside(["0.custody"; 3]) >= 120, "its lease has begun again");
+}
+
+#[test]
+#[should_panic(expected = "its lease has begun again")]
+fn known_issue_n_store40_blocks_grow_old_though_each_start_fails_on_another_file() {
+    assert!(
+        age_beside(["0.custody", "1.custody", "0.custody"]) >= 120,
+        "its lease has begun again"
+    );
+}
+
 #[tokio::test]
 async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
     for has_own_header in [false, true] {
