@@ -93,7 +93,7 @@ impl Reservations {
 
 /// The blocks that are coming in, and can still be on time, take most of the downlink or must share it. They are in order,
 /// as far as the last that has no time to lose. There are none unless blocks follow each other closely,
-/// or a contested one is still coming in.
+/// or a recent contested one is still coming in.
 fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec<&Transfer> {
     let downlink = rates.down;
     let age = |transfer: &Transfer| transfer.age(order.now);
@@ -115,7 +115,10 @@ fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec
         t.is_seeding() && takes > millis(tuning.pressed_ms) && age(t) < takes.min(DEADLINE)
     };
     // An equivocator's blocks go last at each sender, but fill its gaps as any later block would.
-    let is_contested = memory.iter().any(|t| t.tier() == Tier::Contested && t.fetcher().is_some());
+    // Those that have waited long are kept back no more, or a liar's large blocks would starve them.
+    let is_contested = memory.iter().any(|t| {
+        t.tier() == Tier::Contested && t.fetcher().is_some() && age(t) < LIVE_FOR + DEADLINE
+    });
     let has_company =
         |t: &&Transfer| is_contested || live().any(|other| other.id().slot != t.id().slot);
     let has_far_to_go =
