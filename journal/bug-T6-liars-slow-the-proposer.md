@@ -52,4 +52,14 @@ Those that the threat model gives over 2.8 s were simulated again, and so was `a
 | `attack-third-100` with trains withheld, 12 s after the start | 2.24 to 2.51 s on six seeds. The run that took 3.2 s is not in the repository, so this may not be its attack | none |
 
 In `T6-a-third-that-knows-the-deal` the whole network is slow: the median receiver takes 2.42 s, and three of 166 take 3.08 to 3.13. Those three moved lanes 4 to 9 times.
-The mean validator sends 4.9 times the block as relays, and the busiest uplinks are of 12.5 Mbps. No single cause was found in that one run, and no mend was tried.
+The mean validator sends 4.9 times the block as relays, and the busiest uplinks are of 12.5 Mbps. The median uplink is busy for 5.0 s of the 6, and an honest validator receives only 0.97 times the block as relays.
+So the likeliest cause is that liars who subscribe to everybody draw most of the honest uplinks, and the next is that lane moves add to that. Mends for both were tried by tuning values, on that seed alone, and none is kept:
+
+| attempt | median, p99 and worst, in s | late, of 166 |
+|---|---|---|
+| none | 2.42, 3.08, 3.13 | 3 |
+| a feed gets only spare uplink one portion sooner (`feeds.spare_level=3`) | 2.39, 2.93, 2.99 | 2 |
+| that, and smaller portions (`feeds.portion=1.2`) | 2.41, 3.04, 3.11 | 4 |
+| more grace before a lane moves (`fetcher.scarce_grace_ms=400`) | 2.43, 3.04, 3.21 | 2 |
+
+Each still breaks P2a, and the median hardly moves. One seed cannot tell such differences from chance, so the cause is not proved.
