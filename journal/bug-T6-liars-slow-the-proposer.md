@@ -41,12 +41,12 @@ That seed took 2.46 s at `702784d`, but the attack has not become worse. On the 
 
 ## The other attacks
 
-Those that the threat model gives over 2.8 s were simulated again, and so was `attacks/timed-equivocation`. The two with an equivocation had a cause of their own, [N-tests1](bug-N-tests1-an-equivocation-makes-the-next-block-late.md), and these are their times before its fix.
+Those that the threat model gives over 2.8 s were simulated again, and so was `attacks/timed-equivocation`. The two with an equivocation had a cause of their own, [N-tests1](bug-N-tests1-an-equivocation-makes-the-next-block-late.md).
 
 | attack | an honest block's p99 | test, in `scenarios/known-issues` |
 |---|---|---|
 | `timed-equivocation` | 2.91 s for the worst of six, whose last receiver took 3.13. Over all six it is 2.62, so that file breaks nothing | |
-| the same among 100: one equivocation, and the block after it | 3.1, 3.5 and 4.0 s on three seeds. At `702784d` the last two took 3.5 and 4.3 s | it passes now, as `attacks/equivocation-just-before` |
+| the same among 100: one equivocation, and the block after it | 3.1, 3.5 and 4.0 s on three seeds. At `702784d` the last two took 3.5 and 4.3 s | `T6-an-equivocation-just-before` |
 | `filled-lanes`, its first block | 2.68 to 2.79 s on four seeds, and 3.08 on a fifth | `T6-a-third-that-knows-the-deal` |
 | `junk-within-grants`, its first block | 2.43 to 2.58 s on six seeds | none |
 | `attack-third-100` with trains withheld, 12 s after the start | 2.24 to 2.51 s on six seeds. The run that took 3.2 s is not in the repository, so this may not be its attack | none |

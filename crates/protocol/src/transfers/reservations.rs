@@ -92,8 +92,7 @@ impl Reservations {
 }
 
 /// The blocks that are coming in, and can still be on time, take most of the downlink or must share it. They are in order,
-/// as far as the last that has no time to lose. There are none unless blocks follow each other closely,
-/// or a recent contested one is still coming in.
+/// as far as the last that has no time to lose. There are none unless blocks follow each other closely.
 fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec<&Transfer> {
     let downlink = rates.down;
     let age = |transfer: &Transfer| transfer.age(order.now);
@@ -114,13 +113,7 @@ fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec
         let takes = millis(1e3 * SEED_OVERHEAD * t.held().layout().block_bytes() as f64 / rates.up);
         t.is_seeding() && takes > millis(tuning.pressed_ms) && age(t) < takes.min(DEADLINE)
     };
-    // An equivocator's blocks go last at each sender, but fill its gaps as any later block would.
-    // Those that have waited long are kept back no more, or a liar's large blocks would starve them.
-    let is_contested = memory.iter().any(|t| {
-        t.tier() == Tier::Contested && t.fetcher().is_some() && age(t) < LIVE_FOR + DEADLINE
-    });
-    let has_company =
-        |t: &&Transfer| is_contested || live().any(|other| other.id().slot != t.id().slot);
+    let has_company = |t: &&Transfer| live().any(|other| other.id().slot != t.id().slot);
     let has_far_to_go =
         |t: &Transfer| t.inflow().missing > LAST_PART * t.held().layout().block_bytes() as f64;
     let is_pressed = |t: &&Transfer| {

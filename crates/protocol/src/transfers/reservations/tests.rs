@@ -105,30 +105,6 @@ fn a_block_that_has_the_network_to_itself_reserves_nothing() {
 }
 
 #[test]
-fn a_block_reserves_the_downlink_against_those_of_an_equivocator() {
-    let mut node = Receiver::new();
-    for tag in [1, 2] {
-        node.rig.announce(header_by(PROPOSER, SLOT, 1_000_000, tag));
-    }
-    assert_eq!(node.receive(40, 15), [[(SLOT - 1, true)]; 2]);
-    let told = node.receive(48, 15);
-    assert!(told.iter().all(|told| told.last() == Some(&(SLOT - 1, false))), "{told:?}");
-}
-
-#[test]
-fn a_contested_block_that_has_waited_long_is_not_kept_back_by_a_new_one() {
-    let mut node = Receiver::new();
-    node.rig.verdict(&node.large);
-    for tag in [1, 2] {
-        node.rig.announce(header_by(PROPOSER, SLOT, 1_000_000, tag));
-    }
-    node.receive(240, 0);
-    node.large = Sample::new(SLOT + 1, 900);
-    node.rig.announce(node.large.header);
-    assert_eq!(node.receive(59, 15), [[], []]);
-}
-
-#[test]
 fn a_block_that_only_trickles_reserves_nothing() {
     let mut node = Receiver::new();
     node.receive(32, 1);
