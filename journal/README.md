@@ -221,6 +221,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
 - [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
 - [N-fetch23: scattered parts stay apart if everybody asks](bug-N-fetch23-scattered-parts-stay-apart.md)
+- [N-fetch24: a block waits behind blocks that lack a chunk](bug-N-fetch24-behind-hopeless-blocks.md)
 - [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
 - [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
 - [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)

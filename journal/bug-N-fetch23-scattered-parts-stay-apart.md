@@ -11,3 +11,11 @@ It starts again in this way only when more is on offer than ever before. Among 2
 **Tests.** `everybody_finds_k_scattered_chunks` in `tests/sim/scarce.rs`, and `a_part_of_a_block_that_all_seek_is_fetched_once_…`.
 
 **Cost.** If all seek a block of which fewer than k chunks exist, each client's node fetches those in vain. A liar gains nothing, since it could always start a fetch by claiming k chunks.
+That can delay a real block: see [N-fetch24](bug-N-fetch24-behind-hopeless-blocks.md).
+Among 135 on 10 to 14 Mbps, with a third withholding, a proposer died while it sent 4 MB, and five blocks of 1.3 MB followed. Each validator received half as much again as before,
+and 3 pairs of 440 passed 2 s, where 1 did. The worst took 2.13 s, and 2.02 before (simulated, one seed).
+
+**Attacked.** Among 250 the last asker had the block after 2.1 to 4.3 s on seeds 7101 to 7120. With a third that claimed it falsely for the first 1 or 2 s, it took 3.9 and 2.6 s (one seed).
+
+**What is left.** A false claim counts as having been on offer. So once a fetch has failed on a claim of the whole block, no part that turns up later starts one in this way (scripted). Test: `known_issue_n_fetch23_…`.
+Counting only the starts of overdue fetches mended that test, and was left out: a liar need only claim later.

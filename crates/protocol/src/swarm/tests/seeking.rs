@@ -8,7 +8,7 @@ use swell_codec::Root;
 use super::scripted::*;
 use crate::fixture::*;
 use crate::recovery::Wanted;
-use crate::wire::{Hop, Message};
+use crate::wire::{Hop, Message, PieceId};
 use crate::{Event, Header, IndexSet, Input, Output, PeerId};
 
 const OLD_SLOT: u64 = SLOT - 9;
@@ -217,6 +217,109 @@ fn a_part_of_a_block_that_all_seek_is_fetched_once_where_there_are_strangers() {
     assert_eq!(asks(135, true), [true, false, false]);
     assert_eq!(asks(135, false), [false; 3]);
     assert_eq!(asks(31, true), [false; 3]);
+}
+
+fn ask_with_everybody(node: &mut Scripted, block: &Sample) {
+    node.handle(Input::Fetch(block.id().root, node.now + 10 * LIMIT));
+    node.say(PROPOSER, Message::Headers(vec![block.header]));
+    for peer in Vec::from_iter(node.swarm().peers.links.live()) {
+        node.say(peer, Message::Find(block.id().root));
+    }
+}
+
+/// A liar claims the whole block for 3.5 s, and a part's keeper comes after 12 s.
+#[test]
+#[should_panic(expected = "the part is not fetched")]
+fn known_issue_n_fetch23_a_false_claim_keeps_a_later_part_from_being_fetched() {
+    let is_fetched = |claim: u32| {
+        let (mut node, block) = (Scripted::ready(135, SLOT), Sample::new(OLD_SLOT, 640));
+        ask_with_everybody(&mut node, &block);
+        let mut is_asked = false;
+        for step in 0..480 {
+            let claims =
+                [(PeerId(100), 0..71, claim * u32::from(step < 70)), (HOLDER, 240..480, 100)];
+            node.say(HOLDER, Message::Keep(true));
+            for (peer, _, held) in claims.into_iter().filter(|it| it.1.contains(&step)) {
+                node.say(peer, Message::Keep(true));
+                node.say(peer, Message::Holding(block.id(), set(0..held)));
+            }
+            node.run(STEP);
+            let messages = std::mem::take(&mut node.seen).messages(HOLDER);
+            is_asked |= messages.iter().any(|it| matches!(it, Message::Want { .. }));
+        }
+        is_asked
+    };
+    assert!(is_fetched(0));
+    assert!(is_fetched(640), "the part is not fetched");
+}
+
+/// How long 2.9 MB take, if a client asks for them so many steps after it and everybody have asked for `count` blocks
+/// that lack one of their `k` chunks. The keepers of those may `lie` that they have it. All share 10 Mbps.
+fn wait_behind_hopeless_blocks(count: u64, k: u32, lie: bool, steps: usize) -> Duration {
+    let mut node = Scripted::ready(135, SLOT);
+    let mut all = vec![(Sample::new(OLD_SLOT, 2048), HOLDER, 2048)];
+    for nth in 0..count {
+        let block = Sample::new(OLD_SLOT - 1 - nth, k as usize);
+        ask_with_everybody(&mut node, &block);
+        node.run(ms(2));
+        all.push((block, PeerId(90 + nth as u32), k - 1));
+    }
+    let mut owed = vec![(IndexSet::EMPTY, IndexSet::EMPTY); all.len()];
+    for step in 0..steps + 1000 {
+        node.handle(Input::Falsify { up: 1.0, down: 10.0 / node.status().down_mbps });
+        if step == steps {
+            node.handle(Input::Fetch(all[0].0.id().root, node.now + 10 * LIMIT));
+            node.say(HOLDER, Message::Headers(vec![all[0].0.header]));
+        }
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        if let Some(root) = pick!(seen.outputs, Output::Answer(root, _) => *root).pop() {
+            assert_eq!(root, all[0].0.id().root);
+            return STEP * (step + 1 - steps) as u32;
+        }
+        for (nth, &(ref block, peer, held)) in all.iter().enumerate() {
+            if node.swarm().peers.links.get(peer).is_none() {
+                node.connect(peer);
+            }
+            node.say(peer, Message::Keep(true));
+            for message in seen.messages(peer) {
+                match message {
+                    Message::Watch(header) if header.id() == block.id() => {
+                        let claim = set(0..held + u32::from(lie && peer != HOLDER));
+                        node.say(peer, Message::Holding(block.id(), claim));
+                    }
+                    Message::Want { block: id, chunks, .. } if id == block.id() => {
+                        node.announce(peer, block);
+                        owed[nth].0.add_all(&chunks.intersection(&set(0..held)));
+                        owed[nth].1 = IndexSet::EMPTY;
+                    }
+                    Message::Stop(id) if id == block.id() => owed[nth].0 = IndexSet::EMPTY,
+                    _ => {}
+                }
+            }
+        }
+        let mut budget = 48;
+        for nth in (step..step + 48 * all.len()).map(|turn| turn % all.len()) {
+            let ((block, peer, _), (chunks, proofs)) = (&all[nth], &mut owed[nth]);
+            let Some(index) = chunks.iter().next().filter(|_| budget > 0) else { continue };
+            chunks.remove(index);
+            budget -= 1;
+            let group = block.layout().group_of(index);
+            if proofs.insert(group) {
+                node.send_piece(*peer, block.piece(PieceId::Proof(group as u16), Hop::Relay));
+            }
+            node.send_piece(*peer, block.piece(PieceId::Chunk(index as u16), Hop::Relay));
+        }
+    }
+    Duration::MAX
+}
+
+#[test]
+#[should_panic(expected = "it is late behind hopeless blocks")]
+fn known_issue_n_fetch24_a_block_is_late_behind_blocks_that_lack_a_chunk() {
+    assert!(wait_behind_hopeless_blocks(0, 2048, false, 130) < ms(3000));
+    let waits = [false, true].map(|lie| wait_behind_hopeless_blocks(8, 2048, lie, 130));
+    assert!(waits.iter().all(|&wait| wait < LIMIT), "it is late behind hopeless blocks: {waits:?}");
 }
 
 #[test]

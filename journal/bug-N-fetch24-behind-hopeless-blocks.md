@@ -1,0 +1,20 @@
+# N-fetch24: a block waits behind blocks that lack a chunk
+
+**How it showed.** A client waits for several blocks that each lack one chunk of k, and then asks for a sound one of 2.9 MB. All share a downlink of about 10 Mbps, among 135 validators (scripted).
+This is the longest wait that was seen, of three times of asking:
+
+| hopeless blocks | true claims, before N-fetch23's fix | true claims, all seek them, now | the missing chunk is claimed too, before that fix |
+|---|---|---|---|
+| 4 of 2.9 MB | 2.3 s | 10.7 s | 10.4 s |
+| 8 of 2.9 MB | 2.3 s | 16.8 s | 18.9 s |
+| 4 of 11.5 MB | 2.3 s | 14.0 s | 15.7 s |
+
+Behind 16 of 2.9 MB it took up to 22 s with true claims, and up to 30 s with false ones. Behind 40 of 0.36 MB or 150 of 45 kB it took 3.6 s at most.
+
+**Cause** (by reading). Nothing tells a block that lacks its last chunk from a sound one until the rest has come, and overdue blocks that were asked for earlier share the downlink or go first.
+One false claim could always start such a fetch. Since [N-fetch23's fix](bug-N-fetch23-scattered-parts-stay-apart.md) it also starts without one, above 128 validators, if most contacts seek the root.
+With true claims that did not change, no chunk was fetched twice from the large blocks.
+
+**Not mended,** and no change was tried. N-fetch23's fix stays: without it a block never came, though nobody lied.
+
+**Test.** `known_issue_n_fetch24_…` in `swarm/tests/seeking.rs`.
