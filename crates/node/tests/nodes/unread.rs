@@ -43,6 +43,7 @@ impl Disk for Refusing<Directory> {
         Ok(Box::new(Refusing(self.0.create(name)?, name.into(), self.2.clone())))
     }
     fn remove(&self, name: &str) -> io::Result<()> {
+        Refusing((), name.into(), self.2.clone()).allow("change")?;
         self.0.remove(name)
     }
     fn sync_names(&self) -> io::Result<()> {
@@ -62,6 +63,7 @@ impl File for Refusing<Box<dyn File>> {
         self.0.read_at(offset, buffer)
     }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.allow("change")?;
         self.allow("write").and_then(|()| self.0.write_at(offset, bytes))
     }
     fn truncate(&self, bytes: u64) -> io::Result<()> {
@@ -344,6 +346,79 @@ async fn sets_that_an_earlier_build_deleted_are_a_gap_though_the_first_start_can
         node.advance_slot(20).await.unwrap();
         eventually(async || node.publish(20, block(2, 1000)).await.is_ok()).await;
     }
+}
+
+/// A false jump is undone by a process that is refused this call on `slots`. The next is told a false slot
+/// again, and runs for a third of a retention. Says whether a restart then heeds the right slot.
+async fn undoes_a_second_jump(call: &'static str) -> bool {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let mut reached = 0;
+    for (slots, seconds) in
+        [(&[140, 1_000_000][..], 500), (&[141], 0), (&[1_000_001], 200), (&[142], 0)]
+    {
+        let refusal = Arc::new(Mutex::new((slots == [141]).then_some((call, "slots"))));
+        let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal);
+        let builder = cluster.builder(0).slot_duration(Duration::from_secs(6)).retained_slots(100);
+        let node = builder.clock(clock.clone()).disk(Arc::new(disk)).start().unwrap();
+        for &slot in slots {
+            node.advance_slot(slot).await.unwrap();
+            reached = node.status().await.unwrap().swarm.slot;
+            if slot != 142 {
+                let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+                eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            }
+        }
+        clock.skip_ms(seconds * 1000);
+        node.shutdown().await;
+    }
+    reached == 142
+}
+
+#[tokio::test]
+async fn a_record_that_cannot_be_written_does_not_shorten_the_time_to_undo_the_next_jump() {
+    assert!(undoes_a_second_jump("write").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it ignores the right slot")]
+async fn known_issue_n_jumps12_a_record_that_cannot_be_deleted_either_shortens_that_time() {
+    assert!(undoes_a_second_jump("change").await, "it ignores the right slot");
+}
+
+#[tokio::test]
+async fn a_node_with_early_sets_and_no_record_signs_once_its_disk_answers() {
+    let refusals = [("list", ""), ("read", "guard"), ("sync", "guard"), ("write", "slots")];
+    for refused in refusals {
+        let cluster = with_three_sets().await;
+        std::fs::remove_file(cluster.data_dir(0).join("slots")).unwrap();
+        start(&cluster, Some(refused)).0.shutdown().await;
+        let (node, refusal) = start(&cluster, Some(refused));
+        node.advance_slot(5).await.unwrap();
+        *refusal.lock().unwrap() = None;
+        eventually(async || node.publish(5, block(1, 1000)).await.is_ok()).await;
+        node.shutdown().await;
+        start(&cluster, None).0.publish(6, block(2, 1000)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it doubts sets that it never had")]
+async fn known_issue_n_jumps12_without_its_record_a_node_that_has_undone_a_jump_doubts_its_set() {
+    let cluster = Cluster::new(1);
+    let node = start(&cluster, None).0;
+    give(&node, &cluster, 500).await.unwrap();
+    node.advance_slot(1_000_000).await.unwrap();
+    let root = node.publish(1_000_000, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    let node = start(&cluster, Some(("write", "slots"))).0;
+    node.advance_slot(141).await.unwrap();
+    node.publish(141, block(2, 1000)).await.unwrap();
+    node.shutdown().await;
+    let node = start(&cluster, None).0;
+    node.advance_slot(142).await.unwrap();
+    let doubts = fault(&node).await.is_some_and(|it| it.contains("were deleted"));
+    assert!(!doubts, "it doubts sets that it never had");
 }
 
 #[tokio::test]
