@@ -228,6 +228,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-jumps10: a node that began in a false slot dropped the proposers that it was told](bug-N-jumps10-a-name-before-the-right-slot.md)
 - [N-jumps11: a start that could not list its directory took no set for deleted](bug-N-jumps11-an-unlisted-directory-leaves-no-gap.md)
 - [N-jumps12: a record that could not be written shortened the time to undo the next jump](bug-N-jumps12-a-record-of-an-undone-jump.md)
+- [N-jumps13: a new node that is given a false slot deletes the sets of the true ones (open)](bug-N-jumps13-a-new-directory-in-a-false-slot.md)
 - [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
 - [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
 - [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)

@@ -496,6 +496,25 @@ async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jum
     assert_keeps(&start(1).slot(175).start().unwrap(), root, &bytes).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "a set is gone")]
+async fn known_issue_n_jumps13_a_new_node_that_is_given_a_false_slot_deletes_the_true_sets() {
+    let cluster = Cluster::new(1);
+    let start = |slot| cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
+    let node = start(1_000_000);
+    for (first_slot, slot) in [(20, 1_000_001), (150, 1_000_002), (160, 1_000_003)] {
+        node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        node.advance_slot(slot).await.unwrap();
+    }
+    node.shutdown().await;
+    let node = start(140);
+    node.advance_slot(140).await.unwrap();
+    let status = node.status().await.unwrap();
+    let says_so = status.store.fault.is_some_and(|fault| fault.contains("were deleted"));
+    assert!(says_so || status.swarm.epoch == 20, "it goes by the wrong set");
+    assert_eq!(status.swarm.epoch, 20, "a set is gone");
+}
+
 /// A stopped node that has been given 600 sets in 50 runs, from slot 1,000 on.
 async fn with_many_sets() -> Cluster {
     let cluster = Cluster::new(1);
