@@ -219,6 +219,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
 - [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
 - [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
+- [N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
 - [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
 - [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
 - [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
@@ -286,7 +287,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
 - [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)
 - [N-tcp1: where bulk TCP fills every uplink, blocks miss even the 12 s](bug-N-tcp1-every-uplink-beside-bulk-tcp.md)
-- [N-tests1: an equivocation made the next honest block late](bug-N-tests1-an-equivocation-makes-the-next-block-late.md)
+- [N-tests1: an equivocation makes the next honest block late (open)](bug-N-tests1-an-equivocation-makes-the-next-block-late.md)
 - [N-thin1: a thin path among few validators makes blocks late](bug-N-thin1-a-thin-path-among-few.md)
 - [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
 - [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
