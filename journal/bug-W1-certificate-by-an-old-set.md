@@ -38,4 +38,10 @@ The end of `an_outvoted_node_neither_signs_nor_certifies` wanted a certificate w
 **The second cannot be mended.** Take a history with no later set, in which the five are honest and the other three are away, or lie that there is one. Five of nine are live and honest, so a certificate is owed within 5 s.
 The node has the same disk, the same calls and the same messages in both. Only its chain could tell them apart, by giving it the set. Test: `known_issue_w1_a_node_that_nobody_outvotes_…`.
 
-The first way is also still open for signers that have no link to the proposer, whose receipts a collector brings: a receipt does not name its signer's set. To name it would change the format of receipts and certificates, which has not been tried.
+**A third fix,** for signers with no link to the proposer, whose word it never hears. What a collector brings while it says that it has a later set is checked and kept, but counts only once the proposer is given a set for the slot.
+Until then it is asked of other collectors as if it had not come, so a liar gains no more than by keeping silent. Also, a word used to count only from the next housekeeping, and a receipt right behind it made a certificate.
+Tests: `what_a_collector_with_a_later_set_brings_…`, `a_word_of_a_later_set_…` and `liars_who_claim_a_later_set_…`.
+
+**Still open.** A collector that lacks the set too, or lies, hides that its signers have it: a receipt does not name its signer's set. Test: `known_issue_w1_a_collector_hides_…`.
+For signers to refuse such a collector would not stop a liar, which can tell them one set and the proposer another. To name the set would change the format of receipts and certificates, which has not been tried.
+Nor does a word count if its set begins no later than the proposer's last, as when it replaces that one. Only being outvoted guards against that.

@@ -151,9 +151,13 @@ impl Agreement {
 
     /// The peers that say they have a later set than this node's last, each with the slot where it begins.
     pub fn later_sets(&self, members: &Membership) -> BTreeMap<PeerId, Slot> {
-        let last = members.epochs().last().map_or(0, |epoch| epoch.first_slot());
-        let later = |its: &Prints| its.epochs.iter().map(|it| it.0).find(|&first| first > last);
-        self.heard.iter().filter_map(|(&peer, its)| Some((peer, later(its)?))).collect()
+        let later = |(&peer, its): (_, &Prints)| Some((peer, its.later_set(members)?));
+        self.heard.iter().filter_map(later).collect()
+    }
+
+    /// The same for one peer.
+    pub fn later_set(&self, peer: PeerId, members: &Membership) -> Option<Slot> {
+        self.heard.get(&peer)?.later_set(members)
     }
 
     /// Whether the peer goes by another set, if it has said.
@@ -214,6 +218,11 @@ fn epochs_of(members: &Membership) -> Vec<(Slot, u64)> {
 }
 
 impl Prints {
+    fn later_set(&self, members: &Membership) -> Option<Slot> {
+        let last = members.epochs().last().map_or(0, |epoch| epoch.first_slot());
+        self.epochs.iter().map(|it| it.0).find(|&first| first > last)
+    }
+
     /// Whether both would use one epoch when the later of their current ones begins. So it does not
     /// matter that one of them gets there a moment sooner.
     fn agrees(&self, other: &Self) -> bool {

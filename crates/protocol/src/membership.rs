@@ -194,6 +194,10 @@ impl Membership {
         self.later_sets.get(&peer).is_some_and(|&first| epoch.first_slot() < first && first <= slot)
     }
 
+    pub fn add_later_set(&mut self, peer: PeerId, first_slot: Slot) {
+        self.later_sets.insert(peer, first_slot);
+    }
+
     pub fn set_later_sets(&mut self, later_sets: BTreeMap<PeerId, Slot>) {
         self.later_sets = later_sets;
     }

@@ -42,6 +42,7 @@ pub(super) struct Certifier {
     is_owed: bool,
     /// One for each validator at most.
     receipts: BTreeMap<PublicKey, Signature>,
+    /// Their signers, but for those whom only a collector with a later set has spoken for.
     signers: IndexSet,
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
@@ -79,6 +80,10 @@ impl Certifier {
     pub fn start_again(&mut self, now: Time, peers: &Peers) {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
         (self.receipts, self.signers) = (old.receipts, old.signers);
+        let epoch = peers.members.epoch_of(self.header.slot);
+        for signer in self.receipts.keys().filter_map(|key| epoch?.find(key)) {
+            self.signers.insert(signer.0);
+        }
         (self.started_at, self.ask_at) = (old.started_at, old.ask_at);
         self.wanted_at = old.wanted_at;
     }
@@ -138,13 +143,22 @@ impl Certifier {
             if self.certificate.is_some() && (self.has_spread || validator != peer) {
                 continue;
             }
+            // A collector with a later set lies, or its lane-mates are likely to have that set too. What
+            // it brings waits for the set, and is asked of other collectors as if it had not come.
+            let must_wait =
+                validator != peer && peers.members.disowns(peer, epoch, self.header.slot);
+            if must_wait && self.receipts.contains_key(&signer) {
+                continue;
+            }
             if !self.receipt(signer, signature).is_valid(chain, &self.header) {
                 return cx.raise(Signal::Offence(peer, Offence::BadReceipt));
             }
             if validator == peer {
                 cx.raise(Signal::Signed(self.header.id(), peer));
             }
-            self.signers.insert(validator.0);
+            if !must_wait {
+                self.signers.insert(validator.0);
+            }
             self.receipts.insert(signer, signature);
         }
     }

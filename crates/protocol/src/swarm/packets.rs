@@ -332,7 +332,13 @@ impl Swarm {
                 self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
             }
             Message::Follow(..) => cx.count_drop(Dropped::Request),
-            Message::Optional(ROSTERS, bytes) => self.agreement.on_rosters(peer, bytes),
+            Message::Optional(ROSTERS, bytes) => {
+                self.agreement.on_rosters(peer, bytes);
+                // Its receipts may come before the next housekeeping.
+                if let Some(first_slot) = self.agreement.later_set(peer, &peers.members) {
+                    self.peers.members.add_later_set(peer, first_slot);
+                }
+            }
             Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),
             Message::Optional(WHOM, bytes) => self.on_whom(peer, &bytes),
             Message::Optional(REACHED, bytes) => {

@@ -1223,6 +1223,91 @@ fn the_receipts_of_those_who_have_a_later_set_for_the_slot_make_no_certificate()
     }
 }
 
+/// A proposer of nine, with links to peers 1 to 4 only, and its word and that of a node with a later set.
+/// That set gives nearly all the stake to peer 4.
+fn lacking_a_set() -> (Scripted, Arc<crate::Epoch>, [Message; 2]) {
+    let mut list = validators(0..9);
+    list[4].stake *= 100;
+    let (mut informed, mut node) = (Scripted::new(9, MY_SLOT), Scripted::ready(9, MY_SLOT));
+    let schedule = Arc::new(crate::Listed(vec![ME.index()]));
+    let later = informed.epoch.next(MY_SLOT, Roster::new(list).unwrap(), [1; 32], schedule);
+    let later = Arc::new(later);
+    informed.handle(Input::Epoch(later.clone()));
+    (5..9).for_each(|peer| node.disconnect(PeerId(peer)));
+    (node, later, [word_of(Scripted::new(9, MY_SLOT)), word_of(informed)])
+}
+
+fn bring(node: &mut Scripted, collector: u32, block: &Sample, signers: std::ops::Range<u32>) {
+    let sign = |peer| Receipt::sign(&told().chain, &key(PeerId(peer)), block.id(), set(0..32));
+    let receipts = signers.map(sign).map(|receipt| (receipt.signer, receipt.signature));
+    node.say(PeerId(collector), Message::Receipts(block.id(), receipts.collect()));
+}
+
+fn certificates_in(seen: Seen) -> Vec<Arc<crate::Certificate>> {
+    pick!(seen.outputs, Output::Event(Event::Dispersed(it)) => it.clone())
+}
+
+/// The signers have the later set, but the collector lacks it too, or lies.
+#[test]
+#[should_panic(expected = "the chain's set refuses the certificate")]
+fn known_issue_w1_a_collector_hides_that_its_signers_have_a_later_set() {
+    let ((mut node, later, [old, _]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    node.say(PeerId(1), old);
+    node.during(ms(300), |node| node.publish(&block));
+    let made = certificates_in(node.during(ms(4700), |node| bring(node, 1, &block, 5..9)));
+    let is_true = made.iter().all(|it| it.verify(&told().chain, &later).is_ok());
+    assert!(is_true, "the chain's set refuses the certificate");
+}
+
+#[test]
+fn what_a_collector_with_a_later_set_brings_counts_once_the_proposer_has_that_set() {
+    let ((mut node, later, [_, new]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    node.say(PeerId(1), new);
+    node.during(ms(300), |node| node.publish(&block));
+    assert!(certificates_in(node.during(ms(4700), |node| bring(node, 1, &block, 4..9))).is_empty());
+    let seen = node.during(ms(600), |node| node.handle(Input::Epoch(later.clone())));
+    assert_eq!(certificates_in(seen)[0].verify(&told().chain, &later), Ok(()));
+}
+
+#[test]
+fn a_word_of_a_later_set_holds_for_the_receipts_that_come_right_behind_it() {
+    let ((mut node, _, [_, new]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    node.during(ms(3300), |node| node.publish(&block));
+    bring(&mut node, 4, &block, 5..8);
+    let seen = node.during(ms(1000), |node| {
+        node.say(PeerId(1), new);
+        bring(node, 1, &block, 1..2);
+    });
+    assert!(certificates_in(seen).is_empty());
+}
+
+/// A third claim a later set, and are the first to bring everybody's receipts.
+#[test]
+fn liars_who_claim_a_later_set_keep_no_certificate_from_being_made() {
+    let ((mut node, _, [_, new]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    (1..4).for_each(|liar| node.say(PeerId(liar), new.clone()));
+    node.during(ms(300), |node| node.publish(&block));
+    node.during(ms(300), |node| (1..4).for_each(|liar| bring(node, liar, &block, 1..9)));
+    let seen = node.during(ms(100), |node| bring(node, 4, &block, 4..9));
+    assert_eq!(certificates_in(seen)[0].verify(&told().chain, &node.epoch), Ok(()));
+}
+
+#[test]
+fn a_word_of_a_later_set_ends_with_its_link_or_with_the_next_word() {
+    for has_gone in [false, true] {
+        let ((mut node, _, [old, new]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+        (1..4).for_each(|peer| node.say(PeerId(peer), new.clone()));
+        node.during(ms(300), |node| node.publish(&block));
+        let seen = node.during(ms(3300), |node| bring(node, 4, &block, 1..6));
+        assert!(certificates_in(seen).is_empty());
+        let seen = node.during(ms(600), |node| match has_gone {
+            true => (1..4).for_each(|peer| node.disconnect(PeerId(peer))),
+            false => (1..4).for_each(|peer| node.say(PeerId(peer), old.clone())),
+        });
+        assert_eq!(certificates_in(seen).len(), 1);
+    }
+}
+
 /// A node that has lost its disk, and whose clock is far ahead. Peer 1 is about to answer it.
 fn asking_from_ahead() -> Scripted {
     let mut node = started(Scripted::new(4, FAR), 1..3);
