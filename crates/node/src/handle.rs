@@ -465,12 +465,16 @@ impl Node {
 
     /// The signed header of the latest retained block with this root. A block whose slot a later
     /// validator set gave to another key has none, though [`get`](Self::get) still finds it. While a
-    /// part of the disk that may have one is unread, it gives a [transient](Error::is_transient) error.
+    /// part of the disk that may have one is unread, or its slot's set is lacking, it gives a [transient](Error::is_transient) error.
     pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
         let look = move |driver: &mut Driver| {
             driver.report_losses();
+            // Without its slot's set, a header seems to be signed by the wrong key.
+            let saved = driver.workers.store().header(root).map(|header| header.slot);
+            let mut slots = saved.into_iter().chain([driver.swarm().slot()]);
+            let lacks_set = slots.any(|slot| driver.lacks_set(slot));
             match driver.swarm().header(root) {
-                None if driver.is_unread => Err(Error::Unreadable),
+                None if driver.is_unread || lacks_set => Err(Error::Unreadable),
                 header => Ok(header),
             }
         };
@@ -498,8 +502,11 @@ impl Node {
         index: u32,
     ) -> Result<Option<(Commitment, Chunk)>, Error> {
         let read = move |store: &Store| {
+            // Its batch may leave the index during the read, to be scanned again.
+            let before = store.header(root);
             let chunk = store.chunk(root, index).map_err(Error::ReadFailed)?;
-            Ok(store.header(root).map(|header| header.commitment).zip(chunk))
+            let header = before.or_else(|| store.header(root)).ok_or(Error::Unreadable);
+            chunk.map(|chunk| Ok((header?.commitment, chunk))).transpose()
         };
         let reading = async { self.on_disk(&permit(&self.0.jobs.reading).await, read).await? };
         let chunk = tokio::time::timeout(READ_PATIENCE, reading).await;

@@ -64,6 +64,8 @@ pub(crate) struct Membership {
     outrun: Option<Slot>,
     slot_began_at: Time,
     has_seen_slot_begin: bool,
+    /// Until one has begun, the chain may yet tell this slot, or any later one.
+    earliest_slot: Slot,
     slot_duration: Duration,
     calendar: Calendar,
     least_step_back: Slot,
@@ -90,6 +92,7 @@ impl Membership {
             outrun: None,
             slot_began_at: now,
             has_seen_slot_begin: false,
+            earliest_slot: config.earliest_slot.unwrap_or(slot).min(slot),
             slot_duration: config.slot_duration,
             calendar: config.calendar(),
             least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
@@ -128,9 +131,12 @@ impl Membership {
 
     /// Whether the chain may name this proposer. It cannot take a name back.
     pub fn may_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
+        if slot < self.oldest_slot() { Ok(()) } else { self.check_name(slot, key) }
+    }
+
+    fn check_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
         let epoch = self.epoch_of(slot);
         match self.proposer(slot) {
-            _ if slot < self.oldest_slot() => Ok(()),
             Some(known) if known == key => Ok(()),
             _ if epoch.is_some_and(|epoch| !epoch.is_told()) => Err(ProposerError::Scheduled(slot)),
             Some(_) => Err(ProposerError::Taken(slot)),
@@ -148,8 +154,10 @@ impl Membership {
 
     /// Takes the chain's word on a proposer, and says whether that is news.
     pub fn name(&mut self, slot: Slot, key: PublicKey) -> bool {
-        let is_news =
-            slot >= self.oldest_slot() && self.is_untold(slot) && self.may_name(slot, key).is_ok();
+        let reached = if self.has_seen_slot_begin { self.slot } else { self.earliest_slot };
+        let is_news = slot >= self.calendar.oldest(reached)
+            && self.is_untold(slot)
+            && self.check_name(slot, key).is_ok();
         if is_news {
             if self.told.len() >= MAX_TOLD {
                 self.told.pop_first();
@@ -310,6 +318,11 @@ impl Membership {
     /// The epochs that have not expired, oldest first.
     pub fn epochs(&self) -> &[Arc<Epoch>] {
         &self.epochs[self.position(self.oldest_with_epoch()).unwrap_or(0)..]
+    }
+
+    /// The validators of each epoch that is still held, expired or not. The newest epoch comes first.
+    pub fn held_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.epochs.iter().rev().flat_map(|epoch| epoch.roster().validators()).map(|it| &it.key)
     }
 
     /// Whether the epoch with this first slot is still held, expired or not.

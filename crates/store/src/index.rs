@@ -78,7 +78,17 @@ struct Segment {
     slots: Option<(Slot, Slot)>,
     /// A sum over its batches, which tells it from what it was before its last save.
     print: u64,
+    /// Whether this process has failed to scan it.
+    was_unread: bool,
     file: Option<Arc<dyn File>>,
+}
+
+impl Segment {
+    /// Under this print it ages from the first start that could not read it. No later process saves to it,
+    /// so whatever it has is at least that old. Only its length tells it from a deleted one with its number.
+    fn unread_print(&self) -> u64 {
+        u64::MAX - self.bytes
+    }
 }
 
 impl Entry {
@@ -121,8 +131,10 @@ impl Index {
     /// Says whether the segment is still there, and in trouble.
     pub fn set_trouble(&mut self, number: u64, trouble: Option<Trouble>) -> bool {
         self.troubles.remove(&number);
-        let trouble = trouble.filter(|_| self.segments.contains_key(&number));
-        self.troubles.extend(trouble.map(|trouble| (number, trouble)));
+        if let Some((trouble, segment)) = trouble.zip(self.segments.get_mut(&number)) {
+            segment.was_unread |= !trouble.is_scanned;
+            self.troubles.insert(number, trouble);
+        }
         self.troubles.contains_key(&number)
     }
 
@@ -208,11 +220,22 @@ impl Index {
     pub fn has_room(&self, header: &Header, chunks: &IndexSet) -> bool {
         let entries = self.of_block(header.id());
         let k = header.commitment.layout().k();
-        let held = union(entries.iter().map(Entry::sound));
+        let held = self.sound(header.id());
         let makes_whole = held.len() < k && held.len() + chunks.difference(&held).len() >= k;
         let names_it = chunks.is_empty() && self.names(header.id()).next().is_none();
         let adds_to_whole = held.len() >= k && !chunks.is_subset(&held);
-        entries.len() < MAX_PARTS * (1 + usize::from(adds_to_whole)) || makes_whole || names_it
+        // Renewals must not take the room of a lane, or of a repair.
+        let counts = |entry: &&Entry| entry.batch.chunks != renewal() || *chunks == renewal();
+        let parts = || entries.iter().filter(counts).count();
+        entries.len() < MAX_PARTS
+            || (adds_to_whole && parts() < 2 * MAX_PARTS)
+            || makes_whole
+            || names_it
+    }
+
+    /// The chunks of a block with which nothing is known to be wrong.
+    pub fn sound(&self, block: BlockId) -> IndexSet {
+        union(self.of_block(block).iter().map(Entry::sound))
     }
 
     /// The headers of a block that were saved with no chunks, and are synced.
@@ -304,18 +327,30 @@ impl Index {
     }
 
     pub fn contents(&self) -> Vec<Contents> {
-        self.segments.iter().map(|(&number, segment)| (number, segment.print)).collect()
+        let contents = |(&number, segment): (&u64, &Segment)| {
+            let unread = segment.was_unread.then_some((number, segment.unread_print()));
+            unread.into_iter().chain([(number, segment.print)])
+        };
+        self.segments.iter().flat_map(contents).collect()
     }
 
-    /// Each block is as old as the youngest segment that has some of it.
+    /// Each block is as old as the youngest segment that has some of it, which may be one that is unread.
     pub fn aged(&self, age_of: impl Fn(Contents) -> Age) -> Vec<Input> {
+        let least =
+            |a: Age, b: Age| Age { time: a.time.min(b.time), heights: a.heights.min(b.heights) };
+        let unread = self.troubles.iter().filter(|(_, trouble)| !trouble.is_scanned);
+        let unread = unread.map(|(&number, _)| (number, self.segments[&number].unread_print()));
+        let unread = unread.map(&age_of).reduce(least);
         let aged = |(&block, entries): (&BlockId, &Vec<Entry>)| {
-            let ages =
-                entries.iter().map(|it| age_of((it.segment, self.segments[&it.segment].print)));
-            let age = ages.reduce(|a, b| Age {
-                time: a.time.min(b.time),
-                heights: a.heights.min(b.heights),
-            })?;
+            // A save that a power cut may undo has no age, or a supply would rely on its lease.
+            let ages = entries.iter().map(|it| match it.is_synced {
+                true => age_of((it.segment, self.segments[&it.segment].print)),
+                false => Age::default(),
+            });
+            let age = ages.reduce(least)?;
+            // It is right or none: a supply would rely on a smaller one, and the next process may know better.
+            let is_right = unread.is_none_or(|unread| least(age, unread) == age);
+            let age = if is_right { age } else { Age::default() };
             Some(Input::Aged { block, age, has_other_header: has_other_header(entries) })
         };
         self.blocks.iter().filter_map(aged).collect()
@@ -438,6 +473,11 @@ impl Index {
     }
 }
 
+/// What is saved again only so that a block's age begins anew. A save of no chunks would name its proposer.
+pub(crate) fn renewal() -> IndexSet {
+    (0..1).into()
+}
+
 fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {
     let chunks = union(entries.iter().map(Entry::sound));
     let unsynced = union(entries.iter().filter(|entry| !entry.is_synced).map(Entry::claimed));
@@ -447,7 +487,10 @@ fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {
     let is_signed = |entry: &&Entry| has_other_header && !entry.batch.header.is_stand_in(chain);
     let named = entries.iter().rfind(|entry| entry.batch.chunks.is_empty());
     let named = named.or_else(|| entries.iter().find(is_signed)).or(entries.first())?;
-    Some(Held { header: named.batch.header, chunks, unsynced, has_other_header })
+    let header = named.batch.header;
+    let mut synced = entries.iter().filter(|entry| entry.is_synced).map(|it| it.batch.header);
+    let synced_under = synced.clone().next().filter(|_| synced.all(|other| other != header));
+    Some(Held { header, chunks, unsynced, has_other_header, synced_under })
 }
 
 fn has_other_header(entries: &[Entry]) -> bool {

@@ -6,6 +6,7 @@
 //! | `guard` | the slots that this node has signed for | never two roots for one slot |
 //! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
 //! | `ages` | for how long custody has been kept | never more than the truth |
+//! | `course` | the last slot that was told, and recent jumps | a loss only has more kept |
 //! | `rates` | what the link was last measured to carry | none: it is a hint |
 //!
 //! Every method blocks, and any may be called from any thread. The parts share no lock, and
@@ -19,6 +20,7 @@
 mod ages;
 mod aside;
 mod batch;
+mod course;
 mod custody;
 mod disk;
 mod epochs;
@@ -36,13 +38,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::io::Errno;
-use swell_codec::{Chunk, Pieces, Root};
+use swell_codec::{Chunk, Encoded, Pieces, Root};
 use swell_protocol::{
     Age, Aside, BlockId, ChainId, Header, IndexSet, Input, LinkRates, PublicKey, SecretKey, Slot,
     ToSave,
 };
 
 use ages::Ages;
+use course::CourseFile;
+pub use course::{Course, Jump};
 use custody::Custody;
 pub use disk::{Directory, Disk, File, Lock};
 pub use epochs::{Epochs, Kept};
@@ -159,6 +163,8 @@ pub struct Held {
     pub unsynced: IndexSet,
     /// Whether some were saved under another header, which was a stand-in if this one is not.
     pub has_other_header: bool,
+    /// That other header, if it alone is synced. No receipt may rest on this one until it is saved again.
+    pub synced_under: Option<Header>,
 }
 
 impl Held {
@@ -166,7 +172,9 @@ impl Held {
     pub fn into_inputs(self) -> impl Iterator<Item = Input> {
         let unsynced = Some(self.unsynced.clone()).filter(|chunks| !chunks.is_empty());
         let unsynced = unsynced.map(|chunks| Input::Unsynced(self.header.id(), chunks));
-        std::iter::once(self.into()).chain(unsynced)
+        // A header that takes another's place is saved again.
+        let earlier = self.synced_under.map(|header| Self { header, ..self.clone() }.into());
+        earlier.into_iter().chain([self.into()]).chain(unsynced)
     }
 
     /// The same for what is [found](Store::take_found) after the start. That has no [age](Store::ages),
@@ -221,6 +229,7 @@ pub struct Store {
     epochs: Epochs,
     ages: Mutex<Ages>,
     aside: aside::AsideFile,
+    course: CourseFile,
     seal: Seal,
     health: Mutex<Health>,
     disk: Arc<Gate>,
@@ -265,6 +274,7 @@ impl Store {
             epochs: Epochs::new(disk.clone(), seal.clone()),
             ages: Mutex::default(),
             aside: Default::default(),
+            course: CourseFile::default(),
             seal,
             health: Mutex::default(),
             disk,
@@ -405,13 +415,34 @@ impl Store {
             locked(&self.health).failed_saves += 1;
             return Err(Fault::TooManyParts);
         }
+        self.append(header, &chunks)
+    }
+
+    /// Has the first k chunks of a block that the chain hands over in custody, and counts its age from now.
+    /// If it has used up its parts, one chunk is written again for that, and then only those that do not read back.
+    pub fn supply(&self, header: &Header, block: &Arc<Encoded>) -> Result<(), Fault> {
+        assert_eq!(block.commitment().root(), header.id().root, "a save names another block");
+        let all = IndexSet::from(0..block.commitment().layout().k());
+        let append = |chunks| self.append(header, &ToSave::FromBlock(block.clone(), chunks));
+        if self.custody.index().has_room(header, &all) {
+            return append(all);
+        }
+        append(index::renewal())?;
+        // Damage shows only in a read. What cannot be read is written again.
+        let loaded = self.load(header.id(), &all).unwrap_or_default();
+        let intact = loaded.chunks.iter().map(Chunk::index).collect();
+        let lacked = all.difference(&self.custody.index().sound(header.id()).intersection(&intact));
+        if lacked.is_empty() { Ok(()) } else { append(lacked) }
+    }
+
+    fn append(&self, header: &Header, chunks: &ToSave) -> Result<(), Fault> {
         let outcome = self.prepare_to_write().and_then(|()| {
             self.sync_aside();
             let is_stand_in = header.is_stand_in(&self.owner.0);
             if self.aside.may_be_stale() && is_stand_in {
                 return Err(Fault::Failed("the file aside cannot be written or deleted".into()));
             }
-            Ok(self.custody.save(header, is_stand_in, &chunks)?)
+            Ok(self.custody.save(header, is_stand_in, chunks)?)
         });
         if outcome == Err(Fault::Deleted) {
             self.note_deletion();
@@ -639,6 +670,25 @@ impl Store {
     /// An [`Input::Aside`], once such a retry has succeeded. It does not touch the disk.
     pub fn take_aside(&self) -> Option<Input> {
         self.aside.take().map(Input::Aside)
+    }
+
+    /// What was last [noted](Self::note_course), or something earlier. There is none if it is lost or unread.
+    pub fn course(&self) -> Option<Course> {
+        self.course.read(&*self.disk, &self.seal)
+    }
+
+    /// Takes what the chain has told. It never waits: that is written by [`write_course`](Self::write_course).
+    pub fn note_course(&self, course: Course) {
+        self.course.set(course);
+    }
+
+    /// Writes it, unless that has been done. A failure only has the next process keep more.
+    pub fn write_course(&self) {
+        if locked(&self.lock).is_some()
+            && let Err(error) = self.course.flush(&*self.disk, &self.seal)
+        {
+            tracing::debug!(%error, "the told slots were not kept");
+        }
     }
 
     /// Keeps the link's rates for the next process, without a sync. A failure costs only the hint.

@@ -226,3 +226,86 @@ fn a_block_that_has_used_up_its_room_still_takes_its_proposers_header_once() {
     assert_eq!([name(), name()], [Ok(()), Err(Fault::TooManyParts)]);
     assert_eq!(store.inventory()[0].header, block.header);
 }
+
+#[test]
+fn a_block_that_is_supplied_after_each_start_is_young_again_and_takes_little_more_room() {
+    use swell_protocol::{Age, Header, Input};
+
+    let (disk, block) = (MemoryDisk::default(), Block::new(0, 500_000));
+    let stand_in = Header::stand_in(&crate::chain(), &crate::key(), 0, block.header.commitment);
+    let is_young =
+        || matches!(open(&disk).ages()[..], [Input::Aged { age, .. }] if age == Age::default());
+    open(&disk).save(&block.header, whole(&block)).unwrap();
+    let mut bytes = Vec::new();
+    for _ in 0..50 {
+        let store = open(&disk);
+        (0..2).for_each(|_| store.grow_older(Age { heights: 1, ..Age::default() }));
+        drop(store);
+        assert!(!is_young());
+        let store = open(&disk);
+        store.supply(&stand_in, &block.encoded).unwrap();
+        bytes.push(store.usage().custody_bytes);
+        drop(store);
+        assert!(is_young());
+    }
+    assert!(bytes[49] - bytes[14] < 35 * 20_000, "{bytes:?}");
+    let store = open(&disk);
+    assert_eq!(store.inventory()[0].header, block.header);
+    assert_eq!(block.load(&store), block.pieces(originals(&block).iter()));
+    let k = block.header.commitment.layout().k();
+    assert_eq!(store.save(&block.header, block.pieces(k..k + 8)), Ok(()), "its lane has no room");
+}
+
+#[test]
+fn a_supply_writes_what_a_block_with_no_parts_left_lacks() {
+    let (store, block) = (open(&MemoryDisk::default()), Block::new(0, 500_000));
+    let k = block.header.commitment.layout().k();
+    store.save(&block.header, block.pieces(k..2 * k)).unwrap();
+    assert!((1..k).any(|index| store.save(&block.header, block.pieces([index])).is_err()));
+    store.supply(&block.header, &block.encoded).unwrap();
+    assert_eq!(store.indexes(block.root()).len(), 2 * k);
+}
+
+#[test]
+fn a_supply_of_a_block_with_no_parts_left_does_not_rely_on_chunks_that_have_rotted() {
+    let (disk, block) = (MemoryDisk::default(), Block::new(0, 500_000));
+    let k = block.header.commitment.layout().k();
+    let store = open(&disk);
+    store.save(&block.header, whole(&block)).unwrap();
+    while store.save(&block.header, block.pieces([k])).is_ok() {}
+    swell_lab::disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 250_000).unwrap();
+    store.supply(&block.header, &block.encoded).unwrap();
+    drop(store);
+    let loaded = open(&disk).load(block.id(), &originals(&block)).unwrap();
+    assert!(loaded == block.pieces(0..k), "a chunk was damaged before it was acknowledged");
+}
+
+#[test]
+fn a_renewal_that_succeeds_outlasts_a_power_cut_whatever_could_be_read() {
+    use swell_lab::disk::{FaultyDisk, Unsynced, snapshot};
+
+    let (full, block) = (MemoryDisk::default(), Block::new(0, 50_000));
+    let k = block.header.commitment.layout().k();
+    let store = open(&full);
+    store.save(&block.header, block.pieces(0..k / 2)).unwrap();
+    store.save(&block.header, block.pieces(k..2 * k)).unwrap();
+    while store.save(&block.header, block.pieces([k])).is_ok() {}
+    drop(store);
+    let mut successes = 0;
+    for (changes, seed) in (0..20).flat_map(|changes| (0..4).map(move |seed| (changes, seed))) {
+        let medium = Watched(snapshot(&full).unwrap(), Arc::default());
+        let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
+        let store = open(&disk);
+        medium.state().bad_bytes = 0..seed % 2 * 10_000;
+        disk.cut_power_after(changes);
+        let is_kept = store.supply(&block.header, &block.encoded).is_ok();
+        drop((store, disk));
+        medium.state().bad_bytes = 0..0;
+        if is_kept {
+            successes += 1;
+            let loaded = open(&medium).load(block.id(), &originals(&block)).unwrap();
+            assert!(loaded == block.pieces(0..k), "{changes} changes, seed {seed}");
+        }
+    }
+    assert!((1..80).contains(&successes));
+}

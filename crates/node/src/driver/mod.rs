@@ -94,6 +94,7 @@ impl Driver {
     pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
         let mut last_traffic = self.now.real;
         let mut log = Log::default();
+        self.note_course();
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
             let datagrams = self.datagrams();
@@ -107,7 +108,9 @@ impl Driver {
                 self.sleep(&inbox, flowing);
             }
         }
-        self.transport.close_all(self.clock.now());
+        self.now = self.clock.now();
+        self.note_course();
+        self.transport.close_all(self.now);
         let mut store = self.workers.store().clone();
         let refusal = self.refusal.take();
         drop((inbox, self));
@@ -169,15 +172,16 @@ impl Driver {
         self.refusal = self.refusal.take().or_else(|| self.workers.store().take_refusal());
         self.use_kept_sets(None);
         let sets = self.kept.unread_before(Slot::MAX).is_some();
-        if sets || self.workers.store().has_unread() {
+        let unmarked = self.jumps.unmarked().is_none();
+        if sets || unmarked || self.workers.store().has_unread() {
             let sets = sets.then(|| (self.kept.terms, self.kept.after, self.addresses.newest()));
-            self.workers.retry(sets);
+            self.workers.retry(sets, unmarked);
         }
     }
 
     /// Takes into use the sets from the disk that nothing holds back any longer.
     fn use_kept_sets(&mut self, giving: Option<Slot>) {
-        let oldest = self.swarm().calendar().oldest(self.swarm().slot());
+        let oldest = self.swarm().calendar().oldest(self.reached());
         for set in self.kept.take(self.addresses.newest(), oldest, giving) {
             tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
             if let Ok(Some(epoch)) = self.addresses.push(set) {
@@ -194,6 +198,9 @@ impl Driver {
         }
         self.report_losses();
         self.retry_reads();
+        if self.jumps.are_aging() {
+            self.note_course();
+        }
         self.addresses.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {
@@ -203,6 +210,18 @@ impl Driver {
         }
         self.next_chores = self.now.real + pause;
         self.prepare();
+    }
+
+    /// Has the disk note the told slot and the jumps.
+    fn note_course(&mut self) {
+        if let Some(course) = self.jumps.course(self.now.time) {
+            self.workers.note_course(course);
+        }
+    }
+
+    /// The slot that the chain is known to have reached.
+    fn reached(&self) -> Slot {
+        if self.timetable.is_some() { self.swarm().slot() } else { self.chain_slot }
     }
 
     /// Unlike a chain, a clock can go back. A node that stayed ahead would take every block for stale.
@@ -310,6 +329,9 @@ impl Host for Driver {
                     self.addresses.brief(&mut self.transport);
                 }
             }
+            Output::Prune(before) if self.timetable.is_some() => {
+                self.addresses.prune_by_clock(before)
+            }
             Output::Prune(before) => {
                 self.addresses.prune(before, self.jumps.first_kept(self.now.time).is_some())
             }
@@ -350,7 +372,12 @@ impl Driver {
     /// Takes the chain's word, even if that puts right a slot that was guessed at the start.
     pub fn advance_slot(&mut self, slot: Slot) {
         if slot >= self.chain_slot {
+            let is_news = slot > self.chain_slot || !self.is_slot_told;
             (self.chain_slot, self.is_slot_told) = (slot, true);
+            if is_news {
+                self.jumps.on_step(self.now.time, self.swarm().slot(), slot);
+                self.note_course();
+            }
             self.begin_slot(slot);
         }
     }
@@ -368,7 +395,6 @@ impl Driver {
             if is_new_height && self.outliving.on_height(self.now.time) {
                 self.workers.store().outlive_unread();
             }
-            self.jumps.on_step(self.now.time, self.swarm().slot(), slot);
             self.handle(Input::Slot(slot));
             self.workers.inspect();
         }
@@ -408,7 +434,7 @@ impl Driver {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
         // The slot's turn and its stakes may be another set's than this node goes by.
-        if self.lacks_set(slot) {
+        if self.lacks_set(slot) || self.jumps.unmarked().is_none() {
             return Err(PublishError::CatchingUp);
         }
         turn::may_publish(self, slot, bytes, root)?;
@@ -439,11 +465,24 @@ impl Driver {
     /// Whether this node was given a set for `slot` that it now lacks.
     pub fn lacks_set(&self, slot: Slot) -> bool {
         self.kept.lacks(self.epoch_of(slot).map_or(slot, |epoch| epoch.first_slot()), slot)
+            || self.has_forgotten_set(slot.max(self.swarm().slot()))
+    }
+
+    /// Whether a clock that has gone back to `slot` was past its epoch for so long that only a start finds it.
+    fn has_forgotten_set(&self, slot: Slot) -> bool {
+        let has_passed = self.timetable.is_some() && !self.addresses.passed.is_empty();
+        has_passed && self.epoch_of(slot).is_none()
     }
 
     /// What to tell the operator, if this slot's set was skipped or deleted.
     fn gap_fault(&self) -> Option<String> {
         let now = self.swarm().slot();
+        if self.has_forgotten_set(now) {
+            return Some(format!(
+                "the validator sets up to slot {now} were deleted from memory while the clock was \
+                 ahead, and this node signs nothing in their slots; restart it"
+            ));
+        }
         let in_use = self.epoch_of(now)?.first_slot();
         let Some(slot) = self.kept.gap(in_use, now) else {
             // A start that guesses its slot may be far behind, until the chain speaks.
@@ -514,8 +553,7 @@ impl Driver {
 
     /// After a restart the slot is a guess until the chain speaks, and no block expires by a guess.
     pub fn absence(&self, root: Root, slot: Option<Slot>) -> Absence {
-        let reached = if self.timetable.is_some() { self.swarm().slot() } else { self.chain_slot };
-        self.swarm().absence(root, slot, reached)
+        self.swarm().absence(root, slot, self.reached())
     }
 
     /// Adds a client that waits for the verdict on `root`.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use swell_codec::{Commitment, Layout, Pieces};
 use swell_protocol::{
     Age, Aside, BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
 };
-use swell_store::Store;
+use swell_store::{Course, Store};
 
 use super::inbox::Mailer;
 use super::{KeptSets, Terms};
@@ -154,6 +154,7 @@ pub struct Workers {
     /// Made when the disk first refuses something. It may wait long for a bad sector, and holds up nobody.
     retrier: Option<Crew>,
     retried_at: Option<Instant>,
+    is_course_queued: Arc<AtomicBool>,
     /// The block that the chain is handing over. The protocol hears of it only after its save.
     pub supplying: Option<BlockId>,
     pub dropped: QueueDrops,
@@ -173,6 +174,7 @@ impl Workers {
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
             retrier: None,
             retried_at: None,
+            is_course_queued: Arc::default(),
             supplying: None,
             dropped: QueueDrops::default(),
         })
@@ -239,9 +241,9 @@ impl Workers {
         full.then_some(Input::Loaded(block, Err(DiskError)))
     }
 
-    /// Reads again what is unread, and with [`KeptSets::read`]'s arguments the validator sets too. If
-    /// the last attempt is not over, the next call makes up for this one.
-    pub fn retry(&mut self, sets: Option<(Terms, Slot, Slot)>) {
+    /// Reads again what is unread, and with [`KeptSets::read`]'s arguments the validator sets too. It
+    /// may also look for [`Store::unmarked`]. If the last attempt is not over, the next call makes up for this one.
+    pub fn retry(&mut self, sets: Option<(Terms, Slot, Slot)>, lacks_unmarked: bool) {
         if self.retried_at.is_some_and(|at| at.elapsed() < RETRY_GAP) {
             return;
         }
@@ -257,7 +259,14 @@ impl Workers {
                 driver.use_kept_sets(None);
             });
             store.retry();
-            mailer.send_blocking(|driver| driver.report_losses());
+            let unmarked = lacks_unmarked.then(|| store.unmarked()).flatten();
+            mailer.send_blocking(move |driver| {
+                if let Some(slot) = unmarked {
+                    driver.kept.doubt_before(slot);
+                    driver.jumps.set_unmarked(slot);
+                }
+                driver.report_losses();
+            });
         });
     }
 
@@ -278,6 +287,23 @@ impl Workers {
         self.store.set_aside(headers);
         let store = self.store.clone();
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.sync_aside()));
+    }
+
+    /// It takes one place in the queue at most. If there is none, the next call makes up for this one.
+    pub fn note_course(&mut self, course: Course) {
+        self.store.note_course(course);
+        if self.is_course_queued.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        let (store, is_queued) = (self.store.clone(), self.is_course_queued.clone());
+        let write = move || {
+            is_queued.store(false, Ordering::SeqCst);
+            store.write_course();
+        };
+        if !self.custody.spawn(write) {
+            self.is_course_queued.store(false, Ordering::SeqCst);
+            self.dropped.custody += 1;
+        }
     }
 
     /// If the queue is full, the next process starts from older rates, and soon corrects them.

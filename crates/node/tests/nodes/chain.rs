@@ -57,6 +57,16 @@ async fn rounds_are_delivered_and_certified_and_a_validator_that_was_away_gets_t
 
 #[tokio::test]
 async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it() {
+    expires_and_is_supplied(50).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a restart finds the block's own file again")]
+async fn known_issue_l8_a_block_that_a_jump_has_expired_is_gone_after_a_restart() {
+    expires_and_is_supplied(300).await;
+}
+
+async fn expires_and_is_supplied(step: u64) {
     let cluster = Cluster::new(4);
     let start = |index| cluster.builder(index).retained_slots(300).start().unwrap();
     let mut nodes: Vec<_> = (0..3).map(start).collect();
@@ -64,8 +74,7 @@ async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it()
     let (bytes, soon) = (block(1, 500_000), Duration::from_millis(50));
     let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
     assert_everywhere(&nodes, root, &bytes).await;
-    // After a jump, a restart would find the block's own file again.
-    for slot in (50..=300).step_by(50) {
+    for slot in (step..=300).step_by(step as usize) {
         advance(&nodes, slot).await;
     }
     eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
@@ -90,7 +99,8 @@ async fn an_expired_block_is_called_so_and_comes_back_when_a_chain_supplies_it()
     nodes[2].shutdown().await;
     nodes[2] = start(2);
     assert_everywhere(&nodes[2..], root, &bytes).await;
-    assert_eq!(nodes[2].header(root).await.unwrap(), None);
+    let header = nodes[2].header(root).await.unwrap();
+    assert_eq!(header, None, "a restart finds the block's own file again");
 }
 
 /// The node has these chunks, and gives the block, with nobody to ask.
@@ -245,8 +255,7 @@ async fn a_restart_undoes_a_jump_though_blocks_were_signed_for_the_false_slots()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the jump stands")]
-async fn known_issue_n_custody15_blocks_of_two_retentions_of_false_slots_make_a_jump_final() {
+async fn a_restart_undoes_a_jump_though_the_false_slots_span_two_retentions() {
     let slots = Vec::from_iter((1_000_000..1_000_240).step_by(20).chain([141]));
     assert!(outlasts(&Vec::from_iter(slots.chunks(1))).await, "the jump stands");
 }
@@ -288,9 +297,7 @@ async fn a_start_that_is_given_the_slot_undoes_a_jump_though_the_only_block_is_o
 }
 
 #[tokio::test]
-#[should_panic(expected = "the jump stands")]
-async fn known_issue_n_custody32_a_told_slot_undoes_no_jump_if_the_only_block_is_of_the_false_slot()
-{
+async fn a_told_slot_undoes_a_jump_though_the_only_block_is_of_the_false_slot() {
     let cluster = with_a_lone_false_block().await;
     let node = cluster.builder(0).start().unwrap();
     node.advance_slot(141).await.unwrap();
@@ -299,19 +306,198 @@ async fn known_issue_n_custody32_a_told_slot_undoes_no_jump_if_the_only_block_is
 
 #[tokio::test]
 async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
-    let cluster = Cluster::new(1);
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let start = || {
+        let builder = cluster.builder(0).retained_slots(100).slot_duration(Duration::from_secs(60));
+        builder.clock(clock.clone()).start().unwrap()
+    };
+    let has = |number: u64| cluster.data_dir(0).join(format!("{number:012}.custody")).exists();
     for slot in [0].into_iter().chain((1000..1260).step_by(20)) {
-        let node = cluster.builder(0).retained_slots(100).start().unwrap();
+        let node = start();
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
         eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        // The files stay for a retention's time and an eighth, and each process sees a tenth.
+        clock.skip_ms(600_000);
         node.shutdown().await;
+        assert!(slot == 1220 || has(0) == (slot < 1220), "in slot {slot}");
+        assert_eq!(has(1), (1000..=1100).contains(&slot), "in slot {slot}");
     }
-    assert!(!cluster.data_dir(0).join("000000000000.custody").exists());
+    // The jump stands by now.
+    let node = start();
+    node.advance_slot(1).await.unwrap();
+    assert_eq!(node.status().await.unwrap().swarm.slot, 1240);
 }
 
 #[tokio::test]
-async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
+async fn a_start_with_a_first_set_far_ahead_is_a_jump() {
+    let cluster = Cluster::new(1);
+    let start = |first_slot| {
+        let set = Cluster::set(first_slot, &cluster.validators);
+        cluster.builder_in(0, set).retained_slots(100).start().unwrap()
+    };
+    let node = start(0);
+    let root = node.publish(0, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+    let node = start(1_000_000);
+    node.advance_slot(1_000_001).await.unwrap();
+    node.shutdown().await;
+    assert!(!start(0).custody(root).unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_chain_that_names_an_old_slot_at_every_start_does_not_keep_every_file() {
+    for is_given in [false, true] {
+        let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+        for slot in (1000..2000).step_by(25) {
+            let builder = cluster.builder(0).retained_slots(100).clock(clock.clone());
+            let node = if is_given { builder.slot(0) } else { builder }.start().unwrap();
+            for slot in [0, slot] {
+                node.advance_slot(slot).await.unwrap();
+            }
+            let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            clock.skip_ms(25 * 6000);
+            node.shutdown().await;
+        }
+        let files = std::fs::read_dir(cluster.data_dir(0)).unwrap();
+        let is_segment = |name: &str| name.ends_with(".custody");
+        let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
+        let segments = names.filter(|name| is_segment(name)).count();
+        assert!(segments <= 12, "{segments} segments, for 4 blocks in a retention");
+    }
+}
+
+#[tokio::test]
+async fn a_restart_undoes_a_jump_that_the_true_slots_have_nearly_caught_up_with() {
+    assert!(outlasts(&[&[170], &[141, 160], &[161]]).await);
+    // The same when that jump is long past, and the false block is still ahead.
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let start = || cluster.builder(0).retained_slots(100).clock(clock.clone()).start().unwrap();
+    for slots in [&[140, 170][..], &[141, 160], &[161]] {
+        let node = start();
+        for &slot in slots {
+            node.advance_slot(slot).await.unwrap();
+            let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            clock.skip_ms(if slot == 141 { 3_600_000 } else { 0 });
+        }
+        node.shutdown().await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_begins_in_a_false_slot_drops_nothing_however_long_it_waits_to_be_told() {
+    for record in ["intact", "lost", "damaged"] {
+        let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+        let start = || cluster.builder(0).retained_slots(100).clock(clock.clone()).start().unwrap();
+        let (node, mut blocks) = (start(), Vec::new());
+        for first_slot in [20, 150] {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        for slot in [140, 1_000_000] {
+            node.advance_slot(slot).await.unwrap();
+            let bytes = block(blocks.len() as u8, 1000);
+            let root = node.publish(slot, bytes.clone()).await.unwrap().root();
+            eventually(async || !node.custody(root).unwrap().is_empty()).await;
+            blocks.push((root, bytes));
+        }
+        node.shutdown().await;
+        match (record, cluster.data_dir(0).join("slots")) {
+            ("lost", path) => std::fs::remove_file(path).unwrap(),
+            ("damaged", path) => std::fs::write(path, [7; 100]).unwrap(),
+            _ => {}
+        }
+        let (root, bytes) = &blocks[0];
+        for first_slot in [160, 170] {
+            let node = start();
+            clock.skip_ms(3_600_000);
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+            assert_eq!(node.status().await.unwrap().swarm.slot, 1_000_000);
+            assert_keeps(&node, *root, bytes).await;
+            node.shutdown().await;
+        }
+        let node = start();
+        node.advance_slot(140).await.unwrap();
+        let swarm = node.status().await.unwrap().swarm;
+        assert_eq!((swarm.slot, swarm.epoch), (140, 20));
+        assert_keeps(&node, *root, bytes).await;
+        assert!(node.publish(140, block(9, 1000)).await.is_err(), "it signs twice");
+        node.publish(141, block(9, 1000)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_restarts_after_a_false_jump_takes_part_again_once_it_is_told() {
+    let cluster = Cluster::new(4);
+    let start = |index| cluster.builder_in(index, told(&cluster)).retained_slots(100);
+    let mut nodes = Vec::from_iter((0..4).map(|index| start(index).start().unwrap()));
+    ready(&nodes).await;
+    let mut blocks = Vec::new();
+    for (slot, proposer) in [(10, 0), (1_000_000, 1), (20, 2), (21, 1)] {
+        if slot == 20 {
+            for node in nodes.drain(..) {
+                node.shutdown().await;
+            }
+            nodes.extend((0..4).map(|index| start(index).start().unwrap()));
+            ready(&nodes).await;
+        }
+        begin(&nodes, slot, proposer).await;
+        ready(&nodes).await;
+        let bytes = block(blocks.len() as u8, 100_000);
+        let publication = nodes[proposer].publish(slot, bytes.clone()).await.unwrap();
+        let root = publication.root();
+        publication.dispersed(PATIENCE).await.unwrap();
+        assert_everywhere(&nodes, root, &bytes).await;
+        for node in &nodes {
+            eventually(async || node.custody(root).is_ok_and(|it| !it.is_empty())).await;
+        }
+        blocks.push((root, bytes));
+    }
+    assert_everywhere(&nodes, blocks[0].0, &blocks[0].1).await;
+}
+
+#[tokio::test]
+async fn a_node_that_begins_in_a_false_slot_keeps_a_proposer_that_is_named_before_the_right_one() {
+    let cluster = Cluster::new(1);
+    let start = || [cluster.builder_in(0, told(&cluster)).retained_slots(100).start().unwrap()];
+    let nodes = start();
+    for slot in [140, 1_000_000] {
+        begin(&nodes, slot, 0).await;
+        let root = nodes[0].publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
+        eventually(async || !nodes[0].custody(root).unwrap().is_empty()).await;
+    }
+    nodes[0].shutdown().await;
+    let [node] = start();
+    node.set_proposer(141, key(0).public()).await.unwrap();
+    node.advance_slot(141).await.unwrap();
+    node.publish(141, block(1, 1000)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jump() {
+    let cluster = Cluster::new(2);
+    let start = |index| cluster.builder_in(index, told(&cluster)).retained_slots(100).slot(140);
+    let nodes = [0, 1].map(|index| start(index).start().unwrap());
+    ready(&nodes).await;
+    begin(&nodes, 145, 0).await;
+    nodes[1].advance_slot(230).await.unwrap();
+    let bytes = block(1, 1000);
+    let root = nodes[0].publish(145, bytes.clone()).await.unwrap().root();
+    assert_everywhere(&nodes, root, &bytes).await;
+    eventually(async || nodes[1].custody(root).is_ok_and(|it| !it.is_empty())).await;
+    for slot in [245, 260] {
+        nodes[1].advance_slot(slot).await.unwrap();
+    }
+    for node in nodes {
+        node.shutdown().await;
+    }
+    assert_keeps(&start(1).slot(175).start().unwrap(), root, &bytes).await;
+}
+
+/// A stopped node that has been given 600 sets in 50 runs, from slot 1,000 on.
+async fn with_many_sets() -> Cluster {
     let cluster = Cluster::new(1);
     for slot in (1000..2000).step_by(20) {
         let node = cluster.builder(0).retained_slots(100).start().unwrap();
@@ -323,8 +509,23 @@ async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
         eventually(async || !node.custody(root).unwrap().is_empty()).await;
         node.shutdown().await;
     }
+    cluster
+}
+
+#[tokio::test]
+async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
+    let cluster = with_many_sets().await;
     let files = std::fs::read_dir(cluster.data_dir(0)).unwrap().count();
     assert!(files < 600, "{files} files, for 600 sets");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a set is gone")]
+async fn known_issue_n_custody33_a_restart_that_undoes_a_first_jump_lacks_some_of_512_sets() {
+    let cluster = with_many_sets().await;
+    let node = cluster.builder(0).retained_slots(100).slot(900).start().unwrap();
+    node.advance_slot(1005).await.unwrap();
+    assert_eq!(node.status().await.unwrap().swarm.epoch, 1005, "a set is gone");
 }
 
 #[tokio::test]
@@ -412,19 +613,55 @@ async fn deleted_sets_leave_one_mark_and_cost_a_restart_no_fault_and_no_turn() {
     node.publish(1301, block(2, 1000)).await.unwrap();
 }
 
+/// Leaves the directory of [`with_deleted_sets`] as an earlier build would have.
+fn as_of_an_earlier_build(cluster: &Cluster) {
+    for name in ["1005-1025.deleted", "slots"] {
+        std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn sets_that_an_earlier_build_may_have_deleted_are_a_gap_if_it_has_a_later_block() {
+    let cluster = with_deleted_sets().await;
+    let node = cluster.builder(0).retained_slots(100).slot(1300).start().unwrap();
+    node.publish(1300, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    as_of_an_earlier_build(&cluster);
+    for (slot, signs) in [(1010, false), (1099, false), (1100, true)] {
+        let node = cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
+        node.advance_slot(slot).await.unwrap();
+        assert_eq!(node.publish(slot, block(2, 1000)).await.is_ok(), signs, "in {slot}");
+        node.shutdown().await;
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "it signs by the wrong set")]
 async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap() {
     let cluster = with_deleted_sets().await;
-    std::fs::remove_file(cluster.data_dir(0).join("1005-1025.deleted")).unwrap();
+    as_of_an_earlier_build(&cluster);
     let node = cluster.builder(0).retained_slots(100).slot(1010).start().unwrap();
     node.advance_slot(1010).await.unwrap();
     assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
 }
 
 #[tokio::test]
-#[should_panic(expected = "it begins before the gap")]
-async fn known_issue_n_custody35_a_restart_after_a_true_gap_begins_at_its_newest_block() {
+#[should_panic(expected = "it signs by the wrong set")]
+async fn known_issue_n_custody34_nor_are_those_that_it_deleted_after_this_build_had_run() {
+    let (cluster, other) = (with_deleted_sets().await, Cluster::new(1));
+    let node = cluster.builder(0).retained_slots(100).slot(1300).start().unwrap();
+    node.publish(1300, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    as_of_an_earlier_build(&cluster);
+    other.builder(0).retained_slots(100).slot(1000).start().unwrap().shutdown().await;
+    std::fs::copy(other.data_dir(0).join("slots"), cluster.data_dir(0).join("slots")).unwrap();
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
+    node.advance_slot(1010).await.unwrap();
+    assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
+}
+
+#[tokio::test]
+async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
     for slot in [20, 100] {
@@ -435,6 +672,159 @@ async fn known_issue_n_custody35_a_restart_after_a_true_gap_begins_at_its_newest
     node.shutdown().await;
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
     assert_eq!(node.status().await.unwrap().swarm.slot, 100, "it begins before the gap");
+}
+
+#[tokio::test]
+async fn a_clock_that_is_ahead_for_a_retention_does_not_delete_the_true_sets() {
+    const SLOT_MS: u64 = 600_000;
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let start = || {
+        let builder = cluster.builder(0).slot_duration(Duration::from_millis(SLOT_MS));
+        builder.genesis_unix_ms(genesis).clock(clock.clone()).start().unwrap()
+    };
+    clock.set_skew_ms(1_000_000 * SLOT_MS as i64);
+    let node = start();
+    clock.skip_ms(120 * SLOT_MS);
+    eventually(async || node.status().await.unwrap().swarm.slot == 1_000_120).await;
+    for (first_slot, slot) in [(110, 121), (130, 122), (140, 123)] {
+        node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        clock.skip_ms(SLOT_MS);
+        eventually(async || node.status().await.unwrap().swarm.slot == 1_000_000 + slot).await;
+    }
+    assert_eq!(node.status().await.unwrap().store.fault, None);
+    clock.set_skew_ms(0);
+    eventually(async || node.status().await.unwrap().swarm.slot == 123).await;
+    let fault = node.status().await.unwrap().store.fault;
+    assert!(fault.is_some_and(|fault| fault.contains("restart it")), "it does not say so");
+    assert!(node.publish(123, block(1, 1000)).await.is_err_and(|error| error.is_transient()));
+    node.shutdown().await;
+    let node = start();
+    assert_eq!(node.status().await.unwrap().swarm.epoch, 110, "a set is gone");
+    node.publish(123, block(1, 1000)).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_the_last_256_sets_that_a_clock_has_passed_stay_and_the_others_are_a_gap() {
+    const SLOT_MS: u64 = 600_000;
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let start = || {
+        let builder = cluster.builder(0).slot_duration(Duration::from_millis(SLOT_MS));
+        let builder = builder.genesis_unix_ms(genesis).retained_slots(100);
+        builder.clock(clock.clone()).start().unwrap()
+    };
+    clock.skip_ms(300 * SLOT_MS);
+    for first_slots in [1..=150, 151..=300] {
+        let node = start();
+        for first_slot in first_slots.clone() {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        clock.skip_ms(120 * SLOT_MS);
+        eventually(async || node.status().await.unwrap().roster.epochs.len() == 1).await;
+        if first_slots.contains(&300) {
+            node.set_validators(Cluster::set(301, &cluster.validators)).await.unwrap();
+        }
+        node.shutdown().await;
+    }
+    let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    assert!((1..=301).filter(has).eq(44..=301));
+    for (slot, signs) in [(43, false), (44, true)] {
+        clock.set_skew_ms((slot - 540) * SLOT_MS as i64);
+        let node = start();
+        assert_eq!(node.publish(slot as u64, block(1, 1000)).await.is_ok(), signs, "in {slot}");
+        node.shutdown().await;
+    }
+}
+
+const LONG_SLOT_MS: u64 = 600_000;
+
+/// Only the test moves such a node into another slot.
+fn by_clock(builder: Builder, genesis: u64, clock: &swell_node::Clock) -> Node {
+    let builder = builder.slot_duration(Duration::from_millis(LONG_SLOT_MS)).retained_slots(100);
+    builder.genesis_unix_ms(genesis).clock(clock.clone()).start().unwrap()
+}
+
+async fn let_slots_pass(node: &Node, clock: &swell_node::Clock, slots: u64) {
+    let slot = node.status().await.unwrap().swarm.slot + slots;
+    clock.skip_ms(slots * LONG_SLOT_MS);
+    eventually(async || node.status().await.unwrap().swarm.slot == slot).await;
+}
+
+/// The cluster's validators, and so many others that are in no other set.
+fn with_new_keys(cluster: &Cluster, first_slot: u64, others: u64) -> ValidatorSet {
+    let other = |n: u64| {
+        let seed = blake3::hash(&(first_slot << 32 | n).to_le_bytes());
+        let mut validator = cluster.validators[0].clone();
+        validator.key = swell_protocol::SecretKey::from_bytes(seed.into()).public();
+        validator.address = None;
+        validator
+    };
+    let all = cluster.validators.iter().cloned().chain((0..others).map(other));
+    Cluster::set(first_slot, &Vec::from_iter(all))
+}
+
+#[tokio::test]
+async fn the_sets_that_a_clock_has_passed_leave_a_restart_room_for_new_keys() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let set = |first_slot| with_new_keys(&cluster, first_slot, 9999);
+    let (first, last) = (set(0), set(1000));
+    let node = by_clock(cluster.builder_in(0, first.clone()), genesis, &clock);
+    for first_slot in [1, 2, 3] {
+        node.set_validators(set(first_slot)).await.unwrap();
+    }
+    for slots in [10, 120, 120] {
+        let_slots_pass(&node, &clock, slots).await;
+    }
+    eventually(async || node.status().await.unwrap().roster.epochs.len() == 1).await;
+    node.set_validators(set(500)).await.unwrap();
+    assert!(matches!(node.set_validators(last.clone()).await, Err(Error::TooManyKeys)));
+    node.shutdown().await;
+    let node = by_clock(cluster.builder_in(0, first), genesis, &clock);
+    node.set_validators(last).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "a set is gone")]
+async fn known_issue_n_jumps2_a_false_clock_deletes_true_sets_that_have_many_keys() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    clock.set_skew_ms(1_000_000 * LONG_SLOT_MS as i64);
+    let node = by_clock(cluster.builder(0), genesis, &clock);
+    let_slots_pass(&node, &clock, 120).await;
+    for (first_slot, others) in [(110, 8400), (130, 8400), (140, 8400), (150, 0), (160, 0)] {
+        node.set_validators(with_new_keys(&cluster, first_slot, others)).await.unwrap();
+        let_slots_pass(&node, &clock, 1).await;
+    }
+    node.shutdown().await;
+    clock.set_skew_ms(0);
+    let node = by_clock(cluster.builder(0), genesis, &clock);
+    let status = node.status().await.unwrap();
+    if status.swarm.epoch != 110 {
+        assert!(status.store.fault.is_some_and(|fault| fault.contains("were deleted")));
+        assert!(node.publish(125, block(1, 1000)).await.is_err(), "it signs by another set");
+        panic!("a set is gone");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "sets pile up")]
+async fn known_issue_n_jumps20_a_node_by_the_clock_that_keeps_restarting_deletes_no_set() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    for run in 0..4 {
+        let node = by_clock(cluster.builder(0), genesis, &clock);
+        let_slots_pass(&node, &clock, 95).await;
+        for first_slot in run * 95 + 1..=run * 95 + 95 {
+            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
+        }
+        node.shutdown().await;
+    }
+    // 256 are spared, and about 100 are retained.
+    let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    let sets = (1..=380).filter(has).count();
+    assert!(sets < 380, "sets pile up: {sets}");
 }
 
 #[tokio::test]

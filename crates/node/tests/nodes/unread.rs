@@ -55,6 +55,7 @@ impl File for Refusing<Box<dyn File>> {
         self.0.bytes()
     }
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.meet();
         self.allow("read")?;
         // Manifests are shorter than this.
         self.allow(if buffer.len() > 300 { "read chunks" } else { "" })?;
@@ -67,7 +68,23 @@ impl File for Refusing<Box<dyn File>> {
         self.0.truncate(bytes)
     }
     fn sync(&self) -> io::Result<()> {
+        self.allow("sync until a read")?;
         self.allow("sync").and_then(|()| self.0.sync())
+    }
+}
+
+impl<T> Refusing<T> {
+    /// Has a read wait until a retry has synced its file, and begun to scan it. That then waits in turn.
+    fn meet(&self) {
+        let is_retry = std::thread::current().name() == Some("swell-retrier");
+        let steps = ["sync until a read", "until a scan", "until the end"];
+        let [from, to] = [steps[usize::from(is_retry)], steps[usize::from(is_retry) + 1]];
+        if self.allow(from).is_err() {
+            *self.2.lock().unwrap() = Some((to, ".custody"));
+            while self.allow(to).is_err() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
     }
 }
 
@@ -125,6 +142,19 @@ async fn custody_that_is_unread_at_the_start_is_never_missing_and_is_served_once
         assert!(outcome == Outcome::Available(bytes), "{refused:?}");
         eventually(async || fault(&holder).await.is_none()).await;
     }
+}
+
+#[tokio::test]
+async fn a_chunk_that_is_read_while_its_file_is_scanned_again_is_not_called_missing() {
+    let cluster = Cluster::new(1);
+    let (node, _) = start(&cluster, None);
+    let root = node.supply(block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    let (node, refusal) = start(&cluster, Some(("sync", ".custody")));
+    *refusal.lock().unwrap() = Some(("sync until a read", ".custody"));
+    let chunk = node.chunk(root, 0).await;
+    *refusal.lock().unwrap() = None;
+    assert!(!matches!(chunk, Ok(None)));
 }
 
 #[tokio::test]
@@ -222,6 +252,34 @@ async fn a_set_is_confirmed_only_once_those_before_it_are_on_disk() {
 }
 
 #[tokio::test]
+async fn a_set_that_a_false_clock_has_passed_before_it_was_written_leaves_no_gap() {
+    const SLOT_MS: u64 = 600_000;
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let builder = || {
+        let builder = cluster.builder(0).slot_duration(Duration::from_millis(SLOT_MS));
+        builder.genesis_unix_ms(genesis).clock(clock.clone())
+    };
+    let refusal = Refusal::default();
+    let directory = Directory::new(cluster.data_dir(0)).unwrap();
+    let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+    clock.set_skew_ms(1_000_000 * SLOT_MS as i64);
+    let node = builder().disk(disk).start().unwrap();
+    give(&node, &cluster, 100).await.unwrap();
+    *refusal.lock().unwrap() = Some(("list", ""));
+    for first_slot in [110, 130] {
+        assert!(matches!(give(&node, &cluster, first_slot).await, Err(Error::EpochNotKept(_))));
+    }
+    clock.skip_ms(120 * SLOT_MS);
+    eventually(async || known(&node).await == [130]).await;
+    *refusal.lock().unwrap() = None;
+    give(&node, &cluster, 140).await.unwrap();
+    node.shutdown().await;
+    clock.set_skew_ms(0);
+    assert_eq!(known(&builder().start().unwrap()).await, [0, 100, 110, 130, 140]);
+}
+
+#[tokio::test]
 async fn a_call_that_is_cancelled_leaves_no_gap_in_the_sets() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).start().unwrap();
@@ -257,6 +315,34 @@ async fn sets_that_are_unread_at_the_start_come_into_use_once_they_are_read() {
         *refusal.lock().unwrap() = None;
         eventually(async || known(&node).await == [0, 10, 20, 30]).await;
         eventually(async || fault(&node).await.is_none()).await;
+    }
+}
+
+#[tokio::test]
+async fn sets_that_an_earlier_build_deleted_are_a_gap_though_the_first_start_cannot_list_them() {
+    for restarts in [false, true] {
+        let cluster = with_three_sets().await;
+        let (node, _) = start(&cluster, None);
+        node.advance_slot(300).await.unwrap();
+        node.publish(300, block(1, 1000)).await.unwrap();
+        node.shutdown().await;
+        for name in ["10.epoch", "slots"] {
+            std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap();
+        }
+        let (mut node, refusal) = start(&cluster, Some(("list", "")));
+        *refusal.lock().unwrap() = None;
+        eventually(async || fault(&node).await.is_none()).await;
+        if restarts {
+            node.shutdown().await;
+            node = start(&cluster, None).0;
+        }
+        node.advance_slot(15).await.unwrap();
+        let signed =
+            tokio::time::timeout(Duration::from_millis(500), node.publish(15, block(2, 1000)));
+        assert!(!signed.await.is_ok_and(|it| it.is_ok()), "it signs by the wrong set");
+        eventually(async || fault(&node).await.is_some_and(|it| it.contains("were deleted"))).await;
+        node.advance_slot(20).await.unwrap();
+        eventually(async || node.publish(20, block(2, 1000)).await.is_ok()).await;
     }
 }
 
@@ -342,6 +428,19 @@ async fn a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipp
     node.advance_slot(30).await.unwrap();
     node.publish(30, "a block").await.unwrap();
     assert_eq!(fault(&node).await, None);
+}
+
+#[tokio::test]
+async fn a_set_that_is_skipped_stays_a_gap_though_its_file_cannot_be_synced() {
+    let cluster = with_three_sets().await;
+    std::fs::write(cluster.data_dir(0).join("20.epoch"), "").unwrap();
+    let (node, _) = start(&cluster, Some(("sync", "20.epoch")));
+    give(&node, &cluster, 40).await.unwrap();
+    node.shutdown().await;
+    let node = cluster.builder(0).start().unwrap();
+    node.advance_slot(29).await.unwrap();
+    assert_eq!(known(&node).await, [0, 10, 30, 40]);
+    assert!(node.publish(29, "a block").await.is_err(), "it signs by the wrong set");
 }
 
 #[tokio::test]
@@ -653,6 +752,243 @@ async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_su
     assert_eq!(failed().await, 0);
 }
 
+/// Opens the store of node 0, which is stopped.
+fn open_store(cluster: &Cluster) -> swell_store::Store {
+    let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
+    let chain = swell_protocol::ChainId::named("test");
+    swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap()
+}
+
+/// Leaves on its disk what a process leaves that runs for so many heights, and saves nothing.
+fn run_for(cluster: &Cluster, heights: u64) {
+    grow_older(&open_store(cluster), heights);
+}
+
+fn grow_older(store: &swell_store::Store, heights: u64) {
+    for heights in [0, heights] {
+        let time = Duration::from_secs(6 * heights);
+        store.grow_older(swell_protocol::Age { time, heights });
+    }
+}
+
+/// A block's header of this slot, by node 1, and its stand-in at node 0. Each has the first k chunks.
+fn twins(bytes: &Bytes, slot: Slot) -> [(swell_protocol::Header, swell_protocol::ToSave); 2] {
+    let chain = swell_protocol::ChainId::named("test");
+    let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
+    let (commitment, k) = (encoded.commitment(), encoded.commitment().layout().k());
+    let signed = swell_protocol::Header::sign(&chain, &key(1), slot, commitment);
+    let stand_in = swell_protocol::Header::stand_in(&chain, &key(0), slot, commitment);
+    [signed, stand_in]
+        .map(|it| (it, swell_protocol::ToSave::FromBlock(encoded.clone(), (0..k).into())))
+}
+
+#[tokio::test]
+async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 11);
+    open_store(&cluster).save(&stand_in, chunks).unwrap();
+    run_for(&cluster, 90);
+    open_store(&cluster).save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
+    run_for(&cluster, 1);
+    // That header has begun its lease again, so this saves nothing.
+    let (node, _) = start_counting(&cluster, 102, None);
+    let root = node.supply(bytes.clone()).await.unwrap();
+    node.shutdown().await;
+    run_for(&cluster, 20);
+
+    let (node, refusal) = start_counting(&cluster, 122, Some("000000000001.custody"));
+    node.advance_slot(123).await.unwrap();
+    *refusal.lock().unwrap() = None;
+    eventually(async || fault(&node).await.is_none()).await;
+    assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied 21 slots ago");
+}
+
+#[tokio::test]
+async fn blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read() {
+    for is_read_late in [false, true] {
+        let cluster = Cluster::new(2);
+        let run_for = |heights, saved: Option<(_, swell_protocol::ToSave)>| {
+            let refusal = Arc::new(Mutex::new(Some(("read", "000000000000.custody"))));
+            let directory = Directory::new(cluster.data_dir(0)).unwrap();
+            let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+            let chain = swell_protocol::ChainId::named("test");
+            let store = swell_store::Store::open(disk, &chain, &key(0), Default::default());
+            let store = store.unwrap();
+            if is_read_late {
+                *refusal.lock().unwrap() = None;
+                store.retry();
+            }
+            saved.into_iter().for_each(|(header, chunks)| store.save(&header, chunks).unwrap());
+            grow_older(&store, heights);
+        };
+        let [[_, unread], [_, later]] = [1, 2].map(|seed| twins(&block(seed, 1000), 11));
+        let root = later.0.id().root;
+        open_store(&cluster).save(&unread.0, unread.1).unwrap();
+        run_for(60, Some(later));
+        run_for(60, None);
+
+        let (node, refusal) = start_counting(&cluster, 131, Some("000000000000.custody"));
+        node.advance_slot(132).await.unwrap();
+        *refusal.lock().unwrap() = None;
+        eventually(async || fault(&node).await.is_none()).await;
+        assert!(node.chunk(root, 0).await.unwrap().is_none(), "its lease has begun again");
+    }
+}
+
+/// Opens the store of node 0, on a disk that cannot read the files whose names end so.
+fn open_beside(cluster: &Cluster, unread: &'static str) -> swell_store::Store {
+    let refusal = Arc::new(Mutex::new(Some(("read", unread))));
+    let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal);
+    let chain = swell_protocol::ChainId::named("test");
+    swell_store::Store::open(Arc::new(disk), &chain, &key(0), Default::default()).unwrap()
+}
+
+/// In heights.
+fn age_of(store: &swell_store::Store, id: BlockId) -> u64 {
+    let age = |input| match input {
+        Input::Aged { block, age, .. } if block == id => Some(age.heights),
+        _ => None,
+    };
+    store.ages().into_iter().find_map(age).unwrap()
+}
+
+/// An unread file is deleted. A start that cannot read `ages` gives its number to a block's second save,
+/// and the next start cannot read that. Gives the block's age.
+fn age_after_a_number_is_used_again(is_as_long: bool) -> u64 {
+    let cluster = Cluster::new(2);
+    let [[(signed, _), kept], [_, deleted]] = [1, 2].map(|seed| twins(&block(seed, 1000), 11));
+    open_store(&cluster).save(&kept.0, kept.1.clone()).unwrap();
+    open_store(&cluster).save(&deleted.0, deleted.1).unwrap();
+    grow_older(&open_beside(&cluster, "1.custody"), 90);
+    std::fs::remove_file(cluster.data_dir(0).join("000000000001.custody")).unwrap();
+    let chunks = if is_as_long { kept.1 } else { swell_codec::Pieces::from_iter([]).into() };
+    open_beside(&cluster, "ages").save(&signed, chunks).unwrap();
+    age_of(&open_beside(&cluster, "1.custody"), signed.id())
+}
+
+#[test]
+fn an_unread_file_does_not_take_the_age_of_a_deleted_one_with_its_number() {
+    assert_eq!(age_after_a_number_is_used_again(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "it has just been saved")]
+fn known_issue_n_store40_an_unread_file_is_told_from_a_deleted_one_of_its_number_and_length() {
+    assert_eq!(age_after_a_number_is_used_again(true), 0, "it has just been saved");
+}
+
+/// Saves a block to each of three files, and then runs for 60 heights beside each of these unread files.
+/// Gives the age that the last start knows for the third block.
+fn age_beside(unread: [&'static str; 3]) -> u64 {
+    let cluster = Cluster::new(2);
+    let blocks = [1, 2, 3].map(|seed| {
+        let [_, (header, chunks)] = twins(&block(seed, 1000), 11);
+        open_store(&cluster).save(&header, chunks).unwrap();
+        header.id()
+    });
+    run_for(&cluster, 1);
+    let ages = unread.map(|name| {
+        let store = open_beside(&cluster, name);
+        let age = age_of(&store, blocks[2]);
+        grow_older(&store, 60);
+        age
+    });
+    ages[2]
+}
+
+#[test]
+#[should_panic(expected = "its lease has begun again")]
+fn known_issue_n_store40_a_block_from_before_a_file_failed_grows_old_across_restarts() {
+    assert_eq!(age_beside(["no file"; 3]), 121);
+    assert!(age_beside(["0.custody"; 3]) >= 120, "its lease has begun again");
+}
+
+#[test]
+#[should_panic(expected = "its lease has begun again")]
+fn known_issue_n_store40_blocks_grow_old_though_each_start_fails_on_another_file() {
+    assert!(
+        age_beside(["0.custody", "1.custody", "0.custody"]) >= 120,
+        "its lease has begun again"
+    );
+}
+
+#[tokio::test]
+async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
+    for has_own_header in [false, true] {
+        let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+        let [signed, stand_in] = twins(&bytes, 11);
+        let (header, chunks) = if has_own_header { signed } else { stand_in.clone() };
+        open_store(&cluster).save(&header, chunks).unwrap();
+        run_for(&cluster, 90);
+        // A process is killed in the middle of this save, and the file can never be synced.
+        open_store(&cluster).save(&stand_in.0, stand_in.1).unwrap();
+        run_for(&cluster, 1);
+        let refusal = Arc::new(Mutex::new(Some(("sync", "000000000001.custody"))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal));
+        let node = cluster.builder(0).retained_slots(100).slot(102).disk(disk).start().unwrap();
+        let root = node.supply(bytes).await.unwrap();
+        node.shutdown().await;
+        // The power fails.
+        std::fs::write(cluster.data_dir(0).join("000000000001.custody"), "").unwrap();
+        run_for(&cluster, 20);
+
+        let (node, _) = start_counting(&cluster, 122, None);
+        node.advance_slot(123).await.unwrap();
+        assert!(node.chunk(root, 0).await.unwrap().is_some(), "it was supplied 21 slots ago");
+    }
+}
+
+#[tokio::test]
+async fn no_receipt_rests_on_a_proposers_header_that_could_not_be_synced() {
+    let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
+    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 1);
+    let store = open_store(&cluster);
+    store.save(&stand_in, chunks).unwrap();
+    // For all that the next process knows, this one is killed before the sync.
+    store.save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
+    drop(store);
+    let (holder, refusal) = start(&cluster, Some(("sync", ".custody")));
+    assert_eq!(holder.header(signed.id().root).await.unwrap(), Some(signed));
+    let nodes = [holder, cluster.builder(1).slot(1).start().unwrap()];
+    advance(&nodes, 1).await;
+    ready(&nodes[1..]).await;
+    let publish = async || nodes[1].publish(1, bytes.clone()).await.unwrap();
+    // The proposer asks for receipts after 2 s.
+    let certificate = publish().await.dispersed(Duration::from_secs(4)).await;
+    assert!(matches!(certificate, Err(Error::NotDispersed)), "a power cut would take the header");
+
+    *refusal.lock().unwrap() = None;
+    publish().await.dispersed(PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_header_is_not_called_missing_while_the_set_of_its_slot_is_unread() {
+    let cluster = Cluster::new(2);
+    let start = |unread: Option<&'static str>, slot| {
+        let refusal = Arc::new(Mutex::new(unread.map(|suffix| ("read", suffix))));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+        let builder = cluster.builder_for(0, &cluster.validators[1..]).slot(slot);
+        (builder.disk(disk).start().unwrap(), refusal)
+    };
+    let (node, _) = start(None, 20);
+    node.set_validators(Cluster::set(20, &cluster.validators[..1])).await.unwrap();
+    let root = node.publish(20, block(1, 1000)).await.unwrap().root();
+    eventually(async || !node.custody(root).unwrap().is_empty()).await;
+    node.shutdown().await;
+
+    // It may begin before that set, if the block has come early.
+    for slot in [19, 20] {
+        let (node, refusal) = start(Some("20.epoch"), slot);
+        assert!(node.header(root).await.expect_err("it says that there is none").is_transient());
+        *refusal.lock().unwrap() = None;
+        eventually(async || node.header(root).await.is_ok_and(|it| it.expect("none").slot == 20))
+            .await;
+        node.shutdown().await;
+    }
+}
+
 #[tokio::test]
 async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_at_first() {
     let (cluster, mut roots) = (Cluster::new(1), Vec::new());
@@ -680,8 +1016,7 @@ async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_a
 }
 
 #[tokio::test]
-#[should_panic(expected = "NotSaved(TooManyParts)")]
-async fn known_issue_n_store12_a_whole_block_that_has_used_up_its_saves_cannot_be_supplied() {
+async fn a_whole_block_that_has_used_up_its_saves_can_be_supplied() {
     let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
     let chain = swell_protocol::ChainId::named("test");
     let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());

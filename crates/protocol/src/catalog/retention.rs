@@ -133,6 +133,7 @@ pub(crate) struct Retention {
     /// The time that is promised, whatever the slots do.
     promised: Option<Duration>,
     started_at: Time,
+    earliest_slot: Slot,
     recent: Recent,
     slot_duration: Duration,
     /// The least time that a height counts for. The retained heights then last for the promised time,
@@ -162,6 +163,7 @@ impl Retention {
             span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * slots)),
             promised: config.retained_for(),
             started_at: now,
+            earliest_slot: config.earliest_slot.unwrap_or(Slot::MAX),
             recent: Recent([(now, slot)].into()),
             slot_duration: config.slot_duration,
             pace: config.slot_duration.max(config.retained_for().unwrap_or_default() / retained),
@@ -225,9 +227,9 @@ impl Retention {
             lease.ends_at = lease.ends_at.before(age.time);
             lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
             lease.is_guessed |= is_guessed;
-            lease.is_guess_saved |= is_guessed || *is_stand_in;
-            // No age may mean that the file was not read, and a later process may yet read it.
+            // No age may mean that a file was not read, and a later process may yet read it. Or one was not synced.
             lease.is_on_disk = age != Age::default();
+            lease.is_guess_saved |= lease.is_on_disk && (is_guessed || *is_stand_in);
         }
     }
 
@@ -239,7 +241,8 @@ impl Retention {
     /// Whether a block will be kept and listed for a whole retention from now, whichever slot it really is.
     /// By the clock, one that came late has a whole lease, but is listed only while its slot is retained.
     pub fn has_retention_left(&self, now: Time, record: &Record, members: &Membership) -> bool {
-        let first = members.calendar().oldest(members.slot().saturating_add(self.retained.into()));
+        let calendar = members.calendar();
+        let first = calendar.oldest_listed(members.slot().saturating_add(self.retained.into()));
         record.lease.filter(|lease| lease.is_on_disk).is_some_and(|lease| match self.readings {
             Some(_) => {
                 (lease.is_guessed || record.header.slot >= first)
@@ -268,14 +271,18 @@ impl Retention {
         least_of_peers: impl FnOnce() -> Option<Slot>,
         members: &Membership,
     ) -> bool {
-        let retains = |slot| record.header.slot >= members.calendar().oldest(slot);
+        let retains = |slot| record.header.slot >= members.calendar().oldest_listed(slot);
+        // A peer's word may be late, and that must not add to the leeway.
+        let peer_retains = |slot| record.header.slot >= members.calendar().oldest(slot);
         let is_clock_in_doubt = |readings: &Readings| {
             readings.steady(now, self.slot_duration).is_some_and(retains)
-                || least_of_peers().is_some_and(retains)
+                || least_of_peers().is_some_and(peer_retains)
         };
-        retains(members.slot())
+        record.header.slot >= members.oldest_slot()
             || record.lease.is_some_and(|lease| {
-                lease.is_guessed || self.readings.as_ref().is_none_or(is_clock_in_doubt)
+                lease.is_guessed
+                    || retains(members.slot())
+                    || self.readings.as_ref().is_none_or(is_clock_in_doubt)
             })
     }
 
@@ -304,9 +311,11 @@ impl Retention {
     /// Deletes from the catalog what has expired and has no lease left.
     pub fn delete(&mut self, now: Time, members: &Membership, catalog: &mut Catalog) -> Deletion {
         let (slot, calendar) = (members.slot(), members.calendar());
-        // Until a chain has told the slot, it is that of the newest block, which may have come early.
+        // Until a chain has told the slot, it is that of the newest block, which may have come early,
+        // or be of a false slot.
         let is_guess = self.readings.is_none() && members.time_into_slot(now).is_none();
-        let before = calendar.oldest(if is_guess { *members.live_slots().start() } else { slot });
+        let earliest = self.earliest_slot.min(*members.live_slots().start());
+        let before = calendar.oldest(if is_guess { earliest } else { slot });
         let is_due = now >= self.pass.next_at || before < self.pass.before;
         let discarded = if is_due { self.stranded(now, members, catalog) } else { Vec::new() };
         let mut aliases = catalog.forget(discarded.iter().copied());

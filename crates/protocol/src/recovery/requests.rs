@@ -11,6 +11,7 @@ use std::time::Duration;
 use rand::seq::{IteratorRandom, SliceRandom};
 use swell_codec::Root;
 
+use super::wanted::ROOTS_PER_PASS;
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::signal::Signal;
@@ -32,6 +33,8 @@ const FINDS_PER_PASS: usize = 4;
 const FIND_PEERS: usize = 8;
 /// A new link is asked for this many roots, which fit in one packet.
 const NEWCOMER_FINDS: usize = 16;
+/// A block that could be found has come by this time.
+const LATE: Duration = Duration::from_secs(12);
 /// Once a root has been asked for this often, each pass also dials one stranger.
 const FINDS_BEFORE_DIALLING: u32 = 2;
 /// Once a root is this old, and while few others look for it, so many passes dial them all, if that takes no
@@ -67,6 +70,10 @@ struct Request {
     is_swept: bool,
     /// The peers that are known to look for it too.
     seekers: IndexSet,
+    /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
+    is_forlorn: bool,
+    /// Whether most contacts look for it too, in such a network.
+    is_shared: bool,
 }
 
 impl Request {
@@ -121,6 +128,11 @@ impl Requests {
         self.roots.get(&root).map(|request| request.since)
     }
 
+    /// Whether this root is left to its holders' neighbours to find, since most contacts look for it too.
+    pub fn is_shared(&self, root: Root) -> bool {
+        self.roots.get(&root).is_some_and(|request| request.is_shared)
+    }
+
     pub fn roots(&self) -> impl Iterator<Item = Root> {
         self.roots.keys().copied()
     }
@@ -148,6 +160,8 @@ impl Requests {
                 asked: IndexSet::EMPTY,
                 is_swept: false,
                 seekers: IndexSet::EMPTY,
+                is_forlorn: false,
+                is_shared: false,
             },
         );
         true
@@ -196,6 +210,11 @@ impl Requests {
             let share = if haste == Some(Haste::Hurried) { share } else { 0.0 };
             dial_strangers(cx, &mut self.dialled, share, peers);
         }
+        for (_, request) in &mut stuck {
+            let haste = (!contacts.is_full_mesh()).then(|| request.haste(now, &juries));
+            request.is_forlorn = haste == Some(Haste::Hurried) && now - request.since >= LATE;
+            request.is_shared = haste == Some(Haste::Shared);
+        }
         stuck.retain(|(_, request)| now >= request.find_at);
         stuck.sort_by_key(|(_, request)| (request.is_swept, Reverse(request.since)));
         let mut budget = FINDS_PER_PASS * FIND_PEERS;
@@ -217,12 +236,20 @@ impl Requests {
     }
 
     /// Asks a peer that has just connected for the roots that are overdue and `is_unknown`.
+    ///
+    /// Its chain hears of only the last few, and any liar can sign a header for a root that only a chain has. So
+    /// forlorn roots, known or not, draw lots for the last places: those that the others leave, or else one.
     pub fn ask_newcomer(&self, cx: &mut Cx, peer: PeerId, is_unknown: impl Fn(Root) -> bool) {
         let mut overdue: Vec<_> =
             self.roots.iter().filter(|(_, r)| cx.now - r.since >= FIRST_FIND).collect();
         overdue.sort_by_key(|(_, request)| Reverse(request.since));
-        let roots = overdue.into_iter().map(|(&root, _)| root);
-        for root in roots.filter(|&root| is_unknown(root)).take(NEWCOMER_FINDS) {
+        let unknown = overdue.iter().filter(|it| is_unknown(*it.0)).take(NEWCOMER_FINDS);
+        let (old, new): (Vec<_>, Vec<_>) = unknown.partition(|it| it.1.is_forlorn);
+        let places = ROOTS_PER_PASS.saturating_sub(new.len()).max(1);
+        let forlorn = overdue.iter().filter(|it| it.1.is_forlorn).map(|it| *it.0);
+        let drawn = draw_lots(cx, forlorn.partition(|&root| is_unknown(root)), places);
+        let others = old.iter().chain(&new).map(|it: &&(&Root, _)| *it.0);
+        for root in others.filter(|root| !drawn.contains(root)).chain(drawn.iter().copied()) {
             cx.send(peer, Message::Find(root));
         }
     }
@@ -230,6 +257,15 @@ impl Requests {
     pub fn check_invariants(&self) {
         assert!(self.roots.len() <= MAX_REQUESTS);
     }
+}
+
+/// Fills so many places from two kinds of root in turn, so that no number of one kind crowds out the other.
+fn draw_lots(cx: &mut Cx, kinds: (Vec<Root>, Vec<Root>), places: usize) -> Vec<Root> {
+    let mut kinds = Vec::from_iter([kinds.0, kinds.1].into_iter().filter(|it| !it.is_empty()));
+    kinds.shuffle(&mut cx.rng);
+    kinds.iter_mut().for_each(|roots| roots.shuffle(&mut cx.rng));
+    let turns = (0..places).flat_map(|nth| kinds.iter().filter_map(move |roots| roots.get(nth)));
+    turns.take(places).copied().collect()
 }
 
 /// Dials validators of the retained epochs: at random, but those that were `dialled` longest ago first.

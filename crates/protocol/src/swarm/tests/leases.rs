@@ -344,6 +344,15 @@ fn a_second_supply_has_ten_minutes_though_the_longest_retention_in_slots_is_shor
 }
 
 #[test]
+fn a_supply_does_not_rely_on_a_stand_in_that_may_be_unsynced_though_a_later_save_is_synced() {
+    let (mut node, block) = (start(false, Some(100), SLOT), Sample::new(SLOT, 32));
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    node.handle(Input::Aged { block: block.id(), age: Age::default(), has_other_header: true });
+    node.handle(Input::Supplied(block.header.into(), set(0..32)));
+    assert!(supply(&mut node, &block, false), "a power cut would take its lease");
+}
+
+#[test]
 fn a_chain_that_replays_many_epochs_keeps_only_so_many_for_its_leases() {
     let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
@@ -725,4 +734,166 @@ fn a_block_that_is_supplied_just_after_a_late_fetch_is_listed_for_a_retention() 
     go_on(&mut node, 100, SLOT_MS);
     let ids = [SLOT, SLOT + 90].map(|slot| BlockId { slot, ..block.id() });
     assert!(ids.iter().any(|&id| node.swarm().is_promised(id)), "/custody leaves it out");
+}
+
+/// One in each slot would fill the room for supplied blocks, which is smaller than the default retention.
+#[test]
+fn with_short_slots_a_live_block_is_supplied_without_taking_room_and_listed_for_a_retention() {
+    for (retained_slots, late, is_saved) in
+        [(None, 5, false), (Some(240), 5, false), (Some(240), 27, false), (Some(240), 31, true)]
+    {
+        let slot_duration = ms(100);
+        let config =
+            Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+        let block = Sample::new(SLOT, 32);
+        receive(&mut node, &block);
+        go_on(&mut node, late, 100);
+        assert_eq!(supply(&mut node, &block, true), is_saved, "{late} slots late");
+        let retained = node.swarm().calendar().retained();
+        go_on(&mut node, retained, 100);
+        let ids = [SLOT, SLOT + late].map(|slot| BlockId { slot, ..block.id() });
+        let is_listed = |node: &Scripted| ids.iter().any(|&id| node.swarm().is_promised(id));
+        assert!(is_listed(&node), "/custody leaves it out");
+        assert!(is_served(&mut node, &block));
+        go_on(&mut node, 45, 100);
+        assert!(!is_listed(&node));
+    }
+}
+
+/// It is supplied 27 slots late, which takes no save. Its own slot expires 23 slots before the supply's retention is over.
+#[test]
+fn with_short_slots_a_supplied_block_outlasts_a_restart_or_a_leap_after_its_own_slot_has_expired() {
+    let (retained_slots, slot_duration) = (Some(240), ms(100));
+    let config = Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+    let start = |slot| Scripted::with(config.clone(), epoch(validators(0..4)), slot);
+    let block = Sample::new(SLOT, 32);
+    for at in [200, 244, 245, 255, 262] {
+        for (is_restarted, leap) in
+            [(true, 0), (false, 1), (false, 20), (false, 5000), (false, -100), (true, 5000)]
+        {
+            let mut node = start(SLOT).settled();
+            receive(&mut node, &block);
+            go_on(&mut node, 27, 100);
+            assert!(!supply(&mut node, &block, true));
+            go_on(&mut node, at - 27, 100);
+            if is_restarted {
+                let mut age = Age::default();
+                pick!(node.seen.outputs, Output::Age(it) => *it).iter().for_each(|&it| age += it);
+                node = start(SLOT + at);
+                node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+                node.handle(Input::Aged { block: block.id(), age, has_other_header: false });
+                (0..4).map(PeerId).filter(|&it| it != ME).for_each(|it| node.connect(it));
+            }
+            for slot in SLOT + at..SLOT + 267 {
+                node.handle(Input::Slot(slot.strict_add_signed(leap)));
+                let case = format!("from {at}, {is_restarted}, {leap}: in slot {}", slot - SLOT);
+                assert!(node.swarm().is_promised(block.id()), "{case}");
+                node.run(ms(100));
+            }
+            assert!(is_served(&mut node, &block), "from {at}, {is_restarted}, {leap}");
+            node.handle(Input::Slot(SLOT + 267));
+            go_on(&mut node, 40, 100);
+            assert!(node.swarm().commitment(block.id().root).is_none(), "it is kept for too long");
+        }
+    }
+}
+
+/// A peer that is short of time may name a slot that is a second old.
+#[test]
+fn with_short_slots_a_late_word_of_a_peer_does_not_add_to_the_leeway_of_the_listing() {
+    let (retained_slots, slot_duration) = (Some(100), ms(100));
+    let config = Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+    let block = Sample::new(SLOT, 32);
+    for (word, is_listed) in [(100, true), (110, false)] {
+        let mut node = Scripted::with(config.clone(), epoch(validators(0..4)), SLOT + 121);
+        node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+        node.answers_sync = false;
+        node.connect(PEER);
+        node.run(ms(500));
+        node.say(PEER, Message::Synced { slot: SLOT + word, has_blocks: true });
+        assert_eq!(node.swarm().is_promised(block.id()), is_listed, "{word}");
+        assert!(node.swarm().may_be_promised(block.id()));
+    }
+}
+
+/// A node with slots of 100 ms, which keeps a block for 130 of them and lists it for 112.
+fn with_short_slots(slot: Slot) -> Scripted {
+    let (retained_slots, slot_duration) = (Some(100), ms(100));
+    let config = Config { slots_follow_clock: true, retained_slots, slot_duration, ..config(ME) };
+    Scripted::with(config, epoch(validators(0..4)), slot).settled()
+}
+
+/// Begins a slot, and gives the peers that are asked for theirs.
+fn asked_in_next_slot(node: &mut Scripted) -> Vec<PeerId> {
+    let seen = node.during(ms(100), |node| node.handle(Input::Slot(node.swarm().slot() + 1)));
+    let is_sync = |it: &Message| matches!(it, Message::Sync { .. });
+    (1..4).map(PeerId).filter(|&peer| seen.messages(peer).iter().any(is_sync)).collect()
+}
+
+/// Just before the block expires, a peer's answer is held up for 2 s. The peer may then go.
+fn is_listed_after_a_late_word(goes: bool) -> bool {
+    let (mut node, block) = (with_short_slots(SLOT), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    go_on(&mut node, 83, 100);
+    node.answers_sync = false;
+    let peer = std::iter::repeat_with(|| asked_in_next_slot(&mut node)).flatten().next().unwrap();
+    let slot = node.swarm().slot();
+    node.answers_sync = true;
+    go_on(&mut node, 20, 100);
+    node.say(peer, Message::Synced { slot, has_blocks: true });
+    if goes {
+        node.disconnect(peer);
+    }
+    let left = SLOT + 121 - node.swarm().slot();
+    go_on(&mut node, left, 100);
+    let is_listed = node.swarm().is_promised(block.id());
+    if goes {
+        node.connect(peer);
+    }
+    assert!(is_served(&mut node, &block));
+    is_listed
+}
+
+#[test]
+fn with_short_slots_a_word_that_was_held_up_does_not_keep_an_old_block_listed() {
+    assert!(!is_listed_after_a_late_word(false));
+}
+
+#[test]
+#[should_panic(expected = "it is listed at the age of 121")]
+fn known_issue_n_list1_a_late_word_of_a_peer_that_then_goes_keeps_an_old_block_listed() {
+    assert!(!is_listed_after_a_late_word(true), "it is listed at the age of 121");
+}
+
+/// The clock has been 5 s ahead since the start, and the peers take 2 s to answer with the slot that they are then in.
+#[test]
+fn with_short_slots_slow_peers_keep_a_block_listed_under_a_clock_that_is_ahead() {
+    let (mut node, block) = (with_short_slots(SLOT + 50), Sample::new(SLOT, 32));
+    node.answers_sync = false;
+    fetch(&mut node, &block);
+    let (mut open, mut questions) = (Vec::new(), 0);
+    for slot in SLOT + 1..=SLOT + 100 {
+        open.extend(asked_in_next_slot(&mut node).into_iter().map(|peer| (slot + 20, peer)));
+        for (_, peer) in open.extract_if(.., |&mut (due, _)| due <= slot) {
+            node.say(peer, Message::Synced { slot, has_blocks: true });
+            questions += 1;
+        }
+        assert!(node.swarm().is_promised(block.id()), "at the age of {}", slot - SLOT);
+    }
+    assert!(questions > 0);
+}
+
+#[test]
+fn a_peer_that_always_names_an_early_slot_is_asked_only_twice_as_often() {
+    let mut node = with_short_slots(SLOT + 50);
+    node.answers_sync = false;
+    let mut questions = 0;
+    for _ in 0..150 {
+        for peer in asked_in_next_slot(&mut node) {
+            node.say(peer, Message::Synced { slot: 0, has_blocks: true });
+            questions += 1;
+        }
+    }
+    assert!((10..=22).contains(&questions), "{questions} in 15 s");
 }

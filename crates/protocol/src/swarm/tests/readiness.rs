@@ -699,8 +699,11 @@ fn a_node_that_was_vouched_for_in_a_false_slot_asks_again_when_its_clock_is_put_
 #[test]
 fn notes_of_strangers_headers_in_a_far_future_put_no_honest_node_in_doubt() {
     let headers = vec![header_by(PeerId(77), MY_SLOT - 50, 9, 0)];
-    let set_aside =
-        Some(crate::Aside { headers, dropped: (1..=4096).map(|it| (it, FAR)).collect() });
+    let set_aside = Some(crate::Aside {
+        headers,
+        dropped: (1..=4096).map(|it| (it, FAR)).collect(),
+        ..Default::default()
+    });
     let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT).settled();
     peer.handle(Input::Slot(MY_SLOT + 1));
     assert!(!is_unsure_of(&mut peer, PROPOSER));
@@ -1347,17 +1350,61 @@ fn a_node_does_not_forget_in_a_false_slot_what_it_was_reminded_of() {
     assert_eq!(after_reminder(asking_from_ahead(), &[FAR + 1, MY_SLOT]), already_signed());
 }
 
-#[test]
-#[should_panic(expected = "it is unsure of everybody")]
-fn known_issue_n_ready12_strangers_notes_and_a_false_jump_put_everybody_in_doubt() {
-    let headers = vec![header_by(PeerId(77), FAR, 9, 0)];
-    let set_aside =
-        Some(crate::Aside { headers, dropped: (1..=4096).map(|it| (it, FAR)).collect() });
+/// A peer with too many notes for a far slot, of which one is about `signer`. Its slot has been beyond that one.
+fn after_notes_and_a_false_jump(signer: PeerId) -> Scripted {
+    let (headers, dropped) = (vec![header_by(signer, FAR, 9, 0)], (1..=4096).map(|it| (it, FAR)));
+    let set_aside = Some(crate::Aside { dropped: dropped.collect(), ..headers.into() });
     let config = Config { set_aside, ..config(ME) };
     let mut peer = Scripted::with(config, named(4), FAR + 100).settled();
     peer.handle(Input::Slot(FAR + 101));
     peer.handle(Input::Slot(MY_SLOT));
+    peer
+}
+
+#[test]
+fn strangers_notes_and_a_false_jump_put_no_validator_in_doubt() {
+    let mut peer = after_notes_and_a_false_jump(PeerId(77));
     assert!(!is_unsure_of(&mut peer, PROPOSER), "it is unsure of everybody");
+}
+
+/// Whether such a peer is unsure of validator 4, which joins after that.
+fn is_unsure_of_newcomer(signer: PeerId) -> bool {
+    let mut peer = after_notes_and_a_false_jump(signer);
+    let roster = Roster::new(validators(0..5)).unwrap();
+    let next = named(4).next(MY_SLOT + 10, roster, [1; 32], Arc::new(Told));
+    peer.handle(Input::Epoch(Arc::new(next)));
+    peer.handle(Input::Slot(MY_SLOT + 10));
+    peer.connect(PeerId(4));
+    assert!(!is_unsure_of(&mut peer, PROPOSER));
+    is_unsure_of(&mut peer, PeerId(4))
+}
+
+#[test]
+fn a_stranger_whose_note_was_merged_is_in_doubt_once_it_is_a_validator() {
+    assert!(is_unsure_of_newcomer(PeerId(4)));
+}
+
+#[test]
+#[should_panic(expected = "it has signed nothing")]
+fn known_issue_n_ready12_strangers_notes_and_a_false_jump_put_a_later_validator_in_doubt() {
+    assert!(!is_unsure_of_newcomer(PeerId(77)), "it has signed nothing");
+}
+
+#[test]
+fn the_validators_that_are_cleared_of_a_merged_note_stay_so_after_a_restart() {
+    let name = |peer| u64::from_le_bytes(key(peer).public().0.as_chunks().0[0]);
+    let dropped = (1..=4096).chain([name(PeerId(2))]).map(|it| (it, FAR)).collect();
+    let set_aside = Some(crate::Aside { dropped, ..Default::default() });
+    let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), FAR + 100);
+    let seen = peer.during(ms(2000), |peer| {
+        let stand_in = peer.swarm().stand_in(header(1).commitment).unwrap();
+        peer.handle(Input::Supplied(stand_in.into(), set(0..32)));
+    });
+    let set_aside = pick!(seen.outputs, Output::SetAside(it) => it.clone()).pop().flatten();
+    assert_eq!(set_aside.as_ref().unwrap().dropped, [(0, FAR)].into());
+    let mut peer = Scripted::with(Config { set_aside, ..told() }, named(4), MY_SLOT).settled();
+    assert!(!is_unsure_of(&mut peer, PROPOSER));
+    assert!(is_unsure_of(&mut peer, PeerId(2)), "its own note is forgotten");
 }
 
 /// Peer 1 has the node's header on its disk, peer 2 agrees with whatever the node says, and peer 3 is down.
@@ -1440,4 +1487,87 @@ fn liars_take_no_turn_from_a_node_whose_clock_is_put_right_with_everybodys() {
         assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
         assert_eq!(remind(&mut node, 30, &peers), 0);
     }
+}
+
+/// The file and the process have each merged notes. Either may have had one about validator 2.
+#[test]
+fn a_list_that_is_read_late_clears_only_those_whom_neither_side_has_noted() {
+    let name = |peer| u64::from_le_bytes(key(peer).public().0.as_chunks().0[0]);
+    let cleared = |of_two| [(name(PROPOSER), 0)].into_iter().chain(of_two).collect();
+    for (noted_here, noted_there, is_unsure) in [
+        (77, Some(0), false),
+        (2, Some(0), true),
+        (77, Some(FAR), true),
+        (77, None, true),
+        (2, None, true),
+    ] {
+        let dropped = (1..=4096).chain([name(PeerId(noted_here))]).map(|it| (it, FAR)).collect();
+        let set_aside = Some(crate::Aside { dropped, ..Default::default() });
+        let mut peer =
+            Scripted::with(Config { set_aside, ..config(ME) }, named(4), FAR + 100).settled();
+        peer.handle(Input::Slot(FAR + 101));
+        peer.handle(Input::Slot(MY_SLOT));
+        let cleared = cleared(noted_there.map(|slot| (name(PeerId(2)), slot)));
+        let dropped = [(0, FAR + 5)].into();
+        peer.handle(Input::Aside(Some(crate::Aside { headers: Vec::new(), dropped, cleared })));
+        assert!(!is_unsure_of(&mut peer, PROPOSER));
+        assert_eq!(is_unsure_of(&mut peer, PeerId(2)), is_unsure, "{noted_here}, {noted_there:?}");
+    }
+}
+
+/// The disk has marked the file as out of date, and only a write takes the mark away.
+#[test]
+fn a_list_that_is_read_after_the_disk_was_given_another_is_written_again() {
+    let mut peer = Scripted::with(Config { set_aside: None, ..told() }, named(4), MY_SLOT);
+    let lists = |seen: Seen| pick!(seen.outputs, Output::SetAside(it) => it.clone());
+    let seen = peer.during(ms(2000), |peer| {
+        let stand_in = peer.swarm().stand_in(header(1).commitment).unwrap();
+        peer.handle(Input::Supplied(stand_in.into(), set(0..32)));
+    });
+    assert_eq!(lists(seen), [Some(Default::default())]);
+    let old = Some(vec![header_by(PROPOSER, MY_SLOT, 9, 0)].into());
+    let seen = peer.during(ms(5000), |peer| peer.handle(Input::Aside(old.clone())));
+    assert!(lists(seen) == [old], "the next process will take it for lost");
+}
+
+/// In every order of these steps, a file that is not marked has each header that the node can show.
+#[test]
+fn a_list_that_takes_the_mark_away_lacks_no_header() {
+    let old = header_by(PROPOSER, MY_SLOT, 9, 0);
+    let mut unmarked = 0;
+    for order in 0..4u32.pow(4) {
+        let mut peer = Scripted::with(Config { set_aside: None, ..told() }, named(4), MY_SLOT);
+        peer.connect(PeerId(2));
+        let (mut file, mut is_read, mut is_marked) = (Some(vec![old].into()), false, false);
+        let mut shown = vec![old];
+        for step in 0..4u8 {
+            let signed = header_by(PROPOSER, MY_SLOT + 1 + u64::from(step), 20, step);
+            let seen = peer.during(ms(300), |peer| match order >> (2 * step) & 3 {
+                0 if !std::mem::replace(&mut is_read, true) => {
+                    peer.handle(Input::Aside(file.clone()));
+                }
+                1 => {
+                    let stand_in = peer.swarm().stand_in(signed.commitment).unwrap();
+                    peer.handle(Input::Supplied(stand_in.into(), set(0..32)));
+                }
+                2 => {
+                    peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+                    peer.say(PeerId(2), Message::Headers(vec![signed]));
+                    shown.push(signed);
+                }
+                _ => {}
+            });
+            for list in pick!(seen.outputs, Output::SetAside(it) => it.clone()) {
+                is_marked = !is_read;
+                file = if is_read { list } else { file };
+            }
+            assert!(!(is_read && is_marked), "order {order}, step {step}: the mark stays");
+            if !is_marked {
+                let crate::Aside { headers, .. } = file.as_ref().unwrap();
+                assert!(shown.iter().all(|it| headers.contains(it)), "order {order}, step {step}");
+                unmarked += usize::from(shown.len() > 1);
+            }
+        }
+    }
+    assert!(unmarked > 0);
 }

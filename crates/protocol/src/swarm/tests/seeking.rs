@@ -7,6 +7,7 @@ use swell_codec::Root;
 
 use super::scripted::*;
 use crate::fixture::*;
+use crate::recovery::Wanted;
 use crate::wire::{Hop, Message};
 use crate::{Event, Header, IndexSet, Input, Output, PeerId};
 
@@ -194,6 +195,30 @@ fn a_part_of_a_block_that_has_stopped_growing_is_not_fetched_again_and_again() {
     assert_eq!([100, 200, 200, 200].map(&mut is_asked), [false, true, false, false]);
 }
 
+/// The other parts may be with strangers, whose neighbours do the same.
+#[test]
+fn a_part_of_a_block_that_all_seek_is_fetched_once_where_there_are_strangers() {
+    let asks = |size: u32, do_all_seek: bool| {
+        let (mut node, block) = (Scripted::ready(size, SLOT), Sample::new(OLD_SLOT, 640));
+        node.handle(Input::Fetch(block.id().root, node.now + 10 * LIMIT));
+        node.say(PROPOSER, Message::Headers(vec![block.header]));
+        for peer in Vec::from_iter(node.swarm().peers.links.live().filter(|_| do_all_seek)) {
+            node.say(peer, Message::Find(block.id().root));
+        }
+        [(); 3].map(|()| {
+            let mut is_asked = false;
+            assert!(!comes(&mut node, &block, &[(HOLDER, set(0..100))], |node, seen| {
+                node.say(HOLDER, Message::Keep(true));
+                is_asked |= !seen.told(|it| matches!(it, Message::Want { .. })).is_empty();
+            }));
+            is_asked
+        })
+    };
+    assert_eq!(asks(135, true), [true, false, false]);
+    assert_eq!(asks(135, false), [false; 3]);
+    assert_eq!(asks(31, true), [false; 3]);
+}
+
 #[test]
 fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
     ask_behind_made_up_roots(None);
@@ -253,6 +278,112 @@ fn ask_behind_made_up_roots(signed: Option<Header>) {
         node.watch(ms(100)).closed().contains(&stranger)
     });
     assert!(is_closed);
+}
+
+/// How long it is until the chains of nine in ten of the strangers have heard of a root, which a liar may have
+/// `signed`. The client has asked for so many made-up roots `before` it, and so many `after`.
+fn wait_for_strangers_chains(signed: Option<Header>, before: usize, after: usize) -> Duration {
+    let wanted = signed.map_or(root(0), |it| it.id().root);
+    wait_for_strangers_to_hear_of(wanted, |node| {
+        for root in (1..=before).map(root).chain([wanted]).chain((100..100 + after).map(root)) {
+            node.handle(Input::Fetch(root, node.now + 10 * LIMIT));
+            node.run(ms(1));
+        }
+        let liar = node.swarm().peers.links.live().next().unwrap();
+        signed.into_iter().for_each(|header| node.say(liar, Message::Headers(vec![header])));
+    })
+}
+
+/// The same for any root, with the requests that `ask` makes.
+fn wait_for_strangers_to_hear_of(wanted: Root, ask: impl FnOnce(&mut Scripted)) -> Duration {
+    let mut node = Scripted::new(135, SLOT);
+    node.answers_dials = true;
+    node.run(ms(8000));
+    let is_stranger = |&peer: &PeerId| node.swarm().peers.links.get(peer).is_none();
+    let mut unaware = BTreeSet::from_iter((1..135).map(PeerId).filter(is_stranger));
+    let (strangers, asked_at) = (unaware.len(), node.now);
+    assert!(strangers > 20, "{strangers}");
+    ask(&mut node);
+    let mut world = World::new(2);
+    while unaware.len() > strangers / 10 && node.now < asked_at + 10 * LIMIT {
+        let seen = node.watch(ms(250));
+        for peer in seen.told(|it| matches!(it, Message::Find(_))) {
+            let mut theirs = Wanted::default();
+            for root in pick!(seen.messages(peer), Message::Find(root) => *root) {
+                theirs.on_find(&mut world.cx, ME, root);
+            }
+            if theirs.take_due(node.now).contains(&(ME, wanted)) {
+                unaware.remove(&peer);
+            }
+        }
+        // Strangers do not need these links.
+        seen.dials().into_iter().for_each(|peer| node.say(peer, Message::Keep(false)));
+    }
+    node.now - asked_at
+}
+
+#[test]
+fn a_liar_that_signs_a_root_does_not_keep_it_from_strangers_chains() {
+    for before in [0, 4] {
+        let wait = wait_for_strangers_chains(Some(header(OLD_SLOT)), before, 0);
+        assert!(wait < 2 * LIMIT, "{wait:?} behind {before}");
+    }
+}
+
+#[test]
+fn made_up_roots_that_its_client_wants_too_do_not_keep_a_root_from_strangers_for_ever() {
+    for (before, after, most) in [(3, 0, 1), (0, 4, 1), (4, 0, 2), (0, 16, 6), (8, 8, 6)] {
+        let wait = wait_for_strangers_chains(None, before, after);
+        assert!(wait < most * LIMIT, "{wait:?} with {before} before it and {after} after");
+    }
+}
+
+/// The client waits for 40 roots that a liar has signed and never sent.
+fn ask_for_signed_decoys(node: &mut Scripted) {
+    let liar = node.swarm().peers.links.live().next().unwrap();
+    for nth in 0..40 {
+        let header = header_by(PROPOSER, SLOT - 10 - nth, 100_000 + nth, 1);
+        node.handle(Input::Fetch(header.id().root, node.now + 20 * LIMIT));
+        node.say(liar, Message::Headers(vec![header]));
+    }
+}
+
+/// For the first 13 s no stranger can be reached, so all these roots are forlorn by then.
+#[test]
+fn signed_decoys_do_not_take_an_unknown_roots_place_with_strangers() {
+    let wait = wait_for_strangers_to_hear_of(root(0), |node| {
+        ask_for_signed_decoys(node);
+        node.handle(Input::Fetch(root(0), node.now + 20 * LIMIT));
+        node.answers_dials = false;
+        for _ in 0..52 {
+            let dials = node.watch(ms(250)).dials();
+            dials.into_iter().for_each(|peer| node.handle(Input::Disconnected(peer)));
+        }
+        node.answers_dials = true;
+    });
+    assert!(wait < ms(13_000) + LIMIT, "{wait:?}");
+}
+
+/// A third says that it seeks the root too, and keeps dialling.
+#[test]
+fn a_new_link_is_asked_little_however_many_roots_are_forlorn() {
+    let mut node = Scripted::ready(135, SLOT);
+    ask_for_signed_decoys(&mut node);
+    (0..4200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + 10 * LIMIT)));
+    node.run(LIMIT + ms(500));
+    for liar in (90..135).map(PeerId) {
+        node.say(liar, Message::Find(root(0)));
+        let seen = node.during(ms(4), |node| redial(node, liar));
+        let finds = pick!(seen.messages(liar), Message::Find(root) => *root);
+        // A pass of housekeeping may add four.
+        assert!((16..=20 + 4).contains(&finds.len()), "{}", finds.len());
+    }
+}
+
+#[test]
+#[should_panic(expected = "strangers hear of it too late")]
+fn known_issue_n_fetch20_a_root_behind_many_made_up_ones_reaches_strangers_late() {
+    assert!(wait_for_strangers_chains(None, 0, 16) < LIMIT, "strangers hear of it too late");
 }
 
 /// How long after its request a block's only holder is asked. The client has waited for `lead` for so many roots
