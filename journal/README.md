@@ -61,7 +61,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 
 **Bugs**
 
-Each file says how the bug showed, its cause, the fix, its test and what the fix cost. What is still open is in the README's [known issues](../README.md#known-issues).
+Each file says how the bug showed, its cause, the fix, its test and what the fix cost. What is still open is in the README's [known issues](../README.md#known-issues). "(open)" marks a bug of which all or a part is still there.
 
 *Lost data*
 
@@ -72,23 +72,23 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [L5: a validator set that had been confirmed was gone after a restart](bug-L5-confirmed-validator-sets-are-lost.md)
 - [L6: a new key was never synced](bug-L6-the-key-is-never-synced.md)
 - [L7: a node signed for chunks that it had failed to sync at its start](bug-L7-signs-after-a-failed-sync.md)
-- [L8: a fast chain shortens custody](bug-L8-a-fast-chain-shortens-custody.md)
+- [L8: a fast chain shortens custody (open)](bug-L8-a-fast-chain-shortens-custody.md)
 - [L9: the CometBFT example finalised a payload that was about to expire](bug-L9-a-payload-about-to-expire.md)
 - [L10: the Simplex example could lose a finalised block](bug-L10-votes-before-the-save.md)
-- [L11: a wrong clock deletes custody](bug-L11-a-wrong-clock-deletes-custody.md)
+- [L11: a wrong clock deletes custody (open)](bug-L11-a-wrong-clock-deletes-custody.md)
 
 *Wrong answers*
 
-- [W1: a node certified by the stakes of an old set](bug-W1-certificate-by-an-old-set.md)
+- [W1: a node certified by the stakes of an old set (open)](bug-W1-certificate-by-an-old-set.md)
 - [W2, the guard's part: a guard that could not be read was taken for a lost one](bug-W2-an-unread-guard-is-overwritten.md)
-- [W2: a node signed two roots for a slot, after it lost its disk](bug-W2-signing-twice-after-a-lost-disk.md)
+- [W2: a node signed two roots for a slot, after it lost its disk (open)](bug-W2-signing-twice-after-a-lost-disk.md)
 - [W3: a fresh block was called expired, on a few peers' word](bug-W3-expired-on-a-few-peers-word.md)
 - [W4: a later twin hid a block from a node that was behind](bug-W4-a-later-twin-hides-a-block.md)
-- [W5: a node said missing before it had caught up](bug-W5-missing-before-catching-up.md)
+- [W5: a node said missing before it had caught up (open)](bug-W5-missing-before-catching-up.md)
 - [W6: after passing read errors, intact custody was never served again](bug-W6-unread-custody-is-never-served-again.md)
 - [W7: `swell get > FILE` exits with 0 and a truncated block](bug-W7-get-exits-0-with-a-truncated-block.md)
 - [W8: no certificate, although every peer held the block](bug-W8-no-certificate-from-late-peers.md)
-- [W9: with a full disk, a verdict went back to missing](bug-W9-verdicts-go-back-to-missing.md)
+- [W9: with a full disk, a verdict went back to missing (open)](bug-W9-verdicts-go-back-to-missing.md)
 - [W10: a stand-in hid a verdict, and kept a block from going live](bug-W10-a-stand-in-hides-a-verdict.md)
 
 *Crashes, hangs and security holes*
@@ -99,12 +99,12 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [C4: keys that keep to their rate limit fill the network thread with signature checks](bug-C4-signature-checks-fill-the-network-thread.md)
 - [C5: slow zstd, and short items, hold the cache's lock for seconds](bug-C5-slow-zstd-and-short-items-hold-the-cache.md)
 - [C6: one bad sector ended publishing, and one bad inode stopped the start](bug-C6-one-bad-sector-or-inode.md)
-- [C7: the room for supplied blocks did not return, and one key could use it up](bug-C7-room-for-supplied-blocks.md)
+- [C7: the room for supplied blocks did not return, and one key could use it up (open)](bug-C7-room-for-supplied-blocks.md)
 - [C8: one header without data kept every chain from being asked for an old block](bug-C8-a-header-stops-supplies.md)
-- [C9: answers to Sync, and old evidence, clogged links](bug-C9-answers-that-clog-links.md)
+- [C9: answers to Sync, and old evidence, clogged links (open)](bug-C9-answers-that-clog-links.md)
 - [C10: a link keeps the rights that it had at its handshake](bug-C10-links-outlive-the-roster.md)
 - [C11: padded datagrams and withheld acknowledgements pin memory](bug-C11-peers-pin-memory.md)
-- [C12: clients without the token starve the API](bug-C12-strangers-starve-the-api.md)
+- [C12: clients without the token starve the API (open)](bug-C12-strangers-starve-the-api.md)
 - [C13: a key or token that is given as a config or a roster is printed](bug-C13-a-secret-given-as-a-config-is-printed.md)
 - [C14: a stalled reader of the log freezes the node](bug-C14-a-stalled-log-freezes-the-node.md)
 - [C15: forged second packets, keys of small order, and port 0](bug-C15-forged-packets-weak-keys-and-port-0.md)
@@ -114,58 +114,58 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 *Blocks that stayed missing*
 
 - [M1: with over 64 links, everybody forgets a block's only holder](bug-M1-the-only-holder-is-forgotten.md)
-- [M2: a root that one node has is not found](bug-M2-a-root-at-one-node-is-not-found.md)
-- [M3: a low estimate of a link sticks](bug-M3-a-low-estimate-sticks.md)
+- [M2: a root that one node has is not found (open)](bug-M2-a-root-at-one-node-is-not-found.md)
+- [M3: a low estimate of a link sticks (open)](bug-M3-a-low-estimate-sticks.md)
 - [M4: a restarted proposer withholds its block](bug-M4-a-restarted-proposer-holds-its-block.md)
 - [M4: SIGTERM drops the block of a proposer with two thirds of the stake](bug-M4-sigterm-drops-a-large-proposers-block.md)
-- [M5: a decoy holds up a certified block](bug-M5-a-decoy-holds-up-a-block.md)
+- [M5: a decoy holds up a certified block (open)](bug-M5-a-decoy-holds-up-a-block.md)
 - [M6: liars take turns at claiming a block](bug-M6-liars-take-turns-at-a-claim.md)
-- [M7: requests for single chunks starve old blocks](bug-M7-single-chunks-starve-old-blocks.md)
-- [M8: one dripping upstream starves a follower](bug-M8-a-dripping-upstream-starves-a-follower.md)
+- [M7: requests for single chunks starve old blocks (open)](bug-M7-single-chunks-starve-old-blocks.md)
+- [M8: one dripping upstream starves a follower (open)](bug-M8-a-dripping-upstream-starves-a-follower.md)
 - [M9: earlier rounds never return to custody, and a full disk fetches in vain](bug-M9-custody-is-not-restored-or-is-fetched-in-vain.md)
 
 *The deadline and the cap*
 
-- [T1: the allowance is spent before the block is out](bug-T1-the-allowance-is-spent-too-soon.md)
-- [T2: confirmed items must travel again, on a spent cap](bug-T2-confirmed-items-travel-again.md)
+- [T1: the allowance is spent before the block is out (open)](bug-T1-the-allowance-is-spent-too-soon.md)
+- [T2: confirmed items must travel again, on a spent cap (open)](bug-T2-confirmed-items-travel-again.md)
 - [T3: an empty cache waits out a ration, and a refused recipe throttles its block](bug-T3-rations-and-refused-recipes.md)
-- [T4: the proposer's cap is passed](bug-T4-the-cap-is-passed.md)
-- [T5: the cap ended after 6 s, and was wider under 2 MB](bug-T5-the-cap-ended-after-6-s.md)
-- [T6: colluders pass the promised 2.8 s](bug-T6-liars-slow-the-proposer.md)
-- [T7: honest networks pass 2 s](bug-T7-honest-networks-pass-2-s.md)
-- [T8: liars that share a lane spend the allowance](bug-T8-liars-that-share-a-lane.md)
+- [T4: the proposer's cap is passed (open)](bug-T4-the-cap-is-passed.md)
+- [T5: the cap ended after 6 s, and was wider under 2 MB (open)](bug-T5-the-cap-ended-after-6-s.md)
+- [T6: colluders pass the promised 2.8 s (open)](bug-T6-liars-slow-the-proposer.md)
+- [T7: honest networks pass 2 s (open)](bug-T7-honest-networks-pass-2-s.md)
+- [T8: liars that share a lane spend the allowance (open)](bug-T8-liars-that-share-a-lane.md)
 
 *Tests that misled*
 
 - [X1: tests asserted that a recipe wins a race](bug-X1-tests-that-race-a-recipe.md)
-- [X2: three simulated tests depended on their seed](bug-X2-tests-that-depend-on-their-seed.md)
+- [X2: three simulated tests depended on their seed (open)](bug-X2-tests-that-depend-on-their-seed.md)
 - [X3: nothing ran most of the scenarios](bug-X3-scenarios-that-nothing-ran.md)
-- [X4: a new proposer behind TCP's queue signs late](bug-X4-a-new-proposer-behind-tcp.md)
+- [X4: a new proposer behind TCP's queue signs late (open)](bug-X4-a-new-proposer-behind-tcp.md)
 - [X4: the checker blamed honest nodes, and the guard's syncs were free](bug-X4-errors-of-the-checker.md)
-- [X5: the search fails some seeds, and cannot see some bugs](bug-X5-what-the-search-misses.md)
+- [X5: the search fails some seeds, and cannot see some bugs (open)](bug-X5-what-the-search-misses.md)
 
 *Where the documents promised less than the brief*
 
-- [R4: a lying third takes a block past 2 s](bug-R4-a-lying-third.md)
-- [R5: a sample that is half liars](bug-R5-a-sample-of-liars.md)
-- [R6: a fetch by name takes over 2 s](bug-R6-a-fetch-by-name.md)
-- [R7: blocks that overlap](bug-R7-blocks-that-overlap.md)
-- [R8: a proposer that has just started](bug-R8-a-proposer-that-has-just-started.md)
-- [R9: bulk TCP, NAT and a starved CPU](bug-R9-tcp-nat-and-a-starved-cpu.md)
-- [R12: floods and busy uplinks](bug-R12-floods-and-busy-uplinks.md)
+- [R4: a lying third takes a block past 2 s (open)](bug-R4-a-lying-third.md)
+- [R5: a sample that is half liars (open)](bug-R5-a-sample-of-liars.md)
+- [R6: a fetch by name takes over 2 s (open)](bug-R6-a-fetch-by-name.md)
+- [R7: blocks that overlap (open)](bug-R7-blocks-that-overlap.md)
+- [R8: a proposer that has just started (open)](bug-R8-a-proposer-that-has-just-started.md)
+- [R9: bulk TCP, NAT and a starved CPU (open)](bug-R9-tcp-nat-and-a-starved-cpu.md)
+- [R12: floods and busy uplinks (open)](bug-R12-floods-and-busy-uplinks.md)
 
 *Found while mending those*
 
 - [N-audit0: two trials of the conformance suite were out of date](bug-N-audit0-two-conformance-trials-were-out-of-date.md)
 - [N-audit1: the event `missing` for a block that was on an unread disk](bug-N-audit1-a-missing-event-while-the-disk-is-unread.md)
 - [N-audit2: tiny supplied blocks kept whole segments](bug-N-audit2-supplied-blocks-pin-segments.md)
-- [N-audit3: the disk held more than the promised 117 slots](bug-N-audit3-the-disk-passed-117-slots.md)
-- [N-audit4: a node that alone had another's block passed the cap](bug-N-audit4-a-lone-entry-passed-the-cap.md)
+- [N-audit3: the disk held more than the promised 117 slots (open)](bug-N-audit3-the-disk-passed-117-slots.md)
+- [N-audit4: a node that alone had another's block passed the cap (open)](bug-N-audit4-a-lone-entry-passed-the-cap.md)
 - [N-audit5: a failed read of `aside` was taken for its loss](bug-N-audit5-an-unread-aside-was-never-read-again.md)
 - [N-audit6: the event `missing` for a block whose chunks were unread](bug-N-audit6-a-missing-event-for-unread-chunks.md)
 - [N-audit7: a block that was saved in 16 parts never took its proposer's header](bug-N-audit7-no-room-for-the-proposers-header.md)
-- [N-audit9: slow links among eight starve a lane](bug-N-audit9-slow-links-starve-a-lane.md)
-- [N-audit11: questions about unfinished blocks used up a link](bug-N-audit11-questions-use-up-a-link.md)
+- [N-audit9: slow links among eight starve a lane (open)](bug-N-audit9-slow-links-starve-a-lane.md)
+- [N-audit11: questions about unfinished blocks used up a link (open)](bug-N-audit11-questions-use-up-a-link.md)
 - [N-audit12: a block that was supplied just after a late fetch was left out of `/custody`](bug-N-audit12-a-supplied-block-is-not-listed.md)
 - [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
 - [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
@@ -175,20 +175,20 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-bounds6: two messages walk all the records](bug-N-bounds6-loops-over-all-records.md)
 - [N-bounds7: in a flood of messages, a node that catches up makes live blocks late](bug-N-bounds7-a-flood-holds-up-a-node-that-catches-up.md)
 - [N-bounds8: with few descriptors, a slow flood of half-written requests keeps the chain from connecting](bug-N-bounds8-a-small-lobby-stays-behind.md)
-- [N-bounds9: three tables have grown](bug-N-bounds9-three-tables-have-grown.md)
+- [N-bounds9: three tables have grown (open)](bug-N-bounds9-three-tables-have-grown.md)
 - [N-cap1: four ways round the proposer's cap](bug-N-cap1-ways-round-the-cap.md)
 - [N-cap2: referrals could spend a capped proposer's overhead](bug-N-cap2-referrals-spend-the-overhead.md)
 - [N-conf1: a connection that showed the token only to a probe stayed a stranger](bug-N-conf1-the-token-on-a-probe-did-not-count.md)
 - [N-conf2: checks 2a and 2i of the conformance suite timed its own client](bug-N-conf2-the-suite-timed-its-own-client.md)
-- [N-conf3: followers of a proposer that repeats a block wait for many slots](bug-N-conf3-followers-of-a-repeated-block.md)
-- [N-conf4: a root that is repeated in short slots has several allowances at once](bug-N-conf4-overlapping-allowances.md)
+- [N-conf3: followers of a proposer that repeats a block wait for many slots (open)](bug-N-conf3-followers-of-a-repeated-block.md)
+- [N-conf4: a root that is repeated in short slots has several allowances at once (open)](bug-N-conf4-overlapping-allowances.md)
 - [N-custody1: one failed save left a node unready for 29 s](bug-N-custody1-one-failed-save-leaves-a-node-unready.md)
-- [N-custody2: beyond its room, a replay's small blocks waited as long as the largest](bug-N-custody2-a-long-replay-waits-too-long.md)
+- [N-custody2: beyond its room, a replay's small blocks waited as long as the largest (open)](bug-N-custody2-a-long-replay-waits-too-long.md)
 - [N-custody3: a jump of the slot dropped an available block that waited for a slow disk](bug-N-custody3-a-jump-drops-a-block-that-waits-for-the-disk.md)
 - [N-custody4: a block with two slots was answered while its verdict was withheld](bug-N-custody4-a-twin-gives-a-withheld-verdict.md)
 - [N-custody5: after a jump of the slot, no file was deleted for a retention's time](bug-N-custody5-a-jump-keeps-all-later-files.md)
 - [N-custody6: a follower raised `missing` as soon as an upstream went](bug-N-custody6-a-follower-says-missing-at-once.md)
-- [N-custody7: blocks that were supplied in a false future kept their room](bug-N-custody7-a-false-future-keeps-the-room.md)
+- [N-custody7: blocks that were supplied in a false future kept their room (open)](bug-N-custody7-a-false-future-keeps-the-room.md)
 - [N-custody8: a deletion that waited for the disk took what a later jump had passed](bug-N-custody8-a-waiting-deletion-outruns-a-jump.md)
 - [N-custody9: a supplied block's wait for the disk was taken from its lease](bug-N-custody9-a-wait-for-the-disk-ages-a-supply.md)
 - [N-custody10: a set that was given after a false jump deleted those that a restart needs](bug-N-custody10-a-jump-loses-validator-sets.md)
@@ -204,40 +204,42 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody30: a restart did not undo a jump if only the false slot's block could be read](bug-N-custody30-a-false-block-beside-unread-ones.md)
 - [N-custody31: nine false jumps were final](bug-N-custody31-many-jumps.md)
 - [N-custody32: a jump was final if the only signed blocks were of false slots](bug-N-custody32-only-false-blocks.md)
-- [N-custody33: a node that kept restarting deleted no validator set](bug-N-custody33-restarts-keep-every-set.md)
-- [N-custody34: a start in a slot whose set was deleted goes by an earlier set](bug-N-custody34-a-start-before-its-sets.md)
+- [N-custody33: a node that kept restarting deleted no validator set (open)](bug-N-custody33-restarts-keep-every-set.md)
+- [N-custody34: a start in a slot whose set was deleted goes by an earlier set (open)](bug-N-custody34-a-start-before-its-sets.md)
 - [N-custody35: a node that restarted after a long gap was not ready until it was told the slot](bug-N-custody35-not-ready-after-a-gap.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
 - [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
 - [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)
 - [N-edge4: `ahead` sends nothing after a `publish` was cancelled](bug-N-edge4-ahead-sends-nothing-after-a-cancelled-publish.md)
-- [N-edge5: a flood from many hosts shuts out diallers whose address is not in the roster](bug-N-edge5-a-flood-shuts-out-unlisted-diallers.md)
+- [N-edge5: a flood from many hosts shuts out diallers whose address is not in the roster (open)](bug-N-edge5-a-flood-shuts-out-unlisted-diallers.md)
 - [N-edge6: a change of address ends a busy link](bug-N-edge6-a-change-of-address-ends-a-busy-link.md)
 - [N-edge7: a slot that a late epoch gives to another key keeps the first key's blobs](bug-N-edge7-a-late-epoch-leaves-another-keys-blobs.md)
 - [N-fetch1: a new link renews an asker's quota](bug-N-fetch1-a-new-link-renews-the-quota.md)
-- [N-fetch2: a low estimate of the downlink slows catching up](bug-N-fetch2-a-low-downlink-estimate-slows-catching-up.md)
+- [N-fetch2: a low estimate of the downlink slows catching up (open)](bug-N-fetch2-a-low-downlink-estimate-slows-catching-up.md)
 - [N-fetch3: leeches throttle a block's last holder](bug-N-fetch3-leeches-throttle-a-holder.md)
 - [N-fetch4: a rescue crawls over long round trips](bug-N-fetch4-a-rescue-over-long-round-trips.md)
 - [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
-- [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
+- [N-fetch6: 64 false claims keep out the holders of parts (open)](bug-N-fetch6-false-claims-fill-a-lookup.md)
 - [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
-- [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
-- [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
-- [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
-- [N-fetch23: scattered parts stay apart if everybody asks](bug-N-fetch23-scattered-parts-stay-apart.md)
+- [N-fetch20: strangers never hear of a root (open)](bug-N-fetch20-strangers-never-hear-of-a-root.md)
+- [N-fetch21: a liar's block that ends just in time delays the next (open)](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
+- [N-fetch22: very slow downlinks take up to 1.9 floors (open)](bug-N-fetch22-very-slow-downlinks.md)
+- [N-fetch23: scattered parts stay apart if everybody asks (open)](bug-N-fetch23-scattered-parts-stay-apart.md)
+- [N-fetch24: a block waits behind blocks that lack a chunk (open)](bug-N-fetch24-behind-hopeless-blocks.md)
 - [N-jumps1: a chunk that had just been read was called missing](bug-N-jumps1-a-chunk-loses-its-header.md)
-- [N-jumps2: a clock that stays ahead deleted the sets of the true slots](bug-N-jumps2-a-false-clock-deletes-sets.md)
+- [N-jumps2: a clock that stays ahead deleted the sets of the true slots (open)](bug-N-jumps2-a-false-clock-deletes-sets.md)
 - [N-jumps10: a node that began in a false slot dropped the proposers that it was told](bug-N-jumps10-a-name-before-the-right-slot.md)
-- [N-jumps11: a start that could not list its directory took no set for deleted](bug-N-jumps11-an-unlisted-directory-leaves-no-gap.md)
-- [N-jumps12: a record that could not be written shortened the time to undo the next jump](bug-N-jumps12-a-record-of-an-undone-jump.md)
+- [N-jumps11: a start that could not list its directory took no set for deleted (open)](bug-N-jumps11-an-unlisted-directory-leaves-no-gap.md)
+- [N-jumps12: a record that could not be written shortened the time to undo the next jump (open)](bug-N-jumps12-a-record-of-an-undone-jump.md)
+- [N-jumps13: a new node that is given a false slot deletes the sets of the true ones (open)](bug-N-jumps13-a-new-directory-in-a-false-slot.md)
 - [N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
 - [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
 - [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
 - [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)
-- [N-list1: a peer's late word kept expired blocks listed](bug-N-list1-a-late-word-keeps-a-block-listed.md)
+- [N-list1: a peer's late word kept expired blocks listed (open)](bug-N-list1-a-late-word-keeps-a-block-listed.md)
 - [N-lot1: the lot among entries made an honest block late](bug-N-lot1-the-lot-made-an-honest-block-late.md)
 - [N-rates1: checking a disputed rate passed the budget for padding](bug-N-rates1-a-check-passes-the-budget-for-padding.md)
-- [N-ready1: a rich node of a large network was not cleared to sign](bug-N-ready1-a-rich-node-was-not-cleared-to-sign.md)
+- [N-ready1: a rich node of a large network was not cleared to sign (open)](bug-N-ready1-a-rich-node-was-not-cleared-to-sign.md)
 - [N-ready2: a certificate's signer could forget the header, and then vouch](bug-N-ready2-a-signer-forgot-the-header.md)
 - [N-ready3: a false jump emptied the headers that were set aside](bug-N-ready3-a-jump-empties-the-headers-set-aside.md)
 - [N-ready4: a header that was set aside in a false slot never reached the disk](bug-N-ready4-a-header-in-a-false-slot.md)
@@ -248,15 +250,15 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ready9: a node stayed vouched for by peers that had shared its false slot](bug-N-ready9-vouched-for-in-a-false-slot.md)
 - [N-ready10: strangers' headers could make a peer unsure of everybody](bug-N-ready10-strangers-put-everybody-in-doubt.md)
 - [N-ready11: a node whose clock was ahead could drop its own header unchecked](bug-N-ready11-an-own-header-that-seemed-old.md)
-- [N-ready12: strangers' headers and a false jump can make a peer unsure of everybody](bug-N-ready12-strangers-notes-and-a-false-jump.md)
+- [N-ready12: strangers' headers and a false jump can make a peer unsure of everybody (open)](bug-N-ready12-strangers-notes-and-a-false-jump.md)
 - [N-ready30: a file `aside` that was read late could be taken for lost at the next start](bug-N-ready30-a-mark-that-stays.md)
-- [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
+- [N-red1: a restarted proposer served its block as a scavenger (open)](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
 - [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
-- [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
-- [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
+- [N-seed1: a restarted proposer loses its turn while over a third of the stake is down (open)](bug-N-seed1-a-new-proposer-with-a-third-away.md)
+- [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink (open)](bug-N-seed2-a-followers-upstream-beside-tcp.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
-- [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
+- [N-seek2: roots that nobody has took every question (open)](bug-N-seek2-hopeless-roots-take-every-question.md)
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
 - [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)
 - [N-standins3: a node whose disk was full served no block that its chain supplied](bug-N-standins3-a-full-disk-stops-supplies.md)
@@ -280,19 +282,19 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store33: a header was called missing while its slot's validator set was unread](bug-N-store33-a-header-of-an-unread-set.md)
 - [N-store34: chunks that were never synced counted as held, if a failed read overtook one that had worked](bug-N-store34-a-loss-overtakes-a-read.md)
 - [N-store35: a skipped validator set left no trace if its file could not be synced](bug-N-store35-a-skipped-set-leaves-no-trace.md)
-- [N-store40: no block grew old across restarts while one file of custody was unread](bug-N-store40-nothing-grows-old-beside-an-unread-file.md)
+- [N-store40: no block grew old across restarts while one file of custody was unread (open)](bug-N-store40-nothing-grows-old-beside-an-unread-file.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
 - [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)
-- [N-tcp1: where bulk TCP fills every uplink, blocks miss even the 12 s](bug-N-tcp1-every-uplink-beside-bulk-tcp.md)
-- [N-tests1: an equivocation made the next honest block late](bug-N-tests1-an-equivocation-makes-the-next-block-late.md)
-- [N-thin1: a thin path among few validators makes blocks late](bug-N-thin1-a-thin-path-among-few.md)
+- [N-tcp1: where bulk TCP fills every uplink, blocks miss even the 12 s (open)](bug-N-tcp1-every-uplink-beside-bulk-tcp.md)
+- [N-tests1: an equivocation makes the next honest block late (open)](bug-N-tests1-an-equivocation-makes-the-next-block-late.md)
+- [N-thin1: a thin path among few validators makes blocks late (open)](bug-N-thin1-a-thin-path-among-few.md)
 - [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
 - [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
-- [N-time3: laggards and a recipe spend the allowance](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)
-- [N-trace1: a turn just after a restart waits for the absent stake](bug-N-trace1-a-turn-just-after-a-restart.md)
+- [N-time3: laggards and a recipe spend the allowance (open)](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)
+- [N-trace1: a turn just after a restart waits for the absent stake (open)](bug-N-trace1-a-turn-just-after-a-restart.md)
 - [N-trace2: a proposer wasted its last seeds](bug-N-trace2-the-last-seeds-were-wasted.md)
 - [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
-- [N-trace4: the holders' queues pass for the asker's downlink](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
-- [N-trace5: slow honest askers take the proposer past its cap](bug-N-trace5-slow-askers-pass-the-cap.md)
+- [N-trace4: the holders' queues pass for the asker's downlink (open)](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
+- [N-trace5: slow honest askers take the proposer past its cap (open)](bug-N-trace5-slow-askers-pass-the-cap.md)
