@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each bug's file gives its own cost. This is their sum on live blocks: 702784d beside 9b3f535, simulated, on paired seeds of three blocks: 12 for the first two rows, and 6 for the others.
+Each bug's file gives its own cost. This is their sum on live blocks: 702784d beside a29e74e, simulated, on paired seeds of three blocks: 12 for the first two rows, and 6 for the others.
 
     scripts/paired.py old=… new=… -n 12 -s scenarios/{scaled,scaled-storm,brief-storm,attack-third-100}.toml
 
