@@ -22,6 +22,7 @@ a proposer's questions for receipts about 64, evidence 8, and a follower's Find 
 With real processes and 3,000 headers, five starts were linked within 2 s with each build. Before, three of them withheld the slot, and each declined 400 to 900 packets. Now none did either.
 
 **What is left.** A node whose first link takes about 2 s or more still withholds a slot that it is told 5 s after its start, with no headers anywhere. That is the rule against signing twice, and the guarantees now say it exactly. It is among the known issues as X5's lost turn.
+`known_issue_n_audit11_…` shows it, with two of four down: the turn is kept with a link after 1 s, and lost with one after 2 s.
 So the case as it first showed still fails at times. With 54,200 headers, a start that was linked after 3.6 s withheld the slot, and three that were linked after 1.2 s did not. All published in their next turn.
 It was also seen twice with a link after 1.2 s, where the peer had itself just started. Nothing was declined. The likely cause, not confirmed, is that peer's cap on overhead, which its questions and dials share with its answers.
 

@@ -846,6 +846,33 @@ async fn known_issue_n_jumps20_a_node_by_the_clock_that_keeps_restarting_deletes
     assert!(sets < 380, "sets pile up: {sets}");
 }
 
+/// What a mend of N-jumps20 must not cost. The last sets are so large that only 25 would be spared.
+#[tokio::test]
+async fn a_short_run_with_a_false_clock_deletes_no_set_of_the_retained_slots() {
+    let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
+    let genesis = swell_node::unix_ms();
+    let large = with_new_keys(&cluster, 1, 999);
+    let set = |first_slot| match first_slot {
+        ..=250 => Cluster::set(first_slot, &cluster.validators),
+        _ => ValidatorSet { first_slot, ..large.clone() },
+    };
+    for run in 0..4 {
+        let node = by_clock(cluster.builder(0), genesis, &clock);
+        let_slots_pass(&node, &clock, 70).await;
+        for first_slot in run * 70 + 1..=run * 70 + 70 {
+            node.set_validators(set(first_slot)).await.unwrap();
+        }
+        node.shutdown().await;
+    }
+    clock.set_skew_ms(1_000_000 * LONG_SLOT_MS as i64);
+    let node = by_clock(cluster.builder(0), genesis, &clock);
+    let_slots_pass(&node, &clock, 1).await;
+    node.set_validators(set(281)).await.unwrap();
+    node.shutdown().await;
+    let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    assert_eq!((182..=281).filter(has).count(), 100);
+}
+
 #[tokio::test]
 async fn a_jump_keeps_no_file_of_the_slots_that_follow_it() {
     let cluster = Cluster::new(1);

@@ -204,6 +204,28 @@ fn with_too_few_answers_it_withholds_only_what_it_could_have_signed_before_it_st
     assert_eq!(turns, [CATCHING_UP, CATCHING_UP, Ok(()), CATCHING_UP, Ok(()), Ok(())]);
 }
 
+/// Two of four are down. The node is told one slot as it starts, and its own turn 5 s later.
+#[test]
+#[should_panic(expected = "the turn is lost")]
+fn known_issue_n_audit11_a_slow_first_link_costs_a_turn_that_is_told_5_s_after_the_start() {
+    let turn = MY_SLOT + 2;
+    let linked_after = |seconds: u32| {
+        let mut node = started(Scripted::with(told(), named(4), 0), 0..0);
+        node.handle(Input::Slot(MY_SLOT));
+        node.run(ms(1000) * seconds);
+        node.connect(PeerId(1));
+        answer(&mut node, 5 - seconds, |_| Some(MY_SLOT));
+        let _ = take_turn(&mut node, turn);
+        // That is longer than `publish` waits.
+        answer(&mut node, 10, |_| Some(turn));
+        let outcome = may_sign(&node, turn);
+        assert_eq!(take_turn(&mut node, turn + 2), Ok(()));
+        outcome
+    };
+    assert_eq!(linked_after(1), Ok(()));
+    assert_eq!(linked_after(2), Ok(()), "the turn is lost");
+}
+
 #[test]
 fn a_chain_that_tells_old_slots_again_does_not_lead_it_past_that() {
     let mut node = started(Scripted::with(told(), named(4), 0), 1..2);
@@ -1224,6 +1246,31 @@ fn the_receipts_of_those_who_have_a_later_set_for_the_slot_make_no_certificate()
             assert_eq!(made[0].signed_stake(&later), 11);
         }
     }
+}
+
+/// The same stakes, but the chain's set begins in the same slot as the node's last. Both signers say so.
+#[test]
+#[should_panic(expected = "the chain's set refuses the certificate")]
+fn known_issue_w1_a_word_of_a_set_that_replaces_the_last_does_not_count() {
+    let with_stakes = |stakes: [u64; 5]| {
+        let mut list = validators(0..5);
+        list.iter_mut().zip(stakes).for_each(|(validator, stake)| validator.stake = stake);
+        Scripted::with(config(ME), epoch(list), MY_SLOT)
+    };
+    let (mut node, informed) =
+        (with_stakes([9, 4, 4, 2, 1]).settled(), with_stakes([1, 1, 1, 9, 9]));
+    let (chains, word) = (informed.epoch.clone(), word_of(informed));
+    (3..5).for_each(|peer| node.disconnect(PeerId(peer)));
+    (1..3).for_each(|peer| node.say(PeerId(peer), word.clone()));
+    node.run(ms(300));
+    assert_eq!(node.status().peer_rosters.differing, 2);
+    assert!(!node.swarm().is_outvoted());
+    let block = Sample::new(MY_SLOT, 32);
+    node.during(ms(300), |node| node.publish(&block));
+    let made = certificates_in(node.during(ms(4700), |node| bring(node, 1, &block, 1..3)));
+    assert!(made.iter().all(|it| it.verify(&told().chain, &node.epoch).is_ok()));
+    let is_true = made.iter().all(|it| it.verify(&told().chain, &chains).is_ok());
+    assert!(is_true, "the chain's set refuses the certificate");
 }
 
 /// A proposer of nine, with links to peers 1 to 4 only, and its word and that of a node with a later set.
