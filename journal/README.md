@@ -257,6 +257,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down (open)](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink (open)](bug-N-seed2-a-followers-upstream-beside-tcp.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
+- [N-seed4: a small block of tiny items passes its cap if nodes restart while they go ahead (open)](bug-N-seed4-tiny-items-ahead-and-restarts.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question (open)](bug-N-seek2-hopeless-roots-take-every-question.md)
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
