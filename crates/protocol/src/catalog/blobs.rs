@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Catalog, Refusal, first_in};
+use super::{Catalog, Checked, Refusal, first_in};
 use crate::blob::MAX_ITEM_BLOBS;
 use crate::membership::Membership;
 use crate::signal::Alias;
@@ -91,12 +91,15 @@ impl Catalog {
         }
     }
 
-    pub fn verify_blob(&self, header: &BlobHeader) -> Result<(), Refusal> {
-        self.checks.run(|| header.is_signed(&self.chain))?.then_some(()).ok_or(Refusal::Forged)
+    pub fn verify_blob(
+        &self,
+        header: &Arc<BlobHeader>,
+    ) -> Result<Checked<Arc<BlobHeader>>, Refusal> {
+        self.checks.run(|| Checked::blob(header, &self.chain))?.ok_or(Refusal::Forged)
     }
 
-    /// Adds a blob that has been checked.
-    pub fn add_blob(&mut self, now: Time, header: Arc<BlobHeader>) -> Alias {
+    pub fn add_blob(&mut self, now: Time, header: &Checked<Arc<BlobHeader>>) -> Alias {
+        let header = Arc::clone(header);
         self.checks.on_useful();
         let alias = self.take_alias(header.id());
         let earlier = self.blobs.insert(header.id(), BlobRecord { header, alias, seen_at: now });

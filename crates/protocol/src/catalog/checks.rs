@@ -114,7 +114,7 @@ impl Checks {
     }
 
     /// Runs one check of a signature, unless it must be put off.
-    pub(super) fn run(&self, check: impl FnOnce() -> bool) -> Result<bool, Refusal> {
+    pub(super) fn run<T>(&self, check: impl FnOnce() -> T) -> Result<T, Refusal> {
         match &self.case {
             Some(case) if !case.may_check => {
                 case.is_put_off.set(true);

@@ -10,6 +10,7 @@
 
 mod announcements;
 mod blobs;
+mod checked;
 mod checks;
 mod condemned;
 mod evidence;
@@ -28,6 +29,7 @@ use tracing::debug;
 
 pub(crate) use self::announcements::{Announcements, Meaning};
 pub(crate) use self::blobs::BlobRecord;
+pub(crate) use self::checked::Checked;
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::retention::{Deletion, Lease, Retention};
 pub(crate) use self::room::NO_ALIAS;
@@ -276,7 +278,8 @@ impl Catalog {
     }
 
     /// Checks a peer's header, and returns this node's alias for its block. `is_requested` says that
-    /// a client waits for its root. The signature is checked last, since that costs the most.
+    /// a client waits for its root. The signature is checked last, since that costs the most. A known
+    /// block's alias says nothing of this header's signature.
     pub fn admit(
         &mut self,
         cx: &mut Cx,
@@ -305,7 +308,7 @@ impl Catalog {
             }
             // The same bytes under another signature matter only if they make it its slot's block.
             if known.is_scheduled || !(is_scheduled || known.is_stand_in) {
-                return self.verify_again(&header).map(|()| known.alias);
+                return self.fault_of(&header).map_or(Ok(known.alias), Err);
             }
         }
         self.check_timely(&header, is_scheduled, is_requested, members)?;
@@ -315,8 +318,7 @@ impl Catalog {
         {
             return Err(Refusal::Unwanted(Dropped::ExtraRoot));
         }
-        self.verify(&header)?;
-        let alias = self.insert(cx, header, is_scheduled, peers);
+        let alias = self.insert(cx, self.verify(&header)?, is_scheduled, peers);
         self.for_clients.extend(is_for_client.then(|| header.id()));
         self.records.entry(header.id()).and_modify(|record| {
             record.is_for_client = is_for_client;
@@ -326,16 +328,15 @@ impl Catalog {
         Ok(alias)
     }
 
-    fn verify(&self, header: &Header) -> Result<(), Refusal> {
-        let is_signed = self.checks.run(|| header.is_signed_by(&self.chain, &header.proposer))?;
-        judge(is_signed, || self.is_stand_in(header))
+    fn verify(&self, header: &Header) -> Result<Checked<Header>, Refusal> {
+        let checked = self.checks.run(|| Checked::header(*header, &self.chain))?;
+        checked.ok_or_else(|| unsigned(self.is_stand_in(header)))
     }
 
-    /// The same for a header that will not be kept, since its block is known.
-    fn verify_again(&self, header: &Header) -> Result<(), Refusal> {
-        let is_signed =
-            !self.checks.may_check_again() || header.is_signed_by(&self.chain, &header.proposer);
-        judge(is_signed, || header.is_stand_in(&self.chain))
+    /// Why to refuse a header of a block that is known under another, if there is time to find out.
+    fn fault_of(&self, header: &Header) -> Option<Refusal> {
+        (self.checks.may_check_again() && !header.is_signed_by(&self.chain, &header.proposer))
+            .then(|| unsigned(header.is_stand_in(&self.chain)))
     }
 
     /// Whether a peer's header is a stand-in, as far as that peer may have it checked.
@@ -382,7 +383,7 @@ impl Catalog {
     }
 
     /// Adds a header that this node has just signed.
-    pub fn add_own(&mut self, cx: &mut Cx, header: Header, peers: &Peers) {
+    pub fn add_own(&mut self, cx: &mut Cx, header: Checked<Header>, peers: &Peers) {
         self.own.insert(header.slot, header.id().root);
         self.give_alias(header.id());
         if self.get(header.id()).is_none_or(|known| !known.is_scheduled) {
@@ -394,7 +395,7 @@ impl Catalog {
     /// Adds a header from the disk, unless its signature fails: peers would ban us for passing it on.
     pub fn restore(&mut self, now: Time, header: Header, members: &Membership) -> Option<&Record> {
         match self.verify(&header) {
-            Ok(()) => {}
+            Ok(_) => {}
             Err(Refusal::Forged) => return None,
             Err(_) => return Some(self.add_stand_in(now, header)),
         }
@@ -455,7 +456,14 @@ impl Catalog {
         record
     }
 
-    fn insert(&mut self, cx: &mut Cx, header: Header, is_scheduled: bool, peers: &Peers) -> Alias {
+    fn insert(
+        &mut self,
+        cx: &mut Cx,
+        checked: Checked<Header>,
+        is_scheduled: bool,
+        peers: &Peers,
+    ) -> Alias {
+        let header = *checked;
         let rivals: Vec<_> = self.blocks_of(header.slot).map(|record| record.header).collect();
         let is_one_too_many = !self.room.lets_flow(cx, header.slot, &peers.members);
         let record = self.record(cx.now, header, is_scheduled);
@@ -646,14 +654,9 @@ impl Catalog {
     }
 }
 
-fn judge(is_signed: bool, is_stand_in: impl FnOnce() -> bool) -> Result<(), Refusal> {
-    if is_signed {
-        Ok(())
-    } else if is_stand_in() {
-        Err(Refusal::Unwanted(Dropped::StandIn))
-    } else {
-        Err(Refusal::Forged)
-    }
+/// Why a header is refused whose signature is not a proposer's.
+fn unsigned(is_stand_in: bool) -> Refusal {
+    if is_stand_in { Refusal::Unwanted(Dropped::StandIn) } else { Refusal::Forged }
 }
 
 /// Whether the signer of a header that was once admitted is still its slot's proposer. There is no

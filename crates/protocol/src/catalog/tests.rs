@@ -202,7 +202,11 @@ fn what_this_node_signed_is_remembered_however_it_hears_of_it() {
     assert!(admit(&mut world, early, false).is_err());
     world.effects();
     for _ in 0..2 {
-        world.catalog.add_own(&mut world.cx, added, &world.peers);
+        world.catalog.add_own(
+            &mut world.cx,
+            Checked::header(added, &world.config.chain).unwrap(),
+            &world.peers,
+        );
     }
     assert_eq!(world.effects().events().len(), 1);
     for header in [restored, early, added] {

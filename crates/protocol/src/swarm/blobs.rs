@@ -6,7 +6,7 @@ use std::time::Duration;
 use swell_codec::{Encoded, Root, Verdict};
 
 use super::Swarm;
-use crate::catalog::Refusal;
+use crate::catalog::{Checked, Refusal};
 use crate::signal::Alias;
 use crate::transfers::{Env, PLAIN_COST};
 use crate::wire::Message;
@@ -57,7 +57,7 @@ impl Swarm {
             return self.cx.count_drop(Dropped::ExtraBlob);
         }
         self.wake();
-        let Some(id) = self.seed_blob(slot, blob, Content::Items).map(|header| header.id()) else {
+        let Some(id) = self.seed_blob(slot, blob, None) else {
             return;
         };
         let epoch = self.peers.members.epoch_of(slot).expect("a proposer has an epoch");
@@ -76,15 +76,14 @@ impl Swarm {
         &mut self,
         slot: Slot,
         blob: Arc<Encoded>,
-        content: Content,
-    ) -> Option<Arc<BlobHeader>> {
-        let (chain, key) = (&self.config.chain, &self.config.key);
-        let header = Arc::new(BlobHeader::sign(chain, key, slot, blob.commitment(), content));
+        recipe: Option<(Checked<Header>, u32)>,
+    ) -> Option<BlockId> {
+        let header = Checked::sign_blob(&self.config, (slot, blob.commitment()), recipe);
         if self.catalog.blob(header.id()).is_some() {
             return None;
         }
-        self.open_blob(header.clone(), Some(blob));
-        Some(header)
+        self.open_blob(&header, Some(blob));
+        Some(header.id())
     }
 
     /// Seeds the recipe of a block that has just been published, unless its slot has had one.
@@ -94,7 +93,7 @@ impl Swarm {
     /// block goes plainly. That is only if its `items` have left enough of its allowance.
     pub(super) fn seed_recipe(
         &mut self,
-        block: Header,
+        block: Checked<Header>,
         recipe: Option<Recipe>,
         items: Option<(f64, f64)>,
     ) {
@@ -114,12 +113,12 @@ impl Swarm {
         let parity = recipe.parity.saturating_add(holes.ceil() as u32);
         let bytes = recipe.blob.commitment().layout().block_bytes();
         let total = bytes + u64::from(parity) * layout.chunk_bytes() as u64;
-        let content = Content::Recipe { block, parity };
+        let content = Content::Recipe { block: *block, parity };
         if total < layout.block_bytes()
             && self.catalog.recipe_of(block.slot).is_none()
             && self.peers.members.has_use_for(block.slot, &content)
         {
-            self.seed_blob(block.slot, recipe.blob, content);
+            self.seed_blob(block.slot, recipe.blob, Some((block, parity)));
         }
     }
 }
@@ -135,22 +134,21 @@ impl Swarm {
         if let Content::Recipe { block, .. } = header.content() {
             self.admit(*block, true)?;
         }
-        self.catalog.verify_blob(header)?;
-        Ok(self.open_blob(header.clone(), None))
+        Ok(self.open_blob(&self.catalog.verify_blob(header)?, None))
     }
 
-    fn open_blob(&mut self, header: Arc<BlobHeader>, own: Option<Arc<Encoded>>) -> Alias {
-        let alias = self.catalog.add_blob(self.cx.now, header.clone());
+    fn open_blob(&mut self, header: &Checked<Arc<BlobHeader>>, own: Option<Arc<Encoded>>) -> Alias {
+        let alias = self.catalog.add_blob(self.cx.now, header);
         let block = match header.content() {
             Content::Items => None,
             Content::Recipe { block, .. } => self.catalog.get(block.id()).map(|block| block.alias),
         };
         let is_own = header.proposer() == self.peers.members.key();
         self.egress.on_blob(alias, header.id().slot, block, is_own);
-        self.cx.records.on_blob(self.cx.now, &header);
+        self.cx.records.on_blob(self.cx.now, header);
         let record = self.catalog.blob(header.id()).expect("it has just been added");
         self.transfers.open_blob(&mut self.cx, record, own, env!(self));
-        self.transfers.tie_to_block(&header);
+        self.transfers.tie_to_block(header);
         alias
     }
 

@@ -17,7 +17,8 @@ use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
 use crate::catalog::{
-    Announcements, Answers, Catalog, Deletion, Evidence, NO_ALIAS, Outcome, Record, Retention, Sync,
+    Announcements, Answers, Catalog, Checked, Deletion, Evidence, NO_ALIAS, Outcome, Record,
+    Retention, Sync,
 };
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -396,7 +397,8 @@ impl Swarm {
         if !self.peers.members.is_my_slot(slot) || slot < self.peers.members.oldest_slot() {
             return;
         }
-        let header = Header::sign(&self.config.chain, &self.config.key, slot, block.commitment());
+        let signed = Checked::sign(&self.config, slot, block.commitment());
+        let header = *signed;
         let is_known = self.catalog.get(header.id()).is_some_and(|known| known.header == header);
         // The lanes have moved on, so peers that lack it will fetch it. Only receipts are still sought.
         if !self.peers.members.is_time_for(slot) && is_known && !self.lacks(header.id().root) {
@@ -404,7 +406,7 @@ impl Swarm {
         }
         let cx = &mut self.cx;
         let block_bytes = header.commitment.layout().block_bytes();
-        self.catalog.add_own(cx, header, &self.peers);
+        self.catalog.add_own(cx, signed, &self.peers);
         let record = self.catalog.get(header.id()).expect("it has just been added");
         self.egress.on_publishing(cx.now, block_bytes);
         let hint =
@@ -422,7 +424,7 @@ impl Swarm {
         self.transfers.after_items(header.id(), items);
         self.dispersal.on_publish(cx, header, &self.peers);
         self.shut_twins(header.id().root);
-        self.seed_recipe(header, hint.and_then(|hint| hint.recipe), items);
+        self.seed_recipe(signed, hint.and_then(|hint| hint.recipe), items);
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
 

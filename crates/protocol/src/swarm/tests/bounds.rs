@@ -353,6 +353,25 @@ fn a_forgery_in_the_nodes_own_name_is_not_checked_for_nothing_once_the_bound_is_
     assert!(crate::header::CHECKS.get() - before <= 2);
 }
 
+#[test]
+fn a_recipe_whose_block_has_a_false_signature_is_not_passed_on_though_the_checks_are_spent() {
+    let (chain, block) = (config(ME).chain, header_by(PROPOSER, HEIGHT, 10_000, 0));
+    let stand_in = Header::stand_in(&chain, &key(PROPOSER), HEIGHT, block.commitment);
+    let mut forged = block;
+    forged.signature.0[0] ^= 1;
+    for (shown, is_true) in [(block, true), (forged, false), (stand_in, false)] {
+        let mut node = with_rounds();
+        begin(&mut node, HEIGHT, PROPOSER);
+        hear(&mut node, LIAR, Message::Headers(vec![block]));
+        hear(&mut node, LIAR, Message::Headers(vec![stand_in; 200]));
+        let content = Content::Recipe { block: shown, parity: 0 };
+        let recipe = Arc::new(BlobHeader::sign(&chain, &key(PROPOSER), HEIGHT, junk(0), content));
+        hear(&mut node, LIAR, Message::AnnounceBlob(ALIAS, recipe.clone()));
+        assert_eq!(node.swarm().catalog.blob(recipe.id()).is_some(), is_true);
+        assert_eq!(node.watch(ms(10)).closed(), Vec::from_iter((!is_true).then_some(LIAR)));
+    }
+}
+
 /// A node that gives back every idle alias, and a block whose record can turn its counter.
 fn short_of_aliases() -> (Scripted, BlockId) {
     let mut node = with_rounds();
