@@ -11,6 +11,7 @@ the block's transactions are known to everybody, and the rest are sent ahead.
 """
 
 import hashlib
+import http.client
 import json
 import os
 import sys
@@ -29,6 +30,16 @@ class Refused(Exception):
 
 def listed(items):
     return b"".join(len(item).to_bytes(4, "big") + item for item in items)
+
+
+def read_events(lines):
+    try:
+        for line in lines:
+            if line.startswith(b"data:") and line.endswith(b"\n"):
+                yield json.loads(line[5:])
+    except http.client.IncompleteRead:
+        pass
+    raise ConnectionError("the stream of events has ended, and later ones are lost; open another")
 
 
 class Swell:
@@ -72,9 +83,9 @@ class Swell:
             return None
 
     def events(self):
-        """Everything that happens from now on."""
-        lines = self.call("/v1/events")
-        return (json.loads(line[5:]) for line in lines if line.startswith(b"data:"))
+        """Everything that happens from now on. Events that are lost have one of the type "lagged" in
+        their place, and the end of the stream, as when the node stops, raises ConnectionError."""
+        return read_events(self.call("/v1/events"))
 
 
 def publish_in_turn(nodes, private, block):

@@ -48,7 +48,7 @@ func newPayload(height int64, size int) []byte {
 	return payload
 }
 
-// state is all that the application keeps. Its hash covers every byte of every payload so far, and
+// state is all that the chain has come to. Its hash covers every byte of every payload so far, and
 // CometBFT stops a validator whose hash is not the others'.
 type state struct {
 	Height int64
@@ -62,15 +62,17 @@ type application struct {
 	payloadBytes int
 	stateFile    string
 	state        state
+	answers      *answers
 }
 
 func newApplication(home string, carrier carrier, payloadBytes int) (*application, error) {
 	app := &application{carrier: carrier, payloadBytes: payloadBytes}
 	app.stateFile = filepath.Join(home, "state.json")
-	if err := readJSON(app.stateFile, &app.state); !errors.Is(err, fs.ErrNotExist) {
-		return app, err
+	err := readJSON(app.stateFile, &app.state)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		app.answers, err = loadAnswers(filepath.Join(home, "answers.json"))
 	}
-	return app, nil
+	return app, err
 }
 
 func (a *application) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
@@ -88,8 +90,17 @@ func (a *application) PrepareProposal(ctx context.Context, r *abci.RequestPrepar
 
 // ProcessProposal votes only for a payload that this validator has on disk, so a decided one can be fetched.
 func (a *application) ProcessProposal(ctx context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	if err := a.check(ctx, r.Height, r.Txs); err != nil {
-		log.Printf("height %d: a proposal is rejected: %v", r.Height, err)
+	isAccepted, err := a.answers.give(r.Height, r.Hash, func() bool {
+		err := a.check(ctx, r.Height, r.Txs)
+		if err != nil {
+			log.Printf("height %d: a proposal is rejected: %v", r.Height, err)
+		}
+		return err == nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !isAccepted {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
 	tell(news{Kind: voted, Height: r.Height})

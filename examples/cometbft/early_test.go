@@ -47,7 +47,9 @@ func lateValidatorGetsTheDecidedPayload(t *testing.T, port int, made int64) erro
 		start(v)
 	}
 	app := func(v int, height int64) *application {
-		return &application{carrier: &sidecar{node: nodes[v], votedAt: height}}
+		app, err := newApplication(t.TempDir(), &sidecar{node: nodes[v], votedAt: height, archive: archive(t.TempDir())}, 0)
+		must(err)
+		return app
 	}
 	var root swell.Root
 	var txs [][]byte

@@ -17,9 +17,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// archives is how many validators keep every payload. The rest prune, as on a real chain.
-const archives = 2
-
 var keyInEntry = regexp.MustCompile(`(?m)^key = "([0-9a-f]{64})"`)
 
 func homeOf(folder string, validator int) string {
@@ -76,7 +73,7 @@ func writeGenesis(folder string, p plan, hosts []host) error {
 func settingsOf(me int, p plan, hosts []host, ids []p2p.ID) settings {
 	s := settings{Address: hosts[me].address, PayloadBytes: p.payloadBytes, Pause: p.pause, Tuning: p.tuning}
 	if p.usesSwell {
-		s.API, s.IsArchive = fmt.Sprintf("%s:%d", hosts[me].loopback, swellPort), me < archives
+		s.API = fmt.Sprintf("%s:%d", hosts[me].loopback, swellPort)
 	}
 	for other, h := range hosts {
 		if other == me {

@@ -6,10 +6,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"log"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"sync"
 	"time"
 
 	rpc "github.com/cometbft/cometbft/rpc/client/http"
@@ -50,11 +50,12 @@ func parseReference(height int64, tx []byte) (reference, error) {
 type sidecar struct {
 	node *swell.Client
 	// keys has each validator's Swell key by its consensus address, as the genesis state binds them.
-	keys map[string]string
-	me   string
-	// archive is a folder for every decided payload, or empty if this validator keeps none.
-	archive string
-	peers   []*rpc.HTTP
+	keys    map[string]string
+	me      string
+	archive archive
+	// repairing is held while a file of the archive is fetched again.
+	repairing sync.Mutex
+	peers     []*rpc.HTTP
 	// turn has the slot of the last round that is this validator's, once Swell has been told of it.
 	turn chan uint64
 	// votedAt and hintedAt are the last heights for which it has voted, and has fetched ahead.
@@ -122,6 +123,10 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	// CometBFT replays blocks that this validator has executed before, and that nobody else may have.
+	if payload, isSound, _ := s.archive.read(ref.root); isSound {
+		return payload, nil
+	}
 	if s.votedAt < height-1 {
 		// It is catching up, and sees no rounds. A decided block shows that its height has begun.
 		if err := s.node.AdvanceSlot(ctx, uint64(height)*roundsPerHeight); err != nil {
@@ -134,7 +139,7 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 	for {
 		payload, err := s.node.Get(ctx, ref.root, ref.slot, patience)
 		if err == nil {
-			return payload, s.keep(ref.root, payload)
+			return payload, s.archive.keep(ref.root, payload)
 		}
 		if errors.Is(err, swell.ErrInvalid) || ctx.Err() != nil {
 			return nil, err
@@ -161,28 +166,51 @@ func (s *sidecar) fetchAhead(ctx context.Context, height int64) {
 	}
 }
 
-func (s *sidecar) keep(root swell.Root, payload []byte) error {
-	if s.archive == "" {
-		return nil
-	}
-	return writeWhole(filepath.Join(s.archive, root.String()), payload)
-}
-
-// serveArchive gives Swell the payloads that peers look for, and that it has let go.
+// serveArchive gives Swell the payloads that peers look for, and that it has let go. A peer asks again
+// for as long as it waits, so events that are lost cost only time.
 func (s *sidecar) serveArchive(ctx context.Context) error {
 	return s.node.Follow(ctx, func(event swell.Event) {
 		if event.Type != "wanted" {
 			return
 		}
-		payload, err := os.ReadFile(filepath.Join(s.archive, event.Root.String()))
-		if err != nil {
-			return
-		}
-		_, err = s.node.Supply(ctx, payload)
-		if err != nil && !errors.Is(err, swell.ErrTooManySupplied) {
+		if err := s.supplyArchived(ctx, event.Root); err == nil {
+			tell(news{Kind: supplied})
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			log.Printf("block %s was not supplied: %v", event.Root, err)
-			return
 		}
-		tell(news{Kind: supplied})
 	})
+}
+
+// supplyArchived supplies a file whatever its checksum says, since that may be what is damaged.
+func (s *sidecar) supplyArchived(ctx context.Context, wanted swell.Root) error {
+	payload, isSound, err := s.archive.read(wanted)
+	if err != nil {
+		return err
+	}
+	root, err := s.node.Supply(ctx, payload)
+	if err == nil && root != wanted {
+		go s.repair(ctx, wanted)
+		return errors.New("its file in the archive is damaged")
+	}
+	if isSound && errors.Is(err, swell.ErrTooManySupplied) {
+		return nil
+	}
+	return err
+}
+
+// repair replaces a damaged file with what another validator has. If that fails, the next want tries again.
+func (s *sidecar) repair(ctx context.Context, root swell.Root) {
+	if !s.repairing.TryLock() {
+		return
+	}
+	defer s.repairing.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	payload, err := s.node.Get(ctx, root, 0, 2*patience)
+	if err == nil {
+		err = s.archive.keep(root, payload)
+	}
+	if err != nil {
+		log.Printf("block %s was not repaired: %v", root, err)
+	}
 }

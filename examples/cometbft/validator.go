@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -38,7 +37,6 @@ type settings struct {
 	Others []string
 	// API is Swell's. Without it, CometBFT carries the payloads itself.
 	API          string
-	IsArchive    bool
 	PayloadBytes int
 	Pause        time.Duration
 	Tuning       tuning
@@ -109,11 +107,14 @@ func runValidator(ctx context.Context, home string) error {
 	}
 	var carrier carrier = gossip{}
 	var side *sidecar
+	failed := make(chan error, 2)
 	if s.API != "" {
 		if side, err = newSidecar(home, s, c, signer.GetAddress()); err != nil {
 			return err
 		}
 		carrier = side
+		// NewNode may replay old blocks for long, and peers may need the archive meanwhile.
+		go func() { failed <- side.serveArchive(ctx) }()
 	}
 	app, err := newApplication(home, carrier, s.PayloadBytes)
 	if err != nil {
@@ -126,16 +127,12 @@ func runValidator(ctx context.Context, home string) error {
 	if err != nil {
 		return err
 	}
-	failed := make(chan error, 2)
 	if side != nil {
 		rounds, err := comet.EventBus().Subscribe(ctx, "swell", types.EventQueryNewRound, roundsPerHeight)
 		if err != nil {
 			return err
 		}
 		go func() { failed <- followRounds(ctx, rounds, side) }()
-		if s.IsArchive {
-			go func() { failed <- side.serveArchive(ctx) }()
-		}
 	}
 	if err := comet.Start(); err != nil {
 		return err
@@ -172,11 +169,8 @@ func newSidecar(home string, s settings, c *config.Config, me types.Address) (*s
 		}
 		side.peers = append(side.peers, peer)
 	}
-	if s.IsArchive {
-		side.archive = filepath.Join(home, "archive")
-		if err := errors.Join(os.MkdirAll(side.archive, 0o700), syncName(side.archive)); err != nil {
-			return nil, err
-		}
+	if side.archive, err = openArchive(filepath.Join(home, "archive")); err != nil {
+		return nil, err
 	}
 	return side, json.Unmarshal(genesis.AppState, &side.keys)
 }

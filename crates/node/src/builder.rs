@@ -21,7 +21,7 @@ use crate::driver::{
     AddressBook, Clients, Driver, Items, KeptSets, Preparation, Terms, Workers, inbox,
 };
 use crate::followers::Following;
-use crate::handle::{BlockingJobs, Shared};
+use crate::handle::{BlockingJobs, Shared, StoreRef};
 use crate::items::{self, Stock};
 use crate::prints::settings_print;
 use crate::transport::Transport;
@@ -498,8 +498,8 @@ impl Builder {
         let (alive, running) = watch::channel(());
         let (refused, refusal) = std::sync::mpsc::channel();
         let node = Node(Arc::new(Shared {
+            store: StoreRef(Arc::downgrade(driver.workers.store()), mailer.clone()),
             mailer,
-            store: Arc::downgrade(driver.workers.store()),
             coding: driver.workers.coding_pool(),
             stock: driver.items.stock.clone(),
             publishes: Arc::default(),

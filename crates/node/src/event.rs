@@ -157,6 +157,12 @@ impl Event {
 pub struct Events(pub(crate) Option<Receiver<Event>>);
 
 impl Events {
+    /// How many events have happened that were not given.
+    #[cfg(feature = "http")]
+    pub(crate) fn unread(&self) -> u64 {
+        self.0.as_ref().map_or(0, |events| events.len() as u64)
+    }
+
     /// The next event, or `None` once the node has stopped. Cancelling it loses nothing.
     pub async fn next(&mut self) -> Option<Event> {
         match self.0.as_mut()?.recv().await {

@@ -1,7 +1,8 @@
 //! The handle through which a chain uses its node.
 //!
 //! A call that is dropped soon costs nothing: a get renews its own lease on the search, and nothing
-//! else does. Work that blocks runs on the caller's runtime, a few jobs of each kind at a time.
+//! else does. Work that blocks runs on the caller's runtime, a few jobs of each kind at a time. A call
+//! that takes a permit for that is [unattended](crate::unattended), so one that is not polled holds nobody up.
 
 mod chain;
 mod items;
@@ -91,6 +92,7 @@ impl Default for BlockingJobs {
 
 type Permit = Arc<OwnedSemaphorePermit>;
 
+/// Only for work that is [unattended](Node::unattended).
 async fn permit(kind: &Arc<Semaphore>) -> Permit {
     Arc::new(kind.clone().acquire_owned().await.expect("these semaphores are never closed"))
 }
@@ -259,14 +261,13 @@ impl Publication {
 /// A running validator, or follower. Clones share it, and it stops when the last is dropped.
 ///
 /// The node has threads of its own. Its methods need a Tokio runtime only for their timeouts and
-/// disk reads, and any of them may be cancelled.
+/// blocking work. Any of them may be cancelled, or be kept and not polled.
 #[derive(Clone)]
 pub struct Node(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub mailer: Mailer,
-    /// Weak, so that a node that has stopped frees its data directory.
-    pub store: Weak<Store>,
+    pub store: StoreRef,
     pub coding: Arc<ThreadPool>,
     pub stock: Arc<SharedStock>,
     /// Each call of `publish` holds a clone for as long as it runs.
@@ -283,6 +284,16 @@ pub(crate) struct Shared {
     pub settings_print: String,
 }
 
+/// The handle's way to the store. A node that stops waits for all who use that, so none may begin then.
+#[derive(Clone)]
+pub(crate) struct StoreRef(pub Weak<Store>, pub Mailer);
+
+impl StoreRef {
+    pub fn upgrade(&self) -> Option<Arc<Store>> {
+        self.0.upgrade().filter(|_| !self.1.is_stopping())
+    }
+}
+
 impl Drop for Shared {
     fn drop(&mut self) {
         self.mailer.stop();
@@ -297,7 +308,12 @@ impl Node {
     /// Other bytes for the same slot are refused, even after a restart. Items that are
     /// [`known`](Self::known) or went [`ahead`](Self::ahead) are found in it, and do not travel again.
     pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {
-        let (block, _running) = (block.into(), self.0.publishes.clone());
+        let block = block.into();
+        self.unattended(async move |node| node.sign_and_send(slot, block).await).await
+    }
+
+    async fn sign_and_send(&self, slot: Slot, block: Bytes) -> Result<Publication, Error> {
+        let _running = self.0.publishes.clone();
         let bytes = block.len() as u64;
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;
@@ -508,7 +524,9 @@ impl Node {
             let header = before.or_else(|| store.header(root)).ok_or(Error::Unreadable);
             chunk.map(|chunk| Ok((header?.commitment, chunk))).transpose()
         };
-        let reading = async { self.on_disk(&permit(&self.0.jobs.reading).await, read).await? };
+        let reading = self.unattended(async move |node| {
+            node.on_disk(&permit(&node.0.jobs.reading).await, read).await?
+        });
         let chunk = tokio::time::timeout(READ_PATIENCE, reading).await;
         chunk.map_err(|_| self.shed(Shed::Unreadable, Error::Unreadable))?
     }
@@ -533,6 +551,11 @@ impl Node {
     /// The node's metrics, in the text format that Prometheus scrapes.
     #[cfg(feature = "metrics")]
     pub async fn metrics(&self) -> Result<String, Error> {
+        self.unattended(async |node| node.gather_metrics().await).await
+    }
+
+    #[cfg(feature = "metrics")]
+    async fn gather_metrics(&self) -> Result<String, Error> {
         let permit = permit(&self.0.jobs.gathering_metrics).await;
         let (metrics, socket) = self
             .ask(|driver| (driver.clients.metrics.clone(), SocketId::of(driver.transport.fd())))
@@ -574,6 +597,15 @@ impl Node {
         question: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T, Error> {
         self.0.mailer.ask(question).await.ok_or(Error::Stopped)
+    }
+
+    /// Runs `work` whether or not its caller is polled.
+    pub(crate) async fn unattended<T, F>(&self, work: impl FnOnce(Node) -> F) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        crate::unattended::run(work(self.clone())).await
     }
 
     async fn on_disk<T: Send + 'static>(

@@ -70,6 +70,7 @@ pub mod status;
 mod transport;
 #[doc(hidden)]
 pub mod turn;
+mod unattended;
 mod validators;
 
 pub use builder::{Builder, StartError};

@@ -16,6 +16,7 @@ const INVALID: u8 = 4;
 #[derive(clap::Args)]
 #[command(
     after_help = "Exits with 3 if the block is missing or has expired, and with 4 if it is invalid. \
+                  With --evidence, 3 means that the node has none. \
                   A node that is busy or catching up cannot say: the status is then 1, so ask again."
 )]
 pub struct Args {
@@ -24,7 +25,7 @@ pub struct Args {
     /// Where to write it [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// How long to wait for it
+    /// How long to wait for it: ten minutes at most
     #[arg(long, default_value_t = 12_000, value_name = "MS")]
     timeout_ms: u64,
     /// Get the evidence that the root is invalid, for `swell verify evidence`
@@ -51,7 +52,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     };
     match args.out {
-        Some(path) => std::fs::write(&path, bytes)
+        Some(path) => crate::output::write(&path, &bytes)
             .with_context(|| format!("cannot write {}; choose another --out", path.display()))?,
         None if std::io::stdout().is_terminal() && !is_short_text(&bytes) => {
             bail!("the block has {} bytes, not for a terminal; give --out FILE", bytes.len())

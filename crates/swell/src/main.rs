@@ -8,6 +8,7 @@ mod init;
 mod items;
 mod join;
 mod log;
+mod output;
 mod publish;
 mod roster;
 mod run;

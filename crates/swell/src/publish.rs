@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{}", published.root);
     }
     if let (Some(path), Some(certificate)) = (args.certificate, published.certificate) {
-        std::fs::write(&path, serde_json::to_vec(&certificate)?)
+        crate::output::write(&path, &serde_json::to_vec(&certificate)?)
             .with_context(|| format!("cannot write {}; choose another path", path.display()))?;
     }
     Ok(ExitCode::SUCCESS)

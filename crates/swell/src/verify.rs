@@ -1,12 +1,18 @@
 //! `swell verify`: what a validator claims, checked with no network and no trust in it.
+//!
+//! A caller may read the file after it has passed. So it must say nothing that has not been checked.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 use swell_codec::{Evidence, Root};
-use swell_node::RosterFile;
+use swell_node::http::model::Published;
+use swell_node::{Event, RosterFile};
 use swell_protocol::{Certificate, ChainId, Epoch, Header, Slot};
 
 #[derive(clap::Subcommand)]
@@ -40,12 +46,25 @@ pub enum Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     match args {
         Args::Certificate { file, roster } => {
-            let certificate: Certificate = read_json(&file, "certificate")?;
+            let claims = Claims::read(&file)?;
+            let certificate: Certificate = claims.part("certificate")?;
             let Certificate { header, margin, receipts } = &certificate;
             let (chain, epoch) = network_at(&roster, header.slot)?;
             certificate.verify(&chain, &epoch)?;
             let (slot, root, signers) = (header.slot, header.id().root, receipts.len());
             let (signed, total) = (certificate.signed_stake(&epoch), epoch.total_stake());
+            let layout = header.commitment.layout();
+            let answer = Published {
+                slot,
+                root,
+                block_bytes: layout.block_bytes(),
+                k: layout.k(),
+                n: layout.n(),
+                certificate: Some(certificate.clone()),
+                signed_stake: Some(signed),
+                total_stake: Some(total),
+            };
+            claims.hold_to(&certificate, &answer)?;
             println!(
                 "verified: {signers} validators can rebuild block {root} of slot {slot} \
                  without its proposer, even if {margin} of them fail; \
@@ -58,7 +77,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             println!("verified: {proven} is the root of no block");
         }
         Args::Equivocation { file, roster } => {
-            let [one, other]: [Header; 2] = read_json(&file, "headers")?;
+            let claims = Claims::read(&file)?;
+            let [one, other]: [Header; 2] = claims.part("headers")?;
             let (slot, roots) = (one.slot, [one.id().root, other.id().root]);
             ensure!(
                 other.slot == slot && roots[0] != roots[1],
@@ -69,6 +89,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 .filter(|key| epoch.may_propose(slot, key))
                 .filter(|key| one.is_signed_by(&chain, key) && other.is_signed_by(&chain, key))
                 .context("the slot's proposer did not sign both; is this the right roster?")?;
+            let event = Event::Equivocation { slot, headers: Box::new([one, other]) };
+            claims.hold_to(&[one, other], &event)?;
             println!(
                 "verified: {proposer} signed both {} and {} for slot {slot}",
                 roots[0], roots[1]
@@ -89,9 +111,92 @@ fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}; check the path", path.display()))
 }
 
-/// Reads a value that is either the whole file, or the file's `field`.
-fn read_json<T: DeserializeOwned>(path: &Path, field: &str) -> Result<T> {
-    serde_json::from_slice(&read(path)?)
-        .and_then(|json: serde_json::Value| T::deserialize(json.get(field).unwrap_or(&json)))
-        .with_context(|| format!("{} does not hold the {field} as Swell wrote it", path.display()))
+/// A file of JSON, which is a proof alone or in the node's answer.
+struct Claims<'a> {
+    path: &'a Path,
+    json: Value,
+}
+
+impl<'a> Claims<'a> {
+    fn read(path: &'a Path) -> Result<Self> {
+        let text = read(path)?;
+        let parsed = serde_json::from_slice::<NoKeyTwice>(&text);
+        let json = parsed.and_then(|_| serde_json::from_slice(&text));
+        Ok(Self {
+            path,
+            json: json.with_context(|| format!("{} is not as Swell wrote it", path.display()))?,
+        })
+    }
+
+    /// The proof: the file's `field`, or all of it.
+    fn part<T: DeserializeOwned>(&self, field: &str) -> Result<T> {
+        T::deserialize(self.json.get(field).unwrap_or(&self.json)).with_context(|| {
+            format!("{} does not hold the {field} as Swell wrote it", self.path.display())
+        })
+    }
+
+    /// Fails unless the file is the `proof`, or says nothing but what the node's `answer` with it says.
+    fn hold_to(&self, proof: &impl Serialize, answer: &impl Serialize) -> Result<()> {
+        if self.json == as_read(proof)? {
+            return Ok(());
+        }
+        let (path, answer) = (self.path.display(), as_read(answer)?);
+        let claims = self.json.as_object();
+        for (key, claim) in claims.with_context(|| format!("{path} is not as Swell wrote it"))? {
+            ensure!(
+                answer.get(key) == Some(claim),
+                "{path} claims what its proof does not show (see {key:?}); do not trust it"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// By way of text, since a stake may be too large for `to_value`.
+fn as_read(value: &impl Serialize) -> Result<Value> {
+    Ok(serde_json::from_slice(&serde_json::to_vec(value)?)?)
+}
+
+/// JSON in which no object has a key twice. Readers differ on which of two they take.
+struct NoKeyTwice;
+
+impl<'de> Deserialize<'de> for NoKeyTwice {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_any(Self)
+    }
+}
+
+impl<'de> Visitor<'de> for NoKeyTwice {
+    type Value = Self;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("an object, a list, a string or a number")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self, A::Error> {
+        let mut keys = HashSet::new();
+        while let Some((key, Self)) = object.next_entry::<String, Self>()? {
+            if let Some(key) = keys.replace(key) {
+                return Err(serde::de::Error::custom(format!("it has {key:?} twice")));
+            }
+        }
+        Ok(self)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self, A::Error> {
+        while list.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_str<E>(self, _: &str) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_u64<E>(self, _: u64) -> Result<Self, E> {
+        Ok(self)
+    }
+
+    fn visit_f64<E>(self, _: f64) -> Result<Self, E> {
+        Ok(self)
+    }
 }

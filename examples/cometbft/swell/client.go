@@ -67,7 +67,16 @@ type Event struct {
 	Type string `json:"type"`
 	Slot uint64 `json:"slot"`
 	Root Root   `json:"root"`
+	// Valid is for the type "verdict". If it is false, the block is inconsistently encoded.
+	Valid bool `json:"valid"`
+	// Missed is for the type "lagged": how many events were lost, or zero if that is not known.
+	Missed uint64 `json:"missed"`
+	// JSON is all that the node said.
+	JSON json.RawMessage `json:"-"`
 }
+
+// lagged is the type of the event that stands for those that were lost.
+const lagged = "lagged"
 
 // Client speaks to one node. Several goroutines may use it at once.
 type Client struct {
@@ -112,22 +121,36 @@ func (c *Client) Get(ctx context.Context, root Root, slot uint64, wait time.Dura
 	return c.call(ctx, http.MethodGet, path, "", nil)
 }
 
-// Follow calls handle for each event, until the context ends or the node refuses. If the node
-// restarts, so does the stream, and the events in between are lost.
+// Follow calls handle for each event, until the context ends or the node refuses. Wherever events may
+// have been lost, as when the node restarts or handle is slow, there is one of the type "lagged".
 func (c *Client) Follow(ctx context.Context, handle func(Event)) error {
-	for {
+	for isFirst := true; ; isFirst = false {
 		response, err := c.open(ctx, http.MethodGet, "/v1/events", "", nil)
 		if err != nil {
 			return err
 		}
-		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-			var event Event
-			data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
-			if ok && json.Unmarshal(data, &event) == nil {
-				handle(event)
-			}
+		// This comes once the new stream is open, so that the caller can look up all that it has missed.
+		if !isFirst {
+			handle(Event{Type: lagged})
 		}
+		readEvents(response.Body, handle)
 		response.Body.Close()
+	}
+}
+
+func readEvents(stream io.Reader, handle func(Event)) {
+	for lines := bufio.NewReader(stream); ; {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return
+		}
+		if data, ok := bytes.CutPrefix(line, []byte("data:")); ok {
+			event := Event{JSON: bytes.TrimSpace(data)}
+			if json.Unmarshal(data, &event) != nil {
+				event = Event{Type: lagged, Missed: 1}
+			}
+			handle(event)
+		}
 	}
 }
 

@@ -52,3 +52,20 @@ func TestACallEndsWithItsContext(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestFollowGivesWholeEventsAndSaysWhereSomeMayBeLost(t *testing.T) {
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, "data: {\"type\":\"verdict\",\"valid\":true%70000s}\n\ndata: {\"type\":\"avai", "")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var got []string
+	client.Follow(ctx, func(event Event) {
+		if got = append(got, fmt.Sprint(event.Type, event.Valid)); len(got) == 3 {
+			cancel()
+		}
+	})
+	if fmt.Sprint(got) != "[verdicttrue laggedfalse verdicttrue]" {
+		t.Fatal(got)
+	}
+}

@@ -1,88 +1,118 @@
-//! How other threads reach the network thread: a bounded queue of closures, and a way to wake it.
+//! How other threads reach the network thread: a queue of closures, and a way to wake it.
+//!
+//! Nobody waits for a place, since one that is kept for a caller who is not being polled is kept from
+//! all others. The queue is bounded by those who fill it. A worker has an errand for each job that it
+//! was given, and a caller has one, which it takes back from a long queue if it gives up.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use super::Driver;
 
-/// Senders wait when so many errands are queued.
+/// The network thread runs so many errands in a turn. No more than this are left by callers who have gone.
 pub const CAPACITY: usize = 256;
 
 type Errand = Box<dyn FnOnce(&mut Driver) + Send>;
 
 /// The sending end.
 #[derive(Clone)]
-pub struct Mailer {
-    errands: mpsc::Sender<Errand>,
-    bell: Arc<Bell>,
-}
+pub struct Mailer(Arc<Shared>);
 
-/// The network thread's end.
-pub struct Inbox {
-    errands: mpsc::Receiver<Errand>,
-    bell: Arc<Bell>,
-}
+/// The network thread's end. Errands are dropped with it, and so are all later ones.
+pub struct Inbox(Arc<Shared>);
 
-struct Bell {
+struct Shared {
+    queue: Mutex<Queue>,
     ringer: UnixStream,
     listener: UnixStream,
     rung: AtomicBool,
     stop: AtomicBool,
 }
 
+#[derive(Default)]
+struct Queue {
+    /// By their numbers, which give the order of their coming.
+    errands: BTreeMap<u64, Errand>,
+    last_number: u64,
+    is_closed: bool,
+}
+
+impl Shared {
+    /// An errand must not be dropped under this lock, since it may own a handle.
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// A caller's claim on its errand.
+struct Ticket<'a>(&'a Shared, u64);
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let mut queue = self.0.queue();
+        let errand = (queue.errands.len() > CAPACITY).then(|| queue.errands.remove(&self.1));
+        drop((queue, errand));
+    }
+}
+
 pub fn channel() -> io::Result<(Mailer, Inbox)> {
     let (ringer, listener) = UnixStream::pair()?;
     ringer.set_nonblocking(true)?;
     listener.set_nonblocking(true)?;
-    let bell = Arc::new(Bell { ringer, listener, rung: false.into(), stop: false.into() });
-    let (sender, receiver) = mpsc::channel(CAPACITY);
-    Ok((Mailer { errands: sender, bell: bell.clone() }, Inbox { errands: receiver, bell }))
+    let (queue, rung, stop) = Default::default();
+    let shared = Arc::new(Shared { queue, ringer, listener, rung, stop });
+    Ok((Mailer(shared.clone()), Inbox(shared)))
 }
 
 impl Mailer {
-    /// Has the network thread run `errand`, which is dropped if the node has stopped.
-    pub async fn send(&self, errand: impl FnOnce(&mut Driver) + Send + 'static) {
-        if self.errands.send(Box::new(errand)).await.is_ok() {
-            self.ring();
-        }
-    }
-
-    /// Has it answer `question`. There is no answer if the node has stopped.
+    /// Has the network thread answer `question`. There is no answer if the node has stopped.
     pub async fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Option<T> {
-        let (reply, mut answer) = oneshot::channel();
-        self.send(move |driver| _ = reply.send(question(driver))).await;
-        // An errand that is queued just as the queue is dropped stays in it, and is never dropped.
-        tokio::select! {
-            biased;
-            answer = &mut answer => answer.ok(),
-            () = self.errands.closed() => answer.try_recv().ok(),
-        }
+        let (reply, answer) = oneshot::channel();
+        let number = self.push(Box::new(move |driver| _ = reply.send(question(driver))))?;
+        let _ticket = Ticket(&self.0, number);
+        answer.await.ok()
     }
 
-    /// The same as [`send`](Self::send), from a worker's thread.
+    /// Has it run a worker's `errand`, which is dropped if the node has stopped.
     pub fn send_blocking(&self, errand: impl FnOnce(&mut Driver) + Send + 'static) {
-        if self.errands.blocking_send(Box::new(errand)).is_ok() {
-            self.ring();
+        self.push(Box::new(errand));
+    }
+
+    fn push(&self, errand: Errand) -> Option<u64> {
+        let mut queue = self.0.queue();
+        if queue.is_closed {
+            return None;
         }
+        queue.last_number += 1;
+        let number = queue.last_number;
+        queue.errands.insert(number, errand);
+        drop(queue);
+        self.ring();
+        Some(number)
     }
 
     pub fn stop(&self) {
-        self.bell.stop.store(true, Ordering::SeqCst);
+        self.0.stop.store(true, Ordering::SeqCst);
         self.ring();
     }
 
+    pub fn is_stopping(&self) -> bool {
+        self.0.stop.load(Ordering::SeqCst)
+    }
+
     fn ring(&self) {
-        if !self.bell.rung.swap(true, Ordering::SeqCst) {
+        if !self.0.rung.swap(true, Ordering::SeqCst) {
             // It fails only if it is full, and then the listener is readable anyway.
-            (&self.bell.ringer).write_all(&[0]).ok();
+            (&self.0.ringer).write_all(&[0]).ok();
         }
     }
 }
@@ -90,21 +120,30 @@ impl Mailer {
 impl Inbox {
     /// Readable when the bell has rung.
     pub fn fd(&self) -> BorrowedFd<'_> {
-        self.bell.listener.as_fd()
+        self.0.listener.as_fd()
     }
 
     /// Lets the bell ring again. Errands must be taken after this, not before.
     pub fn silence(&self) {
-        (&self.bell.listener).read_exact(&mut [0]).ok();
-        self.bell.rung.store(false, Ordering::SeqCst);
+        (&self.0.listener).read_exact(&mut [0]).ok();
+        self.0.rung.store(false, Ordering::SeqCst);
     }
 
     pub fn next(&mut self) -> Option<Errand> {
-        self.errands.try_recv().ok()
+        Some(self.0.queue().errands.pop_first()?.1)
     }
 
     pub fn is_stopping(&self) -> bool {
-        self.bell.stop.load(Ordering::SeqCst)
+        self.0.stop.load(Ordering::SeqCst)
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.0.stop.store(true, Ordering::SeqCst);
+        let closed = Queue { is_closed: true, ..Queue::default() };
+        let left = std::mem::replace(&mut *self.0.queue(), closed);
+        drop(left);
     }
 }
 
@@ -130,7 +169,7 @@ mod tests {
                 }
             });
             let mut waiting = VecDeque::new();
-            while !mailer.errands.is_closed() {
+            while !mailer.0.queue().is_closed {
                 let mut question = Box::pin(mailer.ask(|_| ()));
                 let is_pending = question.as_mut().poll(context).is_pending();
                 waiting.extend(is_pending.then_some(question));
@@ -142,5 +181,15 @@ mod tests {
             network.join().unwrap();
             assert!(waiting.iter_mut().all(|it| it.as_mut().poll(context).is_ready()));
         }
+    }
+
+    #[test]
+    fn callers_that_give_up_leave_a_bounded_queue() {
+        let (mailer, mut inbox) = channel().unwrap();
+        for _ in 0..10 * CAPACITY {
+            let question = std::pin::pin!(mailer.ask(|_| ()));
+            assert!(question.poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        }
+        assert_eq!(std::iter::from_fn(|| inbox.next()).count(), CAPACITY);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -25,6 +25,9 @@ use super::{KeptSets, Terms};
 /// The protocol bounds the bytes that saves hold, and the other jobs hold none. So only a disk that
 /// has stopped altogether fills these queues.
 const MAX_DISK_JOBS: usize = 512;
+
+/// A node that stops goes on with its queued jobs for this long. None has been confirmed to anybody.
+const WIND_DOWN: Duration = Duration::from_secs(1);
 
 /// Chores come every second, and more often when slots are short or the node publishes.
 const RETRY_GAP: Duration = Duration::from_millis(500);
@@ -61,22 +64,32 @@ pub struct Crew {
     queue: mpsc::Sender<Job>,
     jobs: Arc<AtomicUsize>,
     max_jobs: usize,
+    dropped_at: Arc<OnceLock<Instant>>,
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        self.dropped_at.get_or_init(Instant::now);
+    }
 }
 
 impl Crew {
-    /// The threads end once it has been dropped, and its jobs are done.
+    /// The threads end once it has been dropped, and its jobs are done or [`WIND_DOWN`] is over.
     pub fn new(name: &'static str, threads: usize, nice: i32, max_jobs: usize) -> io::Result<Self> {
         let (queue, waiting) = mpsc::channel::<Job>();
         let (waiting, jobs) = (Mutex::new(waiting), Arc::<AtomicUsize>::default());
-        let unfinished = jobs.clone();
+        let dropped_at = Arc::<OnceLock<Instant>>::default();
+        let (unfinished, ended_at) = (jobs.clone(), dropped_at.clone());
         pool(name, threads, nice)?.spawn_broadcast(move |_| {
             let next = || waiting.lock().ok()?.recv().ok();
             while let Some(job) = next() {
-                job();
+                if ended_at.get().is_none_or(|at| at.elapsed() < WIND_DOWN) {
+                    job();
+                }
                 unfinished.fetch_sub(1, Ordering::Relaxed);
             }
         });
-        Ok(Self { queue, jobs, max_jobs })
+        Ok(Self { queue, jobs, max_jobs, dropped_at })
     }
 
     /// Queues a job, unless the queue is full.
@@ -388,5 +401,18 @@ mod tests {
         crew.spawn(move || second.send(rayon::current_num_threads() + 1).unwrap());
         drop(crew);
         assert_eq!(Vec::from_iter(order), [1, 2]);
+    }
+
+    #[test]
+    fn a_crew_that_is_dropped_does_not_work_through_the_backlog_of_a_slow_disk() {
+        let (crew, (done, count)) = (Crew::new("test", 1, 0, 20).unwrap(), mpsc::channel());
+        for done in std::iter::repeat_n(done, 20) {
+            crew.spawn(move || {
+                std::thread::sleep(WIND_DOWN / 2);
+                done.send(()).unwrap();
+            });
+        }
+        drop(crew);
+        assert!(count.iter().count() < 20);
     }
 }

@@ -25,6 +25,10 @@ impl Node {
     /// When this returns the set is on disk, with all before it, unless its turns are [computed](crate::Turns::Computed).
     /// Giving the same set again is harmless.
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
+        self.unattended(async |node| node.take_validators(set).await).await
+    }
+
+    async fn take_validators(&self, set: ValidatorSet) -> Result<(), Error> {
         let permit = permit(&self.0.jobs.saving_epoch).await;
         let (given, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
         let give = move |driver: &mut Driver| {
@@ -94,6 +98,10 @@ impl Node {
     /// [`Event::Wanted`]: crate::Event::Wanted
     pub async fn supply(&self, block: impl Into<Bytes>) -> Result<Root, Error> {
         let block = block.into();
+        self.unattended(async |node| node.take_supply(block).await).await
+    }
+
+    async fn take_supply(&self, block: Bytes) -> Result<Root, Error> {
         let (bytes, max) = (block.len() as u64, self.max_block_bytes());
         if bytes > max {
             return Err(PublishError::TooLarge { bytes, max }.into());

@@ -34,15 +34,19 @@ impl Node {
     }
 
     pub(crate) async fn cache(&self, items: Vec<Batch>) -> Result<(), Error> {
-        let (permit, stock) = (permit(&self.0.jobs.caching).await, self.0.stock.clone());
-        if self.0.store.strong_count() == 0 {
+        let stock = self.0.stock.clone();
+        if self.0.mailer.is_stopping() {
             return Err(Error::Stopped);
         }
         let add = move |batch| {
             let items = Stock::hash(&batch);
             stock.lock().with(|stock| stock.add_known(items));
         };
-        run_blocking(&permit, || items.into_iter().for_each(add)).await
+        let add_all = || items.into_iter().for_each(add);
+        self.unattended(async |node| {
+            run_blocking(&permit(&node.0.jobs.caching).await, add_all).await
+        })
+        .await
     }
 
     pub(crate) async fn send_ahead(&self, slot: Slot, items: Vec<Batch>) -> Result<(), Error> {

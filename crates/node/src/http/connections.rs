@@ -6,6 +6,9 @@
 //!
 //! All connections share a thread. So after its first request a stranger is served only in its turn,
 //! and the turns of all strangers together come at a bounded rate.
+//!
+//! A connection that the node ends still brings its client the last word. After a refusal the rest of the
+//! body is read and dropped, and a stream of events has room kept for a last `lagged`.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -13,11 +16,12 @@ use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
 use futures_util::FutureExt;
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
@@ -27,10 +31,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::lobby::{ACCEPT_PAUSE, Lobby, MAX_GUESTS};
-use super::locked;
+use super::{SEND_BUFFER_BYTES, locked};
 use crate::Node;
 use crate::handle::MAX_TIMEOUT;
 use crate::shed::{Shed, ShedCounts};
@@ -70,6 +74,10 @@ const FIRST_POLLS: usize = 6;
 /// Strangers get so many turns, and then none for so long: about a tenth of the thread.
 const TURNS: (u64, Duration) = (8, Duration::from_millis(1));
 
+/// The kernel's buffer for a stream of events, until that is cut off. The usual one then has room for all
+/// that is still to be written.
+const STREAM_BUFFER_BYTES: usize = 48 << 10;
+
 /// Once the node has stopped, answers that are still being written get this long.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -84,6 +92,8 @@ pub struct Connection {
 struct Activity {
     is_trusted: bool,
     is_streaming: bool,
+    /// Whether its last request had a body and was refused, perhaps before all of that had come.
+    is_refused: bool,
     /// When it was accepted, or last took some of an answer. Bytes that it sends do not count, or a
     /// request that drips in could last for ever.
     active_at: Instant,
@@ -124,6 +134,15 @@ impl Connection {
 
     fn is_trusted(&self) -> bool {
         locked(&self.activity).is_trusted
+    }
+
+    fn is_streaming(&self) -> bool {
+        locked(&self.activity).is_streaming
+    }
+
+    fn send_buffer_bytes(&self) -> usize {
+        let is_open_stream = self.is_streaming() && !*self.evicted.borrow();
+        if is_open_stream { STREAM_BUFFER_BYTES } else { SEND_BUFFER_BYTES }
     }
 
     /// Drives its conversation, which has had so many `requests`.
@@ -305,16 +324,19 @@ async fn converse(socket: Socket, router: Router, node: Node) {
     let connection = socket.connection.clone();
     let router = TowerToHyperService::new(router);
     let requests = AtomicUsize::new(0);
-    let service = service_fn(|mut request: hyper::Request<_>| {
+    let service = service_fn(|mut request: hyper::Request<Incoming>| {
         request.extensions_mut().insert(connection.clone());
         // A turn is for one request, however many have been sent ahead.
         let must_wait = requests.fetch_add(1, Ordering::Relaxed) > 0 && !connection.is_trusted();
+        let (has_body, connection) = (!request.body().is_end_stream(), &connection);
         let answer = router.call(request);
         async move {
             if must_wait {
                 tokio::task::yield_now().await;
             }
-            answer.await
+            answer.await.inspect(|answer| {
+                locked(&connection.activity).is_refused = has_body && !answer.status().is_success();
+            })
         }
     });
     let mut http = pin!(
@@ -325,7 +347,14 @@ async fn converse(socket: Socket, router: Router, node: Node) {
     );
     tokio::select! {
         () = connection.take_turns(http.as_mut(), &requests) => {}
-        reason = connection.overdue() => connection.pools.shed.count(reason),
+        reason = connection.overdue() => {
+            if connection.is_streaming() {
+                connection.evict();
+                http.as_mut().graceful_shutdown();
+                tokio::time::timeout(STALL, http).await.ok();
+            }
+            connection.pools.shed.count(reason);
+        }
         // One more poll lets a waiting request write its refusal, if the socket has room.
         () = connection.evicted() => drop(tokio::task::unconstrained(&mut http).now_or_never()),
         () = node.stopped() => {
@@ -339,6 +368,9 @@ async fn converse(socket: Socket, router: Router, node: Node) {
 struct Socket {
     stream: TcpStream,
     connection: Arc<Connection>,
+    send_buffer_bytes: usize,
+    /// Once nothing more is written: until when what comes is read and dropped.
+    lingering: Option<Pin<Box<Sleep>>>,
 }
 
 impl Socket {
@@ -347,13 +379,14 @@ impl Socket {
         let activity = Mutex::new(Activity {
             is_trusted: false,
             is_streaming: false,
+            is_refused: false,
             active_at: Instant::now(),
             blocked_since: None,
         });
         let evicted = watch::Sender::new(false);
         let connection = Arc::new(Connection { id, pools: pools.clone(), activity, evicted });
         pools.admit(&pools.strangers, &connection, Shed::Stranger);
-        Self { stream, connection }
+        Self { stream, connection, send_buffer_bytes: SEND_BUFFER_BYTES, lingering: None }
     }
 }
 
@@ -389,6 +422,10 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let bytes = self.connection.send_buffer_bytes();
+        if std::mem::replace(&mut self.send_buffer_bytes, bytes) != bytes {
+            socket2::SockRef::from(&self.stream).set_send_buffer_size(bytes).ok();
+        }
         let outcome = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
         self.connection.note_write(outcome)
     }
@@ -402,8 +439,25 @@ impl AsyncWrite for Socket {
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
+    /// Closing a socket with bytes unread resets it, and a client that is still sending then never
+    /// reads its refusal. One buffer is dropped in each poll, so a stranger's body waits for its turns.
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        let Self { stream, connection, lingering, .. } = &mut *self;
+        if lingering.is_none() {
+            ready!(Pin::new(&mut *stream).poll_shutdown(context))?;
+        }
+        let until = lingering.get_or_insert_with(|| Box::pin(sleep(STALL)));
+        if !locked(&connection.activity).is_refused || until.as_mut().poll(context).is_ready() {
+            return Poll::Ready(Ok(()));
+        }
+        let mut unread = [std::mem::MaybeUninit::uninit(); BUFFER_BYTES];
+        let mut unread = ReadBuf::uninit(&mut unread);
+        ready!(Pin::new(stream).poll_read(context, &mut unread))?;
+        if unread.filled().is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
     }
 }
 

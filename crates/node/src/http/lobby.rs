@@ -205,7 +205,8 @@ impl Shared {
             if waiting.trusted.len() + waiting.others.len() < self.capacity {
                 return true;
             }
-            let is_flood = waiting.in_a_row >= FLOOD;
+            // While it is behind no stranger is served, so only closing one makes room.
+            let is_flood = waiting.in_a_row >= FLOOD || self.is_behind.load(Ordering::Relaxed);
             let Some((stream, since)) = waiting.others.pop_front_if(|_| is_flood) else {
                 return false;
             };
@@ -335,6 +336,18 @@ mod tests {
             while !lobby.accept() {}
             assert!(lobby.make_room(), "it waits again");
         }
+    }
+
+    #[test]
+    fn a_lobby_that_falls_behind_just_as_a_flood_seems_over_still_makes_room() {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), TOKEN).unwrap();
+        let (address, token) = (server.local_addr().unwrap(), server.token.unwrap());
+        let lobby = Shared::new(server.listener, token, 1, ShedCounts::default());
+        lobby.is_behind.store(true, Ordering::Relaxed);
+        let _stranger = connect(address, "GET / HTTP/1.1\r\n\r\n");
+        while !lobby.accept() {}
+        sleep(2 * GRACE);
+        assert!(lobby.take().is_none() && lobby.make_room());
     }
 
     #[tokio::test]

@@ -58,7 +58,7 @@ pub struct Wait {
     /// Answer only once the others can rebuild the block without this node.
     #[param(inline)]
     wait: Option<Milestone>,
-    /// How long to wait for that. The default is 12,000.
+    /// How long to wait for that. The default is 12,000, and more than 600,000 counts as that.
     timeout_ms: Option<u64>,
 }
 
@@ -66,7 +66,7 @@ pub struct Wait {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Patience {
-    /// How long to wait for a verdict. The default is 2,000.
+    /// How long to wait for a verdict. The default is 2,000, and more than 600,000 counts as that.
     timeout_ms: Option<u64>,
     /// The block's slot, if that is known. It lets the node tell `expired` from `missing`.
     slot: Option<u64>,
@@ -475,8 +475,8 @@ pub async fn explain_slot(
 
 /// Follow what happens, as server-sent events
 ///
-/// Each event's name is its `type`. A reader that falls behind gets `lagged`, and one that stops
-/// reading is cut off.
+/// Each event's name is its `type`. A reader that falls behind gets `lagged`. One that takes next to nothing
+/// for 10 s gets it too, and is cut off. Whatever happens after a stream has ended is lost to its reader.
 #[utoipa::path(
     get,
     path = "/v1/events",
@@ -494,9 +494,15 @@ pub async fn events(
         Failure::busy()
     })?;
     client.mark_streaming();
-    let events = stream::unfold((node.events(), place), async |(mut events, place)| {
-        let event = events.next().await?;
-        Some((sse::Event::default().event(event.name()).json_data(&event), (events, place)))
+    let events = stream::unfold(Some((node.events(), client, place)), async |open| {
+        let (mut events, client, place) = open?;
+        let (event, is_last) = tokio::select! {
+            biased;
+            () = client.evicted() => (Event::Lagged { missed: events.unread() }, true),
+            event = events.next() => (event?, false),
+        };
+        let open = (!is_last).then_some((events, client, place));
+        Some((sse::Event::default().event(event.name()).json_data(&event), open))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }
@@ -532,5 +538,6 @@ pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
 pub async fn metrics(State(Shared { node, scrapes, .. }): State<Shared>) -> Reply<Response> {
-    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], scrapes.fresh(&node).await?).into_response())
+    let text = node.unattended(async move |node| scrapes.fresh(&node).await).await?;
+    Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }

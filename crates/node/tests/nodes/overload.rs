@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
 use bytes::Bytes;
+use futures_util::FutureExt;
 use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
@@ -464,4 +465,59 @@ async fn the_directory_is_free_after_a_shutdown_though_a_worker_was_the_last_to_
         cluster.builder(0).start().map(drop)
     };
     tokio::join!(node.supply(block(1, 1000)), release).1.unwrap();
+}
+
+/// Polls a call once, and keeps it, as a buffered stream does while the loop's body runs.
+fn begun(call: impl Future) -> impl Sized {
+    let mut call = Box::pin(tokio::task::unconstrained(call));
+    call.as_mut().now_or_never();
+    call
+}
+
+#[tokio::test]
+async fn calls_that_are_kept_and_not_polled_leave_the_network_thread_to_others() {
+    let Holder { node, controls, root, bytes, .. } = &holder().await;
+    controls.network_hangs.store(true, SeqCst);
+    assert!(node.get(absent(0), Duration::ZERO).await.is_err());
+    let _kept = Vec::from_iter((0..2000).map(|_| begun(node.explain_slot(0))));
+    controls.network_hangs.store(false, SeqCst);
+    let answer = tokio::time::timeout(PATIENCE, node.verdict(*root)).await.expect("it is stuck");
+    assert!(matches!(answer, Ok(Answer::Available(found)) if found == bytes));
+}
+
+#[tokio::test]
+async fn calls_that_are_kept_and_not_polled_leave_the_blocking_jobs_to_others() {
+    let Holder { node, root, _cluster: cluster, .. } = &holder().await;
+    let index = node.custody(*root).unwrap().iter().next().unwrap();
+    let set = Cluster::set(20, &cluster.validators);
+    let calls = || {
+        [
+            node.publish(10, "a block").map(|it| it.is_ok()).boxed(),
+            node.supply("an old block").map(|it| it.is_ok()).boxed(),
+            node.set_validators(set.clone()).map(|it| it.is_ok()).boxed(),
+            node.known(["an item that the chain has"]).map(|it| it.is_ok()).boxed(),
+            node.chunk(*root, index).map(|it| it.is_ok()).boxed(),
+            node.metrics().map(|it| it.is_ok()).boxed(),
+        ]
+    };
+    let _kept = Vec::from_iter((0..10).flat_map(|_| calls()).map(begun));
+    for (kind, call) in calls().into_iter().enumerate() {
+        assert_eq!(tokio::time::timeout(PATIENCE, call).await, Ok(true), "call {kind}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_stopping_begins_no_further_read() {
+    let Holder { node, controls, root, .. } = &holder().await;
+    let index = node.custody(*root).unwrap().iter().next().unwrap();
+    controls.reads_hang.store(true, SeqCst);
+    let stop = async {
+        eventually(async || controls.hanging_reads.load(SeqCst) > 0).await;
+        tokio::join!(node.shutdown(), async {
+            let late = node.chunk(*root, index).await;
+            controls.reads_hang.store(false, SeqCst);
+            assert!(matches!(late, Err(swell_node::Error::Stopped)), "{:?}", late.err());
+        })
+    };
+    tokio::join!(node.chunk(*root, index), stop).0.unwrap();
 }

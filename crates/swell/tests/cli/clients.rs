@@ -260,3 +260,55 @@ fn event_streams_are_limited_and_a_closed_one_frees_its_place() {
     drop(streams);
     node.insist("GET /v1/events", b"");
 }
+
+#[test]
+fn a_refusal_reaches_a_client_that_sends_a_long_body_before_it_reads() {
+    let node = Alone::start();
+    let body = vec![0; MAX_BLOCK_BYTES + 1];
+    for (path, token, status) in [
+        ("/v1/blocks", node.token.as_str(), 413),
+        ("/v1/blocks", "wrong", 401),
+        ("/v1/slots/0/block?wait=never", &node.token, 400),
+        ("/v1/nowhere", &node.token, 404),
+    ] {
+        let (mut stream, length) = (node.connect(), body.len());
+        let headers = format!("Authorization: Bearer {token}\r\nContent-Length: {length}");
+        write!(stream, "POST {path} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        stream.write_all(&body).expect("the connection was reset");
+        assert_eq!(read_reply(&stream).unwrap().status, status);
+    }
+}
+
+#[test]
+fn a_stream_of_events_that_is_cut_off_ends_with_lagged() {
+    let node = Alone::start();
+    let mut events = node.begin("GET /v1/events", "");
+    let (mut slot, began) = (0, std::time::Instant::now());
+    while node.shed("slow_reader") == 0 {
+        assert!(began.elapsed().as_secs() < 300, "it is never cut off");
+        for _ in 0..20 {
+            slot += 1;
+            node.insist(&format!("POST /v1/slots/{slot}"), b"");
+            node.insist(&format!("POST /v1/slots/{slot}/block"), format!("{slot}").as_bytes());
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let mut text = String::new();
+    events.read_to_string(&mut text).unwrap();
+    assert_eq!(text.lines().rfind(|line| line.starts_with("event:")), Some("event: lagged"));
+}
+
+#[test]
+fn the_python_client_says_when_its_stream_of_events_ends() {
+    let node = Alone::start();
+    let script = "import client, os, sys
+events = client.Swell(sys.argv[1], sys.argv[2]).events()
+os.kill(int(sys.argv[3]), 9)
+list(events)";
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
+    python.args(["-B", "-c", script, &format!("http://127.0.0.1:{}", node.network.port)]);
+    python.arg(node.network.path("net/validator-0/token")).arg(node.process.id().to_string());
+    let complaint = String::from_utf8(python.output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("the stream of events has ended"), "{complaint}");
+}

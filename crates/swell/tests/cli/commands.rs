@@ -165,3 +165,45 @@ fn evidence_and_equivocation_are_checked_offline() {
     network.fails(verify([sign("local", &bad), sign("local", &bad)]), "do not conflict");
     network.fails(verify([sign("local", &honest), sign("other", &bad)]), "did not sign both");
 }
+
+#[test]
+fn verify_refuses_a_file_that_claims_more_than_it_proves() {
+    use serde_json::{Value, json};
+
+    let network = Network::init(3, "--slot-ms 1000");
+    network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
+    let _running = network.start(0..3);
+    fs::write(network.path("block"), "a block").unwrap();
+    let answer = network.succeeds("publish block --json --certificate proof --timeout-ms 60000 @0");
+    let answer: Value = serde_json::from_str(&answer).unwrap();
+    let passes = |kind: &str, claims: &dyn ToString| {
+        fs::write(network.path("claims"), claims.to_string()).unwrap();
+        network.output(&format!("verify {kind} claims --roster net/roster.toml")).status.success()
+    };
+    let with = |claims: &Value, key: &str, value: Value| {
+        let mut claims = claims.clone();
+        claims[key] = value;
+        claims
+    };
+    let certificate = &answer["certificate"];
+    assert!(passes("certificate", &answer) && passes("certificate", certificate));
+    for key in ["slot", "block_bytes", "k", "n", "signed_stake", "total_stake", "other"] {
+        assert!(!passes("certificate", &with(&answer, key, json!(123_456))), "{key}");
+    }
+    for claims in [&answer, certificate] {
+        assert!(!passes("certificate", &with(claims, "root", json!(UNKNOWN_ROOT))));
+    }
+    let other = with(certificate, "header", with(&certificate["header"], "slot", json!(123_456)));
+    assert!(!passes("certificate", &with(&other, "certificate", certificate.clone())));
+    let twice = answer.to_string().replacen('{', r#"{"slot":123456,"#, 1);
+    assert!(!passes("certificate", &twice));
+
+    let key = config::read_key(&network.path("net/validator-0/key")).unwrap();
+    let headers = ["one", "other"].map(|block| {
+        let commitment = swell_codec::encode(block.into()).unwrap().commitment();
+        Header::sign(&ChainId::named("local"), &key, 3, commitment)
+    });
+    let event = json!({ "type": "equivocation", "slot": 3, "headers": headers });
+    assert!(passes("equivocation", &event) && passes("equivocation", &json!(headers)));
+    assert!(!passes("equivocation", &with(&event, "slot", json!(4))));
+}

@@ -46,3 +46,15 @@ fn a_node_works_and_stops_while_nobody_reads_its_log() {
     network.succeeds("status --wait-ready 60 @0");
     running.terminate();
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn get_fails_if_its_file_cannot_be_synced() {
+    let network = Network::init(1, "--slot-ms 3600000");
+    let _running = network.start(0..1);
+    fs::write(network.path("block"), "a block").unwrap();
+    let root = network.succeeds("publish block @0");
+    // This is a regular file, which takes a write and refuses a sync.
+    network.fails(&format!("get {root} --out /proc/self/comm @0"), "cannot write");
+    assert_eq!(network.succeeds(&format!("get {root} --out /dev/stdout @0")), "a block");
+}
