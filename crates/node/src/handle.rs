@@ -25,7 +25,7 @@ use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
 use crate::driver::{
-    BEHIND, Driver, FAILING_DISK, FETCH_LEASE, Holding, OUTVOTED, SLOW_DISK, SharedStock,
+    BEHIND, Driver, FAILING_DISK, FETCH_LEASE, Holding, OUTVOTED, REFILLING, SLOW_DISK, SharedStock,
 };
 use crate::items::{BadItems, Hint};
 #[cfg(feature = "metrics")]
@@ -450,8 +450,8 @@ impl Node {
         }
     }
 
-    /// Waits until the node has caught up, has providers for enough lanes, and has a disk that keeps
-    /// up. Before that it may refuse to publish.
+    /// Waits until the node has caught up, has providers for enough lanes, has its custody back, and has
+    /// a disk that keeps up. Before that it may refuse to publish.
     pub async fn ready(&self) -> Result<(), Error> {
         while !self.is_ready().await? {
             tokio::time::sleep(READY_POLL).await;
@@ -469,7 +469,9 @@ impl Node {
             let outvoted = driver.swarm().is_outvoted().then_some(OUTVOTED);
             let behind = driver.swarm().is_behind().then_some(BEHIND);
             let failing = driver.swarm().is_disk_failing().then_some(FAILING_DISK);
-            outvoted.or(behind).or(failing).or(driver.swarm().is_disk_slow().then_some(SLOW_DISK))
+            let slow = driver.swarm().is_disk_slow().then_some(SLOW_DISK);
+            let is_refilling = driver.swarm().is_caught_up() && driver.swarm().is_refilling();
+            outvoted.or(behind).or(failing).or(slow).or(is_refilling.then_some(REFILLING))
         };
         self.ask(cause).await.ok()?
     }

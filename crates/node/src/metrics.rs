@@ -148,7 +148,7 @@ impl SocketId {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 24] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 26] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
@@ -174,6 +174,8 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 24] {
         ("store_healthy", "Whether the disk takes custody, and keeps up", store.fault.is_none().into()),
         ("store_saving_bytes", "Memory held by saves under way", store.saving_bytes as f64),
         ("custody_blocks", "Blocks of which chunks are in custody", store.custody_blocks as f64),
+        ("custody_blocks_to_fetch", "Blocks of which custody is still to be fetched", swarm.custody.to_fetch as f64),
+        ("custody_blocks_unobtainable", "Blocks of which no peer gives the custody that is lacking", swarm.custody.unobtainable as f64),
         ("custody_bytes", "Disk used by custody", store.custody_bytes as f64),
         ("archive_blocks", "Blocks that custody alone can rebuild", store.archive_blocks as f64),
         ("archive_bytes", "Always zero: whole blocks are in custody", store.archive_bytes as f64),

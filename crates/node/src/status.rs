@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 pub use swell_protocol::{
-    AheadStatus, BlockState, BlockStatus, LaneStatus, NextEpoch, PeerStatus, RosterStatus,
-    Status as SwarmStatus, UpstreamStatus,
+    AheadStatus, BlockState, BlockStatus, CustodyStatus, LaneStatus, NextEpoch, PeerStatus,
+    RosterStatus, Status as SwarmStatus, UpstreamStatus,
 };
 
 pub use crate::driver::QueueDrops;

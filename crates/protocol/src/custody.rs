@@ -55,6 +55,8 @@ struct Stored {
     /// Chunks that were held, and could not be read. A disk may recover, so a fetch tries them, and
     /// the driver restores those that it reads again.
     doubtful: IndexSet,
+    /// Chunks that the disk has had, and that are damaged, unreadable or gone. They are owed until they are held again.
+    lost: IndexSet,
     /// Chunks that may be only in the page cache. Reading them does not make them held.
     unsynced: IndexSet,
     saving: Option<IndexSet>,
@@ -87,6 +89,11 @@ impl Custody {
     /// The chunks that are synced to disk.
     pub fn held(&self, id: BlockId) -> &IndexSet {
         self.blocks.get(&key(id)).map_or(&NOTHING, |stored| &stored.held)
+    }
+
+    /// The chunks that have been lost from the disk. Some may be held again.
+    pub fn lost(&self, id: BlockId) -> &IndexSet {
+        self.blocks.get(&key(id)).map_or(&NOTHING, |stored| &stored.lost)
     }
 
     /// Whether the disk may have more than is known, so that no block can be called missing.
@@ -305,17 +312,18 @@ impl Custody {
     }
 
     /// Starts to read those of these chunks that are readable: from the block's own saves, and the
-    /// rest from other slots'. If a read of the root is under way, its answer stands for both.
+    /// rest from other slots'. A doubtful copy is tried only if there is no other. If a read of the root is under way, its answer stands for both.
     pub fn load(&mut self, cx: &mut Cx, id: BlockId, mut chunks: IndexSet) {
         if self.is_loading(id.root) {
             return;
         }
         chunks = chunks.intersection(&self.readable(id.root));
+        let sound = self.held_of(id.root);
         let mut sources: Vec<_> = self.blocks.range_mut(slots_of(id.root)).collect();
         sources.sort_by_key(|(source, _)| **source != key(id));
         for (&(root, slot), stored) in sources {
-            let elsewhere = chunks.difference(&stored.held).difference(&stored.doubtful);
-            let elsewhere = elsewhere.difference(&stored.unsynced);
+            let elsewhere = chunks.difference(&stored.held).difference(&stored.unsynced);
+            let elsewhere = elsewhere.difference(&stored.doubtful.difference(&sound));
             let here = chunks.difference(&elsewhere);
             if !here.is_empty() {
                 stored.loading = Some(here.clone());
@@ -336,6 +344,7 @@ impl Custody {
         let intact = indexes_of(pieces).intersection(&asked);
         let damaged = asked.difference(&intact);
         let was_held = damaged.first_common(&stored.held).is_some();
+        stored.lost.add_all(&damaged);
         stored.held = stored.held.difference(&damaged);
         stored.held.add_all(&intact.difference(&stored.unsynced));
         stored.unsynced = stored.unsynced.difference(&damaged);
@@ -358,6 +367,7 @@ impl Custody {
         stored.loading = stored.loading.take().map(|loading| loading.difference(&unsynced));
         stored.unsynced = stored.unsynced.difference(chunks);
         stored.held = stored.held.difference(chunks);
+        stored.lost.add_all(chunks);
         // The news of the loss may have overtaken that of the save.
         stored.saving = stored.saving.take().map(|saving| saving.difference(chunks));
         cx.raise(Signal::CustodyLost(id));

@@ -91,7 +91,7 @@ pub use receipt::{BadCertificate, Certificate, Receipt};
 pub use serving::FollowerId;
 pub use set::IndexSet;
 pub use status::{AheadStatus, BlockState, BlockStatus, LaneStatus, PeerStatus, Status};
-pub use status::{NextEpoch, RosterStatus, UpstreamStatus};
+pub use status::{CustodyStatus, NextEpoch, RosterStatus, UpstreamStatus};
 pub use swarm::Swarm;
 pub use time::Time;
 pub use tuning::{Tuning, TuningError};

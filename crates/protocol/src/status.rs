@@ -25,9 +25,12 @@ pub struct Status {
     /// This validator's lane, if it is in the current roster.
     pub lane: Option<usize>,
     /// Whether it has caught up with its peers, has providers for at least half of the lanes, is not
-    /// [outvoted](RosterStatus::outvoted), and has a disk that keeps up.
+    /// [outvoted](RosterStatus::outvoted), has a disk that keeps up, and is not [refilling](CustodyStatus::refilling) it.
     /// A follower needs only the disk, and one upstream that answers.
     pub ready: bool,
+    /// The custody that it lacks.
+    #[serde(default)]
+    pub custody: CustodyStatus,
     /// How many peers take its lane from it.
     pub subscribers: usize,
     /// The rate that it believes its uplink to carry.
@@ -55,6 +58,17 @@ pub struct Status {
     /// Whom it follows. A validator follows nobody.
     #[serde(default)]
     pub upstreams: Vec<UpstreamStatus>,
+}
+
+/// What a validator owes to custody, and does not have on its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CustodyStatus {
+    /// Whether it is still learning of the retained blocks or fetching them, after a start or a loss. It is not ready then.
+    pub refilling: bool,
+    /// The blocks of which something is still to be fetched.
+    pub to_fetch: usize,
+    /// The blocks of which no peer gives what it lacks. They are sought all the same.
+    pub unobtainable: usize,
 }
 
 /// One of a follower's upstreams.

@@ -481,6 +481,8 @@ pub(crate) fn renewal() -> IndexSet {
 fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {
     let chunks = union(entries.iter().map(Entry::sound));
     let unsynced = union(entries.iter().filter(|entry| !entry.is_synced).map(Entry::claimed));
+    let saved = union(entries.iter().map(|entry| entry.batch.chunks.clone()));
+    let lost = saved.difference(&chunks).difference(&unsynced);
     let has_other_header = has_other_header(entries);
     // A batch with no chunks was saved to put the proposer's header in a stand-in's place. A crash may
     // have come first, and a receipt may rest on that header.
@@ -490,7 +492,7 @@ fn held(entries: &[Entry], chain: &ChainId) -> Option<Held> {
     let header = named.batch.header;
     let mut synced = entries.iter().filter(|entry| entry.is_synced).map(|it| it.batch.header);
     let synced_under = synced.clone().next().filter(|_| synced.all(|other| other != header));
-    Some(Held { header, chunks, unsynced, has_other_header, synced_under })
+    Some(Held { header, chunks, lost, unsynced, has_other_header, synced_under })
 }
 
 fn has_other_header(entries: &[Entry]) -> bool {

@@ -159,6 +159,8 @@ pub struct Held {
     pub header: Header,
     /// The chunks in custody. In a large store, damage to older ones is found when they are read.
     pub chunks: IndexSet,
+    /// Chunks that were saved, and are damaged or unread.
+    pub lost: IndexSet,
     /// Chunks in a file that could not be synced. They may be served, and must not be signed for.
     pub unsynced: IndexSet,
     /// Whether some were saved under another header, which was a stand-in if this one is not.
@@ -172,9 +174,11 @@ impl Held {
     pub fn into_inputs(self) -> impl Iterator<Item = Input> {
         let unsynced = Some(self.unsynced.clone()).filter(|chunks| !chunks.is_empty());
         let unsynced = unsynced.map(|chunks| Input::Unsynced(self.header.id(), chunks));
+        let lost = Some(self.lost.clone()).filter(|chunks| !chunks.is_empty());
+        let lost = lost.map(|chunks| Input::Lost(self.header.id(), chunks));
         // A header that takes another's place is saved again.
         let earlier = self.synced_under.map(|header| Self { header, ..self.clone() }.into());
-        earlier.into_iter().chain([self.into()]).chain(unsynced)
+        earlier.into_iter().chain([self.into()]).chain(lost).chain(unsynced)
     }
 
     /// The same for what is [found](Store::take_found) after the start. That has no [age](Store::ages),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use swell_node::Status;
-use swell_protocol::{Confidence, NextEpoch, PeerStatus, RosterStatus};
+use swell_protocol::{Confidence, CustodyStatus, NextEpoch, PeerStatus, RosterStatus};
 
 use crate::client::{Client, Target};
 
@@ -60,6 +60,12 @@ fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
         match client.status() {
             Ok(status) if status.swarm.ready => return Ok(status),
             _ if start.elapsed() < patience => std::thread::sleep(READY_POLL),
+            Ok(status) if status.swarm.custody.refilling && status.swarm.custody.to_fetch > 0 => {
+                let blocks = status.swarm.custody.to_fetch;
+                bail!(
+                    "the validator is not ready, and has yet to fetch its custody of {blocks} blocks; wait longer"
+                )
+            }
             Ok(_) => bail!("the validator is running but not ready; run swell doctor"),
             Err(error) => return Err(error),
         }
@@ -110,6 +116,10 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     )?;
     let (bytes, blocks) = (size(store.custody_bytes), store.custody_blocks);
     writeln!(out, "custody    {bytes} of {blocks} blocks, {} of them whole", store.archive_blocks)?;
+    let CustodyStatus { to_fetch, unobtainable, .. } = swarm.custody;
+    if to_fetch + unobtainable > 0 {
+        writeln!(out, "lacking    {to_fetch} blocks to fetch, {unobtainable} that no peer gives")?;
+    }
     let cache = &status.items.cache;
     let (used, limit) = (size(cache.known_bytes + cache.ahead_bytes), size(cache.cache_bytes));
     let saved = [cache.known_saved_bytes, cache.ahead_saved_bytes, cache.compression_saved_bytes];

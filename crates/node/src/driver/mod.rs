@@ -44,7 +44,7 @@ pub use jumps::Jumps;
 pub use kept::{KeptSets, Terms};
 pub use outliving::Outliving;
 pub use prepare::Preparation;
-pub use snapshot::{BEHIND, FAILING_DISK, OUTVOTED, SLOW_DISK};
+pub use snapshot::{BEHIND, FAILING_DISK, OUTVOTED, REFILLING, SLOW_DISK};
 pub use workers::{QueueDrops, Workers};
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come

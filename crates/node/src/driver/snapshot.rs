@@ -20,6 +20,10 @@ pub const OUTVOTED: &str = "this node's roster differs from that of validators w
 pub const BEHIND: &str = "this node's slot is far behind its peers'; check its clock, or have its \
     chain tell it the slot";
 
+/// What they say of a node that lacks custody which its peers have.
+pub const REFILLING: &str = "this node is fetching the custody that it lacks; swell status shows how \
+    much is left, and no other node's disk should be emptied until it is done";
+
 impl Status {
     pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {
         let (swarm, store) = (driver.swarm(), driver.workers.store());

@@ -519,7 +519,7 @@ pub async fn healthz(State(node): State<Node>) -> Reply<&'static str> {
     Ok(node.ask(|_| "ok\n").await?)
 }
 
-/// Readiness: the node has caught up, has providers for enough lanes, has its peers' roster, and its disk keeps up
+/// Readiness: the node has caught up, has providers for enough lanes, has its peers' roster and its custody, and its disk keeps up
 #[utoipa::path(
     get,
     path = "/readyz",

@@ -34,6 +34,7 @@ pub(crate) use self::evidence::Evidence;
 pub(crate) use self::retention::{Deletion, Lease, Retention};
 pub(crate) use self::room::NO_ALIAS;
 pub use self::sync::Aside;
+pub(crate) use self::sync::Survey;
 pub(crate) use self::sync::{Answers, Sync, UNSURE};
 use crate::blob::Label;
 use crate::cx::Cx;

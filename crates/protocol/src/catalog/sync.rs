@@ -9,6 +9,7 @@
 
 mod answers;
 mod jury;
+mod survey;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ use rand::seq::IteratorRandom;
 pub use self::answers::Aside;
 pub(crate) use self::answers::{Answers, UNSURE};
 use self::jury::Jury;
+pub(crate) use self::survey::Survey;
 use self::witnesses::{Telling, Witnesses, Word, count_others};
 use super::Catalog;
 use crate::cx::Cx;

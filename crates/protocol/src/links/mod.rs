@@ -404,6 +404,11 @@ impl Links {
         }
     }
 
+    /// Whether a question that can wait would leave room for others on this link.
+    pub fn has_spare_room(&self, now: Time, peer: PeerId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.spare.free_at() <= now)
+    }
+
     /// Sends a question that can wait, if the link has room to spare, and says whether it did.
     pub fn try_ask(
         &mut self,

@@ -1,4 +1,4 @@
-//! The blocks of which this node may lack some of its lane.
+//! The blocks of which this node may lack something that it [owes](super::owed).
 //!
 //! A node that was away from a chain with short slots has thousands, and plans every few
 //! milliseconds. So each plan sees only the newest, and a window on the rest. A proposer can sign
@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crate::{BlockId, PublicKey, Time};
+use crate::{BlockId, PublicKey, Slot, Time};
 
 /// So many of the newest gaps are in view, and so many in the window.
 const IN_VIEW: usize = 128;
@@ -30,6 +30,8 @@ struct Queue {
 #[derive(Default)]
 pub(super) struct Gaps {
     all: BTreeMap<BlockId, PublicKey>,
+    /// Those that have not been looked at since they were added.
+    unsifted: BTreeSet<BlockId>,
     queues: BTreeMap<PublicKey, Queue>,
     /// The keys of the queues, in turn.
     turns: VecDeque<PublicKey>,
@@ -44,6 +46,27 @@ impl Gaps {
         self.all.contains_key(&id)
     }
 
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    /// The gaps as far as this slot, oldest first.
+    pub fn until(&self, last: Slot) -> impl Iterator<Item = BlockId> {
+        self.all.keys().copied().take_while(move |id| id.slot <= last)
+    }
+
+    /// Those that are [in view](Self::in_view).
+    pub fn viewed(&self) -> impl Iterator<Item = BlockId> {
+        self.all.keys().rev().take(IN_VIEW).chain(self.window.keys()).copied()
+    }
+
+    /// Forgets those of the new ones that are not `is_open`, and the oldest while they are not. So the count is true.
+    pub fn sift(&mut self, is_open: impl Fn(BlockId) -> bool) {
+        let oldest = Vec::from_iter(self.all.keys().copied().take_while(|&id| !is_open(id)));
+        let new = std::mem::take(&mut self.unsifted).into_iter().filter(|&id| !is_open(id));
+        new.chain(oldest).for_each(|id| self.remove(id));
+    }
+
     /// How many waves of questions have been wasted on the gaps of this one's proposer.
     pub fn wasted_on(&self, id: BlockId) -> u64 {
         let wasted = |key| self.queues[key].wasted + self.wasting.get(key).unwrap_or(&0);
@@ -55,6 +78,7 @@ impl Gaps {
             self.remove(id);
         }
         self.all.insert(id, proposer);
+        self.unsifted.insert(id);
         if !self.queues.contains_key(&proposer) {
             self.turns.push_front(proposer);
         }

@@ -9,6 +9,8 @@
 //! then comes from this node's own disk.
 
 mod gaps;
+mod owed;
+mod prospects;
 mod requests;
 mod wanted;
 mod watchers;
@@ -20,14 +22,16 @@ use swell_codec::Root;
 use tracing::debug;
 
 use self::gaps::Gaps;
+use self::owed::reachable_goal;
+use self::prospects::Prospects;
 use self::requests::Requests;
 pub(crate) use self::wanted::Wanted;
 pub(crate) use self::watchers::{Watchers, servable};
-use crate::catalog::{Catalog, Outcome, Record};
+use crate::catalog::{Catalog, Record};
 use crate::cx::Cx;
 use crate::signal::{Goal, Seek, Signal};
 use crate::transfers::{Env, OVERDUE, Transfers};
-use crate::{Answer, BlockId, Header, Output, PeerId, Time};
+use crate::{Answer, BlockId, Header, Output, PeerId, Slot, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.
 const PLAN_GAP: Duration = Duration::from_millis(10);
@@ -52,8 +56,9 @@ struct Attempts {
 
 pub(crate) struct Recovery {
     requests: Requests,
-    /// The blocks of which this node may lack some of its lane.
+    /// The blocks of which this node may lack something that it owes.
     gaps: Gaps,
+    prospects: Prospects,
     /// The fetches so far of each block that is still wanted.
     attempts: BTreeMap<BlockId, Attempts>,
     is_waiting_for_room: bool,
@@ -66,6 +71,7 @@ impl Recovery {
         Self {
             requests: Requests::new(),
             gaps: Gaps::default(),
+            prospects: Prospects::default(),
             attempts: BTreeMap::new(),
             is_waiting_for_room: false,
             planned_at: Time::ZERO,
@@ -135,7 +141,31 @@ impl Recovery {
     pub fn review_custody(&mut self, header: &Header) {
         self.gaps.insert(header.id(), header.proposer);
         self.attempts.remove(&header.id());
+        self.prospects.forget(header.id());
         self.wake();
+    }
+
+    /// Whether some block as far as this slot lacks custody that a peer may yet give.
+    pub fn waits_for_custody(&self, last: Slot, env: &Env) -> bool {
+        let hopeful = self.gaps.until(last).filter(|&id| !self.prospects.is_hopeless(id));
+        let mut records = hopeful.filter_map(|id| env.catalog.unexpired(id));
+        records.any(|record| owed::is_open(record, env) && !owed::is_covered(record, env))
+    }
+
+    /// How many gaps are still to be fetched, but for the `live` blocks, and how many nobody can fill.
+    pub fn count_gaps(&self, live: impl Iterator<Item = BlockId>) -> (usize, usize) {
+        let live = live.filter(|&id| self.gaps.contains(id) && !self.prospects.is_hopeless(id));
+        let hopeless = self.prospects.hopeless();
+        (self.gaps.len().saturating_sub(hopeless + live.count()), hopeless)
+    }
+
+    /// Housekeeping: closes the gaps that are none, and judges those that are in view.
+    fn tend_gaps(&mut self, cx: &mut Cx, env: &Env) {
+        let open = |id| env.catalog.unexpired(id).filter(|record| owed::is_open(record, env));
+        self.gaps.sift(|id| open(id).is_some());
+        let fetches = |id| self.attempts.get(&id).map_or(0, |attempts| attempts.count);
+        let in_view = self.gaps.viewed().filter_map(|id| Some((open(id)?, fetches(id))));
+        self.prospects.tend(cx, in_view, |id| self.gaps.contains(id), env);
     }
 
     /// Seeks the holders of every block that is wanted, and starts the fetches that can finish.
@@ -144,7 +174,7 @@ impl Recovery {
         self.planned_at = cx.now;
         self.plan_at = Time::NEVER;
         self.is_waiting_for_room = false;
-        let is_open = |record| gap(record, env).is_some() || owes_receipt(record, env);
+        let is_open = |record| owed::is_open(record, env);
         let waves = |id: BlockId| env.holders.get(id.root).map_or(0, |lookup| lookup.waves());
         let gaps = self.gaps.in_view(cx.now, |id| catalog.get(id).is_some_and(is_open), waves);
         let requests = &self.requests;
@@ -251,6 +281,7 @@ impl Recovery {
     pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
         self.requests.expire(cx.now);
         self.plan(cx, catalog, transfers, env);
+        self.tend_gaps(cx, env);
         let has_links = env.peers.links.live().next().is_some();
         let mut coming = BTreeSet::new();
         for record in self.requests.roots().filter_map(|root| catalog.with_root(root).next()) {
@@ -292,50 +323,6 @@ fn offered(id: BlockId, env: &Env) -> u32 {
 
 fn k_of(record: &Record) -> u32 {
     record.header.commitment.layout().k()
-}
-
-/// The chunks of its lane that this node should have in custody and has not, if there are any.
-fn gap(record: &Record, env: &Env) -> Option<crate::IndexSet> {
-    let header = &record.header;
-    if !record.is_for_all() || record.outcome == Some(Outcome::Invalid) {
-        return None;
-    }
-    let duty = env.peers.members.duty(header.slot, header.commitment.layout());
-    Some(duty.difference(env.custody.held(header.id()))).filter(|missing| !missing.is_empty())
-}
-
-/// Whether the proposer waits for a receipt, for which a lane is not enough.
-fn owes_receipt(record: &Record, env: &Env) -> bool {
-    record.is_receipt_overdue
-        && record.is_for_all()
-        && record.outcome != Some(Outcome::Invalid)
-        && !env.custody.has_first_k(record.header.id())
-}
-
-/// What a fetch could bring, by the holders' claims. For custody that is this node's lane; or, if
-/// no link has all of that, the whole block, from which it follows; or else what there is.
-fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
-    let root = record.header.id().root;
-    let k = k_of(record);
-    let is_local = env.custody.readable(root).len() >= k;
-    let Some(lookup) = env.holders.get(root) else { return is_local.then_some(Goal::Block) };
-    let held = env.custody.held_of(root);
-    let reachable = held.len() + lookup.offered().difference(&held).len();
-    let has_block = is_local || reachable >= k;
-    if is_urgent || is_local || (has_block && owes_receipt(record, env)) {
-        return has_block.then_some(Goal::Block);
-    }
-    let missing = gap(record, env)?;
-    if missing.is_subset(lookup.offered()) {
-        Some(Goal::Chunks(missing))
-    } else if !lookup.is_exhausted() {
-        None
-    } else if has_block {
-        Some(Goal::Block)
-    } else {
-        let offered = missing.intersection(lookup.offered());
-        (!offered.is_empty()).then_some(Goal::Chunks(offered))
-    }
 }
 
 #[cfg(test)]

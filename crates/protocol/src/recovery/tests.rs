@@ -238,13 +238,18 @@ fn bytes_that_were_published_in_several_slots_are_fetched_once_under_the_latest(
 }
 
 #[test]
-fn an_invalid_or_unseated_block_needs_no_custody_and_a_client_is_told_what_is_known() {
+fn an_invalid_block_needs_only_evidence_an_unseated_one_nothing_and_a_client_is_told_what_is_known()
+{
     let mut rig = Rig::new();
     let invalid = Sample::invalid(OLD);
     rig.admit(invalid.header);
     rig.admit(header_by(HOLDER, OLD + 1, 9, 0));
     rig.world.catalog.on_verdict(&mut rig.world.cx, invalid.id(), &invalid.verdict());
+    assert_eq!(pick!(rig.plan().signals, Signal::Seek(id, _) => *id), [invalid.id()]);
+    rig.world.custody.restore(&invalid.header, set(0..32));
     assert!(rig.plan().signals.is_empty());
+    rig.world.custody.on_lost(&mut rig.world.cx, invalid.id(), &set(0..1));
+    rig.world.effects();
     rig.recovery.on_request(&mut rig.world.cx, invalid.id().root, Time::NEVER);
     assert_eq!(rig.recovery.deadline(), START + PLAN_GAP);
     assert!(matches!(rig.plan().outputs[..], [Output::Answer(_, Answer::Invalid(None))]));

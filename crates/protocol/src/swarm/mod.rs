@@ -67,6 +67,7 @@ pub struct Swarm {
     ahead: Ahead,
     hint: Option<blobs::Hint>,
     recovery: Recovery,
+    refill: refill::Refill,
     holders: Holders,
     watchers: Watchers,
     wanted: Wanted,
@@ -99,6 +100,7 @@ mod blobs;
 mod followers;
 mod headers;
 mod packets;
+mod refill;
 mod signals;
 mod supplies;
 
@@ -121,7 +123,11 @@ impl Engine for Swarm {
             Input::Overhead { peer, wire_bytes } => {
                 self.egress.charge_transport(cx, peer, wire_bytes)
             }
-            Input::Slot(slot) => self.on_slot(slot),
+            Input::Slot(slot) => {
+                let was = self.slot();
+                self.on_slot(slot);
+                self.refill_after(was);
+            }
             Input::Proposer(slot, key) => self.on_proposer(slot, key),
             Input::Epoch(epoch) => self.on_epoch(epoch),
             Input::Publishing { block_bytes } => {
@@ -260,6 +266,7 @@ impl Swarm {
             ahead: Ahead::new(config.slot_duration),
             hint: None,
             recovery: Recovery::new(),
+            refill: refill::Refill::new(),
             holders: Holders::new(),
             watchers: Watchers::default(),
             wanted: Wanted::default(),
@@ -355,6 +362,7 @@ impl Swarm {
             return;
         }
         self.catalog.reschedule(slot, &self.peers.members);
+        self.refill_from(slot);
         if self.peers.members.is_my_slot(slot) {
             self.housekeeping_at = self.cx.now;
         }
@@ -378,6 +386,7 @@ impl Swarm {
         for record in self.catalog.in_slots(epoch.first_slot()..=Slot::MAX) {
             self.recovery.review_custody(&record.header);
         }
+        self.refill_from(epoch.first_slot());
         self.housekeeping_at = self.cx.now;
         self.on_schedule_changed();
     }
@@ -758,6 +767,7 @@ impl Swarm {
         self.catalog.give_turns(now, self.recovery.requested(), &self.peers.members);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.route();
+        self.review_refill();
         self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));
         self.peers.links.tend(&mut self.cx);
         self.tend_followers();

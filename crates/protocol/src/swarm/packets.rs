@@ -281,6 +281,8 @@ impl Swarm {
                         self.peers.links.release(cx.now, peer);
                     }
                     self.review_step();
+                    self.refill.survey().into_iter().for_each(|it| it.on_answer(peer, has_blocks));
+                    self.review_refill();
                 }
             }
             Message::WantReceipts { block, lane } => {

@@ -256,9 +256,9 @@ impl Swarm {
 
     /// Whether it has caught up with its peers, has a source for at least half of the lanes, is not
     /// outvoted, and has a disk that keeps up. A slow disk delays its receipts, and the blocks that it publishes.
-    /// One that takes nothing leaves its blocks in memory alone.
+    /// One that takes nothing leaves its blocks in memory alone. It must also [have its custody](Self::is_refilling).
     pub fn is_ready(&self) -> bool {
-        if self.is_disk_slow() || self.is_disk_failing() {
+        if self.is_disk_slow() || self.is_disk_failing() || self.is_refilling() {
             return false;
         }
         if self.is_follower() {
@@ -360,6 +360,7 @@ impl Swarm {
             peer_rosters: self.agreement.status(),
             lane: overlay.contacts().my_lane(),
             ready: self.is_ready(),
+            custody: self.custody_status(),
             subscribers: overlay.subscriber_count(),
             up_mbps: self.peers.capacity.uplink() / BYTES_PER_MBIT,
             up_confidence: self.peers.capacity.up_confidence(),

@@ -59,7 +59,16 @@ impl Swarm {
                 {
                     self.watchers.remember(cx, peer, id.root, chunks.len());
                 }
-                if let Message::Sync { known, .. } = &message {
+                if let Message::Sync { first, known, .. } = &message {
+                    if let Some(survey) = self.refill.survey() {
+                        survey.on_question(
+                            now,
+                            peer,
+                            (*first, known),
+                            &self.catalog,
+                            &self.peers.members,
+                        );
+                    }
                     self.catalog.checks.on_sync(peer, known);
                 }
                 self.peers.links.send(cx, peer, message);
@@ -107,6 +116,7 @@ impl Swarm {
                         self.custody.replace_stand_in(cx, record.header);
                     }
                 }
+                self.refill.survey().into_iter().for_each(|it| it.on_header(block.slot));
                 self.shut_newcomer(block);
                 self.keep_loan(block);
                 if let Some(twin) = self.transfers.unsaved_twin(block) {
@@ -142,6 +152,7 @@ impl Swarm {
             Signal::Load(block, chunks) => self.custody.load(cx, block, chunks),
             Signal::CustodyLost(block) => {
                 self.transfers.on_custody_lost(block);
+                self.refill_if_gone(block);
                 if let Some(record) = self.catalog.get(block) {
                     self.recovery.review_custody(&record.header);
                 }

@@ -20,6 +20,7 @@ mod own_blobs;
 mod publishing;
 mod rates;
 mod readiness;
+mod refill;
 mod relaying;
 mod roots;
 mod rosters;

@@ -22,7 +22,11 @@ enum Read {
     Needed {
         with_doubtful: bool,
     },
-    Pending,
+    /// If a read with doubtful chunks fails, it is made again without them: one bad sector fails it all.
+    Pending {
+        with_doubtful: bool,
+        has_failed: bool,
+    },
     Done,
 }
 
@@ -86,23 +90,30 @@ impl Storage {
             let on_disk =
                 if with_doubtful { custody.readable(id.root) } else { custody.held_of(id.root) };
             let unread = on_disk.difference(held.chunks());
-            self.read = if unread.is_empty() { Read::Done } else { Read::Pending };
-            if self.read == Read::Pending {
+            self.read = Read::Done;
+            if !unread.is_empty() {
+                self.read = Read::Pending { with_doubtful, has_failed: false };
                 cx.raise(Signal::Load(id, unread));
             }
         }
     }
 
     /// The disk has answered. Says whether that ends the reading back.
-    pub fn on_loaded(&mut self, custody: &Custody) -> bool {
-        let is_over = self.read == Read::Pending && !custody.is_loading(self.header.id().root);
-        if is_over {
-            self.read = Read::Done;
-        }
-        is_over
+    pub fn on_loaded(&mut self, is_failure: bool, custody: &Custody) -> bool {
+        let Read::Pending { with_doubtful, has_failed } = self.read else { return false };
+        let has_failed = has_failed || is_failure;
+        let root = self.header.id().root;
+        self.read = if custody.is_loading(root) {
+            Read::Pending { with_doubtful, has_failed }
+        } else if with_doubtful && has_failed && custody.readable(root) != custody.held_of(root) {
+            Read::Needed { with_doubtful: false }
+        } else {
+            Read::Done
+        };
+        self.has_read()
     }
 
-    /// Saves what is owed to custody and held: with a verdict, k chunks and this node's lane. What
+    /// Saves what is owed to custody and held: with a verdict, k chunks, this node's lane and what it has lost. What
     /// other slots have of the root is saved too, so that one slot stands for all of its custody.
     pub fn save(&mut self, cx: &mut Cx, held: &Verified, members: &Membership, custody: &Custody) {
         let whole = if self.is_saved { None } else { held.verdict_chunks() };
@@ -111,6 +122,7 @@ impl Storage {
         }
         let id = self.header.id();
         let mut owed = members.duty(id.slot, held.layout());
+        owed.add_all(custody.lost(id));
         let missing = owed.difference(custody.held(id));
         let is_partial = whole.is_none() && !missing.is_subset(held.chunks());
         owed.add_all(whole.as_ref().unwrap_or(&IndexSet::EMPTY));

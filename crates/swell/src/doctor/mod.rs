@@ -227,6 +227,8 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
         } else {
             let fix = if swarm.peer_rosters.outvoted {
                 "see its roster, above"
+            } else if swarm.custody.refilling && swarm.custody.to_fetch > 0 {
+                "it is fetching its custody; wait, and empty no other node's disk meanwhile"
             } else {
                 "if it has just started, wait; if not, see the peers below, and its log"
             };

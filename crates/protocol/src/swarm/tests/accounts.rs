@@ -84,7 +84,7 @@ fn is_capped_after_start(
     node.connect(PROPOSER);
     on_link(&mut node);
     node.run(ms(4000));
-    assert!(node.swarm().is_ready());
+    assert!(node.swarm().is_caught_up());
     node.swarm().affordable_handshakes().is_some()
 }
 

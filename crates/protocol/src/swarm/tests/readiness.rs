@@ -169,7 +169,10 @@ fn a_node_with_an_old_disk_signs_nothing_until_its_slot_is_its_peers() {
         assert!(may_sign(&node, MY_SLOT) == CATCHING_UP && !node.swarm().is_ready());
     }
     node.handle(Input::Slot(FAR));
-    assert!(may_sign(&node, FAR) == Ok(()) && node.swarm().is_ready());
+    assert!(may_sign(&node, FAR) == Ok(()) && node.swarm().is_caught_up());
+    assert!(!node.swarm().is_ready(), "it has yet to ask what blocks these slots have");
+    answer(&mut node, 3, |_| Some(FAR));
+    assert!(node.swarm().is_ready());
 }
 
 #[test]

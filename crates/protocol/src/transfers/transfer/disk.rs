@@ -49,7 +49,7 @@ impl Transfer {
 
     /// The disk has answered, with nothing if the read failed.
     pub fn on_loaded(&mut self, cx: &mut Cx, pieces: Option<&Pieces>, env: &Env) {
-        if self.storage.as_mut().is_some_and(|storage| storage.on_loaded(env.custody)) {
+        if self.storage.as_mut().is_some_and(|it| it.on_loaded(pieces.is_none(), env.custody)) {
             self.gained_at = cx.now;
         }
         if let Some(pieces) = pieces {

@@ -1,0 +1,153 @@
+//! Learning of every retained block, so that a node knows what custody it lacks.
+//!
+//! An answer to Sync is short, and covers one span of heights. So a few peers are asked about each span, the newest
+//! first, and again for as long as that brings news. The links share the spans, since each takes few questions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use super::{ANY_ANSWERS, INFORMED_ANSWERS, SPAN, Sync, count_others};
+use super::{known_from, with_lacked_rounds};
+use crate::catalog::Catalog;
+use crate::cx::Cx;
+use crate::membership::Membership;
+use crate::peers::Peers;
+use crate::wire::Message;
+use crate::{IndexSet, PeerId, Slot, Time};
+
+/// A peer that leaves a question open for this long is not waited for.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Answers are counted for cells of so many heights. A question covers two, or one if it is not aligned.
+const CELL: u64 = SPAN / 2;
+/// So many questions are open at once, which is how many have their answers' signatures checked freely.
+const MAX_OPEN: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// The peers that have shown all that they have of each cell.
+    told: BTreeMap<u64, BTreeSet<PeerId>>,
+    /// The peers that know of no block.
+    blank: BTreeSet<PeerId>,
+    /// There is one for each validator at most.
+    questions: BTreeMap<PeerId, Question>,
+}
+
+struct Question {
+    at: Time,
+    /// The cells that its answer settles. There are none once it has brought news.
+    cells: Vec<u64>,
+    /// The slots that it asks about, and that were over.
+    past: std::ops::Range<Slot>,
+}
+
+impl Survey {
+    /// A Sync has gone to this peer, whichever part has asked it.
+    pub fn on_question(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        (first, known): (Slot, &IndexSet),
+        catalog: &Catalog,
+        members: &Membership,
+    ) {
+        let asked = members.calendar().until(first, SPAN - 1);
+        let is_open = known.is_subset(&unwanted(first, catalog, members));
+        let is_covered = |&cell: &u64| {
+            let slots = slots_of(cell, members);
+            is_open && asked.contains(slots.start()) && asked.contains(slots.end())
+        };
+        let cells = cells(members).filter(is_covered).collect();
+        let past = first..members.slot().min(asked.end().saturating_add(1));
+        self.questions.insert(peer, Question { at: now, cells, past });
+    }
+
+    /// A header is new. If it is of a past slot, the answer that brought it may have left others out.
+    pub fn on_header(&mut self, slot: Slot) {
+        let spoilt = self.questions.values_mut().filter(|question| question.past.contains(&slot));
+        spoilt.for_each(|question| question.cells.clear());
+    }
+
+    pub fn on_answer(&mut self, peer: PeerId, has_blocks: bool) {
+        let cells = self.questions.remove(&peer).map_or(Vec::new(), |question| question.cells);
+        if has_blocks {
+            self.blank.remove(&peer);
+            cells.into_iter().for_each(|cell| _ = self.told.entry(cell).or_default().insert(peer));
+        } else {
+            self.blank.insert(peer);
+        }
+    }
+
+    /// Asks the next questions, and says whether none is left.
+    pub fn tend(&mut self, cx: &mut Cx, sync: &mut Sync, catalog: &Catalog, peers: &Peers) -> bool {
+        let (members, now) = (&peers.members, cx.now);
+        if count_others(members.current_epoch(), members) == 0
+            || (self.blank.len() >= ANY_ANSWERS && self.told.is_empty())
+        {
+            return true;
+        }
+        // A question may be older than this survey, or have gone with its link.
+        self.questions.retain(|peer, _| sync.asked.contains_key(peer));
+        for &peer in sync.asked.keys() {
+            self.questions.entry(peer).or_insert(Question {
+                at: now,
+                cells: Vec::new(),
+                past: 0..0,
+            });
+        }
+        let is_late =
+            |peer: &PeerId| self.questions.get(peer).is_some_and(|it| now - it.at > PATIENCE);
+        let willing = peers.links.live().filter(|it| !self.blank.contains(it) && !is_late(it));
+        let willing = Vec::from_iter(willing);
+        if willing.is_empty() {
+            let is_told = cells(members).all(|cell| self.told.contains_key(&cell));
+            return is_told || (!self.blank.is_empty() && self.told.is_empty());
+        }
+        let open = Vec::from_iter(willing.iter().filter_map(|peer| self.questions.get(peer)));
+        let mut coming = Vec::from_iter(open.iter().flat_map(|it| it.cells.iter().copied()));
+        let mut room =
+            MAX_OPEN.saturating_sub(open.iter().filter(|it| !it.past.is_empty()).count());
+        let mut is_done = true;
+        for (nth, cell) in cells(members).rev().enumerate() {
+            // A small network's few links would take long to say all of a long retention three times.
+            let quorum = if nth < 2 { willing.len() } else { willing.len() / 2 };
+            let told = self.told.get(&cell);
+            let lacking =
+                quorum.clamp(1, INFORMED_ANSWERS).saturating_sub(told.map_or(0, BTreeSet::len));
+            is_done &= lacking == 0;
+            let due = lacking.saturating_sub(coming.iter().filter(|&&it| it == cell).count());
+            let is_free = |peer: &PeerId| {
+                !sync.asked.contains_key(peer)
+                    && peers.links.has_spare_room(now, *peer)
+                    && told.is_none_or(|told| !told.contains(peer))
+            };
+            for peer in Vec::from_iter(willing.iter().copied().filter(is_free).take(due.min(room)))
+            {
+                let first = *slots_of(cell.saturating_sub(1), members).start();
+                let known = unwanted(first, catalog, members);
+                sync.asked.insert(peer, false);
+                cx.send(peer, Message::Sync { first, known, own: false });
+                coming.extend(cell.checked_sub(1));
+                room -= 1;
+            }
+        }
+        is_done
+    }
+}
+
+/// The cells that have retained slots.
+fn cells(members: &Membership) -> RangeInclusive<u64> {
+    let cell = |slot| members.calendar().height(slot) / CELL;
+    cell(members.oldest_slot())..=cell(members.slot())
+}
+
+/// Those slots of a cell.
+fn slots_of(cell: u64, members: &Membership) -> RangeInclusive<Slot> {
+    let all = members.calendar().until(members.calendar().span(cell * CELL), CELL - 1);
+    members.oldest_slot().max(*all.start())..=members.slot().min(*all.end())
+}
+
+/// The heights, counted from that of `first`, of which no round that can be judged lacks its header.
+fn unwanted(first: Slot, catalog: &Catalog, members: &Membership) -> IndexSet {
+    known_from(first, catalog, members).difference(&with_lacked_rounds(first, catalog, members))
+}

@@ -1,0 +1,84 @@
+//! What a node owes to custody for one block, and what a fetch could bring of that.
+//!
+//! It owes its lane of every scheduled block, every chunk that it has had on disk, and k chunks of a root
+//! that has had its verdict or whose proposer waits for a receipt. For an invalid root those are the evidence.
+
+use super::k_of;
+use crate::IndexSet;
+use crate::catalog::Record;
+use crate::signal::Goal;
+use crate::transfers::Env;
+
+/// Whether anything is owed that is not on disk.
+pub(super) fn is_open(record: &Record, env: &Env) -> bool {
+    !record.lacks_room && (!missing(record, env).is_empty() || owes_block(record, env))
+}
+
+/// Whether the block is safe with this node all the same, since other slots have what it lacks.
+pub(super) fn is_covered(record: &Record, env: &Env) -> bool {
+    let held = env.custody.held_of(record.header.id().root);
+    held.len() >= k_of(record)
+        || (missing(record, env).is_subset(&held) && !owes_block(record, env))
+}
+
+/// The chunks that are owed by name, and are not on disk.
+fn missing(record: &Record, env: &Env) -> IndexSet {
+    let (header, id) = (&record.header, record.header.id());
+    // No chunk follows from evidence, and nobody needs one beside it.
+    if env.catalog.is_condemned(id.root) && env.custody.can_rebuild(id) {
+        return IndexSet::EMPTY;
+    }
+    let mut owed = env.custody.lost(id).clone();
+    if record.is_for_all() {
+        owed.add_all(&env.peers.members.duty(id.slot, header.commitment.layout()));
+    }
+    owed.difference(env.custody.held(id))
+}
+
+/// Whether a lane is not enough.
+fn owes_block(record: &Record, env: &Env) -> bool {
+    let id = record.header.id();
+    let owes_receipt = record.is_receipt_overdue
+        && record.is_for_all()
+        && !env.catalog.is_condemned(id.root)
+        && !env.custody.has_first_k(id);
+    owes_receipt || (record.outcome.is_some() && env.custody.held_of(id.root).len() < k_of(record))
+}
+
+/// Whether the disk and the holders' claims have k chunks between them.
+fn has_block(record: &Record, env: &Env) -> bool {
+    let root = record.header.id().root;
+    let mut chunks = env.custody.held_of(root);
+    env.holders.get(root).into_iter().for_each(|lookup| chunks.add_all(lookup.offered()));
+    is_local(record, env) || chunks.len() >= k_of(record)
+}
+
+fn is_local(record: &Record, env: &Env) -> bool {
+    env.custody.readable(record.header.id().root).len() >= k_of(record)
+}
+
+/// Whether a fetch could bring all that is owed, by the holders' claims.
+pub(super) fn can_be_filled(record: &Record, env: &Env) -> bool {
+    let lookup = env.holders.get(record.header.id().root);
+    let is_offered = lookup.is_some_and(|it| missing(record, env).is_subset(it.offered()));
+    (is_offered && !owes_block(record, env)) || has_block(record, env)
+}
+
+/// What a fetch could bring, by the holders' claims. For custody that is the missing chunks; or, if
+/// no link has all of those, the whole block, from which they follow; or else what there is.
+pub(super) fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
+    let has_block = has_block(record, env);
+    if is_urgent || is_local(record, env) || (has_block && owes_block(record, env)) {
+        return has_block.then_some(Goal::Block);
+    }
+    let lookup = env.holders.get(record.header.id().root)?;
+    let missing = missing(record, env);
+    let offered = missing.intersection(lookup.offered());
+    if offered != missing && !lookup.is_exhausted() {
+        None
+    } else if offered != missing && has_block {
+        Some(Goal::Block)
+    } else {
+        (!offered.is_empty()).then_some(Goal::Chunks(offered))
+    }
+}

@@ -1,0 +1,132 @@
+//! Which gaps in custody nobody can fill, and the search for holders that are no longer linked.
+//!
+//! A gap is *hopeless* once every link has been asked and too little has been on offer for a while, or once a
+//! few peers' claims have failed again and again. It is sought all the same, but keeps no node from being ready.
+//!
+//! Links lead to every lane of the current set. The holders of an earlier set's block may all have left, so
+//! they are dialled: quickly until the gap is hopeless, and then now and then.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::owed::{can_be_filled, reachable_goal};
+use crate::catalog::Record;
+use crate::cx::Cx;
+use crate::signal::Signal;
+use crate::transfers::Env;
+use crate::{BlockId, Epoch, PeerId, Time};
+
+/// A holder that is slow to answer has so long, which is also time for the links of a start to come up.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A fetch that fails forgets its claims, and they must be asked for again.
+const PATIENCE_AFTER_FETCH: Duration = Duration::from_secs(12);
+/// Liars can claim anything. After so many fetches, claims count only if over a third of the links make them.
+const MAX_FETCHES: u32 = 5;
+/// The time between dials, while some gap has hope and while none has.
+const DIAL_GAP: Duration = Duration::from_millis(250);
+const HOPELESS_DIAL_GAP: Duration = Duration::from_secs(5);
+/// A gap keeps its hope for so many dials. With a third of the holders down, they reach nearly every lane.
+const MAX_DIALS: usize = 64;
+/// Such a link is kept for this long, unless it is of use.
+const LINGER: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Prospects {
+    /// Since when each of these gaps could not be filled.
+    stuck: BTreeMap<BlockId, Time>,
+    hopeless: BTreeSet<BlockId>,
+    /// When each validator was last dialled for a gap, and when any was.
+    dialled: BTreeMap<PeerId, Time>,
+    dialled_at: Option<Time>,
+}
+
+impl Prospects {
+    pub fn is_hopeless(&self, id: BlockId) -> bool {
+        self.hopeless.contains(&id)
+    }
+
+    pub fn hopeless(&self) -> usize {
+        self.hopeless.len()
+    }
+
+    pub fn forget(&mut self, id: BlockId) {
+        self.stuck.remove(&id);
+        self.hopeless.remove(&id);
+    }
+
+    /// Housekeeping: judges the gaps that are in view, each with the number of its fetches so far.
+    pub fn tend<'a>(
+        &mut self,
+        cx: &mut Cx,
+        in_view: impl Iterator<Item = (&'a Record, u32)>,
+        is_gap: impl Fn(BlockId) -> bool,
+        env: &Env,
+    ) {
+        let has_links = env.peers.links.live().next().is_some();
+        self.stuck.retain(|&id, _| has_links && is_gap(id));
+        self.hopeless.retain(|id| self.stuck.contains_key(id));
+        let (mut strangers, mut has_hope) = (BTreeMap::new(), false);
+        for (record, fetches) in in_view.filter(|_| has_links) {
+            let id = record.header.id();
+            match is_stuck(record, fetches, env) {
+                Some(true) => {}
+                Some(false) => {
+                    self.forget(id);
+                    continue;
+                }
+                None => continue,
+            }
+            let dials = earlier_epoch(id, env).map_or(0, |epoch| {
+                let unlinked = || unlinked(cx.now, epoch, env);
+                strangers.entry(epoch.first_slot()).or_insert_with(unlinked).len()
+            });
+            let patience = if fetches == 0 { PATIENCE } else { PATIENCE_AFTER_FETCH };
+            let since = *self.stuck.entry(id).or_insert(cx.now);
+            if cx.now - since >= patience + DIAL_GAP * dials.min(MAX_DIALS) as u32 {
+                self.hopeless.insert(id);
+            }
+            has_hope |= dials > 0 && !self.is_hopeless(id);
+        }
+        let gap = if has_hope { DIAL_GAP } else { HOPELESS_DIAL_GAP };
+        if self.dialled_at.is_none_or(|at| cx.now - at >= gap) {
+            self.dial(cx, strangers.into_values().flatten(), env);
+        }
+    }
+
+    /// Dials the one that was dialled longest ago. Nodes begin at different ones.
+    fn dial(&mut self, cx: &mut Cx, strangers: impl Iterator<Item = PeerId>, env: &Env) {
+        let (links, me) = (&env.peers.links, env.peers.members.me());
+        let due = strangers.filter(|&it| links.scout_room() > 0 && links.is_dial_due(cx.now, it));
+        if let Some(peer) = due.min_by_key(|&it| (self.dialled.get(&it), Some(it) < me, it)) {
+            self.dialled.insert(peer, cx.now);
+            self.dialled_at = Some(cx.now);
+            cx.raise(Signal::Scout(peer, LINGER));
+        }
+    }
+}
+
+/// Whether the links have nothing more for this gap. There is no answer until all have been asked.
+fn is_stuck(record: &Record, fetches: u32, env: &Env) -> Option<bool> {
+    let lookup = env.holders.get(record.header.id().root)?;
+    let is_stuck = if can_be_filled(record, env) {
+        fetches >= MAX_FETCHES && 3 * lookup.claims().count() <= env.peers.links.live().count()
+    } else {
+        fetches > 0 || reachable_goal(record, false, env).is_none()
+    };
+    (lookup.is_exhausted() || !is_stuck).then_some(is_stuck)
+}
+
+/// The block's epoch, if that is over.
+fn earlier_epoch<'a>(id: BlockId, env: &Env<'a>) -> Option<&'a Arc<Epoch>> {
+    let members = &env.peers.members;
+    members.epoch_of(id.slot).filter(|it| it.first_slot() < members.current_epoch().first_slot())
+}
+
+fn unlinked(now: Time, epoch: &Epoch, env: &Env) -> Vec<PeerId> {
+    let members = (0..epoch.lanes().count()).flat_map(|lane| epoch.lanes().members(lane));
+    let view = env.peers.for_overlay();
+    let is_stranger =
+        |&it: &PeerId| view.links.get(it).is_none() && view.is_reachable(now, epoch, it);
+    members.copied().filter(is_stranger).collect()
+}

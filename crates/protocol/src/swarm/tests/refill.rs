@@ -1,0 +1,219 @@
+//! Custody that a node lacks: that all of it is fetched again, and that the node is not ready until then.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::network::Network;
+use super::scripted::Scripted;
+use crate::fixture::*;
+use crate::wire::Message;
+use crate::{Config, CustodyStatus, DiskError, Header, IndexSet, Input, Output, PeerId, Slot};
+
+/// Publishes a block in each of so many slots, and lets all leave memory.
+fn with_blocks(size: usize, count: Slot) -> (Network, Vec<Sample>) {
+    let mut network = Network::ready(size);
+    let blocks = Vec::from_iter((SLOT..SLOT + count).map(|slot| Sample::new(slot, 32)));
+    for block in &blocks {
+        network.begin_slot(block.header.slot);
+        network.publish(1, block);
+        network.run(ms(500));
+    }
+    rest(&mut network);
+    (network, blocks)
+}
+
+fn rest(network: &mut Network) {
+    network.begin_slot(network.slot + 3);
+    network.run(ms(15_000));
+}
+
+fn on_disk(network: &Network, node: usize, block: &Sample) -> IndexSet {
+    let saved = network.disks[node].get(&block.id());
+    saved.map_or(IndexSet::EMPTY, |(_, chunks)| chunks.keys().copied().collect())
+}
+
+fn lose(network: &mut Network, node: usize, block: &Sample, chunks: IndexSet) {
+    let (_, saved) = network.disks[node].get_mut(&block.id()).unwrap();
+    saved.retain(|&index, _| !chunks.contains(index));
+    network.handle(node, Input::Lost(block.id(), chunks));
+}
+
+fn wipe(network: &mut Network, node: usize) {
+    network.disks[node].clear();
+    network.restart(node);
+}
+
+/// How long the node takes to be ready.
+fn await_ready(network: &mut Network, node: usize) -> Duration {
+    let began = network.now;
+    while !network.swarm(node).is_ready() {
+        assert!(network.now - began < ms(120_000), "it is never ready");
+        network.run(ms(10));
+    }
+    network.now - began
+}
+
+#[test]
+fn a_rolling_restart_with_empty_disks_loses_no_block() {
+    for size in [4, 8] {
+        let (mut network, blocks) = with_blocks(size, 40);
+        network.work_time = ms(60);
+        for node in 0..size {
+            wipe(&mut network, node);
+            await_ready(&mut network, node);
+            let lacked = blocks.iter().filter(|it| on_disk(&network, node, it).len() < 32);
+            assert_eq!(lacked.count(), 0, "node {node} of {size}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_in_which_each_node_is_told_the_slot_late() {
+    let (mut network, blocks) = with_blocks(4, 10);
+    let slot = network.slot;
+    network.set_rounds(NonZeroU64::MIN, slot);
+    network.run(ms(5000));
+    network.slot = 0;
+    wipe(&mut network, 2);
+    network.run(ms(5000));
+    network.begin_slot(slot);
+    await_ready(&mut network, 2);
+    assert!(blocks.iter().all(|it| on_disk(&network, 2, it).len() >= 32));
+}
+
+#[test]
+fn the_status_counts_what_is_left_and_a_lost_directory_ends_readiness() {
+    let (mut network, blocks) = with_blocks(4, 5);
+    assert_eq!(network.swarm(2).status().custody, CustodyStatus::default());
+    blocks.iter().for_each(|block| lose(&mut network, 2, block, set(0..64)));
+    let status = network.swarm(2).status();
+    let expected = CustodyStatus { refilling: true, to_fetch: 5, unobtainable: 0 };
+    assert_eq!((status.ready, status.custody), (false, expected));
+    await_ready(&mut network, 2);
+    assert!(blocks.iter().all(|it| on_disk(&network, 2, it).len() >= 32));
+    network.run(ms(1000));
+    assert_eq!(network.swarm(2).status().custody, CustodyStatus::default());
+}
+
+#[test]
+fn a_block_that_nobody_has_keeps_a_node_waiting_only_for_seconds_and_only_at_its_start() {
+    let (mut network, _) = with_blocks(4, 1);
+    (0..4).for_each(|to| _ = (to != 1).then(|| network.say(1, to, empty_header(SLOT - 5))));
+    for _ in 0..100 {
+        network.run(ms(100));
+        assert!(network.swarm(2).is_ready());
+    }
+    wipe(&mut network, 2);
+    assert!(await_ready(&mut network, 2) < ms(10_000));
+    let expected = CustodyStatus { refilling: false, to_fetch: 0, unobtainable: 1 };
+    assert_eq!(network.swarm(2).status().custody, expected);
+}
+
+fn empty_header(slot: Slot) -> Message {
+    Message::Headers(vec![header(slot)])
+}
+
+#[test]
+fn nor_does_a_peer_that_claims_a_block_and_never_sends_it_keep_it_for_ever() {
+    let (mut network, _) = with_blocks(4, 1);
+    network.withholders.insert(1);
+    network.disks[0].clear();
+    network.disks[2].clear();
+    network.disks[3].clear();
+    [0, 2, 3].into_iter().for_each(|node| network.restart(node));
+    await_ready(&mut network, 2);
+    assert_eq!(network.swarm(2).status().custody.unobtainable, 1);
+}
+
+#[test]
+fn a_node_is_not_ready_until_it_has_asked_about_every_span_of_a_long_retention() {
+    let config = Config { retained_slots: Some(1000), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    while !node.swarm().is_ready() {
+        node.run(ms(10));
+    }
+    let messages = Vec::from_iter((1..4).flat_map(|peer| node.seen.messages(PeerId(peer))));
+    let firsts = pick!(messages, Message::Sync { first, .. } => *first);
+    let is_asked = |slot| firsts.iter().any(|&first| (first..first + 256).contains(&slot));
+    assert!((SLOT - 1000..=SLOT).all(is_asked));
+}
+
+#[test]
+fn a_damaged_chunk_outside_the_lane_is_fetched_again() {
+    let (mut network, blocks) = with_blocks(16, 1);
+    let (node, block) = (2, &blocks[0]);
+    let lanes = network.epochs[0].lanes();
+    let lane = lanes.custody(lanes.lane_of(PeerId(2)).unwrap(), block.layout());
+    let index = set(0..32).difference(&lane).iter().next().unwrap();
+    let before = on_disk(&network, node, block);
+    lose(&mut network, node, block, set(index..index + 1));
+    assert!(network.swarm(node).is_ready());
+    network.run(ms(3000));
+    assert_eq!(on_disk(&network, node, block), before);
+}
+
+#[test]
+fn so_is_one_of_a_supplied_block() {
+    let (mut network, block) = (Network::ready(4), Sample::new(SLOT, 32));
+    for node in 0..4 {
+        let config = config(PeerId(node as u32));
+        let header = Header::stand_in(&config.chain, &config.key, SLOT, block.header.commitment);
+        let chunks = (0..32).map(|index| (index, block.encoded.chunk(index))).collect();
+        network.disks[node].insert(block.id(), (header, chunks));
+        network.handle(node, Input::Supplied(header.into(), set(0..32)));
+    }
+    lose(&mut network, 2, &block, set(5..6));
+    network.run(ms(3000));
+    assert!(on_disk(&network, 2, &block).contains(5));
+}
+
+#[test]
+fn so_is_evidence_and_then_the_node_rests() {
+    for lost in [set(7..8), set(0..64)] {
+        let (mut network, block) = (Network::ready(4), Sample::invalid(SLOT));
+        network.publish(1, &block);
+        rest(&mut network);
+        lose(&mut network, 2, &block, lost);
+        network.run(ms(5000));
+        assert!(on_disk(&network, 2, &block).len() >= 32);
+        network.run(ms(30_000));
+        let status = network.swarm(2).status();
+        assert!(status.ready && status.custody.to_fetch == 0, "{:?}", status.custody);
+    }
+}
+
+#[test]
+fn validators_that_have_left_are_dialled_for_custody() {
+    let mut node = Scripted::new(4, SLOT);
+    let roster = crate::Roster::new([validators(0..1), validators(4..8)].concat()).unwrap();
+    let next = node.epoch.next(SLOT + 1, roster, [1; 32], Arc::new(crate::Listed(vec![1])));
+    node.epoch = Arc::new(next);
+    node.handle(Input::Epoch(node.epoch.clone()));
+    node.handle(Input::Slot(SLOT + 20));
+    (4..8).for_each(|peer| node.connect(PeerId(peer)));
+    let seen = node.during(ms(4000), |node| node.say(PeerId(4), empty_header(SLOT)));
+    assert!((1..4).all(|peer| seen.dials().contains(&PeerId(peer))));
+    assert!(!node.swarm().is_ready());
+    node.run(ms(10_000));
+    assert!(node.swarm().is_ready());
+}
+
+#[test]
+fn a_read_that_fails_on_one_bad_sector_is_made_again_without_it() {
+    let (mut node, block) = (Scripted::new(4, SLOT), Sample::new(SLOT - 9, 32));
+    let reads = |outputs: &[Output]| pick!(outputs, Output::Load(_, chunks) => chunks.clone());
+    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..64) });
+    let seen =
+        node.during(ms(100), |it| it.handle(Input::Fetch(block.id().root, it.now + ms(9000))));
+    assert_eq!(reads(&seen.outputs), [set(0..64)]);
+    let seen = node.during(ms(100), |node| {
+        node.handle(Input::Lost(block.id(), set(0..3)));
+        node.handle(Input::Loaded(block.id(), Err(DiskError)));
+    });
+    assert_eq!(reads(&seen.outputs), [set(3..64)]);
+    let pieces = block.pieces(&set(3..64));
+    let seen = node.during(ms(100), |node| node.handle(Input::Loaded(block.id(), Ok(pieces))));
+    assert!(seen.outputs.iter().any(|output| matches!(output, Output::Answer(..))));
+}
