@@ -29,7 +29,7 @@ def expired_is_true(h):
     for e in h.all("get"):
         if e["status"] == 404 and "liars" not in h.facts:
             slot = _slot_given(e) or first.get(e["root"])
-            yield not _is_expired(e) or (slot is not None and not h.retains(slot, e["t"])), e
+            yield not _is_expired(e) or (slot is not None and h.is_past(slot, e["t"])), e
 
 
 @promise("10b", timing=True)
@@ -44,7 +44,7 @@ def expired_is_said(h):
         since = told if _slot_given(e) else min(last, told)
         if e["status"] == 404 and (e.get("far_behind") or h.live(node, since, e["t"])):
             slot = _slot_given(e) or h.kept_for(node, root, told)
-            if slot is not None and not h.retains(slot, told):
+            if slot is not None and h.is_past(slot, told):
                 yield _is_expired(e), e
 
 

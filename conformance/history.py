@@ -155,6 +155,9 @@ class History:
     def retains(self, slot, t):
         return self.age(slot, t) < self.retention
 
+    def is_past(self, slot, t):
+        return self.age(slot, t) > self.retention
+
     def kept_for(self, node, root, t):
         """The last slot for which a node may keep a root. Where blocks can come without a header that
         it can judge, it keeps them for the slot in which they came."""

@@ -16,8 +16,8 @@ use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
 use swell_protocol::explain::Explanation;
 use swell_protocol::{
-    Absence, AheadError, Answer, Certificate, Epoch, Header, IndexSet, ProposerError, PublicKey,
-    PublishError, Slot,
+    Absence, AheadError, Answer, Certificate, Epoch, Header, IndexSet, Input, ProposerError,
+    PublicKey, PublishError, Slot,
 };
 use swell_store::{GuardError, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
@@ -25,7 +25,7 @@ use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
 use crate::driver::{
-    BEHIND, Driver, FAILING_DISK, FETCH_LEASE, Holding, OUTVOTED, REFILLING, SLOW_DISK, SharedStock,
+    BEHIND, Driver, FAILING_DISK, FETCH_LEASE, OUTVOTED, REFILLING, SLOW_DISK, SharedStock,
 };
 use crate::items::{BadItems, Hint};
 #[cfg(feature = "metrics")]
@@ -373,6 +373,7 @@ impl Node {
         let last_moment = (deadline + GRACE).into();
         let begin = self.ask(move |driver| {
             let is_caught_up = driver.swarm().is_caught_up();
+            driver.handle(Input::Asked(root, slot));
             driver.await_verdict(root).map(|answer| (answer, driver.fetch(root), is_caught_up))
         });
         let Ok(begun) = timeout_at(last_moment, begin).await else {
@@ -382,20 +383,13 @@ impl Node {
         let mut is_held = false;
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
-            let look = move |at: &mut Driver| {
-                let lacks_set = at.lacks_set(at.swarm().slot());
-                let is_hidden = lacks_set || at.workers.store().may_hide(root);
-                at.report_losses();
-                let holding = if is_hidden { Holding::Block } else { at.holding_for(root, slot) };
-                (holding, at.absence(root, slot))
-            };
-            match self.ask(look).await? {
-                (Holding::Block, _) => {
+            match self.ask(move |driver| driver.absence(root, slot)).await? {
+                Absence::Held => {
                     is_held = true;
                     std::future::pending().await
                 }
-                (_, Absence::Expired) if was_sought => Ok(Outcome::Expired),
-                (_, Absence::CatchingUp) => Err(Error::CatchingUp),
+                Absence::Expired if was_sought => Ok(Outcome::Expired),
+                Absence::CatchingUp => Err(Error::CatchingUp),
                 // It may have caught up a moment ago, and had no time to look.
                 _ if !was_caught_up => Err(Error::CatchingUp),
                 _ if was_sought => Ok(Outcome::Missing),

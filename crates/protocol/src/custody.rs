@@ -60,6 +60,8 @@ struct Stored {
     /// Chunks that may be only in the page cache. Reading them does not make them held.
     unsynced: IndexSet,
     saving: Option<IndexSet>,
+    /// The header of the last save, if that had no chunks, and so was for the header alone.
+    naming: Option<Box<Header>>,
     loading: Option<IndexSet>,
     saves: u32,
     /// How many saves in a row have failed.
@@ -78,7 +80,7 @@ pub(crate) struct Custody {
     /// Since and until when the disk is taken to refuse saves.
     failing_since: Time,
     failing_until: Time,
-    /// The proposers' headers of blocks that the disk has only under stand-ins.
+    /// The proposers' headers of blocks that the disk may have only under others.
     headers_due: BTreeMap<BlockId, Header>,
     /// Whether the disk may have blocks that could not be read.
     is_unread: bool,
@@ -247,12 +249,14 @@ impl Custody {
             self.busy_since = cx.now;
         }
         self.queue.push((header.id(), memory_of(&header, &chunks)));
-        self.stored_mut(&header).saving = Some(chunks.indexes());
+        let stored = self.stored_mut(&header);
+        stored.naming = chunks.indexes().is_empty().then(|| header.clone());
+        stored.saving = Some(chunks.indexes());
         cx.output(Output::Save(header, chunks));
     }
 
-    /// A proposer's header has taken a stand-in's place, and must do so after a restart too.
-    pub fn replace_stand_in(&mut self, cx: &mut Cx, header: Header) {
+    /// A proposer's header has taken another's place, and must do so after a restart too.
+    pub fn replace_header(&mut self, cx: &mut Cx, header: Header) {
         self.headers_due.insert(header.id(), header);
         self.save_headers(cx);
     }
@@ -301,7 +305,7 @@ impl Custody {
         if !chunks.is_empty() {
             let receipt = Receipt::sign(&config.chain, &config.key, id, stored.held.clone());
             cx.report(Event::Custody(id, Box::new(receipt)));
-        } else {
+        } else if self.headers_due.get(&id) == stored.naming.take().as_deref() {
             self.headers_due.remove(&id);
         }
         if self.is_kept_whole(id) {

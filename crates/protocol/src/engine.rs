@@ -128,6 +128,9 @@ pub enum Input {
     /// The answer to [`Output::Mend`]: the block, if the draft gave its root. A draft is only a
     /// guess, so this cannot say that a block is invalid. One that needs no parity may come unasked.
     Assembled(BlockId, Option<Arc<Encoded>>),
+    /// A client begins to ask for this root, and may know its slot. If the node has the block, its answer
+    /// holds for that slot's retention.
+    Asked(Root, Option<Slot>),
     /// A client waits for this root until then. [`Output::Answer`] comes if there is a verdict;
     /// the driver keeps the timeout itself.
     Fetch(Root, Time),
@@ -199,10 +202,6 @@ impl std::ops::AddAssign for Age {
 /// What the driver must do to keep a block that the chain hands over.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Supplying {
-    /// Nothing: it is on disk, and will be kept for the retention from now.
-    Kept,
-    /// Ask again, when the save that is under way has ended.
-    Wait,
     /// Save its first k chunks under this header, and give [`Input::Supplied`]. Until then no
     /// [`Output::Delete`] applies to that block.
     Save(Box<Header>),
@@ -386,7 +385,9 @@ pub enum Absence {
     Missing,
     /// It is past retention.
     Expired,
-    /// Nothing, until the node has caught up with its peers.
+    /// It has the block, or has given its verdict, or its disk may have it. Ask again.
+    Held,
+    /// It has not caught up with its peers, or lacks the evidence for another answer. Ask again.
     CatchingUp,
 }
 

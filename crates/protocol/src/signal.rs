@@ -46,6 +46,8 @@ pub(crate) enum Signal {
     NeedContacts { epoch: Slot, lane: usize, count: usize },
     /// A header was admitted to the catalog, or became its slot's block.
     Admitted(BlockId),
+    /// A live block has had its time, and has not come.
+    Late(BlockId),
     /// A proposer has signed both of these headers for one slot.
     Equivocation(Box<[Header; 2]>),
     /// The k-th chunk of a block has come. The first came at this time.

@@ -423,12 +423,17 @@ impl Store {
     }
 
     /// Has the first k chunks of a block that the chain hands over in custody, and counts its age from now.
-    /// If it has used up its parts, one chunk is written again for that, and then only those that do not read back.
+    /// If they have been supplied before, or it has used up its parts, one chunk is written again for that, and then only those that do not read back.
     pub fn supply(&self, header: &Header, block: &Arc<Encoded>) -> Result<(), Fault> {
         assert_eq!(block.commitment().root(), header.id().root, "a save names another block");
         let all = IndexSet::from(0..block.commitment().layout().k());
         let append = |chunks| self.append(header, &ToSave::FromBlock(block.clone(), chunks));
-        if self.custody.index().has_room(header, &all) {
+        let is_first = {
+            let index = self.custody.index();
+            let is_same = |it: &index::Entry| it.batch.header == *header && it.batch.chunks == all;
+            index.has_room(header, &all) && !index.of_block(header.id()).iter().any(is_same)
+        };
+        if is_first {
             return append(all);
         }
         append(index::renewal())?;

@@ -392,7 +392,10 @@ impl Driver {
         if slot != self.swarm().slot() {
             let calendar = self.swarm().calendar();
             let is_new_height = calendar.distance(slot, self.swarm().slot()) > 0;
-            if is_new_height && self.outliving.on_height(self.now.time) {
+            if is_new_height
+                && self.swarm().is_at_frontier()
+                && self.outliving.on_height(self.now.time)
+            {
                 self.workers.store().outlive_unread();
             }
             self.handle(Input::Slot(slot));
@@ -509,17 +512,10 @@ impl Driver {
         if in_custody >= commitment.layout().k() { Holding::Block } else { Holding::Header }
     }
 
-    /// The same for a get that is out of time. A verdict never goes back to missing, so a retained
-    /// block that has had one counts as held, whatever has become of its chunks.
-    pub fn holding_for(&self, root: Root, slot: Option<Slot>) -> Holding {
-        let stands = self.swarm().has_verdict(root) && !self.swarm().has_expired(root, slot);
-        if stands { Holding::Block } else { self.holding(root) }
-    }
-
     /// What to do with a block that the chain hands over, of which there is one at a time.
     pub fn supplying(&mut self, commitment: Commitment) -> Supplying {
         self.report_losses();
-        let supplying = self.swarm().supplying(commitment, self.is_slot_told);
+        let supplying = self.swarm().supplying(commitment);
         if let Supplying::Save(header) = &supplying {
             self.workers.supplying = Some(header.id());
         }
@@ -551,8 +547,14 @@ impl Driver {
         Ok((first.or_else(|| swarm.header(root).map(|header| header.slot)), all))
     }
 
-    /// After a restart the slot is a guess until the chain speaks, and no block expires by a guess.
-    pub fn absence(&self, root: Root, slot: Option<Slot>) -> Absence {
+    /// What to say of a block that has not come. After a restart the slot is a guess until the chain
+    /// speaks, and no block expires by a guess.
+    pub fn absence(&mut self, root: Root, slot: Option<Slot>) -> Absence {
+        let is_hidden = self.lacks_set(self.swarm().slot()) || self.workers.store().may_hide(root);
+        self.report_losses();
+        if is_hidden || self.holding(root) == Holding::Block {
+            return Absence::Held;
+        }
         self.swarm().absence(root, slot, self.reached())
     }
 

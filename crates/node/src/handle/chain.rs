@@ -1,7 +1,6 @@
 //! What a chain tells its node: validator sets, slots, proposers, and blocks of its own history.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use swell_codec::Root;
@@ -11,9 +10,6 @@ use swell_store::Store;
 use super::{Error, Node, permit, run_blocking};
 use crate::driver::Driver;
 use crate::{MAX_SLOT, Turns, ValidatorSet};
-
-/// How often a supply looks whether the block's own save has ended. A sync takes about as long.
-const SAVE_POLL: Duration = Duration::from_millis(2);
 
 /// Stands on the disk for a computed set that a written one follows. A start finds it unfit, and so
 /// holds the later sets back until it is given again.
@@ -114,16 +110,10 @@ impl Node {
         };
         let encoded = Arc::new(run_blocking(&permit, encode).await??);
         let (commitment, root) = (encoded.commitment(), encoded.commitment().root());
-        let header = loop {
-            match self.ask(move |driver| driver.supplying(commitment)).await? {
-                Supplying::Kept => return Ok(root),
-                Supplying::Wait => tokio::time::sleep(SAVE_POLL).await,
-                Supplying::Save(header) => break header,
-                Supplying::NoRoom => {
-                    self.ask(move |driver| driver.handle(Input::Lent(encoded))).await?;
-                    return Err(Error::TooManySupplied);
-                }
-            }
+        let Supplying::Save(header) = self.ask(move |driver| driver.supplying(commitment)).await?
+        else {
+            self.ask(move |driver| driver.handle(Input::Lent(encoded))).await?;
+            return Err(Error::TooManySupplied);
         };
         let mailer = self.0.mailer.clone();
         // The job itself reports the save, since its caller may have gone by then.

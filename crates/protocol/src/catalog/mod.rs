@@ -12,14 +12,15 @@ mod announcements;
 mod blobs;
 mod checked;
 mod checks;
-mod condemned;
 mod evidence;
+mod heights;
 mod retention;
 mod room;
+mod roots;
 mod stand_ins;
 mod sync;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ pub(crate) use self::announcements::{Announcements, Meaning};
 pub(crate) use self::blobs::BlobRecord;
 pub(crate) use self::checked::Checked;
 pub(crate) use self::evidence::Evidence;
+pub(crate) use self::heights::Footing;
 pub(crate) use self::retention::{Deletion, Lease, Retention};
 pub(crate) use self::room::NO_ALIAS;
 pub use self::sync::Aside;
@@ -52,8 +54,6 @@ const UNASKED_ROOTS: usize = 2;
 /// No more than this many records are taken only because a client asked, beyond one for each retained
 /// slot. Only clients can bring that about, by asking for thousands of further roots.
 const MAX_FOR_CLIENTS: usize = 4096;
-/// So many roots are remembered after their blocks are deleted: a megabyte, and two days of 6 s slots.
-const MAX_DELETED: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -105,8 +105,8 @@ pub(crate) struct Record {
     is_one_too_many: bool,
     pub seen_at: Time,
     pub outcome: Option<Outcome>,
-    /// Whether the chain has been told its verdict.
-    is_reported: bool,
+    /// The verdict that the chain has been told for this slot. It may have been reached under another.
+    pub reported: Option<Outcome>,
     /// Whether a follower has told its chain that it is missing.
     is_called_missing: bool,
     pub timing: Timing,
@@ -121,6 +121,11 @@ impl Record {
     /// What its transfer is opened with.
     pub fn named(&self) -> (Label, Alias) {
         (self.header.into(), self.alias)
+    }
+
+    /// Whether it is a stand-in for a header that a peer has shown, and its block has yet to come.
+    pub fn is_sought_anew(&self) -> bool {
+        self.is_stand_in && self.outcome.is_none()
     }
 
     /// Whether every member should hear of it, and keep its lane.
@@ -145,9 +150,7 @@ pub(crate) struct Catalog {
     departed: Vec<Root>,
     /// The block or blob of each alias.
     ids: FxHashMap<Alias, BlockId>,
-    /// The roots of the last blocks that were deleted, oldest first.
-    deleted: VecDeque<Root>,
-    condemned: condemned::Condemned,
+    said: roots::Roots,
     /// The stand-ins that last only while their blocks are on loan.
     lent: BTreeSet<BlockId>,
     /// Paces the stand-ins that lack room.
@@ -229,15 +232,16 @@ impl Catalog {
         slots.filter_map(|&(root, slot)| self.unexpired(BlockId { slot, root }))
     }
 
-    /// Whether this node remembers a block with this root, and all that it has had are before `oldest`.
-    /// A stand-in's slot says only when it was asked for.
-    pub fn has_expired(&self, root: Root, oldest: Slot) -> bool {
+    /// Whether this node remembers a block with this root from before `oldest`.
+    pub fn has_had(&self, root: Root, oldest: Slot) -> bool {
         let old = self.roots.range((root, 0)..(root, oldest));
-        let mut expired =
-            old.filter(|&&(root, slot)| !self.records[&BlockId { slot, root }].is_stand_in);
-        self.with_root(root).all(|record| record.is_stand_in || record.header.slot < oldest)
-            && (expired.any(|&(root, slot)| !self.records[&BlockId { slot, root }].is_hearsay)
-                || self.deleted.contains(&root))
+        let mut old = old.map(|&(root, slot)| &self.records[&BlockId { slot, root }]);
+        self.has_deleted(root) || old.any(|record| !record.is_stand_in && !record.is_hearsay)
+    }
+
+    /// The latest slot that has a record.
+    pub fn newest_slot(&self) -> Slot {
+        self.records.last_key_value().map_or(0, |(id, _)| id.slot)
     }
 
     /// The block or blob that has this alias.
@@ -263,8 +267,7 @@ impl Catalog {
             for_clients: BTreeSet::new(),
             departed: Vec::new(),
             ids: FxHashMap::default(),
-            deleted: VecDeque::new(),
-            condemned: Default::default(),
+            said: Default::default(),
             lent: BTreeSet::new(),
             turns: stand_ins::turns(config),
             judged: BTreeMap::new(),
@@ -440,7 +443,7 @@ impl Catalog {
             is_one_too_many: false,
             seen_at: now,
             outcome: None,
-            is_reported: false,
+            reported: None,
             is_called_missing: false,
             timing: Timing::default(),
         });
@@ -534,9 +537,7 @@ impl Catalog {
         record.outcome = Some(outcome);
         record.is_hearsay = false;
         cx.note(id, Step::Verdict);
-        if outcome == Outcome::Invalid {
-            self.condemned.insert(id.root);
-        }
+        self.said.on_verdict(id.root, outcome);
         let is_for_all_slots = self.get(id).is_some_and(|it| it.is_stand_in || it.was_stand_in);
         if is_for_all_slots {
             let latest = self.judged.entry(id.root).or_default();
@@ -560,8 +561,8 @@ impl Catalog {
     fn report_verdicts(&mut self, cx: &mut Cx, root: Root, slots: RangeInclusive<Slot>) {
         let stand_in =
             self.judged.get(&root).and_then(|&slot| self.unexpired(BlockId { slot, root }));
-        let inherited =
-            stand_in.and_then(|record| record.outcome).or(self.condemned.outcome_of(root));
+        let condemned = self.is_condemned(root).then_some(Outcome::Invalid);
+        let inherited = stand_in.and_then(|record| record.outcome).or(condemned);
         let blocks = self.roots.range((root, *slots.start())..=(root, *slots.end()));
         for (root, slot) in Vec::from_iter(blocks.copied()) {
             self.report_verdict(cx, BlockId { slot, root }, inherited);
@@ -577,11 +578,12 @@ impl Catalog {
             // Only a block that was published here takes no time.
             record.timing.verdict = (cx.now - record.seen_at).max(Duration::from_micros(1));
         }
-        if !std::mem::replace(&mut record.is_reported, true) {
+        if record.reported.replace(outcome).is_none() {
             cx.report(match outcome {
                 Outcome::Available => Event::Available(id, record.timing),
                 Outcome::Invalid => Event::Invalid(id),
             });
+            self.owe(cx.now, id);
         }
     }
 
@@ -603,8 +605,7 @@ impl Catalog {
             let Some(record) = self.remove(id) else { continue };
             // A stand-in says how old its block is only by having served a lease.
             if !record.is_hearsay && (!record.is_stand_in || record.lease.is_some()) {
-                self.deleted.drain(..(self.deleted.len() + 1).saturating_sub(MAX_DELETED));
-                self.deleted.push_back(id.root);
+                self.said.on_deleted(id.root);
             }
             aliases.insert(record.alias.into());
         }
@@ -625,6 +626,7 @@ impl Catalog {
         }
         if self.roots.range((id.root, 0)..=(id.root, Slot::MAX)).next().is_none() {
             self.departed.push(id.root);
+            self.said.on_departed(id.root);
         }
         Some(record)
     }

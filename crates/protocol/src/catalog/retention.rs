@@ -10,7 +10,10 @@
 //! |---|---|---|
 //! | by the clock | any | time |
 //! | told | the proposer's | time, by default. A retention that was given in slots needs no lease |
-//! | told | a stand-in, whose slot is a guess | heights, counted no faster than time passes |
+//! | told | a stand-in, whose slot is a guess | time, and the chain's own [heights](super::heights) |
+//!
+//! A supply is always saved under a stand-in, so the disk knows of every lease that outlasts its slot. What
+//! the node has only called available is a [`Debt`] of the root, for which its newest whole copy stays.
 //!
 //! By the clock, a stand-in whose slot has yet to come was made while the clock was wrong, or the clock is
 //! wrong now. Either way its lease is all that is owed, so it does not wait for that slot.
@@ -18,17 +21,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::heights::{Footing, Heights};
+use super::roots::Debt;
 use super::{Catalog, Record};
+use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::membership::Membership;
-use crate::{Age, BlockId, Config, IndexSet, Output, Slot, Time};
+use crate::{Age, BlockId, Calendar, Config, IndexSet, Output, Slot, Time};
 
 /// Leases are looked at this often, and the disk notes the time that has passed. A process that
 /// ends sooner adds nothing to its blocks' ages.
 const REVIEW: Duration = Duration::from_secs(1);
-/// A slot counts for so many heights at most, and so many can be saved up by a chain that stalls.
-/// A longer jump may only mean that this node has caught up.
-const MAX_STEP: u32 = 2;
 /// While so many blocks are spared, going through them in every slot would hold up the network
 /// thread. It is then done once in each [`REVIEW`].
 const MANY_SPARED: usize = 1024;
@@ -83,20 +86,21 @@ impl Recent {
         }
         self.0[0].1.min(slot)
     }
+
+    /// A slot that had begun `span` ago, if this process has run for so long.
+    fn begun(&self, now: Time, span: Duration) -> Option<Slot> {
+        self.0.front().filter(|&&(at, _)| now - at >= span).map(|&(_, slot)| slot)
+    }
 }
 
 /// Until when a saved block is kept, whatever its slot.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lease {
     ends_at: Time,
-    /// By [`Retention::heights`].
+    /// By [`Heights::count`].
     ends_at_height: u64,
     /// It has had a stand-in, whose slot is a guess.
     is_guessed: bool,
-    /// The disk is known to have that stand-in, so the next process will know of the guess too.
-    is_guess_saved: bool,
-    /// The disk counts no faster, so the next process will keep it until then too.
-    is_on_disk: bool,
     /// It was found on the disk, so nothing but the clock says for how long the node was away since.
     pub is_restored: bool,
 }
@@ -135,16 +139,13 @@ pub(crate) struct Retention {
     started_at: Time,
     earliest_slot: Slot,
     recent: Recent,
+    /// The same for the frontier.
+    reached: Recent,
     slot_duration: Duration,
-    /// The least time that a height counts for. The retained heights then last for the promised time,
-    /// even where slots are so short that the longest retention does not.
-    pace: Duration,
-    /// How many heights are promised, and how many are kept.
-    retained: u32,
-    kept: u32,
-    /// The heights that have begun in this process, and the time that they have used up.
-    heights: u64,
-    counted_until: Time,
+    calendar: Calendar,
+    heights: Heights,
+    /// How many heights a lease lasts. A node may be a leeway behind its chain, and not know.
+    lease_heights: u64,
     /// The time and the heights that the disk has been told of.
     noted: (Time, u64),
     review_at: Time,
@@ -153,11 +154,13 @@ pub(crate) struct Retention {
 
 impl Retention {
     pub fn new(now: Time, slot: Slot, config: &Config) -> Self {
-        let kept = config.calendar().kept() as u32;
+        let calendar = config.calendar();
         let least = config.retained_for().or(config.slots_follow_clock.then_some(Duration::ZERO));
         // A block may be published almost a leeway before its slot.
-        let slots = (config.calendar().retained() + config.leeway()) as u32;
-        let retained = config.calendar().retained() as u32;
+        let slots = (calendar.retained() + config.leeway()) as u32;
+        // The retained heights last for the promised time, even where slots are so short that the longest
+        // retention does not.
+        let least_pace = config.retained_for().unwrap_or_default() / calendar.retained() as u32;
         Self {
             readings: config.slots_follow_clock.then(|| Readings::new(now, slot)),
             span: least.map_or(Duration::ZERO, |it| it.max(config.slot_duration * slots)),
@@ -166,24 +169,39 @@ impl Retention {
             earliest_slot: config.earliest_slot.unwrap_or(Slot::MAX),
             recent: Recent([(now, slot)].into()),
             slot_duration: config.slot_duration,
-            pace: config.slot_duration.max(config.retained_for().unwrap_or_default() / retained),
-            retained,
-            kept,
-            heights: 0,
-            counted_until: now,
+            reached: Recent([(now, slot)].into()),
+            calendar,
+            heights: Heights::new(now, slot, calendar, config.slot_duration.max(least_pace)),
+            lease_heights: calendar.kept().max(u64::from(slots) + 1),
             noted: (now, 0),
             review_at: now,
             pass: Pass::default(),
         }
     }
 
-    /// The slot has moved on by so many heights.
-    pub fn on_slot(&mut self, now: Time, heights: u64) {
-        self.counted_until = self.counted_until.max(now.before(self.pace * MAX_STEP));
-        let due = (now - self.counted_until).div_duration_f64(self.pace) as u32;
-        let counted = heights.min(due.into());
-        self.heights += counted;
-        self.counted_until += self.pace * counted as u32;
+    /// Takes what is now known of the chain.
+    pub fn observe(&mut self, now: Time, footing: Footing, catalog: &Catalog) {
+        self.heights.observe(now, footing, catalog.newest_slot());
+        if let Some(span) = self.promised {
+            self.reached.take(now, footing.frontier, span);
+        }
+    }
+
+    pub fn footing(&self) -> Footing {
+        self.heights.footing()
+    }
+
+    /// Whether the time that is promised, if any, is known to have passed since this slot.
+    pub fn has_had_time(&self, now: Time, slot: Slot) -> bool {
+        let Some(span) = self.promised else { return true };
+        let then = match self.readings {
+            Some(_) => {
+                let slots = span.div_duration_f64(self.slot_duration).ceil() as u64;
+                Some(self.calendar.before(self.footing().frontier, slots))
+            }
+            None => self.reached.begun(now, span).map(|it| *self.calendar.live(it).start()),
+        };
+        then.is_some_and(|then| slot < then)
     }
 
     /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that
@@ -194,10 +212,8 @@ impl Retention {
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
         record.lease = Some(Lease {
             ends_at: now + self.span,
-            ends_at_height: self.heights + u64::from(self.kept),
+            ends_at_height: self.heights.count() + self.lease_heights,
             is_guessed: is_guessed || was_guessed || record.is_stand_in,
-            is_guess_saved: record.lease.is_some_and(|lease| lease.is_guess_saved),
-            is_on_disk: false,
             is_restored: record.lease.is_some_and(|lease| lease.is_restored),
         });
     }
@@ -214,51 +230,34 @@ impl Retention {
         self.renew(now, id, is_guessed, catalog);
         if let Some(record) = catalog.records.get_mut(&id) {
             record.lacks_room = false;
-            if let Some(lease) = &mut record.lease {
-                lease.is_on_disk = true;
-                lease.is_guess_saved |= is_guessed;
-            }
         }
     }
 
     /// Shortens the lease of a block that has just been restored, by what earlier processes served.
     pub fn on_aged(id: BlockId, age: Age, is_guessed: bool, catalog: &mut Catalog) {
-        if let Some(Record { lease: Some(lease), is_stand_in, .. }) = catalog.records.get_mut(&id) {
+        if let Some(Record { lease: Some(lease), .. }) = catalog.records.get_mut(&id) {
             lease.ends_at = lease.ends_at.before(age.time);
             lease.ends_at_height = lease.ends_at_height.saturating_sub(age.heights);
             lease.is_guessed |= is_guessed;
-            // No age may mean that a file was not read, and a later process may yet read it. Or one was not synced.
-            lease.is_on_disk = age != Age::default();
-            lease.is_guess_saved |= lease.is_on_disk && (is_guessed || *is_stand_in);
         }
     }
 
     fn is_over(&self, now: Time, lease: Lease) -> bool {
         let counts_heights = lease.is_guessed && self.readings.is_none();
-        now >= lease.ends_at && (!counts_heights || self.heights >= lease.ends_at_height)
+        now >= lease.ends_at && (!counts_heights || self.heights.count() >= lease.ends_at_height)
     }
 
-    /// Whether a block will be kept and listed for a whole retention from now, whichever slot it really is.
-    /// By the clock, one that came late has a whole lease, but is listed only while its slot is retained.
-    pub fn has_retention_left(&self, now: Time, record: &Record, members: &Membership) -> bool {
-        let calendar = members.calendar();
-        let first = calendar.oldest_listed(members.slot().saturating_add(self.retained.into()));
-        record.lease.filter(|lease| lease.is_on_disk).is_some_and(|lease| match self.readings {
-            Some(_) => {
-                (lease.is_guessed || record.header.slot >= first)
-                    && lease.ends_at - now > self.pace * (self.retained + 1)
-            }
-            None => {
-                let needed = u64::from(self.retained + MAX_STEP);
-                lease.is_guess_saved && lease.ends_at_height > self.heights + needed
-            }
-        })
-    }
-
-    /// Whether a block will be kept from now for as long as is promised in time, if anything is.
-    pub fn has_time_left(&self, now: Time, record: &Record) -> bool {
-        let lease = record.lease.filter(|lease| lease.is_on_disk);
-        self.promised.is_none_or(|span| lease.is_some_and(|lease| lease.ends_at >= now + span))
+    /// Whether a block whose own lease is over stays for its root's debt, since no later copy is whole. The
+    /// slots from `before` on have not expired. A clock's word on that is not needed, since it has the time.
+    fn is_owed(&self, now: Time, id: BlockId, before: Slot, parts: (&Catalog, &Custody)) -> bool {
+        let (catalog, custody) = parts;
+        let is_open = |debt: Debt| {
+            debt.slot > id.slot
+                && (now < debt.since + self.span
+                    || (self.readings.is_none() && debt.slot >= before))
+        };
+        let mut later = custody.saved_as(id.root).take_while(|copy| copy.slot > id.slot);
+        catalog.debt(id.root).is_some_and(is_open) && !later.any(|copy| custody.can_rebuild(copy))
     }
 
     /// Whether a client is told that a block is in custody. By a clock that is right, a block whose
@@ -267,13 +266,14 @@ impl Retention {
     pub fn is_promised(
         &self,
         now: Time,
-        record: &Record,
+        (record, debt): (&Record, Option<Debt>),
         least_of_peers: impl FnOnce() -> Option<Slot>,
         members: &Membership,
     ) -> bool {
-        let retains = |slot| record.header.slot >= members.calendar().oldest_listed(slot);
+        let owed = debt.map_or(0, |debt| debt.slot).max(record.header.slot);
+        let retains = |slot| owed >= members.calendar().oldest_listed(slot);
         // A peer's word may be late, and that must not add to the leeway.
-        let peer_retains = |slot| record.header.slot >= members.calendar().oldest(slot);
+        let peer_retains = |slot| owed >= members.calendar().oldest(slot);
         let is_clock_in_doubt = |readings: &Readings| {
             readings.steady(now, self.slot_duration).is_some_and(retains)
                 || least_of_peers().is_some_and(peer_retains)
@@ -299,9 +299,10 @@ impl Retention {
             return false;
         }
         self.review_at = cx.now + REVIEW;
-        let age = Age { time: cx.now - self.noted.0, heights: self.heights - self.noted.1 };
+        let heights = self.heights.count();
+        let age = Age { time: cx.now - self.noted.0, heights: heights - self.noted.1 };
         if !is_saving && !age.time.is_zero() && !catalog.records.is_empty() {
-            self.noted = (cx.now, self.heights);
+            self.noted = (cx.now, heights);
             cx.output(Output::Age(age));
         }
         catalog.leased_before(catalog.oldest).next().is_some()
@@ -309,7 +310,13 @@ impl Retention {
     }
 
     /// Deletes from the catalog what has expired and has no lease left.
-    pub fn delete(&mut self, now: Time, members: &Membership, catalog: &mut Catalog) -> Deletion {
+    pub fn delete(
+        &mut self,
+        now: Time,
+        members: &Membership,
+        catalog: &mut Catalog,
+        custody: &Custody,
+    ) -> Deletion {
         let (slot, calendar) = (members.slot(), members.calendar());
         // Until a chain has told the slot, it is that of the newest block, which may have come early,
         // or be of a false slot.
@@ -322,18 +329,23 @@ impl Retention {
         let spared = is_due.then(|| {
             let (over, spared): (Vec<_>, Vec<_>) =
                 catalog.leased_before(before).partition(|&(_, lease)| self.is_over(now, lease));
-            aliases.add_all(&catalog.forget(over.into_iter().map(|(id, _)| id)));
+            let (owed, over): (Vec<_>, Vec<_>) = (over.into_iter().map(|(id, _)| id))
+                .partition(|&id| self.is_owed(now, id, before, (catalog, custody)));
+            aliases.add_all(&catalog.forget(over));
             let dated = |&(id, lease): &(BlockId, Lease)| (!lease.is_guessed).then_some(id.slot);
             let next_at = if spared.len() < MANY_SPARED { now } else { now + REVIEW };
             self.pass = Pass { before, first_spared: spared.iter().find_map(dated), next_at };
-            (before, spared.into_iter().map(|(id, _)| id).collect())
+            let mut spared = Vec::from_iter(spared.into_iter().map(|(id, _)| id).chain(owed));
+            spared.sort();
+            (before, spared)
         });
         let first_spared = self.pass.first_spared.or((!is_due).then_some(self.pass.before));
         // One fewer than are kept, so that a late reading of a right clock does not delay anything.
         let first_kept = match &mut self.readings {
             None => before,
             Some(readings) => {
-                let confirmed = readings.take(now, slot, self.slot_duration, self.kept - 1);
+                let age = calendar.kept() as u32 - 1;
+                let confirmed = readings.take(now, slot, self.slot_duration, age);
                 confirmed.unwrap_or(0).min(first_spared.unwrap_or(before))
             }
         };
@@ -394,7 +406,8 @@ mod tests {
         let first_kept = |world: &mut World, slots_follow_clock| {
             let config = Config { slots_follow_clock, ..world.config.clone() };
             let mut retention = Retention::new(START, SLOT, &config);
-            retention.delete(world.now(), &world.peers.members, &mut world.catalog).first_kept
+            let (now, custody) = (world.now(), Custody::new(0));
+            retention.delete(now, &world.peers.members, &mut world.catalog, &custody).first_kept
         };
         let kept = world.peers.members.calendar().kept();
         world.begin_slot(SLOT + 5000);

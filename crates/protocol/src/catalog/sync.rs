@@ -8,6 +8,7 @@
 //! signed before it started. If nothing shows which those are, it withholds all.
 
 mod answers;
+mod footing;
 mod jury;
 mod survey;
 mod witnesses;

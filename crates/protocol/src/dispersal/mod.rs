@@ -146,6 +146,10 @@ impl Dispersal {
         peers: &Peers,
     ) {
         let id = header.id();
+        // A late set may have given the slot to another key, which has signed the same bytes.
+        if self.requests.get(&id).is_some_and(|requests| requests.header != *header) {
+            self.requests.remove(&id);
+        }
         let requests = self.requests.entry(id).or_insert_with(|| Requests {
             header: *header,
             since: cx.now,

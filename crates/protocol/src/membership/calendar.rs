@@ -84,10 +84,10 @@ impl Calendar {
         *self.until(slot, SPARE_HEIGHTS).end()
     }
 
-    /// The first slot that is younger than the retention, during `slot`. Clients hear that earlier ones
+    /// The first slot that is no older than the retention, during `slot`. Clients hear that earlier ones
     /// have expired, though the spare heights may yet give them the block.
     pub(crate) fn oldest_for_clients(&self, slot: Slot) -> Slot {
-        self.before(slot, self.retained.saturating_sub(1))
+        self.before(slot, self.retained)
     }
 
     /// The slots that may be so many steps after `slot`: a later round, or a later height's first.

@@ -68,6 +68,7 @@ struct Request {
     /// The links that have been asked in this round of them, and whether there has been a whole round.
     asked: IndexSet,
     is_swept: bool,
+    swept_at: Option<Time>,
     /// The peers that are known to look for it too.
     seekers: IndexSet,
     /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
@@ -84,6 +85,7 @@ impl Request {
         chosen.iter().for_each(|peer| _ = self.asked.insert(peer.0));
         if left <= count {
             self.is_swept |= !self.asked.is_empty();
+            self.swept_at = self.swept_at.or(self.is_swept.then_some(cx.now));
             self.asked = IndexSet::EMPTY;
         }
         chosen
@@ -128,6 +130,11 @@ impl Requests {
         self.roots.get(&root).map(|request| request.since)
     }
 
+    /// When the last link was first asked for it.
+    pub fn swept_at(&self, root: Root) -> Option<Time> {
+        self.roots.get(&root)?.swept_at
+    }
+
     /// Whether this root is left to its holders' neighbours to find, since most contacts look for it too.
     pub fn is_shared(&self, root: Root) -> bool {
         self.roots.get(&root).is_some_and(|request| request.is_shared)
@@ -159,6 +166,7 @@ impl Requests {
                 find_at: cx.now + FIRST_FIND,
                 asked: IndexSet::EMPTY,
                 is_swept: false,
+                swept_at: None,
                 seekers: IndexSet::EMPTY,
                 is_forlorn: false,
                 is_shared: false,

@@ -14,7 +14,7 @@ use crate::explain::{self, Origin};
 use crate::serving::Source;
 use crate::transfers::{Env, Verified};
 use crate::wire::{Message, Packet};
-use crate::{BlockId, Event, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
+use crate::{BlockId, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
 use crate::{Slot, Time, UpstreamStatus};
 
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
@@ -272,9 +272,8 @@ impl Swarm {
     /// A block is no longer being gathered. The chain hears once that it is missing, unless the node has
     /// it or may have, or its slot is only that of an upstream's stand-in.
     pub(crate) fn on_given_up(&mut self, id: BlockId) {
-        let is_lacked = self.lacks(id.root) && !self.custody.is_unread();
-        if !self.has_verdict(id.root) && is_lacked && self.catalog.call_missing(id) {
-            self.cx.report(Event::Missing(id));
+        if self.catalog.call_missing(id) {
+            self.report_missing(id);
         }
     }
 

@@ -18,6 +18,9 @@ impl Swarm {
         if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
             self.transfers.on_header(&mut self.cx, record, &self.catalog, env!(self));
         }
+        if judged == Err(Refusal::Early) {
+            self.catalog.on_rumour(header.id());
+        }
         if judged != Err(Refusal::Forged)
             && self.catalog.get(header.id()).is_none_or(|record| record.header != header)
             && self.catalog.has_stand_in(header.id().root)

@@ -5,6 +5,7 @@
 //! Inputs and timers are routed here, and the rest in [`packets`], [`headers`], [`blobs`],
 //! [`followers`], [`supplies`] and [`signals`]. [`report`] answers the driver's questions.
 
+mod absence;
 mod report;
 
 use std::sync::Arc;
@@ -17,8 +18,8 @@ use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
 use crate::catalog::{
-    Announcements, Answers, Catalog, Checked, Deletion, Evidence, NO_ALIAS, Outcome, Record,
-    Retention, Sync,
+    Announcements, Answers, Catalog, Checked, Deletion, Evidence, Footing, NO_ALIAS, Outcome,
+    Record, Retention, Sync,
 };
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -147,6 +148,7 @@ impl Engine for Swarm {
             Input::Kept(blob) => self.transfers.on_kept(cx, blob),
             Input::Drafted(block, need) => self.transfers.on_drafted(cx, block, need, env!(self)),
             Input::Assembled(id, block) => self.on_assembled(id, block),
+            Input::Asked(root, slot) => self.on_asked(root, slot),
             Input::Fetch(root, until) => self.on_fetch(root, until),
             Input::Rebuilt(id, verdict) => match self.catalog.blob(id) {
                 Some(blob) => self.on_blob_rebuilt(&blob.header.clone(), &verdict),
@@ -182,10 +184,7 @@ impl Engine for Swarm {
                 if let Some(record) =
                     self.catalog.get(header.id()).filter(|it| it.replaces(&header))
                 {
-                    self.custody.replace_stand_in(cx, record.header);
-                }
-                if !is_guessed && self.custody.is_kept_whole(header.id()) {
-                    cx.raise(Signal::KeptWhole(header.id()));
+                    self.custody.replace_header(cx, record.header);
                 }
                 self.transfers.on_custody_gained(cx, header.id().root, env!(self));
                 self.wanted.on_supplied(cx, *header);
@@ -307,11 +306,10 @@ impl Swarm {
 
     fn on_slot(&mut self, slot: Slot) {
         let (now, members) = (self.cx.now, &mut self.peers.members);
-        let heights = members.calendar().distance(slot.max(members.slot()), members.slot());
         if !members.begin_slot(now, slot) {
             return;
         }
-        self.retention.on_slot(now, heights);
+        self.review_footing();
         self.delete_old();
         self.transfers.on_slot(now, env!(self));
         self.sync.on_slot(slot, &self.peers.members);
@@ -324,7 +322,7 @@ impl Swarm {
         let oldest = self.peers.members.oldest_slot();
         self.catalog.expire(oldest);
         let Deletion { first_kept, spared, discarded, outrun, is_young, mut aliases } =
-            self.retention.delete(cx.now, &self.peers.members, &mut self.catalog);
+            self.retention.delete(cx.now, &self.peers.members, &mut self.catalog, &self.custody);
         let members = &mut self.peers.members;
         // Those who left before the start may have done so a moment ago, or a year. So they are
         // remembered, but dealt with only while a client waits for a block that has not come.
@@ -437,6 +435,17 @@ impl Swarm {
         self.on_verdict(header.id(), &Verdict::Available(block));
     }
 
+    /// A client may be given a root from an older copy. That answers for the slot that it has named. If it has
+    /// named none, the block may be of one that this node has missed, or whose proposer it was not told.
+    fn on_asked(&mut self, root: Root, slot: Option<Slot>) {
+        let (members, frontier) = (&self.peers.members, self.retention.footing().frontier);
+        let missed = members.is_out_of_step().then_some(frontier).or(self.catalog.rumour(root));
+        if let Some(slot) = slot.or(missed).filter(|_| !self.lacks(root)) {
+            let slot = slot.min(*members.calendar().live(frontier).end());
+            self.catalog.owe(self.cx.now, BlockId { slot, root });
+        }
+    }
+
     fn on_fetch(&mut self, root: Root, until: Time) {
         for id in Vec::from_iter(self.catalog.with_root(root).map(|record| record.header.id())) {
             self.keep_loan(id);
@@ -484,6 +493,14 @@ impl Swarm {
         let root = ids[0].root;
         if self.recovery.is_requested(root) {
             self.wanted.on_fetched(root);
+            // It has come from peers, who chose its header. By the clock its lease has the time.
+            let lease = self.catalog.get(ids[0]).and_then(|record| record.lease);
+            let is_new =
+                self.catalog.outcome_of(root).is_none() && lease.is_none_or(|it| !it.is_restored);
+            if is_new && !self.config.slots_follow_clock {
+                let slot = self.retention.footing().frontier;
+                self.catalog.owe(self.cx.now, BlockId { slot, root });
+            }
         }
         self.recovery.answer(&mut self.cx, root, verdict.into());
         for id in ids {
@@ -512,7 +529,7 @@ impl Swarm {
                 self.answers.on_restored(header.id());
             }
             if let Some(record) = self.catalog.get(header.id()).filter(|it| it.replaces(&header)) {
-                self.custody.replace_stand_in(&mut self.cx, record.header);
+                self.custody.replace_header(&mut self.cx, record.header);
             }
             self.recovery.review_custody(&header);
             if self.custody.is_kept_whole(header.id()) {
@@ -562,6 +579,19 @@ impl Swarm {
         let confirmed = is_out_of_step.then(|| self.agreement.confirmed_epoch(&self.peers.members));
         self.peers.members.set_confirmed_epoch(confirmed.flatten());
         self.peers.members.set_later_sets(self.agreement.later_sets(&self.peers.members));
+        self.review_footing();
+    }
+
+    /// Tells the leases how far the chain is known to have come. A clock is its own witness.
+    fn review_footing(&mut self) {
+        let now = self.cx.now;
+        let frontier = self.sync.frontier(&self.peers.members).max(self.upstream_slot.unwrap_or(0));
+        let is_backed = self.config.slots_follow_clock
+            || match self.is_follower() {
+                true => self.upstreams.iter().any(|it| it.rtt_ms.is_some()),
+                false => self.sync.is_frontier_backed(now, &self.peers),
+            };
+        self.retention.observe(now, Footing { frontier, is_backed }, &self.catalog);
     }
 
     fn shut_twins(&mut self, root: Root) {

@@ -291,8 +291,9 @@ impl Swarm {
                 if !is_free && !self.catalog.checks.may_sign(cx.now, peer) {
                     cx.count_drop(Dropped::Request);
                 } else if let Some(record) = self.catalog.get(block)
-                    // A certificate's signers must be able to remind its proposer of it.
-                    && !record.is_stand_in
+                    // A certificate's signers must be able to remind its proposer of it. The asker
+                    // may be the slot's new proposer, whose header has yet to come.
+                    && record.is_scheduled
                 {
                     self.dispersal.on_want(
                         cx,

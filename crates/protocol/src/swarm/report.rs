@@ -7,11 +7,11 @@ use swell_codec::{Commitment, Layout, Root};
 use super::Swarm;
 use crate::catalog::{Catalog, Outcome, Record, Sync};
 use crate::explain::Explanation;
-use crate::{Absence, Epoch, IndexSet, NextEpoch, Supplying};
 use crate::{
     AheadError, BlockId, Calendar, PeerStatus, ProposerError, PublicKey, PublishError, Slot, Status,
 };
 use crate::{BYTES_PER_MBIT, BlockState, BlockStatus, Counters, Header, LaneStatus, PeerId};
+use crate::{Epoch, IndexSet, NextEpoch, Supplying};
 
 /// A status lists the newest blocks, so many at most. It is made on the network thread.
 const LISTED_BLOCKS: usize = 512;
@@ -57,34 +57,6 @@ impl Swarm {
         self.peers.members.may_name(slot, key)
     }
 
-    /// Whether a root's block is known to be past retention: its `slot` is that old for this node or
-    /// for an honest peer, or if that is not given, this node had it that long ago. Some peer may
-    /// yet have it, and a fetch may be under way.
-    pub fn has_expired(&self, root: Root, slot: Option<Slot>) -> bool {
-        self.has_expired_by(self.slot(), root, slot)
-    }
-
-    fn has_expired_by(&self, reached: Slot, root: Root, slot: Option<Slot>) -> bool {
-        let members = &self.peers.members;
-        let oldest = members.calendar().oldest_for_clients(reached);
-        let is_past = |slot| slot < oldest || self.sync.has_expired(slot, members);
-        slot.map_or_else(|| self.catalog.has_expired(root, oldest), is_past)
-    }
-
-    /// What to tell a client that has waited for a block in vain. `slot` is the block's if that is
-    /// known, and the chain has certainly `reached` a slot of which the current one may be a guess.
-    pub fn absence(&self, root: Root, slot: Option<Slot>, reached: Slot) -> Absence {
-        let is_past_for_peers = |slot| self.sync.has_expired(slot, &self.peers.members);
-        let is_held_up = self.catalog.waiting_for_room(root).is_some();
-        if is_held_up || (!self.is_caught_up() && !slot.is_some_and(is_past_for_peers)) {
-            Absence::CatchingUp
-        } else if self.has_expired_by(reached.min(self.slot()), root, slot) {
-            Absence::Expired
-        } else {
-            Absence::Missing
-        }
-    }
-
     /// Whether its word that a block is missing counts for anything: it has heard from its peers since
     /// it started, and is neither behind them nor outvoted.
     pub fn is_caught_up(&self) -> bool {
@@ -111,50 +83,29 @@ impl Swarm {
         has_room.then(|| Catalog::sign_stand_in(commitment, &self.config, members))
     }
 
-    /// What the driver must do with a block that the chain hands over. A block of the current height
-    /// is kept under its proposer's header, if the slot `is_told`, and so is more than a guess.
-    pub fn supplying(&self, commitment: Commitment, is_told: bool) -> Supplying {
-        let records = || self.catalog.with_root(commitment.root());
-        let is_whole = |record: &Record| self.custody.has_first_k(record.header.id());
-        let has_time = |record: &Record| {
-            self.retention.has_retention_left(self.cx.now, record, &self.peers.members)
-        };
-        let height = self.calendar().before(self.slot(), 0);
-        let current = records().find(|it| it.is_scheduled && it.header.slot >= height);
-        let is_clock = self.config.slots_follow_clock;
-        let lasts = |record| self.retention.has_time_left(self.cx.now, record);
-        let is_saving = |id| self.custody.saving().any(|saving| saving == id);
-        match current.filter(|_| is_told || is_clock) {
-            _ if records().any(|record| is_whole(record) && has_time(record)) => {
-                return Supplying::Kept;
-            }
-            Some(record) if is_whole(record) && !is_clock && lasts(record) => {
-                return Supplying::Kept;
-            }
-            // Its height has stalled. A stand-in's lease waits for heights, so one more save will do.
-            Some(record) if is_whole(record) && !is_clock => {}
-            Some(record) if is_saving(record.header.id()) => return Supplying::Wait,
-            Some(record) => return Supplying::Save(record.header.into()),
-            None => {}
-        }
-        // Peers can use up the room, and a vote may wait for a live block. That can do without.
+    /// What the driver must do with a block that the chain hands over. It is always saved, and under a
+    /// stand-in, so that its lease is on the disk. Peers can use up the room for those, and a vote may wait
+    /// for a live block. That needs none: its stand-in has the slot of its record.
+    pub fn supplying(&self, commitment: Commitment) -> Supplying {
         let live = self.catalog.live_with_room(commitment.root(), &self.peers.members);
-        if live.is_some_and(is_saving) {
-            return Supplying::Wait;
-        }
         let (chain, key) = (&self.config.chain, &self.config.key);
-        let in_its_place = || Some(Header::stand_in(chain, key, live?.slot, commitment));
-        let header = self.stand_in(commitment).or_else(in_its_place);
+        let in_its_place = live.map(|id| Header::stand_in(chain, key, id.slot, commitment));
+        let header = in_its_place.or_else(|| self.stand_in(commitment));
         header.map_or(Supplying::NoRoom, |header| Supplying::Save(header.into()))
+    }
+
+    /// Whether the slots that begin are known to be new, and not a replay of the chain's history.
+    pub fn is_at_frontier(&self) -> bool {
+        let footing = self.retention.footing();
+        footing.is_backed && !self.is_behind()
     }
 
     /// Whether what the disk holds of this block may be listed as custody.
     pub fn is_promised(&self, block: BlockId) -> bool {
         let (now, members) = (self.cx.now, &self.peers.members);
         let least = || self.sync.least_slot(now, members);
-        self.catalog
-            .get(block)
-            .is_some_and(|it| self.retention.is_promised(now, it, least, members))
+        let (record, debt) = (self.catalog.get(block), self.catalog.debt(block.root));
+        record.is_some_and(|it| self.retention.is_promised(now, (it, debt), least, members))
     }
 
     /// Whether it may be, though the clock calls it old. Peers may yet show an earlier slot. And after a
@@ -221,11 +172,6 @@ impl Swarm {
     /// [`header`](Self::header), says whether the node knows of a root.
     pub fn commitment(&self, root: Root) -> Option<Commitment> {
         self.catalog.with_root(root).next().map(|record| record.header.commitment)
-    }
-
-    /// Whether this node has reached a root's verdict since it started, and so may not call it missing.
-    pub fn has_verdict(&self, root: Root) -> bool {
-        self.catalog.outcome_of(root).is_some() || self.transfers.is_withheld(root)
     }
 
     /// The layout of the recipe that has been announced for this slot's block.
@@ -395,19 +341,19 @@ impl Swarm {
     }
 
     fn block_status(&self, record: &Record) -> BlockStatus {
-        let id = record.header.id();
+        let (id, outcome) = (record.header.id(), record.outcome.or(record.reported));
         BlockStatus {
             slot: id.slot,
             root: id.root,
             block_bytes: record.header.commitment.layout().block_bytes(),
-            state: match record.outcome {
+            state: match outcome {
                 Some(Outcome::Available) => BlockState::Available,
                 Some(Outcome::Invalid) => BlockState::Invalid,
                 None if self.transfers.is_under_way(id, false) => BlockState::Receiving,
                 None if self.custody.can_rebuild(id) => BlockState::Archived,
                 None => BlockState::Announced,
             },
-            verdict_ms: record.outcome.map(|_| record.timing.verdict.as_secs_f64() * 1e3),
+            verdict_ms: outcome.map(|_| record.timing.verdict.as_secs_f64() * 1e3),
             custody_chunks: self.custody.held(id).len(),
             sent_bytes: self.egress.sent_bytes(record.alias),
         }

@@ -112,8 +112,9 @@ impl Swarm {
                     self.recovery.review_custody(&record.header);
                     self.egress.on_header(now, record, &self.peers.members);
                     self.transfers.on_admitted(record);
-                    if record.was_stand_in {
-                        self.custody.replace_stand_in(cx, record.header);
+                    // Whatever the disk has of a block that is only now admitted is under another header.
+                    if !record.is_stand_in && self.custody.knows(block) {
+                        self.custody.replace_header(cx, record.header);
                     }
                 }
                 self.refill.survey().into_iter().for_each(|it| it.on_header(block.slot));
@@ -125,6 +126,7 @@ impl Swarm {
                 self.announce_to_followers(block);
                 self.wake();
             }
+            Signal::Late(block) => self.report_missing(block),
             Signal::Equivocation(pair) => {
                 self.evidence.on_found(cx, *pair, self.egress.is_capped(), &self.peers)
             }

@@ -9,6 +9,7 @@ mod blobs;
 mod bounds;
 mod chains;
 mod connections;
+mod debts;
 mod epochs;
 mod explaining;
 mod fetching;

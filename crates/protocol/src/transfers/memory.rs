@@ -26,7 +26,8 @@ use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::explain::Step;
 use crate::signal::Alias;
-use crate::{BlockId, Dropped, Event, PeerId, Slot, Time};
+use crate::signal::Signal;
+use crate::{BlockId, Dropped, PeerId, Slot, Time};
 
 /// The most blocks of each use. Slots of 100 ms have 40 live blocks, and a node retains 104.
 const MAX_BLOCKS: usize = 128;
@@ -333,10 +334,8 @@ impl Memory {
                 if (is_over || transfer.age(now) > live_for)
                     && !env.custody.is_unread()
                     && !std::mem::replace(is_reported_missing, true)
-                    && !env.catalog.is_reported(transfer.id())
-                    && env.custody.held_of(transfer.id().root).len() < transfer.held().layout().k()
                 {
-                    cx.report(Event::Missing(transfer.id()));
+                    cx.raise(Signal::Late(transfer.id()));
                 }
                 if is_over {
                     transfer.retire(cx);

@@ -181,7 +181,7 @@ fn is_kept_and_then_expires(mut node: Scripted, lease: Option<Duration>) {
     let root = block.id().root;
     begin(&mut node, HEIGHT + 2, PROPOSER);
     node.during(ms(20), |node| seed(node, &block));
-    for (age, is_past) in [(99, false), (100, true), (104, true)] {
+    for (age, is_past) in [(100, false), (101, true), (104, true)] {
         node.handle(Input::Slot(HEIGHT + (age + 1) * ROUNDS - 1));
         assert!(node.swarm().header(root).is_some());
         let told = [None, Some(HEIGHT + 2)].map(|slot| node.swarm().has_expired(root, slot));

@@ -9,13 +9,13 @@ const PEER: PeerId = PeerId(2);
 const SLOT_MS: u64 = 1000;
 
 /// Slots last a second. They follow the `clock`, or are told.
-fn start(clock: bool, retained_slots: Option<u64>, slot: Slot) -> Scripted {
+pub(super) fn start(clock: bool, retained_slots: Option<u64>, slot: Slot) -> Scripted {
     let slot_duration = ms(SLOT_MS);
     let config = Config { slots_follow_clock: clock, retained_slots, slot_duration, ..config(ME) };
     Scripted::with(config, epoch(validators(0..4)), slot)
 }
 
-fn receive(node: &mut Scripted, block: &Sample) {
+pub(super) fn receive(node: &mut Scripted, block: &Sample) {
     let seen = node.during(ms(100), |node| {
         node.announce(PROPOSER, block);
         node.send_chunks(PROPOSER, block, &set(0..32), Hop::Seed);
@@ -24,7 +24,7 @@ fn receive(node: &mut Scripted, block: &Sample) {
 }
 
 /// A client asks for the block, and a peer has it.
-fn fetch(node: &mut Scripted, block: &Sample) -> Seen {
+pub(super) fn fetch(node: &mut Scripted, block: &Sample) -> Seen {
     let chunks = set(0..block.layout().k());
     node.handle(Input::Fetch(block.id().root, node.now + ms(1000)));
     node.say(PEER, Message::Headers(vec![block.header]));
@@ -37,20 +37,19 @@ fn fetch(node: &mut Scripted, block: &Sample) -> Seen {
     })
 }
 
-/// Hands the block over as the driver does, and says whether that took a save.
-fn supply(node: &mut Scripted, block: &Sample, is_told: bool) -> bool {
-    match node.swarm().supplying(block.header.commitment, is_told) {
-        Supplying::Kept => false,
-        Supplying::Save(header) => {
-            node.handle(Input::Supplied(header, set(0..32)));
-            true
-        }
-        other => panic!("{other:?}"),
-    }
+/// Hands the block over as the driver does, and says whether that took room for a record of its own.
+pub(super) fn supply(node: &mut Scripted, block: &Sample) -> bool {
+    let Supplying::Save(header) = node.swarm().supplying(block.header.commitment) else {
+        panic!("it has no room")
+    };
+    assert!(header.is_stand_in(&config(ME).chain), "a restart would forget its lease");
+    let is_new = node.swarm().catalog.get(header.id()).is_none();
+    node.handle(Input::Supplied(header, set(0..32)));
+    is_new
 }
 
 /// Begins so many slots, one after each `pause_ms`.
-fn go_on(node: &mut Scripted, slots: u64, pause_ms: u64) {
+pub(super) fn go_on(node: &mut Scripted, slots: u64, pause_ms: u64) {
     for _ in 0..slots {
         node.run(ms(pause_ms));
         node.handle(Input::Slot(node.swarm().slot() + 1));
@@ -58,7 +57,7 @@ fn go_on(node: &mut Scripted, slots: u64, pause_ms: u64) {
 }
 
 /// Whether a peer that asks by root is offered the block. The disk must not be told to delete it then.
-fn is_served(node: &mut Scripted, block: &Sample) -> bool {
+pub(super) fn is_served(node: &mut Scripted, block: &Sample) -> bool {
     node.run(ms(0));
     let deletions =
         pick!(node.seen.outputs, Output::Delete { before, spared } => (*before, spared.clone()));
@@ -128,22 +127,9 @@ fn a_chain_that_replays_its_history_is_slowed_down_before_it_fills_the_disk_and_
 }
 
 #[test]
-fn a_supply_does_not_rely_on_a_lease_that_the_next_process_may_count_otherwise() {
-    let block = Sample::new(3, 32);
-    let header = Header::stand_in(&config(ME).chain, &key(ME), SLOT, block.header.commitment);
-    for (age_s, is_saved_again) in [(0, true), (1, false)] {
-        let mut node = start(false, Some(100), SLOT);
-        node.handle(Input::Restored { header: header.into(), chunks: set(0..32) });
-        let age = Age { time: ms(1000 * age_s), heights: 0 };
-        node.handle(Input::Aged { block: header.id(), age, has_other_header: false });
-        assert_eq!(supply(&mut node, &block, true), is_saved_again);
-    }
-}
-
-#[test]
 fn a_block_under_a_stand_in_outlasts_a_jump_a_replay_and_a_halt_and_then_goes() {
     let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(3, 32));
-    assert!(supply(&mut node, &block, true));
+    assert!(supply(&mut node, &block));
     node.handle(Input::Slot(SLOT + 500));
     assert!(is_served(&mut node, &block) && !node.swarm().has_expired(block.id().root, None));
     go_on(&mut node, 500, 1);
@@ -170,10 +156,10 @@ fn a_block_that_is_supplied_is_kept_from_then_on_however_long_it_has_been_held()
     for clock in [false, true] {
         let (mut node, block) = (start(clock, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
         receive(&mut node, &block);
-        assert!(!supply(&mut node, &block, true), "this height's block needs no second copy");
+        assert!(!supply(&mut node, &block), "this height's block needs no room");
         go_on(&mut node, 103, SLOT_MS);
-        assert!(supply(&mut node, &block, true));
-        assert!(!supply(&mut node, &block, true), "nor does one that has just been supplied");
+        assert!(supply(&mut node, &block));
+        assert!(!supply(&mut node, &block), "nor does one that has just been supplied");
         go_on(&mut node, 101, SLOT_MS);
         assert!(is_served(&mut node, &block));
     }
@@ -183,7 +169,7 @@ fn a_block_that_is_supplied_is_kept_from_then_on_however_long_it_has_been_held()
 fn a_block_of_a_slot_that_was_only_guessed_at_the_start_is_supplied_like_an_old_one() {
     let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
-    assert!(supply(&mut node, &block, false));
+    supply(&mut node, &block);
     node.handle(Input::Slot(SLOT + 500));
     assert!(is_served(&mut node, &block));
 }
@@ -208,7 +194,7 @@ fn jumps_do_not_give_room_for_supplied_blocks_without_end() {
 #[test]
 fn a_clock_that_is_behind_or_stays_ahead_does_not_shorten_custody() {
     let (mut behind, old) = (start(true, Some(100), SLOT).settled(), Sample::new(3, 32));
-    supply(&mut behind, &old, false);
+    supply(&mut behind, &old);
     behind.handle(Input::Slot(SLOT + 86_400));
     go_on(&mut behind, 101, SLOT_MS);
     assert!(is_served(&mut behind, &old));
@@ -244,14 +230,20 @@ fn after_a_boot_with_the_clock_ahead_only_running_time_deletes_whatever_has_been
 
 #[test]
 fn the_disk_is_told_of_all_the_time_that_passes_and_of_no_more() {
-    let mut node = start(false, Some(100), SLOT);
+    let mut node = start(false, Some(100), SLOT).settled();
     node.handle(Input::Restored { header: header(SLOT).into(), chunks: set(0..1) });
+    let sum = |node: &Scripted| {
+        let mut sum = Age::default();
+        pick!(node.seen.outputs, Output::Age(it) => *it).into_iter().for_each(|more| sum += more);
+        sum
+    };
     go_on(&mut node, 10, SLOT_MS);
+    node.run(ms(2500));
+    let (age, passed) = (sum(&node), node.now - START);
+    assert!(age.heights == 10 && (passed - ms(1500)..=passed).contains(&age.time), "{age:?}");
     node.handle(Input::Slot(SLOT + 90));
     node.run(ms(2500));
-    let mut sum = Age::default();
-    pick!(node.seen.outputs, Output::Age(more) => *more).into_iter().for_each(|more| sum += more);
-    assert!(sum.heights == 10 && (ms(11_000)..=ms(12_500)).contains(&sum.time), "{sum:?}");
+    assert_eq!(sum(&node).heights, 12, "a jump counts for two");
 }
 
 #[test]
@@ -281,12 +273,12 @@ fn use_up_the_room(node: &mut Scripted) {
 
 #[test]
 fn a_live_block_can_be_supplied_although_peers_have_used_up_the_room() {
-    for (heights_on, is_told) in [(1, true), (2, true), (0, false)] {
+    for heights_on in 0..3 {
         let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
         receive(&mut node, &block);
         go_on(&mut node, heights_on, SLOT_MS);
         use_up_the_room(&mut node);
-        assert!(supply(&mut node, &block, is_told) && !supply(&mut node, &block, is_told));
+        assert!(!supply(&mut node, &block) && !supply(&mut node, &block));
         node.handle(Input::Slot(SLOT + 500));
         assert!(is_served(&mut node, &block));
     }
@@ -299,7 +291,7 @@ fn what_peers_have_had_supplied_does_not_keep_a_clients_block_from_the_disk() {
     node.handle(Input::Slot(SLOT + 200));
     use_up_the_room(&mut node);
     assert_eq!(pick!(fetch(&mut node, &block).outputs, Output::Save(..) => ()).len(), 1);
-    assert!(!supply(&mut node, &block, true));
+    assert!(!supply(&mut node, &block));
 }
 
 #[test]
@@ -320,9 +312,9 @@ fn what_a_replay_has_left_behind_takes_no_room_from_supplied_blocks() {
 fn a_block_that_is_supplied_in_a_height_that_has_stalled_has_ten_minutes_from_then() {
     let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
     receive(&mut node, &block);
-    assert!(!supply(&mut node, &block, true));
+    assert!(!supply(&mut node, &block));
     node.run(ms(500_000));
-    supply(&mut node, &block, true);
+    supply(&mut node, &block);
     go_on(&mut node, 1000, 1);
     node.run(ms(598_000));
     assert!(is_served(&mut node, &block));
@@ -334,22 +326,13 @@ fn a_second_supply_has_ten_minutes_though_the_longest_retention_in_slots_is_shor
         let config = Config { slots_follow_clock, slot_duration: ms(10), ..config(ME) };
         let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
         let block = Sample::new(3, 32);
-        supply(&mut node, &block, true);
+        supply(&mut node, &block);
         node.run(ms(300_000));
-        supply(&mut node, &block, true);
+        supply(&mut node, &block);
         go_on(&mut node, 20_010, 10);
         node.run(ms(390_000));
         assert!(is_served(&mut node, &block), "{slots_follow_clock}");
     }
-}
-
-#[test]
-fn a_supply_does_not_rely_on_a_stand_in_that_may_be_unsynced_though_a_later_save_is_synced() {
-    let (mut node, block) = (start(false, Some(100), SLOT), Sample::new(SLOT, 32));
-    node.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
-    node.handle(Input::Aged { block: block.id(), age: Age::default(), has_other_header: true });
-    node.handle(Input::Supplied(block.header.into(), set(0..32)));
-    assert!(supply(&mut node, &block, false), "a power cut would take its lease");
 }
 
 #[test]
@@ -600,7 +583,7 @@ fn a_block_that_was_supplied_in_a_false_future_has_its_lease_and_then_goes() {
     node.handle(Input::Slot(1_000_000));
     let signed = Sample::new(1_000_000, 33);
     node.handle(Input::Restored { header: signed.header.into(), chunks: set(0..33) });
-    supply(&mut node, &block, true);
+    supply(&mut node, &block);
     node.handle(Input::Slot(SLOT));
     go_on(&mut node, 101, SLOT_MS);
     assert!(is_served(&mut node, &block));
@@ -710,27 +693,12 @@ fn with_retained_slots_set_a_slot_is_deleted_on_the_chains_word_but_not_on_that_
 }
 
 #[test]
-fn a_supply_does_not_rely_on_a_stand_in_that_the_disk_never_got() {
-    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
-    node.say(PEER, Message::Headers(vec![block.header]));
-    let Supplying::Save(header) = node.swarm().supplying(block.header.commitment, true) else {
-        panic!("it is not saved")
-    };
-    assert_eq!(*header, block.header);
-    // The chain catches up while the disk is at work. The next process will find an expired block.
-    node.handle(Input::Slot(SLOT + 500));
-    node.handle(Input::Supplied(header, set(0..32)));
-    assert!(supply(&mut node, &block, true), "a restart would drop it");
-    assert!(!supply(&mut node, &block, true));
-}
-
-#[test]
 fn a_block_that_is_supplied_just_after_a_late_fetch_is_listed_for_a_retention() {
     let (mut node, block) = (start(true, Some(100), SLOT + 90).settled(), Sample::new(SLOT, 32));
     assert!(fetch(&mut node, &block).has(&block));
     node.run(ms(100));
-    supply(&mut node, &block, true);
-    assert!(!supply(&mut node, &block, true), "one save is enough");
+    supply(&mut node, &block);
+    assert!(!supply(&mut node, &block), "one record is enough");
     go_on(&mut node, 100, SLOT_MS);
     let ids = [SLOT, SLOT + 90].map(|slot| BlockId { slot, ..block.id() });
     assert!(ids.iter().any(|&id| node.swarm().is_promised(id)), "/custody leaves it out");
@@ -739,7 +707,7 @@ fn a_block_that_is_supplied_just_after_a_late_fetch_is_listed_for_a_retention() 
 /// One in each slot would fill the room for supplied blocks, which is smaller than the default retention.
 #[test]
 fn with_short_slots_a_live_block_is_supplied_without_taking_room_and_listed_for_a_retention() {
-    for (retained_slots, late, is_saved) in
+    for (retained_slots, late, takes_room) in
         [(None, 5, false), (Some(240), 5, false), (Some(240), 27, false), (Some(240), 31, true)]
     {
         let slot_duration = ms(100);
@@ -749,7 +717,7 @@ fn with_short_slots_a_live_block_is_supplied_without_taking_room_and_listed_for_
         let block = Sample::new(SLOT, 32);
         receive(&mut node, &block);
         go_on(&mut node, late, 100);
-        assert_eq!(supply(&mut node, &block, true), is_saved, "{late} slots late");
+        assert_eq!(supply(&mut node, &block), takes_room, "{late} slots late");
         let retained = node.swarm().calendar().retained();
         go_on(&mut node, retained, 100);
         let ids = [SLOT, SLOT + late].map(|slot| BlockId { slot, ..block.id() });
@@ -761,7 +729,7 @@ fn with_short_slots_a_live_block_is_supplied_without_taking_room_and_listed_for_
     }
 }
 
-/// It is supplied 27 slots late, which takes no save. Its own slot expires 23 slots before the supply's retention is over.
+/// It is supplied 27 slots late, which takes no room. Its own slot expires 23 slots before the supply's retention is over.
 #[test]
 fn with_short_slots_a_supplied_block_outlasts_a_restart_or_a_leap_after_its_own_slot_has_expired() {
     let (retained_slots, slot_duration) = (Some(240), ms(100));
@@ -775,7 +743,7 @@ fn with_short_slots_a_supplied_block_outlasts_a_restart_or_a_leap_after_its_own_
             let mut node = start(SLOT).settled();
             receive(&mut node, &block);
             go_on(&mut node, 27, 100);
-            assert!(!supply(&mut node, &block, true));
+            assert!(!supply(&mut node, &block));
             go_on(&mut node, at - 27, 100);
             if is_restarted {
                 let mut age = Age::default();

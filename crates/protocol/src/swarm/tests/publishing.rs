@@ -100,6 +100,8 @@ fn the_same_block_may_be_published_again_for_its_certificate_until_it_expires() 
         [block.header]
     );
     node.handle(Input::Slot(MY_SLOT + 100));
+    assert!(may(&node, Some(root)).is_ok());
+    node.handle(Input::Slot(MY_SLOT + 101));
     assert!(may(&node, Some(root)).is_err());
 }
 

@@ -38,6 +38,8 @@ pub struct Scripted {
     pub uplink_queue: Duration,
     pub answers_dials: bool,
     pub answers_sync: bool,
+    /// Peers say that they are in this slot, or in the node's if that is later.
+    pub peers_slot: Slot,
     pub is_disk_full: bool,
     /// The peers that hold the node's own blocks, and those that they are linked to.
     pub holders: (Vec<PeerId>, Vec<PeerId>),
@@ -116,6 +118,13 @@ impl Seen {
     }
 }
 
+impl Swarm {
+    /// Whether all that it knows of a root is past retention. To say so takes more evidence.
+    pub(super) fn has_expired(&self, root: swell_codec::Root, slot: Option<Slot>) -> bool {
+        self.is_old(root, slot, self.slot())
+    }
+}
+
 /// Starting.
 impl Scripted {
     /// A node that has just started, with no links.
@@ -131,6 +140,7 @@ impl Scripted {
             uplink_queue: Duration::ZERO,
             answers_dials: false,
             answers_sync: true,
+            peers_slot: 0,
             is_disk_full: false,
             holders: Default::default(),
             is_disk_stalled: false,
@@ -377,9 +387,10 @@ impl Scripted {
         let (_, messages) = link.receive(self.now, stamp, wire_bytes, packet.messages).unwrap();
         for message in messages {
             let answer = match message {
-                Message::Sync { .. } if self.answers_sync => {
-                    Message::Synced { slot: self.swarm().slot(), has_blocks: true }
-                }
+                Message::Sync { .. } if self.answers_sync => Message::Synced {
+                    slot: self.swarm().slot().max(self.peers_slot),
+                    has_blocks: true,
+                },
                 Message::Subscribe { epoch, .. } => Message::Subscribed { epoch, accepted: true },
                 Message::Optional(WHOM, bytes) => {
                     let (Reach { root, .. }, epoch) =

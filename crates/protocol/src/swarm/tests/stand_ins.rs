@@ -505,7 +505,7 @@ fn a_block_whose_header_came_before_its_first_save_is_saved_again_if_it_is_suppl
     node.during(ms(100), |node| begin(node, HEIGHT + 1, PROPOSER));
     node.during(ms(10_000), |node| node.is_disk_full = false);
     assert!(node.swarm().custody.has_first_k(block.id()));
-    let supplying = node.swarm().supplying(block.header.commitment, false);
+    let supplying = node.swarm().supplying(block.header.commitment);
     assert!(matches!(supplying, crate::Supplying::Save(_)), "a restart would forget its lease");
 }
 

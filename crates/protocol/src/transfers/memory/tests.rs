@@ -13,7 +13,7 @@ fn slots(rig: &Rig) -> Vec<Slot> {
 }
 
 fn is_missing(effects: Effects) -> bool {
-    matches!(effects.events()[..], [Event::Missing(_)])
+    pick!(effects.signals, Signal::Late(_) => ()).len() == 1
 }
 
 fn is_fetching(rig: &Rig, header: Header) -> bool {

@@ -1,0 +1,99 @@
+//! What a node says of a block that it cannot give. Gets, headers, evidence and events all ask here.
+//!
+//! *Missing* and *expired* each need their evidence, and anything else is "ask again".
+//!
+//! - *Expired*: every slot that the root is known to have is past retention, and nobody is sending or
+//!   offering it. Either the client has named the slot, and the promised time is over too, or else the
+//!   peers have just been asked for the root, and none knows it. The same bytes may be published again at any time.
+//! - *Missing*: the node has caught up, nothing of its own holds the block up, and it has never had it.
+
+use std::time::Duration;
+
+use swell_codec::Root;
+
+use super::Swarm;
+use crate::catalog::Record;
+use crate::{Absence, BlockId, Event, Slot};
+
+/// Peers that were asked for a root have had the time to answer after this long.
+const ANSWER_TIME: Duration = Duration::from_millis(400);
+/// They are asked again at least this often, so one that has not been heard for longer is cut off.
+const FRESH_FOR: Duration = Duration::from_secs(5);
+/// A follower's upstreams ask their own peers, and one that is cut off takes a while to show.
+const UPSTREAM_TIME: Duration = Duration::from_millis(1500);
+
+impl Swarm {
+    /// What to tell a client that has waited for a block in vain. `slot` is the block's if that is
+    /// known, and the chain has certainly `reached` a slot of which the current one may be a guess.
+    pub fn absence(&self, root: Root, slot: Option<Slot>, reached: Slot) -> Absence {
+        let reached = reached.min(self.slot());
+        let is_past_for_peers = |slot| self.sync.has_expired(slot, &self.peers.members);
+        let may_speak = self.is_caught_up() || slot.is_some_and(is_past_for_peers);
+        let is_old = self.is_old(root, slot, reached);
+        if !self.lacks(root) || self.custody.is_unread() || (self.has_verdict(root) && !is_old) {
+            Absence::Held
+        } else if !may_speak || self.is_held_up(root) {
+            Absence::CatchingUp
+        } else if is_old && self.has_no_later_slot(root, slot) {
+            Absence::Expired
+        } else if is_old || self.catalog.has_deleted(root) {
+            Absence::CatchingUp
+        } else {
+            Absence::Missing
+        }
+    }
+
+    /// Tells the chain that a block has not come in its time, unless a get would say anything else.
+    pub(super) fn report_missing(&mut self, id: BlockId) {
+        if self.absence(id.root, None, self.slot()) == Absence::Missing {
+            self.cx.report(Event::Missing(id));
+        }
+    }
+
+    /// Whether this node has reached a root's verdict, and still has a record of it.
+    pub fn has_verdict(&self, root: Root) -> bool {
+        self.catalog.outcome_of(root).is_some() || self.transfers.is_withheld(root)
+    }
+
+    /// Whether something within this node keeps the block from coming.
+    fn is_held_up(&self, root: Root) -> bool {
+        self.catalog.waiting_for_room(root).is_some()
+    }
+
+    /// Whether the root is known to have had a slot, and all that it is known to have had are past
+    /// retention, for this node or for an honest peer. A stand-in's slot says only when it was asked for.
+    pub(super) fn is_old(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
+        let members = &self.peers.members;
+        let oldest = members.calendar().oldest_for_clients(reached);
+        let is_past = |slot| slot < oldest || self.sync.has_expired(slot, members);
+        let signed = self.catalog.with_root(root).find(|record| !record.is_stand_in);
+        let mut slots = (slot.into_iter())
+            .chain(signed.map(|record| record.header.slot))
+            .chain(self.catalog.debt(root).map(|debt| debt.slot));
+        slots.all(is_past) && (slot.is_some() || self.catalog.has_had(root, oldest))
+    }
+
+    /// Whether there is evidence that a root which [is old](Self::is_old) as far as is known really is so.
+    fn has_no_later_slot(&self, root: Root, slot: Option<Slot>) -> bool {
+        let is_coming = !self.transfers.unfinished(root).is_empty()
+            || self.holders.get(root).is_some_and(|lookup| !lookup.offered().is_empty());
+        let has_had_time = |slot| self.retention.has_had_time(self.cx.now, slot);
+        let is_known_to_peers = self.catalog.with_root(root).any(Record::is_sought_anew);
+        !is_coming
+            && (slot.is_some_and(has_had_time) || (!is_known_to_peers && self.is_sought(root)))
+    }
+
+    /// Whether so many have been asked for a root, and have had their say, that one of them has signed
+    /// any certificate of it.
+    fn is_sought(&self, root: Root) -> bool {
+        let (now, links) = (self.cx.now, &self.peers.links);
+        if self.is_follower() {
+            let has_waited = self.recovery.since(root).is_some_and(|at| now - at >= UPSTREAM_TIME);
+            return has_waited && self.upstreams.iter().any(|it| it.rtt_ms.is_some());
+        }
+        let asked_at = self.recovery.swept_at(root).filter(|&at| now - at >= ANSWER_TIME);
+        let since = asked_at.map(|at| at.max(now.before(FRESH_FOR)));
+        let has_spoken = |peer| links.get(peer).zip(since).is_some_and(|(it, t)| it.heard_at() > t);
+        self.sync.weigh_links(has_spoken, &self.peers).are_most
+    }
+}

@@ -1,0 +1,290 @@
+//! What a node has confirmed of a root stays true, however often its bytes are used and however far
+//! behind the node is.
+
+use super::leases::{fetch, go_on, is_served, receive, start, supply};
+use super::scripted::*;
+use crate::fixture::*;
+use crate::wire::{Hop, Message};
+use crate::{Absence, Age, BlockState, Event, Header, Input, Output, PeerId, Slot};
+
+const PEER: PeerId = PeerId(2);
+const SLOT_MS: u64 = 1000;
+const PEERS: [PeerId; 3] = [PeerId(1), PeerId(2), PeerId(3)];
+
+fn told() -> Scripted {
+    start(false, Some(100), SLOT).settled()
+}
+
+fn absence(node: &Scripted, block: &Sample, slot: Option<Slot>) -> Absence {
+    node.swarm().absence(block.id().root, slot, node.swarm().slot())
+}
+
+/// What a get says that has waited for so long.
+fn after_get(node: &mut Scripted, block: &Sample, slot: Option<Slot>, wait_ms: u64) -> Absence {
+    node.handle(Input::Asked(block.id().root, slot));
+    node.handle(Input::Fetch(block.id().root, node.now + ms(wait_ms)));
+    node.run(ms(wait_ms));
+    absence(node, block, slot)
+}
+
+/// The peers have gone on by so many slots, and the node finds that out.
+fn fall_behind(node: &mut Scripted, slots: u64) -> Slot {
+    let tip = node.swarm().slot() + slots;
+    node.peers_slot = tip;
+    node.run(ms(6000));
+    assert!(node.swarm().is_behind());
+    tip
+}
+
+/// The node has just come to the slot in which the block was confirmed.
+fn lasts_a_retention(node: &mut Scripted, block: &Sample) {
+    go_on(node, 100, SLOT_MS);
+    assert!(is_served(node, block), "it is deleted early");
+    go_on(node, 12, SLOT_MS);
+    assert!(!is_served(node, block), "it is never deleted");
+}
+
+#[test]
+fn a_block_of_its_own_slot_that_a_node_is_supplied_while_behind_lasts_from_the_chains_slot() {
+    for (retained_slots, retained) in [(Some(100), 100), (None, 600)] {
+        let (mut node, block) =
+            (start(false, retained_slots, SLOT).settled(), Sample::new(SLOT, 32));
+        receive(&mut node, &block);
+        let tip = fall_behind(&mut node, 85);
+        supply(&mut node, &block);
+        node.handle(Input::Slot(tip));
+        go_on(&mut node, retained, 2 * SLOT_MS);
+        assert!(is_served(&mut node, &block));
+    }
+}
+
+#[test]
+fn a_replay_does_not_run_down_a_lease() {
+    let (mut node, supplied) = (told(), Sample::new(3, 32));
+    let fetched = Sample::new(fall_behind(&mut node, 160), 33);
+    supply(&mut node, &supplied);
+    fetch(&mut node, &fetched);
+    go_on(&mut node, 160, SLOT_MS);
+    assert!(is_served(&mut node, &fetched));
+    lasts_a_retention(&mut node, &supplied);
+}
+
+#[test]
+fn nor_does_one_while_the_node_is_cut_off_from_all_or_from_those_that_are_ahead() {
+    for cut in [&PEERS[..], &PEERS[1..]] {
+        let (mut node, block) = (told(), Sample::new(3, 32));
+        node.unreachable = cut.to_vec();
+        node.run(ms(6000));
+        supply(&mut node, &block);
+        go_on(&mut node, 160, SLOT_MS);
+        node.unreachable.clear();
+        cut.iter().for_each(|&peer| node.connect(peer));
+        lasts_a_retention(&mut node, &block);
+    }
+}
+
+#[test]
+fn the_disk_is_told_of_no_height_of_a_replay_however_often_the_node_restarts() {
+    for first in (0..5).map(|start| SLOT + 10 * start) {
+        let mut node = start(false, Some(100), first);
+        node.peers_slot = SLOT + 160;
+        node.handle(Input::Restored { header: header(SLOT).into(), chunks: set(0..1) });
+        PEERS.into_iter().for_each(|peer| node.connect(peer));
+        go_on(&mut node, 10, SLOT_MS);
+        let ages = pick!(node.seen.outputs, Output::Age(it) => *it);
+        assert!(!ages.is_empty() && ages.iter().all(|it: &Age| it.heights == 0), "{ages:?}");
+    }
+}
+
+#[test]
+fn validators_that_all_replay_count_no_height_before_their_newest_block() {
+    let (mut node, block) = (told(), Sample::new(3, 32));
+    node.handle(Input::Restored { header: header(SLOT + 160).into(), chunks: set(0..1) });
+    supply(&mut node, &block);
+    go_on(&mut node, 160, SLOT_MS);
+    lasts_a_retention(&mut node, &block);
+}
+
+#[test]
+fn a_node_that_always_lags_counts_the_heights_of_its_peers() {
+    let (mut node, block) = (told(), Sample::new(3, 32));
+    fall_behind(&mut node, 20);
+    supply(&mut node, &block);
+    for (heights, is_kept) in [(100, true), (100, false)] {
+        for _ in 0..heights {
+            node.peers_slot += 1;
+            go_on(&mut node, 1, 2 * SLOT_MS);
+        }
+        assert_eq!(is_served(&mut node, &block), is_kept);
+    }
+}
+
+#[test]
+fn an_old_header_of_a_liar_does_not_shorten_what_a_client_was_given() {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    go_on(&mut node, 102, SLOT_MS);
+    assert!(fetch(&mut node, &block).has(&block));
+    lasts_a_retention(&mut node, &block);
+}
+
+#[test]
+fn an_older_copy_that_answers_for_a_later_slot_stays_for_that() {
+    for clock in [false, true] {
+        let (mut node, block) = (start(clock, Some(100), SLOT).settled(), Sample::new(SLOT, 32));
+        receive(&mut node, &block);
+        go_on(&mut node, 90, SLOT_MS);
+        node.handle(Input::Asked(block.id().root, Some(SLOT + 90)));
+        go_on(&mut node, 50, SLOT_MS);
+        assert!(node.swarm().is_promised(block.id()));
+        go_on(&mut node, 50, SLOT_MS);
+        assert!(is_served(&mut node, &block));
+        go_on(&mut node, 6, SLOT_MS);
+        assert!(!is_served(&mut node, &block));
+    }
+}
+
+#[test]
+fn so_does_one_that_a_client_is_given_after_a_header_that_could_not_be_judged() {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    go_on(&mut node, 90, SLOT_MS);
+    let unjudged = Header::sign(&config(ME).chain, &key(PEER), SLOT + 90, block.header.commitment);
+    node.say(PEER, Message::Headers(vec![unjudged]));
+    node.handle(Input::Asked(block.id().root, None));
+    lasts_a_retention(&mut node, &block);
+}
+
+#[test]
+fn reading_a_block_of_its_own_slot_again_does_not_keep_it() {
+    for slot in [None, Some(SLOT)] {
+        let (mut node, block) = (told(), Sample::new(SLOT, 32));
+        receive(&mut node, &block);
+        go_on(&mut node, 90, SLOT_MS);
+        node.handle(Input::Asked(block.id().root, slot));
+        go_on(&mut node, 16, SLOT_MS);
+        assert!(!is_served(&mut node, &block));
+    }
+}
+
+#[test]
+fn a_slot_that_inherits_a_verdict_is_owed_and_explained_though_nothing_is_saved_for_it() {
+    let (mut node, block) = (told(), Sample::new(3, 32));
+    fetch(&mut node, &block);
+    go_on(&mut node, 90, SLOT_MS);
+    node.is_disk_full = true;
+    let later = Sample::new(3, 32).signed_for(SLOT + 89);
+    let seen = node.during(ms(10), |node| node.say(PEER, Message::Headers(vec![later.header])));
+    assert!(seen.has(&later));
+    assert_eq!(node.swarm().explain_slot(SLOT + 89)[0].block.state, BlockState::Available);
+    go_on(&mut node, 99, SLOT_MS);
+    assert!(is_served(&mut node, &block));
+    assert_eq!(absence(&node, &block, None), Absence::Held);
+}
+
+#[test]
+fn older_copies_go_when_a_later_one_is_whole() {
+    let (mut node, first) = (told(), Sample::new(SLOT, 32));
+    receive(&mut node, &first);
+    go_on(&mut node, 50, SLOT_MS);
+    let later = Sample::new(SLOT, 32).signed_for(SLOT + 50);
+    node.handle(Input::Restored { header: later.header.into(), chunks: set(0..32) });
+    node.handle(Input::Asked(first.id().root, Some(SLOT + 50)));
+    go_on(&mut node, 56, SLOT_MS);
+    assert!(node.swarm().catalog.get(first.id()).is_none() && is_served(&mut node, &later));
+}
+
+/// A node that has had a block, and deleted it.
+fn after_deletion() -> (Scripted, Sample) {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    go_on(&mut node, 110, 10);
+    (node, block)
+}
+
+#[test]
+fn a_root_that_was_deleted_is_expired_only_once_peers_have_not_known_it() {
+    let (mut node, block) = after_deletion();
+    assert_eq!(after_get(&mut node, &block, None, 0), Absence::CatchingUp);
+    assert_eq!(after_get(&mut node, &block, None, 2000), Absence::Expired);
+
+    let (mut node, block) = after_deletion();
+    node.unreachable = PEERS[1..].to_vec();
+    assert_eq!(after_get(&mut node, &block, None, 2000), Absence::CatchingUp);
+}
+
+#[test]
+fn a_root_that_was_deleted_and_is_published_again_is_neither_expired_nor_missing() {
+    let (mut node, block) = after_deletion();
+    let chain = config(ME).chain;
+    let unjudged = Header::stand_in(&chain, &key(PEER), SLOT + 110, block.header.commitment);
+    node.handle(Input::Fetch(block.id().root, node.now + ms(1000)));
+    node.say(PEER, Message::Headers(vec![unjudged]));
+    assert_eq!(after_get(&mut node, &block, None, 4000), Absence::CatchingUp);
+
+    let later = Sample::new(SLOT, 32).signed_for(SLOT + 109);
+    node.say(PEER, Message::Headers(vec![later.header]));
+    for slot in [None, Some(SLOT), Some(SLOT + 109)] {
+        assert_eq!(after_get(&mut node, &block, slot, 2000), Absence::CatchingUp);
+    }
+}
+
+#[test]
+fn a_block_is_not_expired_in_its_last_retained_slot_or_while_it_is_offered() {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    go_on(&mut node, 100, 10);
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 0), Absence::Missing);
+    go_on(&mut node, 1, 10);
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 0), Absence::Expired);
+    node.say(PEER, Message::Headers(vec![block.header]));
+    node.run(ms(50));
+    node.say(PEER, Message::Holding(block.id(), set(0..32)));
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 100), Absence::CatchingUp);
+}
+
+#[test]
+fn by_default_a_fast_chains_slot_is_expired_after_ten_minutes_or_if_no_peer_has_its_block() {
+    let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+    go_on(&mut node, 700, 1);
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 0), Absence::CatchingUp);
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 2000), Absence::Expired);
+    node.run(ms(590_000));
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 0), Absence::CatchingUp);
+    node.run(ms(12_000));
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 0), Absence::Expired);
+}
+
+#[test]
+fn a_node_that_is_behind_does_not_raise_missing() {
+    for is_behind in [false, true] {
+        let (mut node, block) = (told(), Sample::new(SLOT, 32));
+        if is_behind {
+            fall_behind(&mut node, 50);
+        }
+        let seen = node.during(ms(15_000), |node| {
+            node.announce(PROPOSER, &block);
+            node.send_chunks(PROPOSER, &block, &set(0..4), Hop::Seed);
+        });
+        let missing = pick!(seen.outputs, Output::Event(Event::Missing(_)) => ());
+        assert_eq!(missing.is_empty(), is_behind);
+    }
+}
+
+#[test]
+fn no_receipt_is_given_for_a_header_that_has_replaced_another_until_the_disk_has_it() {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    node.add_epoch(SLOT - 1, 4, PEER);
+    node.is_disk_stalled = true;
+    let is_receipt = |message: &Message| matches!(message, Message::Receipts(..));
+    let second = Header::sign(&config(ME).chain, &key(PEER), SLOT, block.header.commitment);
+    let want = Message::WantReceipts { block: block.id(), lane: false };
+    let seen = node.during(ms(500), |node| {
+        node.say(PEER, want.clone());
+        node.say(PEER, Message::Headers(vec![second]));
+        node.say(PEER, want.clone());
+    });
+    assert_eq!(seen.told(is_receipt), []);
+    assert_eq!(pick!(seen.outputs, Output::Save(header, _) => **header), [second]);
+    let seen = node.during(ms(100), |node| node.handle(Input::Saved(block.id(), Ok(()))));
+    assert_eq!(seen.told(is_receipt), [PEER]);
+}
