@@ -22,3 +22,10 @@ The first must not leave all 600 sets, and the second may need any of them. [Wha
 - To keep the oldest 256 sets and delete those that follow: the cap holds, and the set of slot 1,005 is found. But that of slot 1,505 is gone, so the gap has only moved.
 
 Not tried: to refuse sets at the cap would stop the true chain of the first history. To pack several into a file would lower the count of files, and not what a start loads.
+
+## Mended
+
+No set is deleted because of the time any longer. The disk keeps the last 4,096, and a start reads only those near its slot and its custody. Others are read when a slot
+needs them, from either side ([the sequence](bug-L14-a-later-epoch-hides-a-confirmed-set.md)). That replaces what is told above. It costs disk: 150 bytes for each validator of each set.
+
+**Tests.** `a_restart_that_undoes_a_first_jump_has_all_of_600_sets` in `crates/node/tests/nodes/chain.rs`, and `the_disk_has_the_last_4096_sets_…` in `sequence.rs`.

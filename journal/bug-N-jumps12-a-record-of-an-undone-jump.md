@@ -17,3 +17,5 @@ The next was told a false slot again, and within a retention's time it had lost 
   and then that must stand in time, or a node that keeps restarting would delete nothing. So no rule mends it there. Where only this file is stuck, a second record could help. That was not tried.
 - Without the record, a slot that was signed in the false jump is taken to show that [sets may have gone unmarked](bug-N-custody34-a-start-before-its-sets.md). A node that was given its first set early then signs nothing until that begins.
   A lost record did that before, and now a deleted one does too. It is the lesser harm: the old record lost blocks.
+
+**The second is mended.** A directory now has the builder's first set, which shows that none has gone unmarked, so the record is not needed for that. Test: `without_its_record_a_node_that_has_undone_a_jump_doubts_no_set`.

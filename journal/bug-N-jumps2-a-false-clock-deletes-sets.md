@@ -21,3 +21,10 @@ A start by the clock now has room for up to 25,000 keys more, as far as they are
 **Cost.** So many more sets on disk and in memory: 256 of up to 97 validators, 25 of 1,000, or 16 of 10,000. Each start loads them, and its first `set_validators` syncs them again.
 
 **Tests.** `a_clock_that_is_ahead_for_a_retention_…` and `only_the_last_256_sets_…` in `crates/node/tests/nodes/chain.rs`, `a_set_that_a_false_clock_has_passed_…` in `unread.rs`, and `fewer_sets_are_spared_…`. The model no longer excuses a clock.
+
+## Mended
+
+No set is deleted because of the time any longer. The disk keeps the last 4,096, and a start reads only those near its slot and its custody. Others are read when a slot
+needs them, from either side ([the sequence](bug-L14-a-later-epoch-hides-a-confirmed-set.md)). That replaces what is told above. It costs disk: 150 bytes for each validator of each set.
+
+**Tests.** `a_false_clock_deletes_no_true_set_however_many_keys_they_have` in `crates/node/tests/nodes/chain.rs`, and `the_disk_has_the_last_4096_sets_…` in `sequence.rs`.

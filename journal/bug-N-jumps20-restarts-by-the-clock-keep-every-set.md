@@ -1,4 +1,4 @@
-# N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)
+# N-jumps20: a node by the clock that keeps restarting deletes no validator set
 
 **How it showed.** By reading. In the test, a node that retains 100 slots runs four times for 95, and is given a set for each slot. All 380 stay.
 
@@ -16,3 +16,10 @@ The first mend needs no pile for that: of 31 such sets it left 27. To lose them 
 **Not tried.** A sound mend would keep the running time for sets on the disk, which changes what is stored. The file `ages` will not do as it is: it counts for files of custody, and not at all while a node has no block.
 
 **Test.** `known_issue_n_jumps20_…` in `crates/node/tests/nodes/chain.rs`, which is expected to fail.
+
+## Mended
+
+No set is deleted because of the time any longer. The disk keeps the last 4,096, and a start reads only those near its slot and its custody. Others are read when a slot
+needs them, from either side ([the sequence](bug-L14-a-later-epoch-hides-a-confirmed-set.md)). That replaces what is told above. It costs disk: 150 bytes for each validator of each set.
+
+**Tests.** `a_node_by_the_clock_that_keeps_restarting_reads_few_sets_and_takes_new_keys` in `crates/node/tests/nodes/chain.rs`, and `the_disk_has_the_last_4096_sets_…` in `sequence.rs`.

@@ -17,13 +17,12 @@ use tokio::sync::watch;
 
 use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
-use crate::driver::{
-    AddressBook, Clients, Driver, Items, KeptSets, Preparation, Terms, Workers, inbox,
-};
+use crate::driver::sets::{Sets, Source, Terms};
+use crate::driver::{AddressBook, Clients, Driver, Items, Preparation, Workers, inbox};
 use crate::followers::Following;
 use crate::handle::{BlockingJobs, Shared, StoreRef};
 use crate::items::{self, Stock};
-use crate::prints::settings_print;
+use crate::prints::Settings;
 use crate::transport::Transport;
 use crate::{BadFollowing, Upstream};
 use crate::{Clock, MAX_SLOT, Node, Socket, UdpSocket, ValidatorSet};
@@ -40,10 +39,6 @@ const SLOT_DURATIONS: RangeInclusive<Duration> =
 
 /// Far more rounds than any height takes. Slot numbers then last for 2^39 heights.
 const ROUNDS: RangeInclusive<u64> = 1..=1 << 24;
-
-/// A start that has this many validator sets keeps none for a jump that has passed no block and no set,
-/// or quick restarts would keep them all. It is twice what a running node may be given.
-const MAX_DOUBTED_SETS: usize = 512;
 
 /// With a longer tick, no block could be on time.
 const TICKS: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(1);
@@ -121,8 +116,9 @@ type Wrapper<E> = Box<dyn FnOnce(E) -> Box<dyn Engine> + Send>;
 pub struct Builder {
     config: Config,
     unused_mark: Option<PathBuf>,
-    first: ValidatorSet,
-    later: Vec<ValidatorSet>,
+    /// There is at least one.
+    sets: Vec<ValidatorSet>,
+    source: Source,
     listen: SocketAddr,
     data_dir: PathBuf,
     genesis_unix_ms: Option<u64>,
@@ -155,8 +151,8 @@ impl Builder {
             unused_mark: None,
             config: Config::new(ChainId::named(chain), key, config::random_bytes()),
             slot: None,
-            first: validators,
-            later: Vec::new(),
+            sets: vec![validators],
+            source: Source::Chain,
             listen,
             data_dir: data_dir.into(),
             genesis_unix_ms: None,
@@ -187,7 +183,8 @@ impl Builder {
         let mut builder = Self::new(&roster.chain, key, first, file.listen, &file.data_dir)
             .slot_duration(Duration::from_millis(roster.slot_ms))
             .max_block_bytes(roster.max_block_bytes);
-        builder.later = sets.collect();
+        builder.sets.extend(sets);
+        builder.source = Source::Roster;
         builder.unused_mark = Some(config::unused_mark(&file.key_file));
         builder.genesis_unix_ms = roster.genesis_unix_ms;
         builder.config.rounds_per_height = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);
@@ -210,9 +207,9 @@ impl Builder {
     }
 
     /// Adds the validator set that follows. A node needs all those of the retained slots, and itself
-    /// remembers those that came through [`Node::set_validators`] and follow the last one here.
+    /// remembers every set that it has taken, here or through [`Node::set_validators`].
     pub fn then(mut self, validators: ValidatorSet) -> Self {
-        self.later.push(validators);
+        self.sets.push(validators);
         self
     }
 
@@ -355,24 +352,59 @@ impl Builder {
         self
     }
 
-    /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
-    pub fn start(self) -> Result<Node, StartError> {
-        check_range("slot duration", self.config.slot_duration, SLOT_DURATIONS)?;
-        let given_slot = self.slot.unwrap_or(self.first.first_slot);
-        check_range("slot", given_slot, 0..=MAX_SLOT)?;
+    /// Makes the checks with which [`start`](Self::start) begins. It touches neither disk nor network.
+    pub fn check(&self) -> Result<(), StartError> {
+        let config = &self.config;
+        check_range("slot duration", config.slot_duration, SLOT_DURATIONS)?;
+        check_range("slot", self.given_slot(), 0..=MAX_SLOT)?;
         check_range("tick", self.tick, TICKS)?;
         check_range("number of coding threads", self.coding_threads, CODING_THREADS)?;
         check_range("clock's stretch", self.clock.stretch(), STRETCHES)?;
-        check_ceiling("max_up_mbps", self.config.max_up)?;
-        check_ceiling("max_down_mbps", self.config.max_down)?;
-        let Self { mut config, clock, .. } = self;
-        let (calendar, rounds) = (config.calendar(), config.rounds_per_height.get());
-        let retained = config.retained_slots.unwrap_or(calendar.retained());
+        check_ceiling("max_up_mbps", config.max_up)?;
+        check_ceiling("max_down_mbps", config.max_down)?;
+        let retained = config.retained_slots.unwrap_or(config.calendar().retained());
         check_range("number of retained slots", retained, Config::RETENTIONS)?;
-        check_range("number of rounds in a height", rounds, ROUNDS)?;
-        if rounds > 1 && self.genesis_unix_ms.is_some() {
+        check_range("number of rounds in a height", config.rounds_per_height.get(), ROUNDS)?;
+        if config.rounds_per_height.get() > 1 && self.genesis_unix_ms.is_some() {
             return Err(StartError::RoundsByClock);
         }
+        self.following.check(config.key.public())?;
+        self.check_sets().map_err(|error| match error {
+            crate::Error::BadFollowing(error) => error.into(),
+            error => error.into(),
+        })
+    }
+
+    /// They go in order, but one may be given again.
+    fn check_sets(&self) -> Result<(), crate::Error> {
+        let mut newest = None;
+        for (place, set) in self.sets.iter().enumerate() {
+            self.terms().check(set)?;
+            if let Some(newest) = newest.filter(|&newest| set.first_slot <= newest)
+                && !self.sets[..place].iter().any(|known| known.matches(set))
+            {
+                return Err(crate::Error::EpochOrder(newest));
+            }
+            newest = newest.max(Some(set.first_slot));
+        }
+        Ok(())
+    }
+
+    fn terms(&self) -> Terms {
+        let follower = self.following.upstreams.first().map(|_| self.config.key.public());
+        Terms { calendar: self.config.calendar(), follower }
+    }
+
+    fn given_slot(&self) -> Slot {
+        self.slot.unwrap_or(self.sets[0].first_slot)
+    }
+
+    /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
+    pub fn start(self) -> Result<Node, StartError> {
+        self.check()?;
+        let (given_slot, terms) = (self.given_slot(), self.terms());
+        let Self { mut config, clock, .. } = self;
+        let calendar = config.calendar();
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
@@ -384,9 +416,7 @@ impl Builder {
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
-        let slot_ms = config.slot_duration.as_millis() as u64;
-        let numbers = [slot_ms, rounds, retained, max_block_bytes];
-        let settings_print = settings_print(&config.chain, self.genesis_unix_ms, numbers);
+        let settings_print = Settings::of(&config, self.genesis_unix_ms).print();
         let clients = Clients::new(calendar);
 
         let held = store.inventory();
@@ -399,7 +429,6 @@ impl Builder {
         // A stand-in's slot may be one that the chain was wrong about.
         let signed = held.iter().filter(|held| !held.header.is_stand_in(&config.chain));
         let signed = Vec::from_iter(signed.map(|held| held.header.slot));
-        let is_unread = store.is_incomplete();
         let course = jumps.resume(&store, signed.last().copied().unwrap_or(0));
         // Blocks beyond the last slot that was told are of false slots, or later than the record.
         let last = *calendar.live(course.slot).end();
@@ -419,30 +448,14 @@ impl Builder {
         config.earliest_slot = Some(earliest);
 
         let (mailer, inbox) = inbox::channel()?;
-        // The sets that an earlier process was given count only if they follow the builder's own.
-        let (mut later, is_follower) = (self.later, !self.following.upstreams.is_empty());
-        let terms = Terms { calendar, follower: is_follower.then(|| config.key.public()) };
-        let own = later.last().unwrap_or(&self.first).first_slot;
-        let mut kept = KeptSets::read(&store, terms, own, own);
-        kept.doubt_before(jumps.unmarked().unwrap_or(0));
-        for set in kept.take(own, calendar.oldest(earliest), None) {
-            tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
-            later.push(set);
-        }
-        kept.fault().inspect(|fault| tracing::warn!("{fault}"));
-        let sets = Vec::from_iter(later.iter().chain([&self.first]));
-        match self.following.check(config.key.public(), &sets) {
-            // A set that is held back may have it.
-            Err(BadFollowing::NoAddress(_)) if kept.fault().is_some() => {}
-            checked => checked?,
-        }
+        let mut sets = Sets::new(terms, &self.sets, self.source, jumps.unmarked());
+        let needed = held.iter().map(|held| held.header.slot).chain([earliest]);
+        let in_use = sets.open(&store, self.sets, slot, needed);
+        self.following.check_addresses(&in_use);
         let upstreams = Vec::from_iter(self.following.upstreams.iter().map(|it| it.key));
         let mut transport = Transport::new(&config.chain, &config.key, socket);
         transport.seats = self.following.seats();
-        let mut addresses = list_epochs(self.first, later, slot, calendar, mailer.clone())?;
-        if timetable.is_some() {
-            addresses.allow_for_spared();
-        }
+        let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
         addresses.upstreams = self.following.upstreams;
         addresses.brief(&mut transport);
         let epochs = addresses.epochs();
@@ -457,10 +470,6 @@ impl Builder {
         // The slot that a start is given, or its first set's, may be as false as one that is told later.
         if self.slot.is_some() || jumps.is_jump(newest, slot) {
             jumps.on_step(now.time, if has_run { newest } else { slot }, slot);
-        }
-        if epochs.len() >= MAX_DOUBTED_SETS && !is_unread {
-            let first_set = workers.store().epochs().first().ok().flatten().unwrap_or(0);
-            jumps.release_before(signed.first().map_or(first_set, |&slot| slot.min(first_set)));
         }
         let first = epochs[0].clone();
         let mut engine = if upstreams.is_empty() {
@@ -478,7 +487,7 @@ impl Builder {
             engine,
             transport,
             addresses,
-            kept,
+            sets,
             outliving,
             jumps,
             workers,
@@ -495,6 +504,7 @@ impl Builder {
             preparation,
             refusal: None,
         };
+        driver.fault_of_sets().inspect(|fault| tracing::warn!("{fault}"));
         let (alive, running) = watch::channel(());
         let (refused, refusal) = std::sync::mpsc::channel();
         let node = Node(Arc::new(Shared {
@@ -503,6 +513,7 @@ impl Builder {
             coding: driver.workers.coding_pool(),
             stock: driver.items.stock.clone(),
             publishes: Arc::default(),
+            is_draining: false.into(),
             jobs: BlockingJobs::default(),
             shed: driver.clients.shed.clone(),
             events: driver.clients.events.downgrade(),
@@ -547,20 +558,16 @@ fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {
 }
 
 fn list_epochs(
-    first: ValidatorSet,
-    later: Vec<ValidatorSet>,
+    sets: Vec<ValidatorSet>,
     slot: Slot,
     calendar: Calendar,
     mailer: inbox::Mailer,
-) -> Result<AddressBook, crate::Error> {
-    first.check()?;
-    later.iter().chain([&first]).try_for_each(|set| set.check_rounds(calendar))?;
-    let mut addresses = AddressBook::new(first, mailer);
-    for set in later {
-        addresses.push(set)?;
-    }
+) -> AddressBook {
+    let mut sets = sets.into_iter();
+    let mut addresses = AddressBook::new(sets.next().expect("a builder has a set"), mailer);
+    sets.for_each(|set| _ = addresses.insert(Arc::new(set)));
     addresses.expire(calendar.before(slot, calendar.retained()));
-    Ok(addresses)
+    addresses
 }
 
 /// Warns if the node has no place among the validators.

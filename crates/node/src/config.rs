@@ -229,6 +229,11 @@ pub fn write_file(path: &Path, text: &str) -> Result<(), FileError> {
     files::replace(path, text.as_bytes()).map_err(|error| cannot_write(path, &error))
 }
 
+/// Waits until no other caller is changing the file, and keeps them out until what it gives is dropped.
+pub fn lock_file(path: &Path) -> Result<impl Sized + use<>, FileError> {
+    files::lock(path).map_err(|error| cannot_write(path, &error))
+}
+
 /// Writes a key or a token likewise, in hex, to a new file that only its owner can read.
 pub fn write_secret(path: &Path, secret: [u8; 32]) -> Result<(), FileError> {
     let line = hex::encode(secret) + "\n";

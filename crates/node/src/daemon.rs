@@ -4,16 +4,20 @@
 //! rebuild yet. A second signal stops it at once. SIGHUP reads the roster again.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use swell_protocol::wire::VERSIONS;
 use swell_store::FORMAT_VERSION;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{self, ConfigFile, RosterFile};
+use crate::driver::sets::Source;
 use crate::handle::MAX_BLOCKING_JOBS;
 use crate::http::Server;
 use crate::status::Mismatch;
@@ -32,19 +36,41 @@ const UNREADY_PATIENCE: Duration = Duration::from_secs(15);
 /// Enough for the API to reach its own limits on connections. The service unit gives as many.
 const WANTED_DESCRIPTORS: u64 = 16_384;
 
-/// Runs the node and its API until SIGTERM or SIGINT.
-pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
+/// A process that has caught its signals. One that comes before the node runs is heeded then.
+pub struct Daemon {
+    runtime: Runtime,
+    terminate: Signal,
+    interrupt: Signal,
+    hangup: Signal,
+}
+
+impl Daemon {
+    /// Call it first: until then any of the signals kills the process.
+    pub fn new() -> std::io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .max_blocking_threads(MAX_BLOCKING_JOBS)
+            .enable_all()
+            .build()?;
+        let catch = |kind| runtime.block_on(async { signal(kind) });
+        let (terminate, interrupt) =
+            (catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?);
+        let hangup = catch(SignalKind::hangup())?;
+        Ok(Self { runtime, terminate, interrupt, hangup })
+    }
+}
+
+/// Runs the node and its API until SIGTERM or SIGINT. At each SIGHUP it asks whether the config `has_changed`.
+pub fn run(
+    daemon: Daemon,
+    builder: Builder,
+    config: &ConfigFile,
+    has_changed: impl Fn() -> bool,
+) -> Result<(), StartError> {
+    let Daemon { runtime, mut terminate, mut interrupt, mut hangup } = daemon;
     raise_descriptor_limit();
     let api = Server::bind(config.api, &config::read_token(&config.token_file)?)?;
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_BLOCKING_JOBS)
-        .enable_all()
-        .build()?;
     runtime.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut hangup = signal(SignalKind::hangup())?;
         let mut asked_to_stop = async || {
             tokio::select! {
                 _ = terminate.recv() => {}
@@ -64,6 +90,9 @@ pub fn run(builder: Builder, config: &ConfigFile) -> Result<(), StartError> {
         let serving: JoinSet<_> = servers.map(|server| server.serve(node.clone())).collect();
         let reloads = async {
             while hangup.recv().await.is_some() {
+                if has_changed() {
+                    tracing::warn!("the config has changed, and only a restart takes that");
+                }
                 if let Err(error) = reload(&node, &config.roster).await {
                     tracing::error!(error, "the roster was not reloaded");
                 }
@@ -95,9 +124,14 @@ fn raise_descriptor_limit() {
     }
 }
 
-/// Waits until no block of this node's own needs it.
+/// Takes no more blocks to publish, and waits until none of those that it has needs it.
 async fn drain(node: &Node) {
-    let is_needed = async || node.ask(|driver| driver.swarm().is_needed()).await.unwrap_or(false);
+    node.0.is_draining.store(true, Ordering::SeqCst);
+    let is_needed = async || {
+        // The protocol knows of a block by the time that its call ends.
+        let is_publishing = Arc::strong_count(&node.0.publishes) > 1;
+        node.ask(move |driver| is_publishing || driver.swarm().is_needed()).await.unwrap_or(false)
+    };
     if !is_needed().await {
         return;
     }
@@ -112,8 +146,8 @@ async fn drain(node: &Node) {
     }
 }
 
-/// Gives the node the roster's epochs that follow its current one. It fails if that does not make
-/// the two agree, so that the log has no fingerprint but of what the node runs with.
+/// Gives the node the roster's epochs, but for those that it has left behind. The log has no fingerprint
+/// but of what the node runs with.
 async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let (roster, status) = (RosterFile::load(path)?, node.status().await?);
     if let Err(mismatch @ (Mismatch::Settings | Mismatch::Differs(_))) =
@@ -121,11 +155,15 @@ async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Erro
     {
         return Err(mismatch.into());
     }
-    for epoch in roster.epochs.iter().filter(|epoch| epoch.first_slot >= status.swarm.epoch) {
-        node.set_validators(epoch.clone().try_into()?).await?;
+    let oldest = status.roster.epochs.first().map_or(0, |epoch| epoch.first_slot);
+    for epoch in roster.epochs.iter().filter(|epoch| epoch.first_slot >= oldest) {
+        node.give_set(epoch.clone().try_into()?, Source::Roster).await?;
     }
-    node.status().await?.roster.compare(&roster)?;
-    tracing::info!(fingerprint = roster.fingerprint(), "reloaded the roster");
+    match node.status().await?.roster.compare(&roster) {
+        Ok(()) => tracing::info!(fingerprint = roster.fingerprint(), "reloaded the roster"),
+        Err(extra @ Mismatch::Extra(_)) => tracing::warn!("took the roster's epochs, but {extra}"),
+        Err(mismatch) => return Err(mismatch.into()),
+    }
     Ok(())
 }
 

@@ -35,6 +35,14 @@ pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
+/// Locks the folder of a file, which need not exist. A lock on the file would go when that is replaced.
+pub fn lock(path: &Path) -> io::Result<File> {
+    let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+    let folder = File::open(path.parent().unwrap_or(&path))?;
+    folder.lock()?;
+    Ok(folder)
+}
+
 /// Syncs a file that somebody else has written, and its name.
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()?;

@@ -65,7 +65,7 @@ pub enum BadFollowing {
         Follower::MAX_UPSTREAMS
     )]
     Upstreams,
-    /// An upstream could never be dialled.
+    /// An upstream cannot be dialled until a validator set has it. A node only warns of that.
     #[error("the roster has no address for the upstream {0}; write it as KEY@HOST:PORT")]
     NoAddress(PublicKey),
     /// Its upstreams would take it for a validator.
@@ -85,7 +85,7 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    pub fn check(&self, key: PublicKey, sets: &[&ValidatorSet]) -> Result<(), BadFollowing> {
+    pub fn check(&self, key: PublicKey) -> Result<(), BadFollowing> {
         let keys = Vec::from_iter(self.upstreams.iter().map(|it| it.key).chain([key]));
         let is_repeated = |(at, key)| keys[..at].contains(key);
         if self.upstreams.len() > Follower::MAX_UPSTREAMS
@@ -93,17 +93,18 @@ impl Following {
         {
             return Err(BadFollowing::Upstreams);
         }
+        if self.followers.len().saturating_add(self.other_followers) > MAX_FOLLOWERS {
+            return Err(BadFollowing::Followers);
+        }
+        Ok(())
+    }
+
+    /// Warns of upstreams that cannot be dialled. One is enough, and a later set may have the others.
+    pub fn check_addresses(&self, sets: &[ValidatorSet]) {
         let validators = || sets.iter().flat_map(|set| set.roster.validators());
         let is_listed = |key| validators().any(|it| it.key == key && it.address.is_some());
-        match self.upstreams.iter().find(|it| it.address.is_none() && !is_listed(it.key)) {
-            _ if !self.upstreams.is_empty() && validators().any(|it| it.key == key) => {
-                Err(BadFollowing::InRoster)
-            }
-            _ if self.followers.len().saturating_add(self.other_followers) > MAX_FOLLOWERS => {
-                Err(BadFollowing::Followers)
-            }
-            Some(upstream) => Err(BadFollowing::NoAddress(upstream.key)),
-            None => Ok(()),
+        for lost in self.upstreams.iter().filter(|it| it.address.is_none() && !is_listed(it.key)) {
+            tracing::warn!("{}", BadFollowing::NoAddress(lost.key));
         }
     }
 

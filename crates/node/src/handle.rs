@@ -25,7 +25,8 @@ use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
 use crate::driver::{
-    BEHIND, Driver, FAILING_DISK, FETCH_LEASE, OUTVOTED, REFILLING, SLOW_DISK, SharedStock,
+    BEHIND, DISPUTED, Driver, FAILING_DISK, FETCH_LEASE, OUTVOTED, REFILLING, SLOW_DISK,
+    SharedStock,
 };
 use crate::items::{BadItems, Hint};
 #[cfg(feature = "metrics")]
@@ -272,6 +273,8 @@ pub(crate) struct Shared {
     pub stock: Arc<SharedStock>,
     /// Each call of `publish` holds a clone for as long as it runs.
     pub publishes: Arc<()>,
+    /// It is about to stop, and would sign a new block only to drop it.
+    pub is_draining: std::sync::atomic::AtomicBool,
     pub jobs: BlockingJobs,
     pub shed: ShedCounts,
     pub events: broadcast::WeakSender<Event>,
@@ -314,6 +317,9 @@ impl Node {
 
     async fn sign_and_send(&self, slot: Slot, block: Bytes) -> Result<Publication, Error> {
         let _running = self.0.publishes.clone();
+        if self.0.is_draining.load(std::sync::atomic::Ordering::SeqCst) {
+            return Err(Error::Stopped);
+        }
         let bytes = block.len() as u64;
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;
@@ -454,13 +460,14 @@ impl Node {
     }
 
     pub(crate) async fn is_ready(&self) -> Result<bool, Error> {
-        self.ask(|driver| driver.swarm().is_ready()).await
+        self.ask(|driver| driver.is_ready()).await
     }
 
     /// What to tell the operator of a node that is not ready, if the cause is its roster, slot or disk.
     pub(crate) async fn cause_of_unreadiness(&self) -> Option<&'static str> {
         let cause = |driver: &mut Driver| {
             let outvoted = driver.swarm().is_outvoted().then_some(OUTVOTED);
+            let outvoted = driver.is_set_disputed().then_some(DISPUTED).or(outvoted);
             let behind = driver.swarm().is_behind().then_some(BEHIND);
             let failing = driver.swarm().is_disk_failing().then_some(FAILING_DISK);
             let slow = driver.swarm().is_disk_slow().then_some(SLOW_DISK);
@@ -483,8 +490,8 @@ impl Node {
             driver.report_losses();
             // Without its slot's set, a header seems to be signed by the wrong key.
             let saved = driver.workers.store().header(root).map(|header| header.slot);
-            let mut slots = saved.into_iter().chain([driver.swarm().slot()]);
-            let lacks_set = slots.any(|slot| driver.lacks_set(slot));
+            let lacks_set =
+                driver.lacks_retained_set() || saved.is_some_and(|slot| driver.lacks_set(slot));
             match driver.swarm().header(root) {
                 None if driver.is_unread || lacks_set => Err(Error::Unreadable),
                 header => Ok(header),

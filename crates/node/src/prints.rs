@@ -4,10 +4,16 @@
 //! change, or may remember an epoch that was later taken out of the file. So the node's status has
 //! fingerprints of what it really uses, and a reload and the doctor compare those with the file.
 
-use serde::{Deserialize, Serialize};
-use swell_protocol::{ChainId, Slot};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::{RosterFile, ValidatorSet};
+use serde::{Deserialize, Serialize};
+use swell_protocol::{ChainId, Config, SecretKey, Slot};
+use swell_store::{Directory, Kept};
+
+use crate::driver::sets;
+use crate::{EpochFile, RosterFile, ValidatorSet};
 
 /// Fingerprints of all that a node must agree on with its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,8 +50,18 @@ pub enum Mismatch {
     )]
     Lacks(Slot),
     /// Both have one, and not the same.
-    #[error("the node's epoch of slot {0} is not the roster's; restart it")]
+    #[error(
+        "the node's epoch of slot {0} is not the roster's; if only addresses differ, restart it, and \
+         else put that epoch back, or stop it, delete {0}.epoch from its data directory, and start it"
+    )]
     Differs(Slot),
+    /// The data directory has one, and the file another with other keys, stakes or turns.
+    #[error(
+        "two validator sets conflict at slot {0}: the roster's is not the one that this node took \
+         before, and it signs nothing in their slots; restart it with that one in its roster, or else \
+         stop it, delete {0}.epoch from its data directory, and start it"
+    )]
+    Conflict(Slot),
     /// Only the node has one. That is as it should be if a chain gives the node its sets.
     #[error(
         "the node was given an epoch at slot {0} that the roster lacks; unless its chain gave it, \
@@ -63,10 +79,8 @@ impl EpochPrint {
 impl RosterPrints {
     /// Finds the first way in which they differ from `roster`. Either may have dropped old epochs.
     pub fn compare(&self, roster: &RosterFile) -> Result<(), Mismatch> {
-        let RosterFile { chain, genesis_unix_ms, slot_ms, max_block_bytes, epochs, .. } = roster;
-        let rounds = roster.rounds_per_height.map_or(1, u64::from);
-        let numbers = [*slot_ms, rounds, roster.retention(), *max_block_bytes];
-        if self.settings != settings_print(&ChainId::named(chain), *genesis_unix_ms, numbers) {
+        let epochs = &roster.epochs;
+        if self.settings != Settings::of_roster(roster).print() {
             return Err(Mismatch::Settings);
         }
         let oldest_held = self.epochs.first().map_or(0, |held| held.first_slot);
@@ -85,13 +99,76 @@ impl RosterPrints {
     }
 }
 
-/// The `numbers` are a slot's milliseconds, the rounds, the retained slots and the longest block.
-pub(crate) fn settings_print(
-    chain: &ChainId,
+impl RosterFile {
+    /// Adds the sets that a node has in its data directory, from the one that `slot` is in. Those that
+    /// cannot be read are left out. It only reads, so the node may be running.
+    pub fn merge_kept_sets(
+        &mut self,
+        data_dir: &Path,
+        key: &SecretKey,
+        slot: Slot,
+    ) -> Result<(), Mismatch> {
+        let Some(Ok(disk)) = data_dir.is_dir().then(|| Directory::new(data_dir)) else {
+            return Ok(());
+        };
+        let epochs = swell_store::epochs(Arc::new(disk), &ChainId::named(&self.chain), key);
+        let first_slots = epochs.first_slots().unwrap_or_default();
+        let current = first_slots.range(..=slot).next_back().copied().unwrap_or(0);
+        let mut outcome = Ok(());
+        for &first_slot in first_slots.range(current..) {
+            let Kept::Intact(kept) = sets::read(&epochs, first_slot) else { continue };
+            let conflicts = |own: &EpochFile| {
+                ValidatorSet::try_from(own.clone()).is_ok_and(|own| own.conflicts_with(&kept))
+            };
+            match self.epochs.binary_search_by_key(&first_slot, |epoch| epoch.first_slot) {
+                Ok(at) if conflicts(&self.epochs[at]) => {
+                    outcome = outcome.and(Err(Mismatch::Conflict(first_slot)))
+                }
+                Ok(_) => {}
+                Err(at) => _ = self.epochs.splice(at..at, kept.written()),
+            }
+        }
+        outcome
+    }
+}
+
+/// What only a start reads.
+pub(crate) struct Settings {
+    chain: ChainId,
     genesis_unix_ms: Option<u64>,
-    numbers: [u64; 4],
-) -> String {
-    fingerprint(&(chain.0, genesis_unix_ms, numbers))
+    slot_ms: u64,
+    rounds: u64,
+    retained_slots: Option<u64>,
+    max_block_bytes: u64,
+}
+
+impl Settings {
+    pub fn of(config: &Config, genesis_unix_ms: Option<u64>) -> Self {
+        let Config { chain, retained_slots, max_block_bytes, .. } = *config;
+        let (slot_ms, rounds) =
+            (config.slot_duration.as_millis() as u64, config.rounds_per_height.get());
+        Self { chain, genesis_unix_ms, slot_ms, rounds, retained_slots, max_block_bytes }
+    }
+
+    fn of_roster(roster: &RosterFile) -> Self {
+        let RosterFile { genesis_unix_ms, slot_ms, retained_slots, max_block_bytes, .. } = *roster;
+        let (chain, rounds) =
+            (ChainId::named(&roster.chain), roster.rounds_per_height.map_or(1, u64::from));
+        Self { chain, genesis_unix_ms, slot_ms, rounds, retained_slots, max_block_bytes }
+    }
+
+    /// A retention that is set has no ten minutes, even if its number is the default's. Only then is
+    /// that said apart, so that all other prints are those of earlier releases.
+    pub fn print(&self) -> String {
+        let retention = |given| Config::retention(Duration::from_millis(self.slot_ms), given);
+        let retained = retention(self.retained_slots);
+        let numbers = [self.slot_ms, self.rounds, retained, self.max_block_bytes];
+        let settings = (self.chain.0, self.genesis_unix_ms, numbers);
+        match self.retained_slots == Some(retention(None)) {
+            true => fingerprint(&(settings, "counted")),
+            false => fingerprint(&settings),
+        }
+    }
 }
 
 /// Few enough digits to read aloud. They show mistakes, and are no proof against an enemy.

@@ -106,6 +106,17 @@ impl ValidatorSet {
             && self.written() == other.written()
     }
 
+    /// Whether it has other keys, stakes or turns than a set that was taken for the same slot. Addresses
+    /// may be put right. So may the set of slot 0, which has taken over from none.
+    pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
+        let seats = |set: &Self| {
+            Vec::from_iter(set.roster.validators().iter().map(|it| (it.key, it.stake)))
+        };
+        let turns = |set: &Self| set.written().map(|it| (it.schedule, it.told_proposers));
+        self.first_slot > 0
+            && (self.seed, seats(self), turns(self)) != (other.seed, seats(other), turns(other))
+    }
+
     /// The set with its lanes dealt, as the protocol takes it.
     pub fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
         let Self { first_slot, roster, seed, turns } = self;

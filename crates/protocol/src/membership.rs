@@ -104,15 +104,14 @@ impl Membership {
         }
     }
 
-    /// Adds an epoch if it is later than all others, and says whether it did.
+    /// Adds an epoch in its place, unless one begins at the same slot, and says whether it did.
     pub fn add_epoch(&mut self, epoch: &Arc<Epoch>) -> bool {
-        let is_later = self.epochs.iter().all(|known| known.first_slot() < epoch.first_slot());
-        if is_later {
-            self.me = epoch.find(&self.key).or(self.me);
-            self.epochs.push(epoch.clone());
-            self.far_turn.take();
-        }
-        is_later
+        let place = self.epochs.binary_search_by_key(&epoch.first_slot(), |it| it.first_slot());
+        let Err(place) = place else { return false };
+        self.me = epoch.find(&self.key).or(self.me);
+        self.epochs.insert(place, epoch.clone());
+        self.far_turn.take();
+        true
     }
 
     /// Moves to `slot`, and says whether it did. A clock's step back within the leeway is ignored.

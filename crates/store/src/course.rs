@@ -23,8 +23,8 @@ const NAME: &str = "slots";
 pub struct Course {
     /// The last slot that was told.
     pub slot: Slot,
-    /// Validator sets before this slot may have been deleted without a mark, before this was first written.
-    /// It is `Slot::MAX` until the directory has been read far enough to tell.
+    /// Validator sets before this slot may have been deleted without a mark. Only an earlier release
+    /// notes that here: otherwise it is `Slot::MAX`.
     pub unmarked: Slot,
     /// Oldest first.
     pub jumps: Vec<Jump>,
@@ -42,10 +42,9 @@ pub struct Jump {
 }
 
 impl Store {
-    /// What [`Course::unmarked`] is where there is no record, if the disk can say. An earlier build deleted
-    /// sets without a mark, but none that followed its slot.
-    pub fn unmarked(&self) -> Option<Slot> {
-        let Some(first_set) = self.epochs.first().ok()? else { return Some(0) };
+    /// The slot before which an early release may have deleted sets without a mark, if the disk can say.
+    /// The oldest that is left begins at `first_set`, and it deleted none that followed its own slot.
+    pub fn unmarked(&self, first_set: Slot) -> Option<Slot> {
         let is_guard_read = self.guard.is_open();
         let headers = self.inventory().into_iter().map(|held| held.header);
         let signed = headers.filter(|header| !header.is_stand_in(&self.owner.0));

@@ -1,4 +1,4 @@
-//! The validator sets that a running node was given, so that it knows them after a restart.
+//! The validator sets that a node has taken, so that it knows them after a restart.
 //!
 //! Each is a file of its own, which is never overwritten while it is intact or unread: a description
 //! that means nothing to the store, and then its tag. A set that is given again while its file cannot
@@ -68,6 +68,12 @@ impl Epochs {
         Ok(later.map(|first_slot| (first_slot, self.read_either(first_slot))).collect())
     }
 
+    /// The set that begins at `first_slot`. One that has no file counts as damaged.
+    pub fn get(&self, first_slot: Slot) -> Kept {
+        let _writing = locked(&self.synced);
+        self.read_either(first_slot)
+    }
+
     /// Those of these sets that this process has not [kept](Self::keep), or whose files have gone.
     pub fn lacking(&self, first_slots: impl IntoIterator<Item = Slot>) -> io::Result<Vec<Slot>> {
         let mut synced = locked(&self.synced);
@@ -75,20 +81,19 @@ impl Epochs {
         Ok(first_slots.into_iter().filter(|slot| !synced.contains(slot)).collect())
     }
 
-    /// The first slot of the last set that begins by `slot`, or else 0.
-    pub fn begun_by(&self, slot: Slot) -> io::Result<Slot> {
-        Ok(self.first_slots()?.range(..=slot).next_back().copied().unwrap_or(0))
-    }
-
-    /// The first slot of the oldest set, if there is one.
-    pub fn first(&self) -> io::Result<Option<Slot>> {
-        Ok(self.first_slots()?.first().copied())
-    }
-
     /// The first slots of the first and the last set that were deleted, if any was.
     pub fn deleted(&self) -> io::Result<Option<[Slot; 2]>> {
         let _writing = locked(&self.synced);
         Ok(span(self.disk.list()?.iter().filter_map(|name| marked_by(name)).flatten()))
+    }
+
+    /// Sees that the marks cover these first slots, durably.
+    pub fn mark(&self, [first, last]: [Slot; 2]) -> io::Result<()> {
+        if self.deleted()?.is_some_and(|[least, most]| least <= first && last <= most) {
+            return Ok(());
+        }
+        self.disk.create(&format!("{first}-{last}{MARK_SUFFIX}"))?;
+        self.disk.sync_names()
     }
 
     /// Syncs the set that begins at `first_slot`, and deletes those that began before `oldest`.
@@ -132,26 +137,6 @@ impl Epochs {
             }
         }
         Ok(())
-    }
-
-    /// Gives an empty description, durably, to the sets that a node has gone on without. They then hide
-    /// no later ones, and a restart still knows of the gap. A file that cannot be read is deleted, once
-    /// the set's other file is there.
-    pub fn discard(&self, is_skipped: impl Fn(Slot) -> bool) -> io::Result<()> {
-        let _writing = locked(&self.synced);
-        let mut skipped = self.disk.list()?;
-        skipped.retain(|name| slot_of(name).is_some_and(&is_skipped));
-        for name in &skipped {
-            if self.write(name, &[], true)?.is_err() {
-                let other = slot_of(name).into_iter().flat_map(names).find(|other| other != name);
-                let other = other.expect("a set has two names");
-                // If that cannot be read either, it still shows the gap.
-                _ = self.write(&other, &[], self.disk.list()?.contains(&other))?;
-                self.disk.sync_names()?;
-                self.disk.remove(name)?;
-            }
-        }
-        self.disk.sync_names()
     }
 
     /// Sees that a file has this description, synced. The inner error says that it was left alone,
@@ -201,7 +186,8 @@ impl Epochs {
         Ok((is_there && self.seal.tag(name, 0, &description) == tag[..]).then_some(description))
     }
 
-    fn first_slots(&self) -> io::Result<BTreeSet<Slot>> {
+    /// Where the sets begin that have a file.
+    pub fn first_slots(&self) -> io::Result<BTreeSet<Slot>> {
         Ok(self.disk.list()?.iter().filter_map(|name| slot_of(name)).collect())
     }
 }

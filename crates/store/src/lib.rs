@@ -226,6 +226,11 @@ pub fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result<(), Op
     Ok(())
 }
 
+/// A directory's validator sets, only to be read. It takes no lock, so a node may be running.
+pub fn epochs(disk: Arc<dyn Disk>, chain: &ChainId, key: &SecretKey) -> Epochs {
+    Epochs::new(Arc::new(Gate::new(disk)), Seal::new(chain, key))
+}
+
 /// One validator's data directory.
 pub struct Store {
     custody: Custody,

@@ -89,6 +89,9 @@ impl Chain {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let (Args::New { roster: path, .. } | Args::Change { roster: path, .. }) = &args;
+    // Of two changes at once, the second must be made to what the first has written.
+    let _lock = swell_node::config::lock_file(path)?;
     let (path, roster) = match args {
         Args::New { roster: path, entries, chain } => {
             ensure!(!path.exists(), "{} exists; use swell roster change", path.display());

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use swell_node::daemon::Daemon;
 use swell_node::{Builder, ConfigFile};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -24,7 +25,7 @@ pub struct Args {
 }
 
 /// A config file, and what overrides it.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Settings {
     /// The validator's config, as `swell init` or `swell join` writes it
     #[arg(long, env = "SWELL_CONFIG", value_name = "FILE")]
@@ -112,6 +113,7 @@ impl Settings {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let daemon = Daemon::new()?;
     let log = Log::start()?;
     let writer = log.clone();
     let lines =
@@ -120,13 +122,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if args.log_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
     tracing_subscriber::registry().with(lines).with(args.log).init();
 
-    let outcome = serve(args.settings);
+    let outcome = serve(daemon, args.settings);
     log.finish();
     outcome
 }
 
-fn serve(settings: Settings) -> Result<ExitCode> {
-    let config = settings.load()?;
-    swell_node::daemon::run(Builder::from_config(&config)?, &config)?;
+fn serve(daemon: Daemon, settings: Settings) -> Result<ExitCode> {
+    let config = settings.clone().load()?;
+    let has_changed = || !settings.clone().load().is_ok_and(|now| now == config);
+    swell_node::daemon::run(daemon, Builder::from_config(&config)?, &config, has_changed)?;
     Ok(ExitCode::SUCCESS)
 }

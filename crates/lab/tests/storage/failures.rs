@@ -194,9 +194,8 @@ impl Promises {
                 let kept = store.epochs().keep(slot, &[slot as u8; 100], 0);
                 self.sets.extend(kept.is_ok().then_some(slot));
             }
-            // One is skipped, and another is deleted when it has expired.
-            store.epochs().keep(2, b"skipped", 0).ok();
-            store.epochs().discard(|slot| slot == 2).ok();
+            // A gap is marked, and a set is deleted when it has expired.
+            store.epochs().mark([1, 2]).ok();
             store.epochs().keep(0, b"expired", 1).ok();
             store.epochs().keep(3, b"the next", 1).ok();
             store.remember(LinkRates { up: 1e6, down: 1e6 });

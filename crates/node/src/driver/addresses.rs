@@ -33,27 +33,21 @@ const MAX_GIVEN_EPOCHS: usize = 256;
 /// times the largest roster.
 const MAX_KEYS: usize = 50_000;
 
-/// Each start loads the sets that outstay a clock's word. So they have at most this many keys, which come on
-/// top of that limit. Those beyond the most that can be future ones also have at most this many seats.
-const MAX_SPARED: usize = MAX_KEYS / 2;
-
 pub struct AddressBook {
     /// A follower dials these and nobody else. Each one's [`PeerId`] is its position here.
     pub upstreams: Vec<Upstream>,
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
-    /// How many of them have expired.
-    expired: usize,
+    /// The one that was made last. Its table has every key since the start.
+    latest: Arc<Epoch>,
+    /// The epochs that have no slot from this one on have expired.
+    oldest: Slot,
     /// What each of them was made from.
     sets: Vec<(Arc<ValidatorSet>, EpochPrint)>,
-    /// The last sets before those, while a restart may undo the jump or the clock that has passed them.
-    pub passed: Vec<Arc<ValidatorSet>>,
     /// How many of the epochs were given to the running node.
     given: usize,
-    /// The keys of every set since the start.
+    /// The keys of those, expired or not, and of the first.
     keys: HashSet<PublicKey>,
-    /// How many those may be.
-    max_keys: usize,
     /// How often each validator that is about to move has been dialled.
     movers: BTreeMap<PeerId, usize>,
     names: BTreeMap<PeerId, Name>,
@@ -95,13 +89,12 @@ impl AddressBook {
         let print = EpochPrint::of(&first);
         Self {
             upstreams: Vec::new(),
+            latest: epochs[0].clone(),
             epochs,
-            expired: 0,
+            oldest: 0,
             given: 0,
             keys: keys_of(&first).collect(),
-            max_keys: MAX_KEYS,
             sets: vec![(Arc::new(first), print)],
-            passed: Vec::new(),
             movers,
             names,
             numeric: HashSet::new(),
@@ -115,103 +108,73 @@ impl AddressBook {
         &self.epochs
     }
 
-    /// What they were made from.
-    pub fn sets(&self) -> Vec<Arc<ValidatorSet>> {
-        self.sets.iter().map(|(set, _)| set.clone()).collect()
+    /// What the epoch that begins at this slot was made from.
+    pub fn set(&self, first_slot: Slot) -> Option<&Arc<ValidatorSet>> {
+        let place = self.sets.binary_search_by_key(&first_slot, |(set, _)| set.first_slot);
+        Some(&self.sets[place.ok()?].0)
     }
 
-    /// The first slot of the last epoch.
-    pub fn newest(&self) -> Slot {
-        self.epochs[self.epochs.len() - 1].first_slot()
+    /// The sets of the epochs that have not expired.
+    pub fn unexpired(&self) -> impl Iterator<Item = Arc<ValidatorSet>> {
+        self.sets[self.over_by(self.oldest)..].iter().map(|(set, _)| set.clone())
     }
 
     pub fn prints(&self) -> Vec<EpochPrint> {
         self.sets.iter().map(|(_, print)| print.clone()).collect()
     }
 
-    /// Like [`push`](Self::push), for a set from a client, which could give them without end.
-    pub fn push_within_limits(
-        &mut self,
-        slot: Slot,
-        set: ValidatorSet,
-    ) -> Result<Option<Arc<Epoch>>, Error> {
+    /// Whether there is room during `slot` for a new set from a client, which could give them without end.
+    pub fn check_room(&self, slot: Slot, set: &ValidatorSet) -> Result<(), Error> {
         let future = self.epochs.iter().filter(|epoch| epoch.first_slot() > slot).count();
-        let is_next = self.epochs.iter().all(|epoch| epoch.first_slot() < set.first_slot);
-        if is_next && (self.given >= MAX_GIVEN_EPOCHS || future >= MAX_FUTURE_EPOCHS) {
+        let is_far = set.first_slot > slot && future >= MAX_FUTURE_EPOCHS;
+        if self.given >= MAX_GIVEN_EPOCHS || is_far {
             return Err(Error::TooManyEpochs);
         }
-        let new_keys = keys_of(&set).filter(|key| !self.keys.contains(key)).count();
-        if new_keys > self.max_keys.saturating_sub(self.keys.len()) {
-            return Err(Error::TooManyKeys);
-        }
-        let epoch = self.push(set)?;
-        self.given += usize::from(epoch.is_some());
-        Ok(epoch)
+        self.check_keys(set)
     }
 
-    /// Makes room for the keys that a start has only from sets which were spared. Those leave the disk
-    /// when another is written, so if they could keep that one out, no restart would help.
-    pub fn allow_for_spared(&mut self) {
-        let others = self.sets[..1].iter().chain(&self.sets[self.expired..]);
-        let others: HashSet<_> = others.flat_map(|(set, _)| keys_of(set)).collect();
-        self.max_keys = MAX_KEYS + (self.keys.len() - others.len()).min(MAX_SPARED);
+    /// Keys that a start has only from expired sets do not count, or no restart would help.
+    pub fn check_keys(&self, set: &ValidatorSet) -> Result<(), Error> {
+        if self.latest.key_count() + set.roster.validators().len() <= MAX_KEYS {
+            return Ok(());
+        }
+        let mut keys = self.keys.clone();
+        self.unexpired().for_each(|set| keys.extend(keys_of(&set)));
+        let known = keys.len();
+        keys.extend(keys_of(set));
+        if keys.len() > known.max(MAX_KEYS) { Err(Error::TooManyKeys) } else { Ok(()) }
     }
 
-    fn knows(&self, set: &ValidatorSet) -> bool {
-        self.sets.iter().any(|(known, _)| known.matches(set))
-    }
-
-    /// Adds the next epoch. It gives none if this one is already known. No limit applies: a node that
-    /// starts can only guess its slot, and so cannot tell which of its sets are future ones.
-    pub fn push(&mut self, set: ValidatorSet) -> Result<Option<Arc<Epoch>>, Error> {
-        set.check()?;
-        if self.knows(&set) {
-            return Ok(None);
-        }
-        let newest = &self.epochs[self.epochs.len() - 1];
-        if set.first_slot <= newest.first_slot() {
-            return Err(Error::EpochOrder(newest.first_slot()));
-        }
-        let epoch = Arc::new(set.clone().into_epoch(Some(newest)));
-        let print = EpochPrint::of(&set);
+    /// Like [`insert`](Self::insert), for a set that counts against the limits.
+    pub fn give(&mut self, set: Arc<ValidatorSet>) -> Arc<Epoch> {
+        self.given += 1;
         self.keys.extend(keys_of(&set));
-        self.sets.push((Arc::new(set), print));
-        self.epochs.push(epoch.clone());
-        Ok(Some(epoch))
+        self.insert(set)
+    }
+
+    /// Adds an epoch where none begins. No limit applies: a node that starts can only guess its slot,
+    /// and so cannot tell which of its sets are future ones.
+    pub fn insert(&mut self, set: Arc<ValidatorSet>) -> Arc<Epoch> {
+        self.latest = Arc::new((*set).clone().into_epoch(Some(&self.latest)));
+        let place = self.epochs.partition_point(|epoch| epoch.first_slot() < set.first_slot);
+        self.epochs.insert(place, self.latest.clone());
+        self.sets.insert(place, (set.clone(), EpochPrint::of(&set)));
+        self.latest.clone()
     }
 
     /// Stops welcoming the epochs that have no slot from `oldest` on, until the clock goes back. Says
     /// whether that is a change.
     pub fn expire(&mut self, oldest: Slot) -> bool {
-        let expired = self.over_by(oldest);
-        std::mem::replace(&mut self.expired, expired) != expired
+        let was = std::mem::replace(&mut self.oldest, oldest);
+        self.over_by(was) != self.over_by(oldest)
     }
 
-    /// Forgets those epochs for good. If a restart `may_undo` that, the disk may yet need their sets.
-    pub fn prune(&mut self, oldest: Slot, may_undo: bool) {
-        self.pass(oldest);
-        self.keep_passed(if may_undo { MAX_GIVEN_EPOCHS } else { 0 });
-    }
-
-    /// The same on a clock's word, which may be false for any length of time. Whatever it says, the
-    /// chain has given the sets of the true slots last, so those are spared.
-    pub fn prune_by_clock(&mut self, oldest: Slot) {
-        if self.over_by(oldest) > 0 {
-            self.pass(oldest);
-            self.keep_passed(spared(&self.passed));
-        }
-    }
-
-    fn keep_passed(&mut self, most: usize) {
-        self.passed.drain(..self.passed.len().saturating_sub(most));
-    }
-
-    fn pass(&mut self, oldest: Slot) {
+    /// Forgets those epochs. The disk still has their sets.
+    pub fn prune(&mut self, oldest: Slot) {
         let over = self.over_by(oldest);
         self.epochs.drain(..over);
-        self.passed.extend(self.sets.drain(..over).map(|(set, _)| set));
+        self.sets.drain(..over);
         self.given = self.given.min(self.epochs.len());
-        self.expired = self.expired.saturating_sub(over);
     }
 
     fn over_by(&self, slot: Slot) -> usize {
@@ -226,7 +189,8 @@ impl AddressBook {
 
     /// Tells the transport which validators are welcome. At a follower, none is.
     pub fn brief(&mut self, transport: &mut Transport) {
-        let epochs = if self.upstreams.is_empty() { &self.epochs[self.expired..] } else { &[] };
+        let unexpired = &self.epochs[self.over_by(self.oldest)..];
+        let epochs = if self.upstreams.is_empty() { unexpired } else { &[] };
         let validators = epochs.iter().flat_map(|epoch| epoch.roster().validators());
         self.numeric =
             validators.filter_map(|validator| validator.address.as_ref()?.parse().ok()).collect();
@@ -315,17 +279,6 @@ impl AddressBook {
     }
 }
 
-/// How many of the last of these sets outstay a clock's word.
-fn spared(passed: &[Arc<ValidatorSet>]) -> usize {
-    let (mut keys, mut seats) = (HashSet::new(), 0);
-    let has_room = |&(newer, set): &(usize, &Arc<ValidatorSet>)| {
-        keys.extend(keys_of(set));
-        seats += set.roster.validators().len();
-        keys.len() <= MAX_SPARED && (newer < MAX_FUTURE_EPOCHS || seats <= MAX_SPARED)
-    };
-    passed.iter().rev().take(MAX_GIVEN_EPOCHS).enumerate().take_while(has_room).count()
-}
-
 fn keys_of(set: &ValidatorSet) -> impl Iterator<Item = PublicKey> {
     set.roster.validators().iter().map(|validator| validator.key)
 }
@@ -344,22 +297,6 @@ mod tests {
     use super::*;
     use crate::UdpSocket;
     use crate::driver::inbox;
-
-    #[test]
-    fn fewer_sets_are_spared_if_they_are_large_or_have_many_keys() {
-        let key = |n: u32| SecretKey::from_bytes(blake3::hash(&n.to_le_bytes()).into()).public();
-        let validator = |key| {
-            let (address, up_mbps, down_mbps, region) = Default::default();
-            Validator { key, stake: 1, address, up_mbps, down_mbps, region }
-        };
-        let all = Vec::from_iter((0..26_000).map(key).map(validator));
-        let set = |validators: &[Validator]| {
-            Arc::new(ValidatorSet::new(0, Roster::new(validators.to_vec()).unwrap(), [0; 32]))
-        };
-        let alike = [10, 1000, 2000].map(|size| spared(&vec![set(&all[..size]); 300]));
-        assert_eq!(alike, [256, 25, 16]);
-        assert_eq!(spared(&Vec::from_iter(all.chunks(2000).map(set))), 12);
-    }
 
     #[test]
     fn a_hung_resolver_does_not_hold_a_dial() {

@@ -52,19 +52,12 @@ impl Jumps {
         if !self.span.is_zero() {
             self.course = store.course().unwrap_or_else(unknown);
         }
-        if self.unmarked().is_none() {
-            self.set_unmarked(store.unmarked().unwrap_or(UNKNOWN));
-        }
         &self.course
     }
 
-    /// The slot before which sets may have been deleted without a mark, once the disk has shown that.
+    /// The slot before which sets may have been deleted without a mark, if that is on record.
     pub fn unmarked(&self) -> Option<Slot> {
         Some(self.course.unmarked).filter(|&slot| slot != UNKNOWN)
-    }
-
-    pub fn set_unmarked(&mut self, slot: Slot) {
-        self.course.unmarked = slot;
     }
 
     /// What the next process needs. With a clock it needs nothing.
@@ -131,23 +124,12 @@ impl Jumps {
         }
     }
 
-    /// The jumps that have passed only slots before this one keep nothing any longer.
-    pub fn release_before(&mut self, first: Slot) {
-        let idle = self.course.jumps.iter_mut().filter(|jump| *jump.kept.end() < first);
-        idle.for_each(|jump| jump.kept = NO_SLOTS);
-    }
-
     /// No file that has one of these slots may be deleted now. Later ones go as usual, or one jump
     /// would keep all that a fast chain saves after it.
     pub fn kept(&mut self, now: Time) -> Vec<RangeInclusive<Slot>> {
         self.count(now);
         let kept = self.course.jumps.iter().map(|jump| jump.kept.clone());
         kept.filter(|slots| !slots.is_empty()).collect()
-    }
-
-    /// The first of those slots.
-    pub fn first_kept(&mut self, now: Time) -> Option<Slot> {
-        self.kept(now).iter().map(|slots| *slots.start()).min()
     }
 
     fn count(&mut self, now: Time) {

@@ -9,9 +9,9 @@ mod clients;
 pub mod inbox;
 mod items;
 mod jumps;
-mod kept;
 mod outliving;
 mod prepare;
+pub mod sets;
 mod snapshot;
 mod workers;
 
@@ -34,17 +34,17 @@ use crate::items::Hint;
 use crate::log::Log;
 use crate::transport::Transport;
 use crate::turn::{self, Host};
-use crate::{Clock, Error, Publication, ValidatorSet};
+use crate::{Clock, Error, Publication};
 pub use addresses::AddressBook;
 use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
 pub use jumps::Jumps;
-pub use kept::{KeptSets, Terms};
 pub use outliving::Outliving;
 pub use prepare::Preparation;
-pub use snapshot::{BEHIND, FAILING_DISK, OUTVOTED, REFILLING, SLOW_DISK};
+use sets::Sets;
+pub use snapshot::{BEHIND, DISPUTED, FAILING_DISK, OUTVOTED, REFILLING, SLOW_DISK};
 pub use workers::{QueueDrops, Workers};
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
@@ -64,7 +64,7 @@ pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
     pub addresses: AddressBook,
-    pub kept: KeptSets,
+    pub sets: Sets,
     pub outliving: Outliving,
     pub jumps: Jumps,
     pub workers: Workers,
@@ -170,24 +170,8 @@ impl Driver {
     /// Has the disk asked again for whatever it has refused.
     fn retry_reads(&mut self) {
         self.refusal = self.refusal.take().or_else(|| self.workers.store().take_refusal());
-        self.use_kept_sets(None);
-        let sets = self.kept.unread_before(Slot::MAX).is_some();
-        let unmarked = self.jumps.unmarked().is_none();
-        if sets || unmarked || self.workers.store().has_unread() {
-            let sets = sets.then(|| (self.kept.terms, self.kept.after, self.addresses.newest()));
-            self.workers.retry(sets, unmarked);
-        }
-    }
-
-    /// Takes into use the sets from the disk that nothing holds back any longer.
-    fn use_kept_sets(&mut self, giving: Option<Slot>) {
-        let oldest = self.swarm().calendar().oldest(self.reached());
-        for set in self.kept.take(self.addresses.newest(), oldest, giving) {
-            tracing::info!(slot = set.first_slot, "using a validator set from the data directory");
-            if let Ok(Some(epoch)) = self.addresses.push(set) {
-                self.addresses.brief(&mut self.transport);
-                self.handle(Input::Epoch(epoch));
-            }
+        if self.workers.store().has_unread() {
+            self.workers.retry();
         }
     }
 
@@ -208,6 +192,7 @@ impl Driver {
             pause = pause.min(timetable.until(slot + 1));
             self.follow_clock(slot);
         }
+        self.tend_sets();
         self.next_chores = self.now.real + pause;
         self.prepare();
     }
@@ -329,12 +314,7 @@ impl Host for Driver {
                     self.addresses.brief(&mut self.transport);
                 }
             }
-            Output::Prune(before) if self.timetable.is_some() => {
-                self.addresses.prune_by_clock(before)
-            }
-            Output::Prune(before) => {
-                self.addresses.prune(before, self.jumps.first_kept(self.now.time).is_some())
-            }
+            Output::Prune(before) => self.addresses.prune(before),
             Output::Delete { before, spared } => {
                 self.workers.delete(before, spared, self.jumps.kept(self.now.time))
             }
@@ -367,6 +347,10 @@ impl Host for Driver {
 impl Driver {
     pub fn swarm(&self) -> &Swarm {
         self.engine.swarm()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.swarm().is_ready() && !self.is_set_disputed()
     }
 
     /// Takes the chain's word, even if that puts right a slot that was guessed at the start.
@@ -403,31 +387,6 @@ impl Driver {
         }
     }
 
-    /// Gives every set that is now in use, and the slot after which a restart needs them on disk.
-    pub fn set_validators(
-        &mut self,
-        set: ValidatorSet,
-    ) -> Result<(Vec<Arc<ValidatorSet>>, Slot), Error> {
-        set.check()?;
-        set.check_rounds(self.swarm().calendar())?;
-        let key = self.swarm().key();
-        if self.swarm().is_follower() && set.roster.validators().iter().any(|it| it.key == key) {
-            return Err(crate::BadFollowing::InRoster.into());
-        }
-        self.use_kept_sets(Some(set.first_slot));
-        // It would leave a gap, which the unread set could never fill.
-        let is_new = set.first_slot > self.addresses.newest();
-        if let Some(cause) = self.kept.unread_before(set.first_slot).filter(|_| is_new) {
-            return Err(Error::ReadFailed(std::io::Error::other(cause)));
-        }
-        if let Some(epoch) = self.addresses.push_within_limits(self.engine.swarm().slot(), set)? {
-            self.addresses.brief(&mut self.transport);
-            self.handle(Input::Epoch(epoch));
-        }
-        self.use_kept_sets(None);
-        Ok((self.addresses.sets(), self.kept.after))
-    }
-
     pub fn may_publish(
         &mut self,
         slot: Slot,
@@ -437,7 +396,7 @@ impl Driver {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
         // The slot's turn and its stakes may be another set's than this node goes by.
-        if self.lacks_set(slot) || self.jumps.unmarked().is_none() {
+        if self.lacks_set(slot) {
             return Err(PublishError::CatchingUp);
         }
         turn::may_publish(self, slot, bytes, root)?;
@@ -463,43 +422,6 @@ impl Driver {
         self.handle(Input::Publish(slot, encoded));
         self.workers.mend_guard();
         Ok(Publication { commitment, proposer: self.swarm().key(), epoch, certificate })
-    }
-
-    /// Whether this node was given a set for `slot` that it now lacks.
-    pub fn lacks_set(&self, slot: Slot) -> bool {
-        self.kept.lacks(self.epoch_of(slot).map_or(slot, |epoch| epoch.first_slot()), slot)
-            || self.has_forgotten_set(slot.max(self.swarm().slot()))
-    }
-
-    /// Whether a clock that has gone back to `slot` was past its epoch for so long that only a start finds it.
-    fn has_forgotten_set(&self, slot: Slot) -> bool {
-        let has_passed = self.timetable.is_some() && !self.addresses.passed.is_empty();
-        has_passed && self.epoch_of(slot).is_none()
-    }
-
-    /// What to tell the operator, if this slot's set was skipped or deleted.
-    fn gap_fault(&self) -> Option<String> {
-        let now = self.swarm().slot();
-        if self.has_forgotten_set(now) {
-            return Some(format!(
-                "the validator sets up to slot {now} were deleted from memory while the clock was \
-                 ahead, and this node signs nothing in their slots; restart it"
-            ));
-        }
-        let in_use = self.epoch_of(now)?.first_slot();
-        let Some(slot) = self.kept.gap(in_use, now) else {
-            // A start that guesses its slot may be far behind, until the chain speaks.
-            let is_known = self.is_slot_told || self.timetable.is_some();
-            let [first, last] = self.kept.deleted(in_use, now).filter(|_| is_known)?;
-            return Some(format!(
-                "the validator sets of slots {first} to {last} were deleted as expired, and this node \
-                 signs nothing in their slots; to sign there, restart it with them in its roster"
-            ));
-        };
-        Some(format!(
-            "the validator set of slot {slot} was lost, and this node signs nothing until the next \
-             begins; to sign sooner, restart it with that set in its roster"
-        ))
     }
 
     pub fn epoch_of(&self, slot: Slot) -> Option<Arc<Epoch>> {
@@ -541,7 +463,7 @@ impl Driver {
                 return Err(Error::CatchingUp);
             }
         }
-        if may_have_more && (self.kept.fault().is_some() || !swarm.is_all_custody(root, &all)) {
+        if may_have_more && (self.fault_of_sets().is_some() || !swarm.is_all_custody(root, &all)) {
             return Err(Error::Unreadable);
         }
         Ok((first.or_else(|| swarm.header(root).map(|header| header.slot)), all))
@@ -550,7 +472,7 @@ impl Driver {
     /// What to say of a block that has not come. After a restart the slot is a guess until the chain
     /// speaks, and no block expires by a guess.
     pub fn absence(&mut self, root: Root, slot: Option<Slot>) -> Absence {
-        let is_hidden = self.lacks_set(self.swarm().slot()) || self.workers.store().may_hide(root);
+        let is_hidden = self.lacks_retained_set() || self.workers.store().may_hide(root);
         self.report_losses();
         if is_hidden || self.holding(root) == Holding::Block {
             return Absence::Held;
@@ -582,6 +504,7 @@ mod tests {
     use swell_protocol::{Roster, SecretKey, Validator};
 
     use super::*;
+    use crate::ValidatorSet;
 
     #[test]
     fn an_errand_that_follows_a_pause_does_not_run_at_the_time_from_before_it() {

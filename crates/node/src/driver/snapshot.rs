@@ -2,7 +2,7 @@
 
 use super::Driver;
 use crate::prints::RosterPrints;
-use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus};
+use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus, SwarmStatus};
 
 /// What the status, the log and the readiness check say of a disk that does not keep up.
 pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its own blocks are \
@@ -15,6 +15,10 @@ pub const FAILING_DISK: &str = "the disk is full or failing, so this node keeps 
 /// What they say of a node whose validator set is not its peers'.
 pub const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
     of the stake, or of all its upstreams; fetch the network's roster and reload, or have the chain give its validator set";
+
+/// What they say of a node that was given two sets for its slot.
+pub const DISPUTED: &str = "this node's roster conflicts with a validator set that it took before; \
+    see swell status";
 
 /// What they say of a node whose peers have left its slot behind.
 pub const BEHIND: &str = "this node's slot is far behind its peers'; check its clock, or have its \
@@ -32,9 +36,9 @@ impl Status {
         let until_turn = driver.timetable.as_ref().zip(next_turn).map(|(t, slot)| t.until(slot));
         let (connections, narrow_paths) = driver.transport.connections();
         let fault = store.health().err().map(|fault| fault.to_string());
-        let fault = fault.or_else(|| driver.kept.fault()).or_else(|| driver.gap_fault());
+        let fault = fault.or_else(|| driver.fault_of_sets());
         Self {
-            swarm: swarm.status(),
+            swarm: SwarmStatus { ready: driver.is_ready(), ..swarm.status() },
             next_turn,
             next_turn_in_ms: until_turn.map(|span| span.as_millis() as u64),
             max_block_bytes,

@@ -20,7 +20,6 @@ use swell_protocol::{
 use swell_store::{Course, Store};
 
 use super::inbox::Mailer;
-use super::{KeptSets, Terms};
 
 /// The protocol bounds the bytes that saves hold, and the other jobs hold none. So only a disk that
 /// has stopped altogether fills these queues.
@@ -167,6 +166,8 @@ pub struct Workers {
     /// Made when the disk first refuses something. It may wait long for a bad sector, and holds up nobody.
     retrier: Option<Crew>,
     retried_at: Option<Instant>,
+    sets: Crew,
+    sets_tended_at: Instant,
     is_course_queued: Arc<AtomicBool>,
     /// The block that the chain is handing over. The protocol hears of it only after its save.
     pub supplying: Option<BlockId>,
@@ -187,6 +188,8 @@ impl Workers {
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
             retrier: None,
             retried_at: None,
+            sets: Crew::new("sets", 1, 6, 1)?,
+            sets_tended_at: Instant::now(),
             is_course_queued: Arc::default(),
             supplying: None,
             dropped: QueueDrops::default(),
@@ -254,9 +257,8 @@ impl Workers {
         full.then_some(Input::Loaded(block, Err(DiskError)))
     }
 
-    /// Reads again what is unread, and with [`KeptSets::read`]'s arguments the validator sets too. It
-    /// may also look for [`Store::unmarked`]. If the last attempt is not over, the next call makes up for this one.
-    pub fn retry(&mut self, sets: Option<(Terms, Slot, Slot)>, lacks_unmarked: bool) {
+    /// Reads again what is unread. If the last attempt is not over, the next call makes up for this one.
+    pub fn retry(&mut self) {
         if self.retried_at.is_some_and(|at| at.elapsed() < RETRY_GAP) {
             return;
         }
@@ -265,22 +267,23 @@ impl Workers {
         let Some(retrier) = &self.retrier else { return };
         let (store, mailer) = (self.store.clone(), self.mailer.clone());
         retrier.spawn(move || {
-            let kept =
-                sets.map(|(terms, after, newest)| KeptSets::read(&store, terms, after, newest));
-            mailer.send_blocking(|driver| {
-                kept.into_iter().for_each(|kept| driver.kept.update(kept));
-                driver.use_kept_sets(None);
-            });
             store.retry();
-            let unmarked = lacks_unmarked.then(|| store.unmarked()).flatten();
-            mailer.send_blocking(move |driver| {
-                if let Some(slot) = unmarked {
-                    driver.kept.doubt_before(slot);
-                    driver.jumps.set_unmarked(slot);
-                }
-                driver.report_losses();
-            });
+            mailer.send_blocking(|driver| driver.report_losses());
         });
+    }
+
+    /// Does the disk's work for the validator sets, unless the last is not over or was a moment ago.
+    pub fn tend_sets(
+        &mut self,
+        is_urgent: bool,
+        job: impl FnOnce(&Store, &Mailer) + Send + 'static,
+    ) {
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        if (is_urgent || self.sets_tended_at.elapsed() >= RETRY_GAP)
+            && self.sets.spawn(move || job(&store, &mailer))
+        {
+            self.sets_tended_at = Instant::now();
+        }
     }
 
     /// If the queue is full, or this fails, the next signature mends the guard.

@@ -9,11 +9,8 @@ use swell_store::Store;
 
 use super::{Error, Node, permit, run_blocking};
 use crate::driver::Driver;
+use crate::driver::sets::{self, Source};
 use crate::{MAX_SLOT, Turns, ValidatorSet};
-
-/// Stands on the disk for a computed set that a written one follows. A start finds it unfit, and so
-/// holds the later sets back until it is given again.
-const COMPUTED: &[u8] = b"computed";
 
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
@@ -21,56 +18,59 @@ impl Node {
     /// When this returns the set is on disk, with all before it, unless its turns are [computed](crate::Turns::Computed).
     /// Giving the same set again is harmless.
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
-        self.unattended(async |node| node.take_validators(set).await).await
+        self.unattended(async |node| node.give_set(set, Source::Chain).await).await
     }
 
-    async fn take_validators(&self, set: ValidatorSet) -> Result<(), Error> {
+    pub(crate) async fn give_set(&self, set: ValidatorSet, source: Source) -> Result<(), Error> {
         let permit = permit(&self.0.jobs.saving_epoch).await;
-        let (given, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
-        let give = move |driver: &mut Driver| {
-            let (sets, now) = (driver.set_validators(set)?, driver.now.time);
-            let (outlived, earlier) =
-                (driver.kept.outlived.clone(), driver.addresses.passed.clone());
-            let spared = driver.timetable.as_ref().and(earlier.first()).map(|set| set.first_slot);
-            Ok::<_, Error>((sets, driver.jumps.first_kept(now), spared, outlived, earlier))
-        };
-        let ((sets, after), passed, spared, outlived, earlier) = self.ask(give).await??;
-        if is_computed {
-            return Ok(());
-        }
-        // An earlier call may have failed or been cancelled, and this set is of no use without its.
-        let keep = move |store: &Store| {
-            let (epochs, oldest) = (store.epochs(), sets[0].first_slot);
-            // A restart that undoes a jump needs the sets of the slots that were passed, and so does
-            // one with a clock that has been put right.
-            let first_kept = passed.map_or(Ok(oldest), |slot| epochs.begun_by(slot))?;
-            let first_kept = first_kept.min(spared.unwrap_or(oldest));
-            let earlier = earlier.into_iter().filter(|set| set.first_slot >= first_kept);
-            let sets = Vec::from_iter(earlier.chain(sets));
-            let slots = Vec::from_iter(sets.iter().map(|set| set.first_slot));
-            let is_needed = |slot: &Slot| (*slot > after && *slot < given) || *slot == given;
-            let lacking = epochs.lacking(slots.iter().copied().filter(is_needed))?;
-            for set in sets.iter().filter(|set| lacking.contains(&set.first_slot)) {
-                let json = set.written().map(|written| serde_json::to_vec(&written)).transpose()?;
-                epochs.keep(set.first_slot, json.as_deref().unwrap_or(COMPUTED), first_kept)?;
+        let (slot, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
+        let found = match self.ask(move |driver| driver.has_only_file_of_set(slot)).await? {
+            true => {
+                Some(self.on_disk(&permit, move |store| sets::read(store.epochs(), slot)).await?)
             }
-            let is_skipped = |slot| !slots.contains(&slot) && !outlived.contains(&slot);
-            epochs.discard(|slot| slot > oldest && is_needed(&slot) && is_skipped(slot))
+            false => None,
         };
-        self.on_disk(&permit, keep).await?.map_err(Error::EpochNotKept)
+        // An earlier call may have failed or been cancelled, so this has its set too.
+        let save = self.ask(move |driver| driver.set_validators(set, source, found)).await??;
+        let (outcome, save) = self.on_disk(&permit, |store| (save.write(store), save)).await?;
+        let note = move |driver: &mut Driver| {
+            driver.sets.on_saved(&save, &outcome);
+            outcome
+        };
+        let outcome = self.ask(note).await?;
+        if is_computed { Ok(()) } else { outcome.map_err(Error::EpochNotKept) }
     }
 
     /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.
     pub async fn advance_slot(&self, slot: Slot) -> Result<(), Error> {
-        self.ask(move |driver| match driver.timetable {
-            Some(_) => Err(Error::SlotsFollowClock),
-            None if slot > MAX_SLOT => Err(Error::SlotTooLarge),
-            None => {
-                driver.advance_slot(slot);
-                Ok(())
+        let begin = move |driver: &mut Driver| {
+            if driver.timetable.is_some() {
+                return Err(Error::SlotsFollowClock);
+            } else if slot > MAX_SLOT {
+                return Err(Error::SlotTooLarge);
             }
+            let unread = driver.sets_to_read_for(slot);
+            if unread.is_empty() || slot < driver.chain_slot {
+                driver.advance_slot(slot);
+                return Ok(None);
+            }
+            Ok(Some(unread))
+        };
+        // Only a long step outruns the sets in memory.
+        let Some(unread) = self.ask(begin).await?? else { return Ok(()) };
+        self.unattended(async move |node| node.read_sets_and_begin(unread, slot).await).await
+    }
+
+    async fn read_sets_and_begin(&self, unread: Vec<Slot>, slot: Slot) -> Result<(), Error> {
+        let read = |store: &Store| {
+            unread.into_iter().map(|it| (it, sets::read(store.epochs(), it))).collect()
+        };
+        let found = self.on_disk(&permit(&self.0.jobs.reading).await, read).await?;
+        self.ask(move |driver| {
+            driver.on_sets_read(found);
+            driver.advance_slot(slot);
         })
-        .await?
+        .await
     }
 
     /// Names the proposer of `slot`, in a set whose turns are [told](crate::Turns::Told).

@@ -497,8 +497,7 @@ async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jum
 }
 
 #[tokio::test]
-#[should_panic(expected = "a set is gone")]
-async fn known_issue_n_jumps13_a_new_node_that_is_given_a_false_slot_deletes_the_true_sets() {
+async fn a_new_node_that_is_given_a_false_slot_keeps_the_true_sets() {
     let cluster = Cluster::new(1);
     let start = |slot| cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
     let node = start(1_000_000);
@@ -510,8 +509,7 @@ async fn known_issue_n_jumps13_a_new_node_that_is_given_a_false_slot_deletes_the
     let node = start(140);
     node.advance_slot(140).await.unwrap();
     let status = node.status().await.unwrap();
-    let says_so = status.store.fault.is_some_and(|fault| fault.contains("were deleted"));
-    assert!(says_so || status.swarm.epoch == 20, "it goes by the wrong set");
+    assert_eq!(status.store.fault, None);
     assert_eq!(status.swarm.epoch, 20, "a set is gone");
 }
 
@@ -532,23 +530,17 @@ async fn with_many_sets() -> Cluster {
 }
 
 #[tokio::test]
-async fn restarts_do_not_keep_every_set_of_a_chain_that_has_few_blocks() {
-    let cluster = with_many_sets().await;
-    let files = std::fs::read_dir(cluster.data_dir(0)).unwrap().count();
-    assert!(files < 600, "{files} files, for 600 sets");
-}
-
-#[tokio::test]
-#[should_panic(expected = "a set is gone")]
-async fn known_issue_n_custody33_a_restart_that_undoes_a_first_jump_lacks_some_of_512_sets() {
+async fn a_restart_that_undoes_a_first_jump_has_all_of_600_sets() {
     let cluster = with_many_sets().await;
     let node = cluster.builder(0).retained_slots(100).slot(900).start().unwrap();
-    node.advance_slot(1005).await.unwrap();
-    assert_eq!(node.status().await.unwrap().swarm.epoch, 1005, "a set is gone");
+    for slot in [1005, 1505, 1990] {
+        node.advance_slot(slot).await.unwrap();
+        assert_eq!(node.status().await.unwrap().swarm.epoch, slot, "a set is gone");
+    }
 }
 
 #[tokio::test]
-async fn a_start_in_a_slot_whose_set_was_deleted_goes_by_no_other() {
+async fn a_start_in_a_slot_whose_set_has_expired_goes_by_no_other() {
     let cluster = Cluster::new(2);
     let [own, other] = [0, 1].map(|index| &cluster.validators[index..=index]);
     let start = |slot| cluster.builder_for(0, own).retained_slots(100).slot(slot).start().unwrap();
@@ -567,8 +559,8 @@ async fn a_start_in_a_slot_whose_set_was_deleted_goes_by_no_other() {
     assert!(signed.is_err(), "it signs in another's turn");
 }
 
-/// A stopped node that has deleted the sets of slots 1,005, 1,015 and 1,025 in two goes, and has that of
-/// 1,100 and later ones.
+/// A stopped node of a release that deleted expired sets. Those of slots 1,005, 1,015 and 1,025 have gone,
+/// and it has that of 1,100 and later ones.
 async fn with_deleted_sets() -> Cluster {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).retained_slots(100).slot(1000).start().unwrap();
@@ -583,7 +575,22 @@ async fn with_deleted_sets() -> Cluster {
         }
     }
     node.shutdown().await;
+    for first_slot in [0, 1005, 1015, 1025] {
+        std::fs::remove_file(cluster.data_dir(0).join(format!("{first_slot}.epoch"))).unwrap();
+    }
+    std::fs::write(cluster.data_dir(0).join("1005-1025.deleted"), "").unwrap();
+    note_no_unmarked_sets(&cluster);
     cluster
+}
+
+/// That release noted in `slots` that it had deleted no set without a mark.
+fn note_no_unmarked_sets(cluster: &Cluster) {
+    let disk = std::sync::Arc::new(swell_store::Directory::new(cluster.data_dir(0)).unwrap());
+    let store =
+        swell_store::Store::open(disk, &ChainId::named("test"), &key(0), Default::default());
+    let store = store.unwrap();
+    store.note_course(swell_store::Course { unmarked: 0, ..store.course().unwrap() });
+    store.write_course();
 }
 
 #[tokio::test]
@@ -617,13 +624,8 @@ async fn only_the_slots_of_deleted_sets_that_the_builder_lacks_are_a_gap() {
 }
 
 #[tokio::test]
-async fn deleted_sets_leave_one_mark_and_cost_a_restart_no_fault_and_no_turn() {
+async fn deleted_sets_cost_a_restart_no_fault_and_no_turn() {
     let cluster = with_deleted_sets().await;
-    let files = std::fs::read_dir(cluster.data_dir(0)).unwrap();
-    let names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
-    let marks = Vec::from_iter(names.filter(|name| name.ends_with(".deleted")));
-    assert_eq!(marks, ["1005-1025.deleted"]);
-
     // It begins among them, until the chain tells it the slot.
     let node = cluster.builder(0).retained_slots(100).slot(1030).start().unwrap();
     assert_eq!(node.status().await.unwrap().store.fault, None);
@@ -634,6 +636,7 @@ async fn deleted_sets_leave_one_mark_and_cost_a_restart_no_fault_and_no_turn() {
 
 /// Leaves the directory of [`with_deleted_sets`] as an earlier build would have.
 fn as_of_an_earlier_build(cluster: &Cluster) {
+    std::fs::remove_file(cluster.data_dir(0).join("0.epoch")).ok();
     for name in ["1005-1025.deleted", "slots"] {
         std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap();
     }
@@ -666,7 +669,8 @@ async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap()
 
 #[tokio::test]
 #[should_panic(expected = "it signs by the wrong set")]
-async fn known_issue_n_custody34_nor_are_those_that_it_deleted_after_this_build_had_run() {
+async fn known_issue_n_custody34_nor_are_those_that_it_deleted_after_a_release_with_marks_had_run()
+{
     let (cluster, other) = (with_deleted_sets().await, Cluster::new(1));
     let node = cluster.builder(0).retained_slots(100).slot(1300).start().unwrap();
     node.publish(1300, block(1, 1000)).await.unwrap();
@@ -674,6 +678,7 @@ async fn known_issue_n_custody34_nor_are_those_that_it_deleted_after_this_build_
     as_of_an_earlier_build(&cluster);
     other.builder(0).retained_slots(100).slot(1000).start().unwrap().shutdown().await;
     std::fs::copy(other.data_dir(0).join("slots"), cluster.data_dir(0).join("slots")).unwrap();
+    note_no_unmarked_sets(&cluster);
     let node = cluster.builder(0).retained_slots(100).start().unwrap();
     node.advance_slot(1010).await.unwrap();
     assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
@@ -714,9 +719,9 @@ async fn a_clock_that_is_ahead_for_a_retention_does_not_delete_the_true_sets() {
     assert_eq!(node.status().await.unwrap().store.fault, None);
     clock.set_skew_ms(0);
     eventually(async || node.status().await.unwrap().swarm.slot == 123).await;
-    let fault = node.status().await.unwrap().store.fault;
-    assert!(fault.is_some_and(|fault| fault.contains("restart it")), "it does not say so");
-    assert!(node.publish(123, block(1, 1000)).await.is_err_and(|error| error.is_transient()));
+    eventually(async || node.status().await.unwrap().swarm.epoch == 110).await;
+    eventually(async || node.status().await.unwrap().store.fault.is_none()).await;
+    node.publish(123, block(1, 1000)).await.unwrap();
     node.shutdown().await;
     let node = start();
     assert_eq!(node.status().await.unwrap().swarm.epoch, 110, "a set is gone");
@@ -724,7 +729,7 @@ async fn a_clock_that_is_ahead_for_a_retention_does_not_delete_the_true_sets() {
 }
 
 #[tokio::test]
-async fn only_the_last_256_sets_that_a_clock_has_passed_stay_and_the_others_are_a_gap() {
+async fn the_sets_that_a_clock_has_passed_all_stay() {
     const SLOT_MS: u64 = 600_000;
     let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
     let genesis = swell_node::unix_ms();
@@ -747,11 +752,12 @@ async fn only_the_last_256_sets_that_a_clock_has_passed_stay_and_the_others_are_
         node.shutdown().await;
     }
     let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
-    assert!((1..=301).filter(has).eq(44..=301));
-    for (slot, signs) in [(43, false), (44, true)] {
+    assert!((1..=301).filter(has).eq(1..=301));
+    for slot in [1, 43, 44] {
         clock.set_skew_ms((slot - 540) * SLOT_MS as i64);
         let node = start();
-        assert_eq!(node.publish(slot as u64, block(1, 1000)).await.is_ok(), signs, "in {slot}");
+        assert_eq!(node.status().await.unwrap().swarm.epoch, slot as u64);
+        node.publish(slot as u64, block(1, 1000)).await.unwrap();
         node.shutdown().await;
     }
 }
@@ -805,8 +811,7 @@ async fn the_sets_that_a_clock_has_passed_leave_a_restart_room_for_new_keys() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a set is gone")]
-async fn known_issue_n_jumps2_a_false_clock_deletes_true_sets_that_have_many_keys() {
+async fn a_false_clock_deletes_no_true_set_however_many_keys_they_have() {
     let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
     let genesis = swell_node::unix_ms();
     clock.set_skew_ms(1_000_000 * LONG_SLOT_MS as i64);
@@ -819,34 +824,22 @@ async fn known_issue_n_jumps2_a_false_clock_deletes_true_sets_that_have_many_key
     node.shutdown().await;
     clock.set_skew_ms(0);
     let node = by_clock(cluster.builder(0), genesis, &clock);
-    let status = node.status().await.unwrap();
-    if status.swarm.epoch != 110 {
-        assert!(status.store.fault.is_some_and(|fault| fault.contains("were deleted")));
-        assert!(node.publish(125, block(1, 1000)).await.is_err(), "it signs by another set");
-        panic!("a set is gone");
-    }
+    assert_eq!(node.status().await.unwrap().swarm.epoch, 110, "a set is gone");
 }
 
 #[tokio::test]
-#[should_panic(expected = "sets pile up")]
-async fn known_issue_n_jumps20_a_node_by_the_clock_that_keeps_restarting_deletes_no_set() {
+async fn a_node_by_the_clock_that_keeps_restarting_reads_few_sets_and_takes_new_keys() {
     let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());
     let genesis = swell_node::unix_ms();
-    for run in 0..4 {
+    for run in 1..=12 {
         let node = by_clock(cluster.builder(0), genesis, &clock);
+        assert!(node.status().await.unwrap().roster.epochs.len() <= 7, "sets pile up");
         let_slots_pass(&node, &clock, 95).await;
-        for first_slot in run * 95 + 1..=run * 95 + 95 {
-            node.set_validators(Cluster::set(first_slot, &cluster.validators)).await.unwrap();
-        }
+        node.set_validators(with_new_keys(&cluster, run * 95, 9000)).await.unwrap();
         node.shutdown().await;
     }
-    // 256 are spared, and about 100 are retained.
-    let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
-    let sets = (1..=380).filter(has).count();
-    assert!(sets < 380, "sets pile up: {sets}");
 }
 
-/// What a mend of N-jumps20 must not cost. The last sets are so large that only 25 would be spared.
 #[tokio::test]
 async fn a_short_run_with_a_false_clock_deletes_no_set_of_the_retained_slots() {
     let (cluster, clock) = (Cluster::new(1), swell_node::Clock::default());

@@ -109,7 +109,17 @@ fn upstreams_that_cannot_work_are_refused() {
     assert_eq!(problem(node(&cluster, 4, &[4])), BadFollowing::Upstreams);
     assert_eq!(problem(node(&cluster, 0, &[]).other_followers(9999)), BadFollowing::Followers);
     let lost = key(5).public();
-    let builder = node(&cluster, 4, &[]).follow(lost.to_string().parse());
-    assert_eq!(problem(builder), BadFollowing::NoAddress(lost));
     assert_eq!(format!("{lost}@host").parse::<Upstream>(), Err(BadFollowing::Syntax));
+}
+
+#[tokio::test]
+async fn a_follower_starts_without_an_upstreams_address_and_finds_it_in_a_later_set() {
+    let cluster = Cluster::new(3);
+    let later = Cluster::set(10, &cluster.validators[..2]);
+    let builder = |index| cluster.builder_for(index, &cluster.validators[..1]);
+    let _upstream = builder(1).then(later.clone()).followers([key(2).public()]).start().unwrap();
+    let follower = builder(2).follow(key(1).public().to_string().parse()).start().unwrap();
+    follower.set_validators(later).await.unwrap();
+    let is_linked = async || follower.status().await.unwrap().swarm.upstreams[0].rtt_ms.is_some();
+    eventually(is_linked).await;
 }

@@ -13,4 +13,5 @@ mod handle;
 mod http;
 #[cfg(feature = "http")]
 mod overload;
+mod sequence;
 mod unread;

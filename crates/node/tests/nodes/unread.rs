@@ -312,7 +312,11 @@ async fn sets_that_are_unread_at_the_start_come_into_use_once_they_are_read() {
     for refused in [("list", ""), ("read", "20.epoch")] {
         let cluster = with_three_sets().await;
         let (node, refusal) = start(&cluster, Some(refused));
-        assert!(give(&node, &cluster, 40).await.unwrap_err().is_transient());
+        // Without the list, it cannot tell whether that one is in order.
+        match give(&node, &cluster, 25).await.unwrap_err() {
+            Error::EpochOrder(30) => assert_eq!(refused.0, "read"),
+            error => assert!(error.is_transient() && refused.0 == "list"),
+        }
         assert!(fault(&node).await.is_some());
         *refusal.lock().unwrap() = None;
         eventually(async || known(&node).await == [0, 10, 20, 30]).await;
@@ -328,7 +332,7 @@ async fn sets_that_an_earlier_build_deleted_are_a_gap_though_the_first_start_can
         node.advance_slot(300).await.unwrap();
         node.publish(300, block(1, 1000)).await.unwrap();
         node.shutdown().await;
-        for name in ["10.epoch", "slots"] {
+        for name in ["0.epoch", "10.epoch", "slots"] {
             std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap();
         }
         let (mut node, refusal) = start(&cluster, Some(("list", "")));
@@ -402,8 +406,7 @@ async fn a_node_with_early_sets_and_no_record_signs_once_its_disk_answers() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it doubts sets that it never had")]
-async fn known_issue_n_jumps12_without_its_record_a_node_that_has_undone_a_jump_doubts_its_set() {
+async fn without_its_record_a_node_that_has_undone_a_jump_doubts_no_set() {
     let cluster = Cluster::new(1);
     let node = start(&cluster, None).0;
     give(&node, &cluster, 500).await.unwrap();
@@ -419,6 +422,38 @@ async fn known_issue_n_jumps12_without_its_record_a_node_that_has_undone_a_jump_
     node.advance_slot(142).await.unwrap();
     let doubts = fault(&node).await.is_some_and(|it| it.contains("were deleted"));
     assert!(!doubts, "it doubts sets that it never had");
+}
+
+#[tokio::test]
+async fn a_set_of_the_builder_is_written_as_soon_as_the_disk_takes_it() {
+    let cluster = Cluster::new(1);
+    let refusal = Arc::new(Mutex::new(Some(("write", "10.epoch"))));
+    let disk =
+        Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal.clone());
+    let builder = cluster.builder(0).then(Cluster::set(10, &cluster.validators));
+    let node = builder.disk(Arc::new(disk)).start().unwrap();
+    assert!(fault(&node).await.is_some_and(|it| it.contains("cannot write")));
+    *refusal.lock().unwrap() = None;
+    eventually(async || fault(&node).await.is_none()).await;
+    assert_eq!(known_after_restart(node, &cluster).await, [0, 10]);
+}
+
+#[tokio::test]
+async fn a_set_that_is_unread_at_the_start_is_not_replaced_by_the_builders() {
+    for refused in [("list", ""), ("read", "20.epoch")] {
+        let cluster = with_three_sets().await;
+        let refusal = Arc::new(Mutex::new(Some(refused)));
+        let directory = Directory::new(cluster.data_dir(0)).unwrap();
+        let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
+        let other =
+            swell_node::ValidatorSet { seed: [9; 32], ..Cluster::set(20, &cluster.validators) };
+        let node = cluster.builder(0).then(other).disk(disk).start().unwrap();
+        *refusal.lock().unwrap() = None;
+        eventually(async || fault(&node).await.is_some_and(|it| it.contains("conflict"))).await;
+        give(&node, &cluster, 40).await.unwrap();
+        node.shutdown().await;
+        give(&start(&cluster, None).0, &cluster, 20).await.unwrap();
+    }
 }
 
 #[tokio::test]
@@ -502,6 +537,11 @@ async fn a_node_does_not_sign_in_the_slots_of_a_set_that_is_damaged_or_was_skipp
     assert!(is_refused(&node).await && fault(&node).await.is_some());
     node.advance_slot(30).await.unwrap();
     node.publish(30, "a block").await.unwrap();
+    // Its blocks are still retained, and this node could not tell their headers.
+    let unknown = node.get(Root::from_bytes([9; 32]), Duration::ZERO).await;
+    assert!(unknown.unwrap_err().is_transient() && fault(&node).await.is_some());
+    give(&node, &cluster, 20).await.unwrap();
+    node.publish(29, "another").await.unwrap();
     assert_eq!(fault(&node).await, None);
 }
 

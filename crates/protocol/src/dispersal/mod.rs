@@ -109,7 +109,9 @@ impl Dispersal {
 
     /// The slots from `first_slot` on have new validators or stakes, so their certificates are void.
     pub fn on_epoch(&mut self, now: Time, first_slot: Slot, peers: &Peers) {
-        for (_, certifier) in self.own.iter_mut().filter(|(id, _)| id.slot >= first_slot) {
+        let epoch_of = |slot| peers.members.epoch_of(slot).map(|epoch| epoch.first_slot());
+        let is_in_it = |id: &BlockId| epoch_of(id.slot) == Some(first_slot);
+        for (_, certifier) in self.own.iter_mut().filter(|(id, _)| is_in_it(id)) {
             certifier.start_again(now, peers);
         }
     }

@@ -48,7 +48,8 @@ impl Epoch {
         Self::new(BTreeMap::new(), first_slot, roster, seed, schedule)
     }
 
-    /// The epoch that follows this one.
+    /// Another epoch, in which the keys of this one and of those before it keep their [`PeerId`]s. Each
+    /// of a node's epochs must be made from the one that was made last, even if it begins before that.
     pub fn next(
         &self,
         first_slot: Slot,
@@ -109,6 +110,11 @@ impl Epoch {
     /// The deal.
     pub fn lanes(&self) -> &Lanes {
         &self.lanes
+    }
+
+    /// How many keys have a [`PeerId`], in this epoch and those that it was made from.
+    pub fn key_count(&self) -> usize {
+        self.ids.len()
     }
 
     /// The validator with this key, if it is in this epoch's roster.

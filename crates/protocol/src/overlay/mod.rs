@@ -110,7 +110,8 @@ impl Overlays {
             contacts,
             created_at: cx.now,
         };
-        self.overlays.push(overlay);
+        let place = self.overlays.partition_point(|it| it.first_slot() < first_slot);
+        self.overlays.insert(place, overlay);
     }
 
     /// Forgets the epochs that the membership has forgotten. An epoch is named by its first slot.

@@ -1,7 +1,7 @@
 //! What the running node has measured of its link, and whether that suffices for the chain's blocks.
 
-use swell_node::{Confidence, ConfigFile, Status};
-use swell_protocol::{BYTES_PER_MBIT, LinkRates};
+use swell_node::{Confidence, Status};
+use swell_protocol::BYTES_PER_MBIT;
 
 use super::Findings;
 use crate::status::{link, size};
@@ -9,16 +9,7 @@ use crate::status::{link, size};
 /// A block that takes longer than this to cross the link once cannot arrive in 2 s.
 const TIME_ON_LINK_S: f64 = 1.6;
 
-pub(super) fn check(findings: &mut Findings, config: &ConfigFile, status: Option<&Status>) {
-    let ceilings = [("max_up_mbps", config.max_up_mbps), ("max_down_mbps", config.max_down_mbps)];
-    for (setting, mbps) in ceilings {
-        if mbps.is_some_and(|mbps| !LinkRates::CEILINGS.contains(&(mbps * BYTES_PER_MBIT))) {
-            let least = LinkRates::CEILINGS.start() / BYTES_PER_MBIT;
-            let fix = format!("give a rate in Mbps, of {least} or more, or remove it");
-            findings.fail("config", format!("`{setting}` is out of range"), fix);
-        }
-    }
-    let Some(status) = status else { return };
+pub(super) fn check(findings: &mut Findings, status: &Status) {
     findings.ok("link", link(status));
 
     let swarm = &status.swarm;

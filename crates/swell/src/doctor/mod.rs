@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 use swell_node::status::Mismatch;
-use swell_node::{ConfigFile, EpochFile, RosterFile, Status, config};
+use swell_node::{Builder, ConfigFile, EpochFile, RosterFile, Status, config};
 use swell_protocol::{Certificate, PublicKey, Slot, Validator};
 
 use crate::client::Client;
@@ -124,27 +124,43 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     } else if token.is_some() {
         findings.ok("config", format!("peers on UDP {}, the API on {}", config.listen, config.api));
     }
-    let key = findings.require("key", config::read_key(&config.key_file)).map(|key| key.public());
-    let roster = findings.require("roster", RosterFile::load(&config.roster));
+    let secret = findings.require("key", config::read_key(&config.key_file));
+    let key = secret.as_ref().map(|secret| secret.public());
+    let mut roster = findings.require("roster", RosterFile::load(&config.roster));
+    if key.is_some() && roster.is_some() {
+        findings
+            .require("config", Builder::from_config(config).and_then(|builder| builder.check()));
+    }
+    if config.monitor.is_some_and(|monitor| overlap(monitor, config.api)) {
+        findings.fail("config", "`monitor` has the API's port", "give it another");
+    }
     let status = Client::of(config).and_then(|client| client.status()).ok();
     let status = status.filter(|status| key.is_none_or(|key| key == status.swarm.key));
     let status = status.as_ref();
 
     let slot = status.map(|status| status.swarm.slot);
     let slot = slot.or(roster.as_ref().and_then(slot_now)).unwrap_or(Slot::MAX);
-    let mut own = None;
-    if let Some(roster) = &roster {
+    if let Some(roster) = &mut roster {
+        let (fingerprint, compared) =
+            (roster.fingerprint(), status.map(|it| it.roster.compare(roster)));
+        // From here on it has the sets that the node goes by, whoever gave them.
+        let merged = secret.map(|secret| roster.merge_kept_sets(&config.data_dir, &secret, slot));
         let (chain, count) = (&roster.chain, epoch_at(roster, slot).validators.len());
-        let found = format!("chain {chain:?}, {count} validators");
-        findings.ok("roster", format!("{found}, fingerprint {}", roster.fingerprint()));
-        match status.map_or(Ok(()), |status| status.roster.compare(roster)) {
+        findings.ok(
+            "roster",
+            format!("chain {chain:?}, {count} validators, fingerprint {fingerprint}"),
+        );
+        match merged.unwrap_or(Ok(())).and(compared.unwrap_or(Ok(()))) {
             Ok(()) => {}
             Err(extra @ Mismatch::Extra(_)) => findings.error(Level::Warn, "roster", extra),
             Err(mismatch) => findings.error(Level::Fail, "roster", mismatch),
         }
+    }
+    let mut own = None;
+    if let Some(roster) = &roster {
         if let (Some(key), Some(epoch)) = (key, roster.epoch_at(slot))
             && epoch.find(&key).is_some_and(|me| !Certificate::is_obtainable(&epoch, me))
-            && count > 1
+            && epoch.roster().validators().len() > 1
         {
             let found = "the other validators hold no more than a third of the stake, so this \
                          one's blocks cannot be certified";
@@ -159,14 +175,14 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     }
     status.iter().for_each(|status| peers::check_rosters(findings, status));
     check_node(findings, config, status);
-    if config.upstreams.is_empty() {
-        link::check(findings, config, status);
+    if let Some(status) = status.filter(|_| config.upstreams.is_empty()) {
+        link::check(findings, status);
     }
     host::check_clock(findings, roster.as_ref(), status);
     host::check_disk(findings, config, roster.as_ref(), status);
     host::check_buffers(findings);
     if let Some(roster) = roster.as_ref().filter(|_| !config.upstreams.is_empty()) {
-        peers::check_upstreams(findings, config, roster, key, status);
+        peers::check_upstreams(findings, config, roster, status);
     } else if let Some(roster) = &roster {
         let others =
             epoch_at(roster, slot).validators.iter().filter(|other| Some(other.key) != key);
@@ -175,6 +191,14 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
             peers::check_own_address(findings, roster, own);
         }
     }
+}
+
+/// Whether one process could not listen on both.
+fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
+    let covers = |one: SocketAddr, other: SocketAddr| {
+        one.ip() == other.ip() || (one.ip().is_unspecified() && (one.is_ipv6() || other.is_ipv4()))
+    };
+    one.port() == other.port() && one.port() != 0 && (covers(one, other) || covers(other, one))
 }
 
 fn epoch_at(roster: &RosterFile, slot: Slot) -> &EpochFile {
@@ -196,7 +220,8 @@ fn check_entry<'a>(
     let Some((entry, when)) = current.or_else(|| {
         coming.find_map(|e| Some((find(&e.validators)?, format!(" from slot {}", e.first_slot))))
     }) else {
-        let fix = "have its entry.toml added (swell roster change --add), and fetch the new roster";
+        let fix = "have its entry.toml added (swell roster change --add), and fetch the new roster; \
+                   or, if the chain gives the sets, wait until it has given one with this key";
         findings.fail("key", format!("{key} is not in the roster"), fix);
         return None;
     };

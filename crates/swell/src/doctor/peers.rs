@@ -5,8 +5,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use swell_node::{ConfigFile, Probed, RosterFile, Status, probe};
-use swell_protocol::{ChainId, PublicKey, Validator};
+use swell_node::{ConfigFile, Probed, RosterFile, Status, Upstream, probe};
+use swell_protocol::{ChainId, Validator};
 
 use super::Findings;
 
@@ -62,19 +62,19 @@ pub fn check_upstreams(
     findings: &mut Findings,
     config: &ConfigFile,
     roster: &RosterFile,
-    own: Option<PublicKey>,
     status: Option<&Status>,
 ) {
     let entry =
         |key| roster.epochs.iter().rev().flat_map(|it| &it.validators).find(|it| it.key == key);
-    if own.and_then(entry).is_some() {
-        findings.error(super::Level::Fail, "key", swell_node::BadFollowing::InRoster);
-    }
+    let address_of = |it: &Upstream| it.address.clone().or_else(|| entry(it.key)?.address.clone());
+    // One that works is enough.
+    let has_any = config.upstreams.iter().any(|upstream| address_of(upstream).is_some());
+    let level = if has_any { super::Level::Warn } else { super::Level::Fail };
     for (at, upstream) in config.upstreams.iter().enumerate() {
         let key = upstream.key;
-        let address = upstream.address.clone().or_else(|| entry(key)?.address.clone());
+        let address = address_of(upstream);
         if address.is_none() {
-            findings.error(super::Level::Fail, "peers", swell_node::BadFollowing::NoAddress(key));
+            findings.error(level, "peers", swell_node::BadFollowing::NoAddress(key));
             continue;
         }
         let peer =

@@ -9,6 +9,7 @@ mod explain;
 mod following;
 mod operating;
 mod roster;
+mod sets;
 #[path = "../../../node/tests/common/slow_motion.rs"]
 mod slow_motion;
 mod streams;

@@ -186,7 +186,7 @@ fn the_doctor_sees_a_node_that_does_not_run_by_its_roster() {
     eventually("the reload", || network.path("net/validator-0/data/900.epoch").exists());
     assert!(!doctor(&network, "@0").contains(" roster: the node"));
     network.edit_roster(|roster| roster.epochs[1].validators[0].stake += 1);
-    assert_says(&doctor(&network, "@0"), &["fail roster: the node's epoch of slot 900 is not"]);
+    assert_says(&doctor(&network, "@0"), &["fail roster: two validator sets conflict at slot 900"]);
     node.terminate();
 
     // The change is withdrawn, and the data directory remembers it.
@@ -264,7 +264,10 @@ fn a_ceiling_is_shown_everywhere_and_the_rates_outlast_a_restart() {
     let network = Network::init(4, "--slot-ms 3600000");
     network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
     network.fails("run --max-up-mbps 0 @0", "max_up_mbps is out of range");
-    assert_says(&doctor(&network, "--max-down-mbps NaN @0"), &["fail config: `max_down_mbps`"]);
+    assert_says(
+        &doctor(&network, "--max-down-mbps NaN @0"),
+        &["fail config: the max_down_mbps is out of range"],
+    );
 
     let limited = Running::spawn(&mut network.command("run --max-up-mbps 2 @0"));
     let others = network.start(1..4);

@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use swell_node::{
-    Answer, Builder, Error, Node, Outcome, PublishError, Roster, Schedule, Slot, Turns,
-    ValidatorSet,
+    Answer, Error, Node, Outcome, PublishError, Roster, Schedule, Slot, Turns, ValidatorSet,
 };
 
 use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
@@ -91,19 +90,7 @@ async fn a_newcomer_to_a_fast_chain_finds_what_only_those_who_left_have() {
 }
 
 #[tokio::test]
-async fn sets_survive_a_restart_as_far_as_the_first_damaged_one() {
-    // No step is a jump.
-    sets_survive_and_go(|builder| builder.retained_slots(100), &[15], &[50, 75, 100, 125]).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "a set is kept")]
-async fn known_issue_l8_by_default_a_set_goes_when_the_slot_jumps_past_it() {
-    sets_survive_and_go(|builder| builder, &[], &[125]).await;
-}
-
-/// The last start is `set_up`, and is told the slots `before` it has its sets again and those `after`.
-async fn sets_survive_and_go(set_up: fn(Builder) -> Builder, before: &[u64], after: &[u64]) {
+async fn sets_survive_a_restart_and_a_damaged_one_costs_only_its_own_slots() {
     let cluster = Cluster::new(1);
     let sets = [10, 20, 30].map(|first_slot| Cluster::set(first_slot, &cluster.validators));
     let node = cluster.builder(0).start().unwrap();
@@ -122,23 +109,16 @@ async fn sets_survive_and_go(set_up: fn(Builder) -> Builder, before: &[u64], aft
     let mut damaged = std::fs::read(&path).unwrap();
     damaged[40] ^= 1;
     std::fs::write(path, damaged).unwrap();
-    let node = set_up(cluster.builder(0)).start().unwrap();
-    for &slot in before {
-        node.advance_slot(slot).await.unwrap();
-    }
-    assert_eq!(epoch_at(&node, 30).await, 10);
+    let node = cluster.builder(0).start().unwrap();
+    assert_eq!(epoch_at(&node, 29).await, 10);
+    assert!(node.publish(29, block(1, 1000)).await.is_err(), "it signs by the wrong set");
+    assert_eq!(epoch_at(&node, 30).await, 30);
+    node.publish(30, block(1, 1000)).await.unwrap();
     for set in sets {
         node.set_validators(set).await.unwrap();
     }
-    assert_eq!(epoch_at(&node, 30).await, 30);
-
-    // A set whose slots have all left custody goes when the next one comes.
-    for &slot in after {
-        node.advance_slot(slot).await.unwrap();
-    }
-    node.set_validators(Cluster::set(200, &cluster.validators)).await.unwrap();
-    let is_kept = |slot| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
-    assert_eq!([10, 20, 30, 200].map(is_kept), [false, true, true, true], "a set is kept");
+    node.publish(29, block(2, 1000)).await.unwrap();
+    assert_eq!(node.status().await.unwrap().store.fault, None);
 }
 
 #[tokio::test]
@@ -153,7 +133,6 @@ async fn a_restart_after_a_false_jump_has_every_set_though_another_was_given_sin
     node.advance_slot(1_000_000).await.unwrap();
     node.set_validators(set(160)).await.unwrap();
     node.shutdown().await;
-    assert!(!cluster.data_dir(0).join("10.epoch").exists(), "it had expired before the jump");
 
     let node = start(141);
     assert_eq!([epoch_at(&node, 142).await, epoch_at(&node, 160).await], [20, 160]);
@@ -417,7 +396,8 @@ async fn the_mark_of_a_computed_set_that_is_never_given_again_does_not_stop_sign
                 node.set_validators(set(first_slot)).await.unwrap();
             }
             eventually(async || epoch_at(&node, slot).await == given.unwrap_or(30)).await;
-            assert_eq!(node.status().await.unwrap().store.fault, None);
+            let fault = node.status().await.unwrap().store.fault;
+            assert_eq!(fault.is_some_and(|it| it.contains("slot 20 ")), slot < 500);
             if given != Some(50) {
                 node.publish(slot, block(1, 1000)).await.unwrap();
             }

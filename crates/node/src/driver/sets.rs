@@ -1,0 +1,371 @@
+//! The one sequence of validator sets, whoever gave them.
+//!
+//! The builder's, the roster file's and the chain's sets are merged by first slot, and all go to the
+//! disk. This part knows where each begins, and what is wrong with it. The [`AddressBook`] has those
+//! that are in use, and others are read when the slot comes near them, from either side. So no guess at
+//! the time can lose a set, and a start reads few.
+//!
+//! A node *lacks* a slot's set if the one in use is not the one that the sequence has there, or if two
+//! were given. It then signs nothing in that slot, and calls no block missing.
+
+mod calls;
+mod files;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use swell_protocol::{Calendar, PublicKey, Slot};
+use swell_store::{Kept, Store};
+
+pub use self::files::{Found, Listing, Save, read};
+use super::AddressBook;
+use crate::prints::Mismatch;
+use crate::{BadFollowing, Error, MAX_FUTURE_EPOCHS, ValidatorSet};
+
+/// A set leaves the disk only once so many follow it, which is far more than a running node holds.
+/// Without a limit, a chain with a set in every slot would make the directory slow to list.
+const MAX_KEPT: usize = 4096;
+
+/// A start reads so many sets on either side of those that it needs, while they have few seats in all.
+const MAX_SPARE: usize = 256;
+const MAX_SPARE_SEATS: usize = 25_000;
+
+/// A running node reads so many coming sets: as many as it takes, and one for when the next begins.
+const AHEAD: usize = MAX_FUTURE_EPOCHS + 1;
+
+/// While the disk takes nothing, so many sets wait for it. Older ones are then written as gaps.
+const MAX_UNSAVED: usize = 512;
+
+/// What a set must suit, to be of use to this node.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub calendar: Calendar,
+    /// A follower's own key, which no set may have.
+    pub follower: Option<PublicKey>,
+}
+
+impl Terms {
+    pub fn check(&self, set: &ValidatorSet) -> Result<(), Error> {
+        set.check()?;
+        set.check_rounds(self.calendar)?;
+        match set.roster.validators().iter().any(|it| Some(it.key) == self.follower) {
+            true => Err(BadFollowing::InRoster.into()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Who gives a set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// Its sets go in order.
+    Chain,
+    /// The operator's file. It may leave out the chain's sets, and run ahead of them.
+    Roster,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum State {
+    /// Nothing is known against it.
+    Sound,
+    /// The disk has refused its file, for this reason.
+    Unread(String),
+    /// Its file is damaged or unfit, or only stands for it. It must be given again.
+    Lost,
+    /// The builder has one set here, and the disk another.
+    Disputed,
+}
+
+pub struct Sets {
+    terms: Terms,
+    /// By first slot.
+    sequence: BTreeMap<Slot, State>,
+    /// The first slots of the builder's sets.
+    built: Vec<Slot>,
+    /// Those of the roster file's.
+    filed: BTreeSet<Slot>,
+    /// Those that the disk is not known to have. One that is absent is written as a gap.
+    unsaved: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
+    /// Why they could not be written.
+    refusal: Option<String>,
+    /// Why the sequence may not be whole.
+    unlisted: Option<String>,
+    /// The first slots of the first and the last set that the disk no longer has.
+    deleted: Option<[Slot; 2]>,
+    /// What the record of the told slots has for [`Store::unmarked`].
+    unmarked: Option<Slot>,
+}
+
+impl Sets {
+    /// The builder's sets, before anything has been read.
+    pub fn new(terms: Terms, own: &[ValidatorSet], source: Source, unmarked: Option<Slot>) -> Self {
+        let built = Vec::from_iter(BTreeSet::from_iter(own.iter().map(|set| set.first_slot)));
+        Self {
+            terms,
+            sequence: built.iter().map(|&slot| (slot, State::Unread(String::new()))).collect(),
+            filed: built.iter().copied().filter(|_| source == Source::Roster).collect(),
+            built,
+            unsaved: own.iter().map(|set| (set.first_slot, Some(set.clone().into()))).collect(),
+            refusal: None,
+            unlisted: Some(String::new()),
+            deleted: None,
+            unmarked,
+        }
+    }
+
+    /// Merges them with the disk's, and writes those that it lacks. Gives the sets with which to start in
+    /// `slot`, oldest first: the builder's, those near that slot, and those of the `held` slots.
+    pub fn open(
+        &mut self,
+        store: &Store,
+        own: Vec<ValidatorSet>,
+        slot: Slot,
+        held: impl Iterator<Item = Slot>,
+    ) -> Vec<ValidatorSet> {
+        let mut sets = BTreeMap::from_iter(own.into_iter().map(|set| (set.first_slot, set)));
+        self.on_listed(Listing::read(store, &self.built, self.unmarked));
+        let near = self.near(slot, 1);
+        let mut needed = BTreeSet::from_iter(held.filter_map(|slot| self.begun_by(slot)));
+        needed.extend(near.iter().chain(&self.built));
+        let (first, last) = (near[0], near[near.len() - 1]);
+        let earlier = Vec::from_iter(self.sequence.range(..first).rev().map(|it| *it.0));
+        let later = Vec::from_iter(self.sequence.range(last + 1..).map(|it| *it.0));
+        let mut load = |slot: Slot| {
+            if let Some(set) =
+                self.on_read(slot, read(store.epochs(), slot), sets.contains_key(&slot))
+            {
+                sets.insert(slot, set);
+            }
+            sets.get(&slot).map_or(0, |set| set.roster.validators().len())
+        };
+        for spare in [earlier, later] {
+            let mut seats = 0;
+            for slot in spare.into_iter().filter(|slot| !needed.contains(slot)).take(MAX_SPARE) {
+                seats += load(slot);
+                if seats >= MAX_SPARE_SEATS {
+                    break;
+                }
+            }
+        }
+        needed.into_iter().for_each(|slot| _ = load(slot));
+        if let Ok(save) = self.save([], 0) {
+            self.on_saved(&save, &save.write(store));
+        }
+        let others = sets.keys().filter(|slot| self.built.binary_search(slot).is_err()).count();
+        if others > 0 {
+            tracing::info!(sets = others, "using validator sets from the data directory");
+        }
+        sets.into_values().collect()
+    }
+
+    fn on_listed(&mut self, listing: Listing) {
+        for slot in listing.first_slots {
+            self.sequence.entry(slot).or_insert(State::Sound);
+        }
+        listing.deleted.into_iter().for_each(|slots| self.add_deleted(slots));
+        self.unlisted = listing.trouble;
+    }
+
+    fn add_deleted(&mut self, [first, last]: [Slot; 2]) {
+        let [least, most] = self.deleted.unwrap_or([first, last]);
+        self.deleted = Some([first.min(least), last.max(most)]);
+    }
+
+    /// The first slot of the set that `slot` is in.
+    fn begun_by(&self, slot: Slot) -> Option<Slot> {
+        self.sequence.range(..=slot).next_back().map(|(&first_slot, _)| first_slot)
+    }
+
+    /// The sets that have a slot which is retained during `slot`, or a later one.
+    fn unexpired(&self, slot: Slot) -> impl Iterator<Item = (Slot, &State)> {
+        let first = self.begun_by(self.terms.calendar.oldest(slot)).unwrap_or(0);
+        self.sequence.range(first..).map(|(&first_slot, state)| (first_slot, state))
+    }
+
+    /// Those of them that have begun, and so many `more`.
+    fn near(&self, slot: Slot, more: usize) -> Vec<Slot> {
+        let begun = self.unexpired(slot).take_while(|it| it.0 <= slot).count();
+        self.unexpired(slot).map(|it| it.0).take(begun + more).collect()
+    }
+
+    /// The sets to read for `slot`, and so many `more` that follow.
+    fn wanted(&self, book: &AddressBook, slot: Slot, more: usize) -> Vec<Slot> {
+        let is_wanted =
+            |slot: &Slot| book.set(*slot).is_none() && self.sequence[slot] != State::Lost;
+        self.near(slot, more).into_iter().filter(is_wanted).collect()
+    }
+
+    /// The builder's sets that have yet to be compared with the disk's.
+    fn unchecked(&self) -> impl Iterator<Item = Slot> {
+        let is_unread = |slot: &Slot| matches!(self.sequence.get(slot), Some(State::Unread(_)));
+        self.unsaved.keys().copied().filter(is_unread)
+    }
+
+    /// Takes what the disk has for a set, and gives the set that should be used, unless it `is_used`.
+    fn on_read(&mut self, slot: Slot, found: Found, is_used: bool) -> Option<ValidatorSet> {
+        let (state, own) =
+            (self.sequence.get_mut(&slot)?, self.unsaved.get(&slot).cloned().flatten());
+        let set = match (found, own) {
+            (Kept::Unread(cause), Some(_)) if matches!(state, State::Unread(_)) => {
+                *state = State::Unread(cause);
+                return None;
+            }
+            (Kept::Intact(kept), Some(own)) if matches!(state, State::Unread(_)) => {
+                let is_disputed = own.conflicts_with(&kept);
+                *state = if is_disputed { State::Disputed } else { State::Sound };
+                if is_disputed || own.matches(&kept) {
+                    self.unsaved.remove(&slot);
+                }
+                is_disputed.then(|| tracing::error!("{}", Mismatch::Conflict(slot)))?;
+                kept
+            }
+            (_, Some(own)) => {
+                *state = State::Sound;
+                (!is_used).then(|| (*own).clone())?
+            }
+            _ if is_used => return None,
+            (found, None) => {
+                let (now, set) = match found {
+                    Kept::Intact(set) if self.terms.check(&set).is_ok() => {
+                        (State::Sound, Some(set))
+                    }
+                    Kept::Unread(cause) => (State::Unread(cause), None),
+                    _ => (State::Lost, None),
+                };
+                if *state != State::Disputed {
+                    *state = now;
+                }
+                set?
+            }
+        };
+        self.terms.check(&set).is_ok().then_some(set)
+    }
+
+    /// Whether a set that is not in use and has no place in the sequence may be given one during `now`.
+    fn check_order(&self, first_slot: Slot, source: Source, now: Slot) -> Result<(), Error> {
+        let is_coming = |slot: &Slot| self.filed.contains(slot) && *slot > now;
+        let mut later = self.sequence.range(first_slot..).rev().map(|(&slot, _)| slot);
+        let last = later.find(|slot| source == Source::Chain && !is_coming(slot));
+        let is_first = self.begun_by(first_slot).is_none().then(|| self.built[0]);
+        last.or(is_first).map_or(Ok(()), |slot| Err(Error::EpochOrder(slot)))
+    }
+
+    /// Notes a set that has been taken into use, or given again.
+    fn on_given(&mut self, set: Arc<ValidatorSet>) {
+        let state = self.sequence.entry(set.first_slot).or_insert(State::Sound);
+        if *state != State::Disputed {
+            *state = State::Sound;
+            self.unsaved.insert(set.first_slot, Some(set));
+        }
+        self.unsaved
+            .values_mut()
+            .rev()
+            .skip(MAX_UNSAVED + self.built.len())
+            .for_each(|it| *it = None);
+    }
+
+    /// What must be written for the disk to have the sets that are `used`, and all that were given. The
+    /// oldest set in memory begins at `oldest`.
+    fn save(
+        &self,
+        used: impl IntoIterator<Item = Arc<ValidatorSet>>,
+        oldest: Slot,
+    ) -> Result<Save, Error> {
+        self.check_listed()?;
+        let mut sets = self.unsaved.clone();
+        sets.extend(used.into_iter().map(|set| (set.first_slot, Some(set))));
+        sets.retain(|slot, _| self.sequence.get(slot) == Some(&State::Sound));
+        let first_kept =
+            self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
+        let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
+        Ok(Save { sets, unsaved, deleted: self.deleted, first_kept })
+    }
+
+    fn check_listed(&self) -> Result<(), Error> {
+        let refuse = |cause| Err(Error::ReadFailed(std::io::Error::other(cause)));
+        self.unlisted.clone().map_or(Ok(()), refuse)
+    }
+
+    pub fn on_saved(&mut self, save: &Save, outcome: &std::io::Result<()>) {
+        self.refusal = outcome.as_ref().err().map(|error| error.to_string());
+        if outcome.is_ok() {
+            self.unsaved.retain(|slot, _| !save.unsaved.contains(slot));
+            let gone = Vec::from_iter(self.sequence.extract_if(..save.first_kept, |_, _| true));
+            gone.into_iter().for_each(|(slot, _)| self.add_deleted([slot, slot]));
+        }
+    }
+
+    /// The first slots of the first and the last deleted set, if `slot` may belong to one of those.
+    fn deleted(&self, in_use: Slot, slot: Slot) -> Option<[Slot; 2]> {
+        self.deleted.filter(|&[first, last]| {
+            let has_begun = |first_slot| in_use < first_slot && first_slot <= slot;
+            // Any slot between the two may have begun a set. The builder's follow each other.
+            let after = self.built[self.built.len() - 1];
+            let is_among = (first.max(after)..last.min(slot)).contains(&in_use);
+            has_begun(first) || has_begun(last) || is_among
+        })
+    }
+
+    /// Whether the set that begins here is not in use as it should be. A follower signs nothing, and a
+    /// set that is unfit for it stays so.
+    fn is_lacking(&self, book: &AddressBook, first_slot: Slot) -> bool {
+        match self.sequence[&first_slot] {
+            State::Disputed => true,
+            State::Lost => self.terms.follower.is_none(),
+            State::Sound | State::Unread(_) => book.set(first_slot).is_none(),
+        }
+    }
+
+    /// Whether `slot` may have another set than the one in use, during `now`.
+    fn lacks(&self, book: &AddressBook, slot: Slot, now: Slot) -> bool {
+        let has_expired = slot < self.terms.calendar.oldest(now);
+        let is_lacking = |first_slot| match self.sequence[&first_slot] {
+            State::Sound if has_expired => false,
+            _ => self.is_lacking(book, first_slot),
+        };
+        let is_deleted = |in_use| self.deleted(in_use, slot).is_some();
+        self.unlisted.is_some()
+            || self.begun_by(slot).is_some_and(is_lacking)
+            || (self.terms.follower.is_none() && self.begun_by(slot).is_some_and(is_deleted))
+    }
+
+    /// What to tell the operator during `now`, which may be a guess.
+    fn fault(&self, book: &AddressBook, now: Slot, is_guess: bool) -> Option<String> {
+        let unread = |cause: &str| {
+            format!(
+                "cannot read a validator set ({cause}); this node keeps trying, so check the disk, \
+                 or give that set again"
+            )
+        };
+        let of_set = |(slot, state): (Slot, &State)| match state {
+            State::Sound if slot <= now && book.set(slot).is_none() => {
+                Some(format!("the validator set of slot {slot} is yet to be read; wait a moment"))
+            }
+            State::Sound => None,
+            State::Unread(cause) => Some(unread(cause)),
+            // It may have been a validator then.
+            State::Lost if self.terms.follower.is_some() && slot < self.built[0] => None,
+            State::Lost => Some(format!(
+                "the validator set of slot {slot} is damaged or unfit, and this node signs nothing \
+                 in its slots; give it again"
+            )),
+            State::Disputed => Some(Mismatch::Conflict(slot).to_string()),
+        };
+        let deleted = || {
+            let [first, last] = self.deleted(self.begun_by(now)?, now).filter(|_| !is_guess)?;
+            Some(format!(
+                "the validator sets of slots {first} to {last} were deleted as expired, and this node \
+                 signs nothing in their slots; to sign there, restart it with them in its roster"
+            ))
+        };
+        let unsaved = || {
+            let (slot, cause) = (self.unsaved.keys().next()?, self.refusal.as_ref()?);
+            Some(format!(
+                "cannot write the validator set of slot {slot} ({cause}); this node keeps trying, \
+                 so check the disk"
+            ))
+        };
+        let unlisted = self.unlisted.as_deref().map(unread);
+        unlisted.or_else(|| self.unexpired(now).find_map(of_set)).or_else(deleted).or_else(unsaved)
+    }
+}

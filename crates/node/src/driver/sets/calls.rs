@@ -1,0 +1,131 @@
+//! What the driver and the handle do with the sequence.
+
+use std::sync::Arc;
+
+use swell_protocol::{Epoch, Input, Slot};
+use swell_store::Kept;
+
+use super::{AHEAD, Found, Listing, Save, Source, State, read};
+use crate::driver::Driver;
+use crate::{Error, ValidatorSet};
+
+impl Driver {
+    /// Whether the set in use for `slot` may not be the one that this node was given for it.
+    pub fn lacks_set(&self, slot: Slot) -> bool {
+        self.sets.lacks(&self.addresses, slot, self.swarm().slot())
+    }
+
+    /// The same for any retained slot. A block may then be there whose header cannot be checked.
+    pub fn lacks_retained_set(&self) -> bool {
+        let now = self.swarm().slot();
+        let is_lacking = |first_slot| self.sets.is_lacking(&self.addresses, first_slot);
+        self.lacks_set(now) || self.sets.near(now, 0).into_iter().any(is_lacking)
+    }
+
+    /// Whether two sets were given for the current slot.
+    pub fn is_set_disputed(&self) -> bool {
+        let first_slot = self.sets.begun_by(self.swarm().slot());
+        first_slot.is_some_and(|slot| self.sets.sequence[&slot] == State::Disputed)
+    }
+
+    /// What to tell the operator, if anything is wrong with the sets.
+    pub fn fault_of_sets(&self) -> Option<String> {
+        // A start that guesses its slot may be far behind, until the chain speaks.
+        let is_guess = !self.is_slot_told && self.timetable.is_none();
+        self.sets.fault(&self.addresses, self.swarm().slot(), is_guess)
+    }
+
+    /// The sets that should be read before `slot` begins. Those that the disk has refused are not waited for.
+    pub fn sets_to_read_for(&self, slot: Slot) -> Vec<Slot> {
+        let mut wanted = self.sets.wanted(&self.addresses, slot, 1);
+        wanted.retain(|first_slot| self.sets.sequence[first_slot] == State::Sound);
+        wanted
+    }
+
+    pub fn on_sets_read(&mut self, found: Vec<(Slot, Found)>) {
+        for (slot, found) in found {
+            let is_used = self.addresses.set(slot).is_some();
+            if let Some(set) = self.sets.on_read(slot, found, is_used).filter(|_| !is_used) {
+                tracing::info!(slot, "using a validator set from the data directory");
+                let epoch = self.addresses.insert(Arc::new(set));
+                self.use_epoch(epoch);
+            }
+        }
+    }
+
+    fn use_epoch(&mut self, epoch: Arc<Epoch>) {
+        self.addresses.brief(&mut self.transport);
+        self.handle(Input::Epoch(epoch));
+    }
+
+    /// Whether a set that is given for this slot must first be compared with the disk's.
+    pub fn has_only_file_of_set(&self, first_slot: Slot) -> bool {
+        self.sets.sequence.contains_key(&first_slot) && self.addresses.set(first_slot).is_none()
+    }
+
+    /// Takes a set into use, unless it is known. The disk has `found` in its place, if that was read.
+    pub fn set_validators(
+        &mut self,
+        set: ValidatorSet,
+        source: Source,
+        found: Option<Found>,
+    ) -> Result<Save, Error> {
+        self.sets.terms.check(&set)?;
+        self.sets.check_listed()?;
+        let (set, now) = (Arc::new(set), self.swarm().slot());
+        let (slot, used) = (set.first_slot, self.addresses.set(set.first_slot).cloned());
+        let unsaved = self.sets.unsaved.get(&slot).cloned().flatten();
+        let kept = match found {
+            Some(Kept::Intact(kept)) => Some(Arc::new(kept)),
+            _ => None,
+        };
+        match used.clone().or(unsaved).or(kept) {
+            Some(known) if !known.matches(&set) => return Err(Error::EpochOrder(slot)),
+            Some(_) => {}
+            // It fills a gap.
+            None if self.sets.sequence.contains_key(&slot) => self.addresses.check_keys(&set)?,
+            None => {
+                self.sets.check_order(slot, source, now)?;
+                self.addresses.check_room(now, &set)?;
+            }
+        }
+        let is_new = !self.sets.sequence.contains_key(&slot);
+        self.sets.on_given(set.clone());
+        self.sets.filed.extend((source == Source::Roster).then_some(slot));
+        // A chain may give its whole history again, and that is of no use in memory.
+        if used.is_none() && (is_new || self.sets.near(now, AHEAD).contains(&slot)) {
+            let epoch = self.addresses.give(set);
+            self.use_epoch(epoch);
+        }
+        self.save_of_sets()
+    }
+
+    fn save_of_sets(&self) -> Result<Save, Error> {
+        self.sets.save(self.addresses.unexpired(), self.addresses.epochs()[0].first_slot())
+    }
+
+    /// Has the disk read the sets that are wanted, and write those that it lacks or has lost.
+    pub(in crate::driver) fn tend_sets(&mut self) {
+        let sets = &self.sets;
+        let listing = sets.unlisted.as_ref().map(|_| (sets.built.clone(), sets.unmarked));
+        let mut wanted = sets.wanted(&self.addresses, self.swarm().slot(), AHEAD);
+        wanted.extend(sets.unchecked());
+        let save = self.save_of_sets().ok();
+        let is_urgent = !self.sets_to_read_for(self.swarm().slot()).is_empty();
+        self.workers.tend_sets(is_urgent, move |store, mailer| {
+            let listing = listing.map(|(built, unmarked)| Listing::read(store, &built, unmarked));
+            let found =
+                Vec::from_iter(wanted.into_iter().map(|slot| (slot, read(store.epochs(), slot))));
+            if listing.is_some() || !found.is_empty() {
+                mailer.send_blocking(|driver| {
+                    listing.into_iter().for_each(|listing| driver.sets.on_listed(listing));
+                    driver.on_sets_read(found);
+                });
+            }
+            if let Some(save) = save {
+                let outcome = save.write(store);
+                mailer.send_blocking(move |driver| driver.sets.on_saved(&save, &outcome));
+            }
+        });
+    }
+}

@@ -1,0 +1,83 @@
+//! The sequence's work on the disk. None of it is done on the network thread.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use swell_protocol::Slot;
+use swell_store::{Epochs, Kept, Store};
+
+use crate::{EpochFile, ValidatorSet};
+
+/// Stands on the disk for a set that cannot be written, so that a start knows of the gap.
+const COMPUTED: &[u8] = b"computed";
+
+/// What the disk has of one set. A file that only stands for one counts as damaged.
+pub type Found = Kept<ValidatorSet>;
+
+pub fn read(epochs: &Epochs, first_slot: Slot) -> Found {
+    let parse = |json: &[u8]| serde_json::from_slice::<EpochFile>(json).ok()?.try_into().ok();
+    match epochs.get(first_slot) {
+        Kept::Intact(json) => parse(&json).map_or(Kept::Damaged, Kept::Intact),
+        Kept::Damaged => Kept::Damaged,
+        Kept::Unread(cause) => Kept::Unread(cause),
+    }
+}
+
+/// Where the disk's sets begin, and where those began that it has deleted.
+#[derive(Default)]
+pub struct Listing {
+    pub first_slots: Vec<Slot>,
+    pub deleted: Vec<[Slot; 2]>,
+    /// Why that may not be all.
+    pub trouble: Option<String>,
+}
+
+impl Listing {
+    /// The builder's sets begin at `built`. `unmarked` is what is on record for [`Store::unmarked`].
+    pub fn read(store: &Store, built: &[Slot], unmarked: Option<Slot>) -> Self {
+        let mut listing = Self::default();
+        listing.trouble = listing.fill(store, built, unmarked).err().map(|error| error.to_string());
+        listing
+    }
+
+    fn fill(&mut self, store: &Store, built: &[Slot], unmarked: Option<Slot>) -> io::Result<()> {
+        self.first_slots = store.epochs().first_slots()?.into_iter().collect();
+        self.deleted.extend(store.epochs().deleted()?);
+        // A directory that has the builder's first set has lost none that follows it without a mark.
+        let first = self.first_slots.first().filter(|&&first| first > built[0]);
+        let unmarked = unmarked.or_else(|| first.map_or(Some(0), |&first| store.unmarked(first)));
+        let unmarked = unmarked.ok_or_else(|| io::Error::other("the guard is unread"))?;
+        let before = built.iter().rfind(|&&slot| slot <= unmarked);
+        let between = before.filter(|&&slot| unmarked - slot > 1).map(|it| [it + 1, unmarked - 1]);
+        self.deleted.extend(between);
+        Ok(())
+    }
+}
+
+/// What the disk should have.
+pub struct Save {
+    /// One that is absent is written as a gap.
+    pub sets: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
+    /// Those of them whose files are looked at even if this process has written them before.
+    pub unsaved: Vec<Slot>,
+    pub deleted: Option<[Slot; 2]>,
+    /// The sets that begin before this slot may go.
+    pub first_kept: Slot,
+}
+
+impl Save {
+    /// Goes oldest first and stops at an error, so that no set is on the disk without those before it.
+    pub fn write(&self, store: &Store) -> io::Result<()> {
+        let epochs = store.epochs();
+        self.deleted.map_or(Ok(()), |slots| epochs.mark(slots))?;
+        let lacking = epochs.lacking(self.sets.keys().copied())?;
+        let is_due = |slot| lacking.contains(slot) || self.unsaved.contains(slot);
+        for (&slot, set) in self.sets.iter().filter(|(slot, _)| is_due(slot)) {
+            let written = set.as_ref().and_then(|set| set.written());
+            let json = written.map(|written| serde_json::to_vec(&written)).transpose()?;
+            epochs.keep(slot, json.as_deref().unwrap_or(COMPUTED), self.first_kept)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Validator sets from the builder, the chain and the disk make one sequence.
+
+use swell_node::{Builder, Error, Node, Slot, ValidatorSet};
+
+use crate::common::{Cluster, advance, assert_everywhere, block, eventually, key, ready};
+
+async fn known(node: &Node) -> Vec<Slot> {
+    node.status().await.unwrap().roster.epochs.iter().map(|epoch| epoch.first_slot).collect()
+}
+
+/// Node 0 has every turn of a set that it is in, and the first set has only it.
+fn start(cluster: &Cluster, later: &[&ValidatorSet]) -> Node {
+    let builder = cluster.builder_for(0, &cluster.validators[..1]);
+    later.iter().map(|&set| set.clone()).fold(builder, Builder::then).start().unwrap()
+}
+
+#[tokio::test]
+async fn a_confirmed_set_outlasts_a_later_one_of_the_builder() {
+    let cluster = Cluster::new(2);
+    let node = start(&cluster, &[]);
+    node.set_validators(Cluster::set(11, &cluster.validators[1..])).await.unwrap();
+    node.shutdown().await;
+    let node = start(&cluster, &[&Cluster::set(5000, &cluster.validators[..1])]);
+    assert_eq!(known(&node).await, [0, 11, 5000]);
+    node.advance_slot(16).await.unwrap();
+    assert!(node.publish(16, block(1, 1000)).await.is_err(), "one that was removed publishes");
+}
+
+#[tokio::test]
+async fn a_set_that_a_start_has_taken_is_not_withdrawn_by_the_next() {
+    let cluster = Cluster::new(2);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators[1..]);
+    start(&cluster, &[&set(5)]).shutdown().await;
+    cluster.builder_in(0, set(9)).start().unwrap().shutdown().await;
+    let node = start(&cluster, &[]);
+    assert_eq!(known(&node).await, [0, 5, 9]);
+    node.advance_slot(7).await.unwrap();
+    assert!(node.publish(7, block(1, 1000)).await.is_err(), "one that was removed publishes");
+}
+
+#[tokio::test]
+async fn of_two_sets_for_one_slot_the_first_stays_and_the_node_signs_by_neither() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    start(&cluster, &[&set(10), &set(20)]).shutdown().await;
+    let node = start(&cluster, &[&ValidatorSet { seed: [9; 32], ..set(10) }]);
+    node.publish(0, block(1, 1000)).await.unwrap();
+    node.advance_slot(19).await.unwrap();
+    let status = node.status().await.unwrap();
+    assert!(status.store.fault.is_some_and(|fault| fault.contains("conflict at slot 10")));
+    assert!(!status.swarm.ready && node.publish(19, block(1, 1000)).await.is_err());
+    node.set_validators(set(30)).await.unwrap();
+    node.advance_slot(20).await.unwrap();
+    node.publish(20, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+
+    let node = start(&cluster, &[]);
+    node.set_validators(set(10)).await.unwrap();
+    assert_eq!(node.status().await.unwrap().store.fault, None);
+}
+
+#[tokio::test]
+async fn an_address_may_be_put_right_and_so_may_the_set_of_slot_0() {
+    let cluster = Cluster::new(2);
+    let mut moved = cluster.validators[..1].to_vec();
+    moved[0].address = Some("127.0.0.1:1".into());
+    cluster.builder(0).then(Cluster::set(10, &moved)).start().unwrap().shutdown().await;
+    let set = Cluster::set(10, &cluster.validators[..1]);
+    for later in [&[&set][..], &[]] {
+        let node = start(&cluster, later);
+        node.set_validators(set.clone()).await.unwrap();
+        assert_eq!(node.status().await.unwrap().store.fault, None);
+        node.shutdown().await;
+    }
+}
+
+#[tokio::test]
+async fn a_set_that_fills_a_gap_brings_its_validators() {
+    let cluster = Cluster::new(4);
+    let set = |first_slot, members: &[usize]| {
+        Cluster::set(
+            first_slot,
+            &Vec::from_iter(members.iter().map(|&it| cluster.validators[it].clone())),
+        )
+    };
+    let (gap, last) = (set(10, &[2, 0, 1]), set(12, &[3, 0, 1]));
+    let builder = |index| cluster.builder_in(index, set(0, &[0, 1]));
+    let whole = |index| builder(index).then(gap.clone()).then(last.clone()).start().unwrap();
+    whole(0).shutdown().await;
+    std::fs::write(cluster.data_dir(0).join("10.epoch"), "").unwrap();
+    let nodes = [builder(0).start().unwrap(), whole(1), whole(2), whole(3)];
+    assert_eq!(known(&nodes[0]).await, [0, 12]);
+    nodes[0].set_validators(gap.clone()).await.unwrap();
+    for (slot, proposer) in [(10, 0), (11, 1), (12, 3)] {
+        advance(&nodes, slot).await;
+        ready(&nodes[proposer..=proposer]).await;
+        let bytes = block(slot as u8, 100_000);
+        let publication = nodes[proposer].publish(slot, bytes.clone()).await.unwrap();
+        let root = publication.root();
+        publication.dispersed(crate::common::PATIENCE).await.unwrap();
+        assert_everywhere(&nodes[..2], root, &bytes).await;
+    }
+}
+
+#[tokio::test]
+async fn the_disk_has_the_last_4096_sets_and_a_start_reads_few_of_them() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    write_sets(&cluster, 1..=4200);
+    let node = cluster.builder(0).retained_slots(100).start().unwrap();
+    assert!(known(&node).await.len() < 300);
+    for slot in [3000, 4200] {
+        node.advance_slot(slot).await.unwrap();
+        assert_eq!(node.status().await.unwrap().swarm.epoch, slot);
+    }
+    node.set_validators(set(1500)).await.unwrap();
+    let other = ValidatorSet { seed: [9; 32], ..set(1500) };
+    assert!(matches!(node.set_validators(other).await, Err(Error::EpochOrder(1500))));
+    assert!(!known(&node).await.contains(&1500));
+
+    eventually(async || known(&node).await[0] > 0).await;
+    node.set_validators(set(4201)).await.unwrap();
+    node.shutdown().await;
+    let has = |slot: &u64| cluster.data_dir(0).join(format!("{slot}.epoch")).exists();
+    assert!((0..=4201).filter(has).eq(106..=4201));
+    for (slot, signs) in [(105, false), (106, true)] {
+        let node = cluster.builder(0).retained_slots(100).slot(slot).start().unwrap();
+        assert_eq!(node.publish(slot, block(1, 1000)).await.is_ok(), signs, "in {slot}");
+        node.shutdown().await;
+    }
+}
+
+/// Gives node 0's directory these sets, without a sync for each.
+fn write_sets(cluster: &Cluster, first_slots: std::ops::RangeInclusive<Slot>) {
+    use swell_store::{Directory, Disk, File, Lock, Store};
+
+    #[derive(Debug)]
+    struct Unsynced<T>(T);
+
+    impl Disk for Unsynced<Directory> {
+        fn lock(&self) -> std::io::Result<Lock> {
+            self.0.lock()
+        }
+        fn list(&self) -> std::io::Result<Vec<String>> {
+            Ok(Vec::new())
+        }
+        fn open(&self, name: &str) -> std::io::Result<Box<dyn File>> {
+            self.0.open(name)
+        }
+        fn create(&self, name: &str) -> std::io::Result<Box<dyn File>> {
+            Ok(Box::new(Unsynced(self.0.create(name)?)))
+        }
+        fn remove(&self, name: &str) -> std::io::Result<()> {
+            self.0.remove(name)
+        }
+        fn sync_names(&self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    impl File for Unsynced<Box<dyn File>> {
+        fn bytes(&self) -> std::io::Result<u64> {
+            self.0.bytes()
+        }
+        fn read_at(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+            self.0.read_at(offset, buffer)
+        }
+        fn write_at(&self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+            self.0.write_at(offset, bytes)
+        }
+        fn truncate(&self, bytes: u64) -> std::io::Result<()> {
+            self.0.truncate(bytes)
+        }
+        fn sync(&self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let disk = std::sync::Arc::new(Unsynced(Directory::new(cluster.data_dir(0)).unwrap()));
+    let chain = swell_protocol::ChainId::named("test");
+    let store = Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+    for first_slot in first_slots {
+        let (schedule, validators) = (Some(vec![0]), cluster.validators.clone());
+        let file = swell_node::EpochFile {
+            first_slot,
+            seed: [1; 32],
+            schedule,
+            told_proposers: false,
+            validators,
+        };
+        store.epochs().keep(first_slot, &serde_json::to_vec(&file).unwrap(), 0).unwrap();
+    }
+}
