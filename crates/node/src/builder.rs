@@ -410,6 +410,7 @@ impl Builder {
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
         config.remembered = store.remembered();
         config.set_aside = store.aside();
+        config.traces = store.traces();
         let has_run = store.was_used();
         config.has_run = has_run;
         config.is_key_new = self.unused_mark.is_some_and(|it| crate::files::remove(&it).is_ok());

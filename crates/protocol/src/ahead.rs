@@ -72,6 +72,8 @@ pub(crate) struct Ahead {
     gap: Duration,
     /// One for each of this node's live slots at most.
     slots: BTreeMap<Slot, Items>,
+    /// The length of the items that wait until such a slot may be signed.
+    held: BTreeMap<Slot, u64>,
     /// One for each blob of the catalog at most.
     unconfirmed: BTreeMap<BlockId, Unconfirmed>,
 }
@@ -79,11 +81,33 @@ pub(crate) struct Ahead {
 impl Ahead {
     pub fn new(slot_duration: Duration) -> Self {
         let gap = slot_duration * (AHEAD_SLOTS as u32 + 1) / MAX_ITEM_BLOBS as u32;
-        Self { gap: gap.max(MIN_GAP), slots: BTreeMap::new(), unconfirmed: BTreeMap::new() }
+        Self {
+            gap: gap.max(MIN_GAP),
+            slots: BTreeMap::new(),
+            held: BTreeMap::new(),
+            unconfirmed: BTreeMap::new(),
+        }
     }
 
     pub fn taken_bytes(&self, slot: Slot) -> u64 {
         self.slots.get(&slot).map_or(0, |items| items.taken_bytes)
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.slots.keys().copied()
+    }
+
+    pub fn hold(&mut self, slot: Slot, item_bytes: u64) {
+        *self.held.entry(slot).or_default() += item_bytes;
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = Slot> {
+        self.held.keys().copied()
+    }
+
+    /// Gives the length of the items that were held.
+    pub fn release(&mut self, slot: Slot) -> u64 {
+        self.held.remove(&slot).unwrap_or(0)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -206,6 +230,7 @@ impl Ahead {
 
     /// Forgets all but the `live` slots.
     pub fn prune(&mut self, live: RangeInclusive<Slot>) {
+        self.held.retain(|slot, _| live.contains(slot));
         self.slots.retain(|slot, _| live.contains(slot));
         self.unconfirmed.retain(|id, _| live.contains(&id.slot));
     }

@@ -48,6 +48,8 @@ pub struct Config {
     pub last_signed: Option<Slot>,
     /// The last [`Output::SetAside`](crate::Output::SetAside) of an earlier process, if the disk has it.
     pub set_aside: Option<crate::Aside>,
+    /// All that the disk has of [`Output::Traces`](crate::Output::Traces).
+    pub traces: Vec<crate::Span>,
     /// If the first slot is a guess, the earliest that the chain may tell instead. Until it has told one,
     /// nothing is deleted that this one retains.
     pub earliest_slot: Option<Slot>,
@@ -81,6 +83,7 @@ impl Config {
             remembered: None,
             last_signed: None,
             set_aside: None,
+            traces: Vec::new(),
             earliest_slot: None,
             has_run: false,
             is_key_new: false,

@@ -287,6 +287,9 @@ pub enum Output {
     /// Keep these headers on disk, for the next [`Config::set_aside`](crate::Config::set_aside), and sync
     /// them before any later save. With `None`, or if that fails, the earlier ones must not come back.
     SetAside(Option<crate::Aside>),
+    /// Keep these on disk, for the next [`Config::traces`](crate::Config::traces). They cover all that
+    /// came before. It comes once a second at most.
+    Traces(Vec<crate::Span>),
     /// The verdict on a root, for whichever clients are waiting. It also comes unasked.
     Answer(Root, Answer),
     /// Something to tell the chain.
@@ -422,6 +425,9 @@ pub enum AheadError {
         /// The node's current slot.
         current: Slot,
     },
+    /// The slot's turn may be another's.
+    #[error("this node lacks the validator set of slot {0}; give it that set")]
+    LacksSet(Slot),
     /// They could not be in the block.
     #[error("slot {0} already has its block; send these items ahead for a later slot")]
     Published(Slot),

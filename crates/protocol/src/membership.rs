@@ -347,6 +347,11 @@ impl Membership {
         Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())
     }
 
+    /// Whether a key is in an epoch that has not expired.
+    pub fn is_validator(&self, key: &PublicKey) -> bool {
+        self.epochs().iter().any(|epoch| epoch.find(key).is_some())
+    }
+
     /// How many keys are validators of an epoch that is held.
     pub fn key_count(&self) -> usize {
         let mut peers = IndexSet::EMPTY;

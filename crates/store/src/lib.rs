@@ -31,6 +31,7 @@ mod identity;
 mod index;
 mod opening;
 mod rates;
+mod traces;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -239,6 +240,7 @@ pub struct Store {
     ages: Mutex<Ages>,
     aside: aside::AsideFile,
     course: CourseFile,
+    traces: traces::TraceFiles,
     seal: Seal,
     health: Mutex<Health>,
     disk: Arc<Gate>,
@@ -284,6 +286,7 @@ impl Store {
             ages: Mutex::default(),
             aside: Default::default(),
             course: CourseFile::default(),
+            traces: Default::default(),
             seal,
             health: Mutex::default(),
             disk,
@@ -684,6 +687,25 @@ impl Store {
     /// An [`Input::Aside`], once such a retry has succeeded. It does not touch the disk.
     pub fn take_aside(&self) -> Option<Input> {
         self.aside.take().map(Input::Aside)
+    }
+
+    /// All that the disk has of [`Output::Traces`](swell_protocol::Output::Traces). None are written before this.
+    pub fn traces(&self) -> Vec<swell_protocol::Span> {
+        self.traces.read(&*self.disk, &self.seal)
+    }
+
+    /// Takes later ones. It never waits: they are written by [`write_traces`](Self::write_traces).
+    pub fn set_traces(&self, spans: Vec<swell_protocol::Span>) {
+        self.traces.set(spans);
+    }
+
+    /// Writes and syncs them, unless that has been done. After a failure, the next make up for them.
+    pub fn write_traces(&self) {
+        if locked(&self.lock).is_some()
+            && let Err(error) = self.traces.flush(&*self.disk, &self.seal)
+        {
+            tracing::debug!(%error, "the validators' traces were not kept");
+        }
     }
 
     /// What was last [noted](Self::note_course), or something earlier. There is none if it is lost or unread.

@@ -142,6 +142,19 @@ impl Disk {
         real.store().aside()
     }
 
+    /// Nor any of these.
+    pub fn keep_traces(&mut self, spans: Vec<swell_protocol::Span>) {
+        if let Self::Real(real) = self {
+            real.store().set_traces(spans);
+            real.store().write_traces();
+        }
+    }
+
+    pub fn traces(&self) -> Vec<swell_protocol::Span> {
+        let Self::Real(real) = self else { return Vec::new() };
+        real.store().traces()
+    }
+
     pub fn was_used(&self) -> bool {
         matches!(self, Self::Real(real) if real.store().was_used())
     }

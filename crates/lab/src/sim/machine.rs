@@ -138,6 +138,7 @@ impl Machine {
         let restored = self.disk.boot(disk, loses_power, &config, &mut self.rng);
         config.remembered = self.disk.remembered();
         config.set_aside = self.disk.aside();
+        config.traces = self.disk.traces();
         config.has_run = self.disk.was_used();
         config.last_signed = self.disk.last_signed();
         // A node whose chain drives the slots starts from its disk's last, until it is told better.

@@ -178,6 +178,7 @@ impl Process {
             Output::Discard(blocks) => parts.disk.discard(blocks),
             Output::Age(more) => parts.disk.grow_older(more),
             Output::SetAside(headers) => parts.disk.set_aside(headers),
+            Output::Traces(spans) => parts.disk.keep_traces(spans),
             Output::Remember(rates) => parts.disk.remember(rates),
             Output::Answer(root, answer) => self.answer(now, root, answer, parts),
             Output::Event(event) => self.note(now, event, parts),

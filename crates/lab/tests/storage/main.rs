@@ -10,6 +10,7 @@ mod model;
 mod power;
 mod rates;
 mod reads;
+mod traces;
 
 use std::sync::Arc;
 

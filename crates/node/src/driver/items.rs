@@ -96,6 +96,9 @@ impl Driver {
     pub fn send_ahead(&mut self, slot: Slot, items: Vec<Batch>) -> Result<(), AheadError> {
         // A client that reads the same wall clock may be a moment ahead of our chores.
         self.chores();
+        if self.lacks_set(slot) {
+            return Err(AheadError::LacksSet(slot));
+        }
         self.items.planner.ahead(self.engine.swarm(), slot, items)?;
         self.start_work();
         Ok(())

@@ -321,6 +321,7 @@ impl Host for Driver {
             Output::Discard(blocks) => self.workers.discard(blocks),
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),
+            Output::Traces(spans) => self.workers.keep_traces(spans),
             Output::Remember(rates) => self.workers.remember(rates),
             Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
             Output::Event(Event::Banned(peer, offence)) => {

@@ -305,6 +305,13 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.sync_aside()));
     }
 
+    /// If the queue is full, the next traces make up for these.
+    pub fn keep_traces(&mut self, spans: Vec<swell_protocol::Span>) {
+        self.store.set_traces(spans);
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.write_traces()));
+    }
+
     /// It takes one place in the queue at most. If there is none, the next call makes up for this one.
     pub fn note_course(&mut self, course: Course) {
         self.store.note_course(course);

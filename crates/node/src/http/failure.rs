@@ -59,7 +59,9 @@ impl From<Error> for Failure {
             Error::Refused(OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
             Error::Refused(WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
             Error::Refused(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-            Error::Refused(CatchingUp) | Error::CatchingUp => {
+            Error::Refused(CatchingUp)
+            | Error::CatchingUp
+            | Error::NotAhead(AheadError::LacksSet(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "catching_up")
             }
             Error::NotAhead(AheadError::OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),

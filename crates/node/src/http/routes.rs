@@ -169,6 +169,7 @@ pub async fn known(
         (status = 403, body = Problem, description = "The slot is another validator's"),
         (status = 409, body = Problem, description = "The slot has its block, or is not near"),
         (status = 413, body = Problem, description = "An item is too large, or the slot has had too much"),
+        (status = 503, body = Problem, description = "The node lacks the slot's validator set"),
     )
 )]
 pub async fn ahead(

@@ -134,6 +134,11 @@ impl Checks {
         is_signed
     }
 
+    /// The peer whose header is being judged.
+    pub fn sender(&self) -> Option<PeerId> {
+        self.case.as_ref().map(|case| case.peer)
+    }
+
     /// Whether a check would be put off, so that other work on this header is in vain.
     pub(super) fn is_spent(&self) -> bool {
         self.case.as_ref().is_some_and(|case| !case.may_check)

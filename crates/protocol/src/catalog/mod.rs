@@ -13,8 +13,10 @@ mod blobs;
 mod checked;
 mod checks;
 mod evidence;
+mod glances;
 mod heights;
 mod retention;
+mod rivals;
 mod room;
 mod roots;
 mod stand_ins;
@@ -34,10 +36,10 @@ pub(crate) use self::checked::Checked;
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::heights::Footing;
 pub(crate) use self::retention::{Deletion, Lease, Retention};
+pub(crate) use self::rivals::RIVALS;
 pub(crate) use self::room::NO_ALIAS;
-pub use self::sync::Aside;
-pub(crate) use self::sync::Survey;
-pub(crate) use self::sync::{Answers, Sync, UNSURE};
+pub(crate) use self::sync::{Answers, MAX_SPANS, SPANS, Survey, Sync, UNSURE};
+pub use self::sync::{Aside, Span, spans_from_bytes, spans_to_bytes};
 use crate::blob::Label;
 use crate::cx::Cx;
 use crate::explain::{self, Origin, Step};
@@ -164,7 +166,10 @@ pub(crate) struct Catalog {
     own: BTreeMap<Slot, Root>,
     last_alias: Alias,
     room: room::Room,
+    rivals: rivals::Rivals,
     pub checks: checks::Checks,
+    pub glances: glances::Glances,
+    pub traces: sync::Traces,
     /// Earlier slots have expired.
     oldest: Slot,
 }
@@ -276,7 +281,10 @@ impl Catalog {
             own: BTreeMap::new(),
             last_alias: 0,
             room: room::Room::new(config.max_memory_bytes),
+            rivals: Default::default(),
             checks: checks::Checks::new(),
+            glances: glances::Glances::new(),
+            traces: sync::Traces::new(&config.traces),
             oldest: 0,
         }
     }
@@ -399,7 +407,7 @@ impl Catalog {
     /// Adds a header from the disk, unless its signature fails: peers would ban us for passing it on.
     pub fn restore(&mut self, now: Time, header: Header, members: &Membership) -> Option<&Record> {
         match self.verify(&header) {
-            Ok(_) => {}
+            Ok(checked) => self.traces.add(checked),
             Err(Refusal::Forged) => return None,
             Err(_) => return Some(self.add_stand_in(now, header)),
         }
@@ -468,6 +476,7 @@ impl Catalog {
         peers: &Peers,
     ) -> Alias {
         let header = *checked;
+        self.traces.add(checked);
         let rivals: Vec<_> = self.blocks_of(header.slot).map(|record| record.header).collect();
         let is_one_too_many = !self.room.lets_flow(cx, header.slot, &peers.members);
         let record = self.record(cx.now, header, is_scheduled);

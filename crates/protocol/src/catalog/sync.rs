@@ -5,12 +5,15 @@
 //! whether its slot is far behind its peers'. [`witnesses`] says whose word is enough for either.
 //!
 //! If too few answer, the node begins all the same, and withholds only the slots that it could have
-//! signed before it started. If nothing shows which those are, it withholds all.
+//! signed before it started. If nothing shows which those are, it withholds all. However many answer,
+//! it withholds those that any has [warned](warnings) it of.
 
 mod answers;
 mod footing;
 mod jury;
 mod survey;
+mod traces;
+mod warnings;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +26,9 @@ pub use self::answers::Aside;
 pub(crate) use self::answers::{Answers, UNSURE};
 use self::jury::Jury;
 pub(crate) use self::survey::Survey;
+pub(crate) use self::traces::{MAX_SPANS, SPANS, Traces};
+pub use self::traces::{Span, spans_from_bytes, spans_to_bytes};
+use self::warnings::Warnings;
 use self::witnesses::{Telling, Witnesses, Word, count_others};
 use super::Catalog;
 use crate::cx::Cx;
@@ -38,7 +44,7 @@ const SYNC_GAP: Duration = Duration::from_millis(1500);
 const ASK_BACK_GAP: Duration = Duration::from_secs(60);
 /// One question covers this many heights. Where more are retained, every second question is for the
 /// newest, and the others go through the rest.
-const SPAN: u64 = 256;
+pub(super) const SPAN: u64 = 256;
 /// A starting node is sent this many of its own headers, the newest. It can sign for no older slot.
 const MAX_OWN: usize = 256;
 /// A starting node waits at least until this many peers that know of blocks have answered, since one may lie.
@@ -96,8 +102,9 @@ pub(crate) struct Sync {
     started_at: Time,
     slots_follow_clock: bool,
     is_key_new: bool,
-    /// The first slot that it saw, and whether another has begun since.
+    /// The first slot that it saw, the last, and whether another has begun since the first.
     first_slot: Slot,
+    slot: Slot,
     has_slot_begun: bool,
     /// The peers whose answer is awaited, and whether each was asked for this node's own headers.
     /// There is one for each link at most.
@@ -120,6 +127,7 @@ pub(crate) struct Sync {
     /// How many questions there have been since it was synced.
     questions: u64,
     witnesses: Witnesses,
+    warnings: Warnings,
     /// When it stops waiting for more answers, and then what it withholds where too few came.
     settles_at: Time,
     doubt: Option<Doubt>,
@@ -132,11 +140,12 @@ pub(crate) struct Sync {
     unanswered: IndexSet,
     /// Whether its disk or a peer has shown that the chain has had a block.
     has_chain_begun: bool,
-    /// A slot that an honest peer has reached.
+    /// A slot that an honest peer has said it has reached, and one that it has reached by now.
     proven_slot: Option<Slot>,
+    reached_slot: Option<Slot>,
     /// How many of the peers that are not ahead, and of those that are, are to be asked again.
     follow_ups: [usize; 2],
-    /// The peers that are asked once more, since their word may be [`LATE`].
+    /// The peers that are asked once more, since their word may be [`LATE`] or out of date.
     late: IndexSet,
 }
 
@@ -147,6 +156,7 @@ impl Sync {
             slots_follow_clock: config.slots_follow_clock,
             is_key_new: config.is_key_new && !config.has_run,
             first_slot: slot,
+            slot,
             has_slot_begun: false,
             asked: BTreeMap::new(),
             unsure: BTreeSet::new(),
@@ -161,6 +171,7 @@ impl Sync {
             ask_back_at: now,
             questions: 0,
             witnesses: Witnesses::new(config.tuning.overlay.entries as usize),
+            warnings: Warnings::default(),
             settles_at: Time::NEVER,
             doubt: None,
             vouched: BTreeMap::new(),
@@ -169,21 +180,26 @@ impl Sync {
             unanswered: IndexSet::EMPTY,
             has_chain_begun: config.last_signed.is_some(),
             proven_slot: None,
+            reached_slot: None,
             follow_ups: [0; 2],
             late: IndexSet::EMPTY,
         }
     }
 
     /// Whether it has heard enough since it started to speak of blocks that it lacks. A clock is a
-    /// second opinion on the slot, so with one even a peer that disagrees will do in the end.
+    /// second opinion on the slot, so with one even a peer that is ahead will do in the end. It is none on the set.
     pub fn has_heard_enough(&self, members: &Membership) -> bool {
         let epoch = members.current_epoch();
+        let words = || self.witnesses.words.values();
         let is_backed = || {
+            if self.slots_follow_clock && !words().any(|word| word.is_void) {
+                return words().any(|word| !word.differs)
+                    && !self.witnesses.contest_set(epoch, members);
+            }
             let is_known = |epoch: &Arc<Epoch>| self.witnesses.first_slot(epoch, members).is_some();
             members.epochs().iter().any(is_known) && !self.witnesses.contest(epoch, members)
         };
-        self.is_vouched_for(members)
-            || (self.doubt.is_some() && (self.slots_follow_clock || is_backed()))
+        self.is_vouched_for(members) || (self.doubt.is_some() && is_backed())
     }
 
     /// Whether it may sign any slot of the current epoch.
@@ -194,7 +210,12 @@ impl Sync {
     /// Whether it would know by now if it had signed `slot`. A slot that it `has_signed` is in no doubt.
     pub fn may_sign(&self, slot: Slot, has_signed: bool, members: &Membership) -> bool {
         let Some(epoch) = members.epoch_of(slot) else { return false };
-        if self.vouched.contains_key(&epoch.first_slot()) {
+        let is_vouched_for = self.vouched.contains_key(&epoch.first_slot());
+        if has_signed {
+            return is_vouched_for || self.has_heard_enough(members);
+        } else if self.warnings.forbid(slot, (epoch, is_vouched_for), &self.witnesses, members) {
+            return false;
+        } else if is_vouched_for {
             return true;
         }
         let heard = self.doubt.zip(self.witnesses.first_slot(epoch, members));
@@ -208,7 +229,7 @@ impl Sync {
             }
             doubt.slot = doubt.slot.max(theirs);
         }
-        (has_signed || !doubt.covers(slot, members)) && !self.witnesses.contest(epoch, members)
+        !doubt.covers(slot, members) && !self.witnesses.contest(epoch, members)
     }
 
     /// Whether so many of its live slots after this one are signed that peers may have left it out.
@@ -236,7 +257,7 @@ impl Sync {
 
     /// Whether an honest peer is in a slot whose blocks this node would not yet take.
     pub fn is_behind(&self, peers: &Peers) -> bool {
-        self.proven_slot.is_some_and(|slot| slot > *peers.members.live_slots().end())
+        self.reached_slot.is_some_and(|slot| slot > *peers.members.live_slots().end())
     }
 
     /// Asks as many peers as are due. `is_chosen` tells the contacts from those who have dialled in.
@@ -485,6 +506,8 @@ impl Sync {
         let word = Word {
             at: now,
             slot,
+            gained: 0,
+            is_void: false,
             first_slot: earlier.map_or(slot, |word| word.first_slot),
             own: if own { Some(telling) } else { earlier.and_then(|word| word.own) },
             is_chosen,
@@ -513,10 +536,20 @@ impl Sync {
         true
     }
 
+    /// Whether this peer has been asked for this node's own headers, and has yet to finish its answer.
+    pub fn awaits_own(&self, peer: PeerId) -> bool {
+        self.asked.get(&peer) == Some(&true)
+    }
+
     pub fn on_unsure(&mut self, peer: PeerId) {
-        if self.asked.get(&peer) == Some(&true) {
+        if self.awaits_own(peer) {
             self.unsure.insert(peer);
         }
+    }
+
+    /// Takes the first and last slots of the spans that a peer has shown. This node has signed those.
+    pub fn on_spans(&mut self, peer: PeerId, spans: Vec<[Slot; 2]>) {
+        self.warnings.0.insert(peer, spans);
     }
 
     /// Notes which peers go by another validator set, as far as that is known.
@@ -526,23 +559,29 @@ impl Sync {
         }
     }
 
-    /// A peer relays a block, so its own slot is within the leeway of that block's. If that is ahead of
-    /// ours, the next peer is asked sooner. Says whether that is news, which needs a review.
-    pub fn on_announce(&mut self, peer: PeerId, slot: Slot, peers: &Peers) -> bool {
-        let members = &peers.members;
+    /// A peer announces a block. One from beyond the live slots is no word on the peer's slot, since it
+    /// may be served by name. But the peer is asked for its word, and the next peer sooner.
+    pub fn on_announce(&mut self, now: Time, peer: PeerId, slot: Slot, members: &Membership) {
         if slot <= *members.live_slots().end() {
-            return false;
+            return;
         }
         self.ask_at = self.ask_at.min(self.asked_at + SYNC_GAP / 3);
-        let Some(word) = self.witnesses.words.get_mut(&peer) else { return false };
-        let was_ahead = word.is_ahead(members);
-        word.slot = word.slot.max(*members.calendar().live(slot).start());
-        !was_ahead && word.is_ahead(members)
+        let is_stale = |word: &Word| !word.is_ahead(members) && now - word.at >= SYNC_GAP;
+        if self.witnesses.words.get(&peer).is_some_and(is_stale) {
+            self.late.insert(peer.0);
+        }
     }
 
     /// A slot has begun. The first that a chain tells is the one in which this node really started,
     /// unless the chain is new and goes on from the slot that was guessed.
-    pub fn on_slot(&mut self, slot: Slot, members: &Membership) {
+    pub fn on_slot(&mut self, now: Time, members: &Membership) {
+        let (slot, last) = (members.slot(), std::mem::replace(&mut self.slot, members.slot()));
+        for (peer, word) in self.witnesses.words.iter_mut().filter(|_| self.slots_follow_clock) {
+            word.on_clock(now, slot.checked_sub(last), members);
+            if word.is_void {
+                self.late.insert(peer.0);
+            }
+        }
         self.has_slot_begun = true;
         if let Some(doubt) = &mut self.doubt {
             let goes_on = doubt.is_chain_new && slot <= *members.calendar().live(doubt.slot).end();
@@ -564,13 +603,17 @@ impl Sync {
         let most = members.epochs().iter().map(|epoch| count_others(epoch, members)).max();
         self.has_enough_answers |= (self.informed >= INFORMED_ANSWERS && !self.is_synced)
             || self.witnesses.words.len() >= most.unwrap_or(0).min(ANY_ANSWERS);
+        // One that is alone in its set hears those of later sets first, since its clock may be slow.
+        let most_needed = if others == 0 { most.unwrap_or(0) } else { others };
         self.is_synced |= self.has_enough_answers
-            || self.answered.len() >= others
-            || (now > until && !self.answered.is_empty());
+            || self.answered.len() >= most_needed
+            || (now > until && !self.answered.is_empty())
+            || (others == 0 && now > self.started_at + PATIENCE);
         if self.is_synced {
             self.answered.clear();
         }
-        self.proven_slot = self.witnesses.proven_slot(members);
+        self.proven_slot = self.witnesses.proven_slot(members, |word| word.slot);
+        self.reached_slot = self.witnesses.proven_slot(members, Word::reached);
         self.has_chain_begun |= self.informed > 0 || catalog.iter().next().is_some();
         if self.doubt.is_none() && now > self.settles_at {
             self.doubt = Some(self.doubt_now(members));

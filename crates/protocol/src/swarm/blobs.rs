@@ -27,6 +27,17 @@ pub(super) struct Hint {
 impl Swarm {
     pub(super) fn on_waiting(&mut self, slot: Slot, item_bytes: u64) {
         if self.may_send_ahead(slot, item_bytes).is_ok() {
+            self.ahead.hold(slot, item_bytes);
+            self.release_items();
+        }
+    }
+
+    /// Items begin their cap only once their slot may be signed, or it could keep the node from the
+    /// links that it needs for that.
+    pub(super) fn release_items(&mut self) {
+        let is_free = |&slot: &Slot| self.may_send_ahead(slot, 0).is_ok() && self.may_sign(slot);
+        for slot in Vec::from_iter(self.ahead.held().filter(is_free)) {
+            let item_bytes = self.ahead.release(slot);
             let members = &self.peers.members;
             let ends_at = members.end_of(slot);
             let begins_at = ends_at.before(members.slot_duration());
@@ -40,8 +51,10 @@ impl Swarm {
     /// A slot has room for the blob that it can afford, unless another slot's block would suffer.
     pub(super) fn ask_for_blobs(&mut self) {
         let now = self.cx.now;
+        let may_sign = Vec::from_iter(self.ahead.slots().filter(|&slot| self.may_sign(slot)));
         self.ahead.tick(&mut self.cx, |slot| {
             let may_go = self.peers.members.is_my_slot(slot)
+                && may_sign.contains(&slot)
                 && !self.transfers.is_other_block_arriving(now, slot);
             let room = self.egress.room_for_items(slot).min(self.catalog.room_for_items(slot));
             may_go.then_some(room)
@@ -51,6 +64,7 @@ impl Swarm {
     pub(super) fn on_ahead(&mut self, slot: Slot, blob: Arc<Encoded>, item_bytes: u64) {
         let (now, bytes) = (self.cx.now, blob.commitment().layout().block_bytes());
         if self.may_send_ahead(slot, 0).is_err()
+            || !self.may_sign(slot)
             || bytes >= self.catalog.room_for_items(slot)
             || !self.egress.begin_items(slot, bytes)
         {

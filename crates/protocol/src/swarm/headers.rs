@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Swarm;
 use crate::blob::Label;
-use crate::catalog::{Catalog, Meaning, Record, Refusal};
+use crate::catalog::{Catalog, Checked, MAX_SPANS, Meaning, Record, Refusal, spans_from_bytes};
 use crate::membership::NEAR_ROUNDS;
 use crate::signal::{Alias, Signal};
 use crate::transfers::Env;
@@ -23,12 +23,45 @@ impl Swarm {
         }
         if judged != Err(Refusal::Forged)
             && self.catalog.get(header.id()).is_none_or(|record| record.header != header)
-            && self.catalog.has_stand_in(header.id().root)
         {
-            let members = &self.peers.members;
-            self.answers.set_aside(self.cx.now, (header, false), &self.config.chain, members);
+            self.remember_refused(header, is_requested);
         }
         judged
+    }
+
+    /// A validator's header has not been taken. Its signer may lose its disk, and must then hear of it.
+    fn remember_refused(&mut self, header: Header, is_requested: bool) {
+        let (root, members, catalog) = (header.id().root, &self.peers.members, &mut self.catalog);
+        let is_hidden = catalog.has_stand_in(root) && !self.answers.has_aside(&header);
+        let is_news = header.proposer != members.key() && !catalog.traces.covers(&header);
+        if !(is_hidden || is_news) || !members.is_validator(&header.proposer) {
+            return;
+        }
+        let Some(peer) = catalog.checks.sender() else { return };
+        let shown = (header, is_requested || catalog.with_root(root).next().is_some());
+        if let Some(checked) = catalog.glances.check(self.cx.now, peer, shown, &self.config.chain) {
+            catalog.traces.add(checked);
+            if is_hidden {
+                self.answers.set_aside(checked);
+            }
+        }
+    }
+
+    /// A peer shows where this node has signed. Only spans count whose ends it has really signed.
+    pub(super) fn on_spans(&mut self, peer: PeerId, bytes: &[u8]) {
+        if !self.sync.awaits_own(peer) {
+            return;
+        }
+        let mut spans = Vec::from_iter(spans_from_bytes(bytes).take(MAX_SPANS));
+        spans.retain(|span| span.iter().all(|header| header.proposer == self.key()));
+        let is_signed = |swarm: &Self, it: &Header| swarm.catalog.signed_here(it.slot).is_some();
+        self.one_by_one(peer, spans.concat(), |swarm, header| {
+            if !is_signed(swarm, &header) {
+                swarm.on_header(peer, header);
+            }
+        });
+        spans.retain(|span| span.iter().all(|header| is_signed(self, header)));
+        self.sync.on_spans(peer, spans.iter().map(|span| span.map(|it| it.slot)).collect());
     }
 
     /// Judges a header of this block or blob at the cost of the peer that sent it.
@@ -75,7 +108,11 @@ impl Swarm {
         {
             return Err(refusal);
         }
-        self.answers.set_aside(self.cx.now, (header, true), &self.config.chain, members);
+        // This happens once for a root. Its signer may be of a set that this node has yet to be given.
+        if let Some(checked) = Checked::header(header, &self.config.chain) {
+            self.catalog.traces.add(checked);
+            self.answers.set_aside(checked);
+        }
         let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
         self.catalog.add_fetched(self.cx.now, own, members);
         self.answers.save(&mut self.cx, &self.catalog, members);
@@ -158,8 +195,8 @@ impl Swarm {
         let is_pending = own == Err(Refusal::Early) && id.slot >= self.peers.members.slot();
         let pending = (is_pending && judged.is_ok())
             .then(|| (label.clone(), self.announcements.held_since(peer, theirs, &label)));
-        if !label.is_items() && self.sync.on_announce(peer, id.slot, &self.peers) {
-            self.review_step();
+        if !label.is_items() {
+            self.sync.on_announce(self.cx.now, peer, id.slot, &self.peers.members);
         }
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);

@@ -312,7 +312,7 @@ impl Swarm {
         self.review_footing();
         self.delete_old();
         self.transfers.on_slot(now, env!(self));
-        self.sync.on_slot(slot, &self.peers.members);
+        self.sync.on_slot(now, &self.peers.members);
         self.review_step();
         self.on_schedule_changed();
     }
@@ -783,6 +783,8 @@ impl Swarm {
         let is_chosen = |peer| self.overlays.is_chosen(peer, self.peers.members.current_epoch());
         self.sync.tend(&mut self.cx, is_chosen, &self.catalog, &self.peers);
         self.answers.save(&mut self.cx, &self.catalog, &self.peers.members);
+        self.catalog.save_traces(&mut self.cx, &self.peers.members);
+        self.release_items();
         self.evidence.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
         self.watchers.tend(&mut self.cx, self.transfers.ids().map(|id| id.root), |root| {

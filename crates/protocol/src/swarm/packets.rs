@@ -7,7 +7,7 @@ use tracing::debug;
 use super::{Swarm, TICK};
 use crate::agreement::ROSTERS;
 use crate::blob::Label;
-use crate::catalog::{Meaning, UNSURE};
+use crate::catalog::{Meaning, RIVALS, SPANS, UNSURE};
 use crate::egress::{REACHED, Reach, WHOM, can_refer, can_serve};
 use crate::recovery::{Watchers, servable};
 use crate::signal::{Demand, Signal};
@@ -343,6 +343,8 @@ impl Swarm {
                 }
             }
             Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),
+            Message::Optional(SPANS, bytes) => self.on_spans(peer, &bytes),
+            Message::Optional(RIVALS, bytes) => self.catalog.on_rivals(cx, peer, &bytes),
             Message::Optional(WHOM, bytes) => self.on_whom(peer, &bytes),
             Message::Optional(REACHED, bytes) => {
                 if let Some((reach, _)) = Reach::read(&bytes, peers) {

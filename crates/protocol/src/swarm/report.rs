@@ -155,11 +155,17 @@ impl Swarm {
             || Sync::is_buried(slot, &self.catalog, members)
         {
             Err(PublishError::WrongTime { slot, current: self.slot() })
-        } else if members.is_out_of_step() || !self.sync.may_sign(slot, signed.is_some(), members) {
+        } else if !self.may_sign(slot) {
             Err(PublishError::CatchingUp)
         } else {
             Ok(())
         }
+    }
+
+    /// Whether it knows enough to sign for this slot. Headers and blobs alike wait for that.
+    pub(super) fn may_sign(&self, slot: Slot) -> bool {
+        let (members, has_signed) = (&self.peers.members, self.catalog.signed_here(slot).is_some());
+        !members.is_out_of_step() && self.sync.may_sign(slot, has_signed, members)
     }
 
     /// Whether `slot` has a block of this node's own, whose certificate can still be waited for.
@@ -179,7 +185,7 @@ impl Swarm {
         self.catalog.recipe_of(slot).map(|header| header.commitment().layout())
     }
 
-    /// Whether this node would send items of this length ahead.
+    /// Whether this node would take items of this length to send ahead. They wait until it may sign.
     pub fn may_send_ahead(&self, slot: Slot, item_bytes: u64) -> Result<(), AheadError> {
         let (current, max) = (self.slot(), self.config.max_block_bytes);
         if !self.is_proposer(slot) {

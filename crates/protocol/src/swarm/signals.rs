@@ -59,7 +59,7 @@ impl Swarm {
                 {
                     self.watchers.remember(cx, peer, id.root, chunks.len());
                 }
-                if let Message::Sync { first, known, .. } = &message {
+                if let Message::Sync { first, known, own } = &message {
                     if let Some(survey) = self.refill.survey() {
                         survey.on_question(
                             now,
@@ -70,7 +70,16 @@ impl Swarm {
                         );
                     }
                     self.catalog.checks.on_sync(peer, known);
+                    // It goes first, so that its answer has come when the Sync's is complete.
+                    // A Sync from the current slot on asks only for the peer's word.
+                    if !own
+                        && *first != self.peers.members.slot()
+                        && let Some(list) = self.catalog.ask_for_rivals(*first, &self.peers.members)
+                    {
+                        self.peers.links.send(cx, peer, list);
+                    }
                 }
+                self.catalog.glances.on_sent(peer, &message);
                 self.peers.links.send(cx, peer, message);
             }
             Signal::Report(peer, block, chunks) => {

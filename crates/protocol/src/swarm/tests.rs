@@ -27,6 +27,7 @@ mod roots;
 mod rosters;
 mod scripted;
 mod seeking;
+mod signing;
 mod stand_ins;
 mod verdicts;
 

@@ -217,7 +217,8 @@ pub enum Message {
     /// A message that may be ignored: its tag, from 128 on, and its bytes. Tag 128 has the
     /// fingerprints of the sender's epochs. Tag 129 says that an answer to `Sync` may lack one of the
     /// asker's own headers. With 134 a proposer asks whom the holders of its block reach, and 135
-    /// answers. The others are for later releases.
+    /// answers. Tag 140 shows the asker where it has signed, and 141 asks for slots' second
+    /// headers. The others are for later releases.
     Optional(u8, Bytes),
 }
 
@@ -256,6 +257,8 @@ impl Message {
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
             Self::Find(_) | Self::Query(_) | Self::Watch(_) => 2,
             Self::Optional(crate::egress::WHOM | crate::egress::REACHED, _) => 2,
+            Self::Optional(crate::catalog::SPANS, _) => 2 * crate::catalog::MAX_SPANS,
+            Self::Optional(crate::catalog::RIVALS, _) => 10,
             Self::Headers(headers) => headers.len().max(1),
             Self::Receipts(_, receipts) => receipts.len().max(1),
             _ => 1,

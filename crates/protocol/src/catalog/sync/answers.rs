@@ -7,28 +7,28 @@
 //! kept *aside*, on disk too, for its signer may lose its own disk. So a stand-in with none aside hides
 //! nothing, unless the disk has lost them. No header goes because its slot seems old, since the slot may
 //! have leapt in error. One that goes for lack of room leaves a note, which concerns its signer alone.
+//!
+//! Whatever an answer leaves out of the asker's own headers, its [trace](super::traces) covers.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
 
 use super::{MAX_OWN, SPAN};
-use crate::bucket::Bucket;
-use crate::catalog::{Catalog, Record};
+use crate::catalog::{Catalog, Checked, Record};
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::wire::Message;
-use crate::{BlockId, ChainId, Header, IndexSet, Output, PeerId, PublicKey, Slot, Time};
+use crate::{BlockId, Header, IndexSet, Output, PeerId, PublicKey, Slot};
 
 /// The tag of the optional message that comes before Synced, if the answerer may have seen a header of
 /// the asker's and can no longer show it.
 pub(crate) const UNSURE: u8 = 129;
 
-/// An answer has the last header of so many heights, the newest: over a retention of 100.
+/// An answer has so many headers of heights' last slots, the newest: over a retention of 100.
 pub(super) const MAX_LAST: usize = 112;
 /// It also has so many other headers of the heights that are lacked. With the asker's own, all fit in
 /// what a link takes at once.
@@ -37,8 +37,6 @@ pub(super) const MAX_OTHERS: usize = 21;
 const MAX_OWN_AHEAD: usize = 7;
 /// So many headers of each validator are kept aside, the newest.
 const MAX_ASIDE: usize = 16;
-/// So many are checked for that each second, beside those that cause a stand-in.
-const ASIDE_CHECKS_PER_S: f64 = 100.0;
 /// So many stand-ins are remembered that may hide a header.
 const MAX_HIDING: usize = 64;
 /// The disk takes so many headers, and notes of so many signers whose headers it lacks.
@@ -125,7 +123,6 @@ pub(crate) struct Answers {
     has_changed: bool,
     /// Headers before this slot are of no use to a peer, unless the slot goes back.
     oldest: Slot,
-    checks: Bucket,
     /// Whether the disk lacked those of the last process.
     has_forgotten: bool,
     /// If so, the newest stand-ins that were found there, which may hide a proposer's header.
@@ -149,7 +146,6 @@ impl Answers {
             notes: Notes::default(),
             has_changed: true,
             oldest: 0,
-            checks: Bucket::new(ASIDE_CHECKS_PER_S, Duration::from_secs(1)),
             has_forgotten: true,
             hiding: BTreeSet::new(),
             is_unread: false,
@@ -162,25 +158,15 @@ impl Answers {
         answers
     }
 
-    /// Keeps a header for its signer's sake, who may lose its disk. `is_first` says that it has just
-    /// caused the stand-in, which happens once for a root.
-    pub fn set_aside(
-        &mut self,
-        now: Time,
-        (header, is_first): (Header, bool),
-        chain: &ChainId,
-        members: &Membership,
-    ) {
-        let kept = self.aside.get(&header.proposer);
-        // Its signer may be of a set that this node has yet to be given.
-        if !(is_first || is_validator(&header.proposer, members))
-            || kept.is_some_and(|kept| kept.contains_key(&header.slot))
-            || !(is_first || self.checks.try_spend(now, 1))
-            || !header.is_signed_by(chain, &header.proposer)
-        {
-            return;
+    /// Keeps a header for its signer's sake, who may lose its disk.
+    pub fn set_aside(&mut self, header: Checked<Header>) {
+        if !self.has_aside(&header) {
+            self.keep(*header);
         }
-        self.keep(header);
+    }
+
+    pub fn has_aside(&self, header: &Header) -> bool {
+        self.aside.get(&header.proposer).is_some_and(|kept| kept.contains_key(&header.slot))
     }
 
     fn keep(&mut self, header: Header) {
@@ -276,7 +262,7 @@ impl Answers {
     pub fn prune(&mut self, oldest: Slot, catalog: &Catalog, members: &Membership) {
         self.oldest = oldest;
         let first = first_in_question(members);
-        for (key, kept) in self.aside.iter_mut().filter(|(key, _)| !is_validator(key, members)) {
+        for (key, kept) in self.aside.iter_mut().filter(|(key, _)| !members.is_validator(key)) {
             for (slot, _) in kept.extract_if(.., |_, it| !catalog.has_stand_in(it.id().root)) {
                 self.has_changed = true;
                 if slot < first {
@@ -316,6 +302,7 @@ impl Answers {
         let is_due = own && self.told_own.get(&peer).is_none_or(is_stale);
         if let Some(key) = members.key_of(peer).filter(|_| is_due) {
             self.told_own.insert(peer, (members.slot(), is_unsure));
+            catalog.traces.message(&key).into_iter().for_each(|trace| cx.send(peer, trace));
             headers.extend(catalog.signed_by(key, 0..=last).rev().take(MAX_OWN).map(by_id));
             let ahead = ahead(key).take(MAX_OWN_AHEAD);
             let aside = self.aside.get(&key).into_iter().flat_map(|it| it.range(self.oldest..));
@@ -342,10 +329,6 @@ fn name_of(key: &PublicKey) -> u64 {
     u64::from_le_bytes(key.0.as_chunks().0[0]).max(ANYBODY + 1)
 }
 
-fn is_validator(key: &PublicKey, members: &Membership) -> bool {
-    members.epochs().iter().any(|epoch| epoch.find(key).is_some())
-}
-
 /// A peer takes this node's word only if it is within the leeway, and signs only within the leeway of that.
 fn first_in_question(members: &Membership) -> Slot {
     members.calendar().before(members.slot(), 2 * members.leeway())
@@ -355,7 +338,7 @@ fn by_id(header: Header) -> (BlockId, Header) {
     (header.id(), header)
 }
 
-/// The last header of each of the newest heights that are lacked, and a run of the others. That begins
+/// The last slot's headers of each of the newest heights that are lacked, and a run of the others. That begins
 /// at `first` if it is a later round, and otherwise anywhere, so that all come in the end.
 fn lacked(
     cx: &mut Cx,
@@ -376,8 +359,14 @@ fn lacked(
         Some((headers.next().map_or(last.slot, |header| header.slot), last))
     });
     let mut heights = Vec::from_iter(heights);
-    let last = heights.iter().rev().take(MAX_LAST).map(|&(_, last)| by_id(last));
-    let mut headers = BTreeMap::from_iter(last);
+    let mut headers = BTreeMap::new();
+    for (_, last) in heights.iter().rev() {
+        let rivals = Vec::from_iter(for_all(last.slot, last.slot).take(MAX_LAST).map(by_id));
+        if headers.len() + rivals.len() > MAX_LAST {
+            break;
+        }
+        headers.extend(rivals);
+    }
     let Some(&(lowest, _)) = heights.first() else { return headers };
     let is_round = first > calendar.before(first, 0);
     let (at, pivot) = if is_round {

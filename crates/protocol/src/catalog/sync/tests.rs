@@ -227,28 +227,29 @@ fn an_answer_has_the_slots_that_the_peer_lacks_and_if_asked_all_that_it_signed()
 }
 
 #[test]
-fn a_header_from_beyond_the_live_slots_shows_its_senders_least_slot_and_hurries_the_next_question()
-{
+fn a_header_from_beyond_the_live_slots_is_no_word_on_the_slot_but_has_its_sender_asked_for_one() {
     let mut rig = Rig::new(7);
     let peers = rig.ask();
     peers.iter().for_each(|&peer| rig.hear(peer, SLOT, true));
     let last_live = *rig.world.peers.members.live_slots().end();
-    let leeway = rig.world.peers.members.leeway();
-    rig.sync.on_announce(peers[0], last_live, &rig.world.peers);
-    rig.world.wait(SYNC_GAP / 2);
-    assert_eq!(rig.ask(), []);
-    // An honest peer relays a block that is early by the leeway.
-    for slot in [last_live + leeway, last_live + leeway + 1] {
+    let announce = |rig: &mut Rig, slot| {
         for &peer in &peers {
-            assert!(!rig.sync.is_behind(&rig.world.peers));
-            rig.sync.on_announce(peer, slot, &rig.world.peers);
-            rig.sync.review(rig.world.now(), &rig.world.catalog, &rig.world.peers);
+            rig.sync.on_announce(rig.world.now(), peer, slot, &rig.world.peers.members);
         }
-    }
+        let asked = rig.ask();
+        assert!(!rig.sync.is_behind(&rig.world.peers));
+        asked
+    };
+    rig.world.wait(SYNC_GAP / 2);
+    assert_eq!(announce(&mut rig, last_live), []);
+    let hurried = announce(&mut rig, last_live + 1000);
+    assert_eq!(hurried.len(), 1);
+    assert_eq!(announce(&mut rig, last_live + 1000), []);
+    rig.world.wait(SYNC_GAP / 2);
+    let asked = [hurried, announce(&mut rig, last_live + 1000)].concat();
+    assert!(peers.iter().all(|peer| asked.contains(peer)));
+    peers.iter().for_each(|&peer| rig.hear(peer, last_live + 1, true));
     assert!(rig.sync.is_behind(&rig.world.peers));
-    assert_eq!(rig.ask().len(), 1);
-    rig.sync.on_announce(PROPOSER, last_live + 1, &rig.world.peers);
-    assert_eq!(rig.ask(), []);
 }
 
 /// A node that retains 6,000 slots of 100 ms, and is synced.

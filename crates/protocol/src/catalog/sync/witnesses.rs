@@ -27,6 +27,10 @@ const MEMORY: Duration = Duration::from_secs(30);
 pub(super) struct Word {
     pub at: Time,
     pub slot: Slot,
+    /// By the clock, how many slots have begun here since. As many have begun there.
+    pub gained: u64,
+    /// Whether it is ahead only because this node's clock has stepped back. Its own may have too.
+    pub is_void: bool,
     /// The slot in its first answer.
     pub first_slot: Slot,
     /// Its last answer that had this node's own headers.
@@ -47,8 +51,20 @@ pub(super) struct Telling {
 }
 
 impl Word {
+    /// The slot that the peer is in by now.
+    pub fn reached(&self) -> Slot {
+        self.slot.saturating_add(self.gained)
+    }
+
+    /// This node's clock has gone on by so many slots, or else back. It counts only as fast as time passes.
+    pub fn on_clock(&mut self, now: Time, step: Option<u64>, members: &Membership) {
+        let most = (now - self.at).div_duration_f64(members.slot_duration()).ceil() as u64;
+        self.gained = self.gained.saturating_add(step.unwrap_or(0)).min(most);
+        self.is_void = (self.is_void || step.is_none()) && self.is_ahead(members);
+    }
+
     pub fn is_ahead(&self, members: &Membership) -> bool {
-        self.slot > *members.live_slots().end()
+        self.reached() > *members.live_slots().end()
     }
 
     fn is_against(&self, members: &Membership) -> bool {
@@ -118,7 +134,11 @@ impl Witnesses {
     }
 
     fn weigh(&self, epoch: &Epoch, counts: impl Fn(&Word) -> bool) -> Weight {
-        let counted = self.words.iter().filter(|(_, word)| counts(word));
+        self.weigh_peers(epoch, |_, word| counts(word))
+    }
+
+    fn weigh_peers(&self, epoch: &Epoch, counts: impl Fn(PeerId, &Word) -> bool) -> Weight {
+        let counted = self.words.iter().filter(|(peer, word)| counts(**peer, word));
         let stakes = counted.filter_map(|(&peer, _)| Some(epoch.validator(peer)?.stake));
         stakes.fold(Weight::default(), |sum, stake| Weight {
             count: sum.count + 1,
@@ -126,13 +146,28 @@ impl Witnesses {
         })
     }
 
-    /// The latest slot that so many have reached that one of them is honest. Where this node has most
-    /// of the stake itself, two thirds of the others will do, by number and by stake.
-    pub fn proven_slot(&self, members: &Membership) -> Option<Slot> {
-        let epoch = members.current_epoch();
+    /// The latest slot that so many have reached that one of them is honest. This node's slot may be
+    /// in an old set, so the validators of a later one can also show that theirs has begun.
+    pub fn proven_slot(&self, members: &Membership, slot_of: fn(&Word) -> Slot) -> Option<Slot> {
+        let (current, latest) = (members.current_epoch(), self.words.values().map(slot_of).max()?);
+        let begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= latest);
+        let later = begun.filter(|epoch| epoch.first_slot() > current.first_slot());
+        let by_later = later.rev().find_map(|epoch| {
+            self.proven_by(epoch, members, slot_of).filter(|&slot| slot >= epoch.first_slot())
+        });
+        by_later.max(self.proven_by(current, members, slot_of))
+    }
+
+    /// Where this node has most of the stake itself, two thirds of the others will do, by number and by stake.
+    fn proven_by(
+        &self,
+        epoch: &Epoch,
+        members: &Membership,
+        slot_of: fn(&Word) -> Slot,
+    ) -> Option<Slot> {
         let others = Weight::of_others(epoch, members);
-        let claims = (self.words.iter())
-            .filter_map(|(&peer, word)| Some((word.slot, epoch.validator(peer)?.stake)));
+        let claims = (self.words.iter().filter(|(_, word)| !word.is_void))
+            .filter_map(|(&peer, word)| Some((slot_of(word), epoch.validator(peer)?.stake)));
         let mut claims = Vec::from_iter(claims);
         claims.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
         let mut stake = 0;
@@ -153,12 +188,46 @@ impl Witnesses {
         others.count == 0 || (are_few_left && heard.count > 0)
     }
 
-    /// Whether the contacts that are ahead or go by another set outweigh the witnesses and this node.
-    /// In a large network they are a sample, which one rich liar could outweigh, so they are counted.
+    /// Whether the contacts leave this node's slot or set in doubt. It is no witness to its own slot. So
+    /// if any is ahead, those that are not must be so many that one of them is honest.
     pub fn contest(&self, epoch: &Epoch, members: &Membership) -> bool {
-        let own = epoch.total_stake() - Weight::of_others(epoch, members).stake;
         let ayes = self.weigh(epoch, |word| word.is_chosen && !word.is_against(members));
-        let noes = self.weigh(epoch, |word| word.is_chosen && word.is_against(members));
+        let ahead = self.weigh(epoch, |word| word.is_chosen && word.is_ahead(members));
+        let are_few = match self.is_mesh(epoch) {
+            true => 3 * ayes.stake <= epoch.total_stake(),
+            false => ayes.count <= ahead.count,
+        };
+        (ahead.count > 0 && are_few) || self.outvote(epoch, |it| it.is_against(members), members)
+    }
+
+    /// The same for its set alone.
+    pub fn contest_set(&self, epoch: &Epoch, members: &Membership) -> bool {
+        self.outvote(epoch, |word| word.differs, members)
+    }
+
+    /// Whether the witnesses that do not `warn` outweigh the peers that do.
+    pub fn outweigh(
+        &self,
+        epoch: &Epoch,
+        warns: impl Fn(PeerId) -> bool,
+        members: &Membership,
+    ) -> bool {
+        let ayes = self.weigh_peers(epoch, |peer, word| word.vouches(members) && !warns(peer));
+        let noes = self.weigh_peers(epoch, |peer, _| warns(peer));
+        if self.is_mesh(epoch) { ayes.stake > noes.stake } else { ayes.count > noes.count }
+    }
+
+    /// Whether the contacts that are against it outweigh the others and this node. In a large network
+    /// they are a sample, which one rich liar could outweigh, so they are counted.
+    fn outvote(
+        &self,
+        epoch: &Epoch,
+        is_against: impl Fn(&Word) -> bool,
+        members: &Membership,
+    ) -> bool {
+        let own = epoch.total_stake() - Weight::of_others(epoch, members).stake;
+        let ayes = self.weigh(epoch, |word| word.is_chosen && !is_against(word));
+        let noes = self.weigh(epoch, |word| word.is_chosen && is_against(word));
         match self.is_mesh(epoch) {
             true => noes.stake > ayes.stake + own,
             false => noes.count > ayes.count + 1,

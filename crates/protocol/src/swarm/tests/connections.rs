@@ -70,8 +70,12 @@ fn a_peer_whose_link_ended_before_it_answered_is_asked_again_for_headers() {
 #[test]
 fn a_node_whose_peers_all_send_blocks_of_a_far_later_slot_is_not_ready() {
     let mut node = Scripted::ready(4, SLOT);
-    for peer in (1..4).map(PeerId) {
-        node.announce(peer, &Sample::new(SLOT + 10, 32));
+    node.answers_sync = false;
+    let seen = node.during(ms(1750), |node| {
+        (1..4).for_each(|peer| node.announce(PeerId(peer), &Sample::new(SLOT + 10, 32)));
+    });
+    for peer in seen.told(|message| matches!(message, Message::Sync { .. })) {
+        node.say(peer, Message::Synced { slot: SLOT + 10, has_blocks: true });
     }
     assert!(!node.swarm().is_ready());
 }

@@ -6,19 +6,19 @@ use super::scripted::{Scripted, Seen};
 use super::*;
 use crate::{Absence, Receipt, Roster, Told};
 
-const CATCHING_UP: Result<(), PublishError> = Err(PublishError::CatchingUp);
-const FAR: Slot = MY_SLOT + 500;
+pub const CATCHING_UP: Result<(), PublishError> = Err(PublishError::CatchingUp);
+pub const FAR: Slot = MY_SLOT + 500;
 
-fn told() -> Config {
+pub fn told() -> Config {
     Config { slots_follow_clock: false, ..config(ME) }
 }
 
-fn named(size: u32) -> Arc<Epoch> {
+pub fn named(size: u32) -> Arc<Epoch> {
     Arc::new(Epoch::first(0, Roster::new(validators(0..size)).unwrap(), [1; 32], Arc::new(Told)))
 }
 
 /// A node that has just started, with links to these peers.
-fn started(mut node: Scripted, peers: std::ops::Range<u32>) -> Scripted {
+pub fn started(mut node: Scripted, peers: std::ops::Range<u32>) -> Scripted {
     node.answers_sync = false;
     peers.for_each(|peer| node.connect(PeerId(peer)));
     node
@@ -29,7 +29,7 @@ fn asked(seen: &Seen) -> Vec<PeerId> {
 }
 
 /// For so many seconds, each peer that is asked says that it is in this slot, or nothing.
-fn answer(node: &mut Scripted, seconds: u32, slot_of: impl Fn(u32) -> Option<Slot>) {
+pub fn answer(node: &mut Scripted, seconds: u32, slot_of: impl Fn(u32) -> Option<Slot>) {
     answer_with(node, seconds, true, slot_of)
 }
 
@@ -49,11 +49,11 @@ fn answer_with(
     }
 }
 
-fn may_sign(node: &Scripted, slot: Slot) -> Result<(), PublishError> {
+pub fn may_sign(node: &Scripted, slot: Slot) -> Result<(), PublishError> {
     node.swarm().may_publish(slot, 1, Some(root(1)))
 }
 
-fn take_turn(node: &mut Scripted, slot: Slot) -> Result<(), PublishError> {
+pub fn take_turn(node: &mut Scripted, slot: Slot) -> Result<(), PublishError> {
     node.handle(Input::Slot(slot));
     node.handle(Input::Proposer(slot, key(ME).public()));
     may_sign(node, slot)
@@ -607,7 +607,7 @@ fn a_peer_that_was_unsure_is_asked_again() {
 
 /// For so many seconds these peers answer from this slot, with `own` if they are asked for the node's
 /// headers. Gives how often they were.
-fn remind(node: &mut Scripted, seconds: u32, peers: &[(u32, Slot, &[Message])]) -> usize {
+pub fn remind(node: &mut Scripted, seconds: u32, peers: &[(u32, Slot, &[Message])]) -> usize {
     let mut count = 0;
     for _ in 0..10 * seconds {
         node.run(ms(100));

@@ -1,0 +1,301 @@
+//! What keeps a node that has lost its disk from signing a slot again, and leaves it its other turns.
+
+use super::readiness::{
+    CATCHING_UP, FAR, answer, may_sign, named, remind, started, take_turn, told,
+};
+use super::rosters::word_of;
+use super::scripted::{ALIAS, Scripted};
+use super::*;
+use crate::catalog::{RIVALS, SPANS};
+use crate::{Absence, Span, spans_to_bytes};
+
+const HOLDER: PeerId = PeerId(1);
+const LIAR: PeerId = PeerId(3);
+
+fn own(slot: Slot) -> Header {
+    header_by(ME, slot, 9 + slot % 1000, 0)
+}
+
+/// An honest peer of the node's, whose disk has these traces.
+fn holder(slot: Slot, traces: Vec<Span>) -> Scripted {
+    let config = Config { slots_follow_clock: false, traces, ..config(HOLDER) };
+    let mut peer = Scripted::with(config, named(4), slot);
+    [ME, PeerId(2), LIAR].into_iter().for_each(|it| peer.connect(it));
+    peer.run(ms(8000));
+    peer
+}
+
+/// The same peer after a restart in this slot, with nothing in custody.
+fn restarted(mut peer: Scripted, slot: Slot) -> Scripted {
+    peer.run(ms(2500));
+    let traces = pick!(peer.seen.outputs, Output::Traces(it) => it.clone()).pop();
+    holder(slot, traces.unwrap_or_default())
+}
+
+/// What it tells the node of its headers.
+fn reminder(peer: &mut Scripted) -> Vec<Message> {
+    peer.connect(ME);
+    let sync = Message::Sync { first: 0, known: set(0..256), own: true };
+    peer.seen.packets.clear();
+    peer.say(ME, sync);
+    peer.run(ms(2000));
+    let mut said = peer.seen.messages(ME);
+    said.retain(|it| matches!(it, Message::Headers(_) | Message::Optional(129 | SPANS, _)));
+    said
+}
+
+/// The node, with an empty disk. The holder answers it, and two others that know nothing.
+fn wiped(said: &[Message], slot: Slot) -> Scripted {
+    let mut node = started(Scripted::with(told(), named(4), slot), 1..4);
+    remind(&mut node, 6, &[(1, slot, said), (2, slot, &[]), (3, slot, &[])]);
+    node
+}
+
+/// Such a node signs just those of these slots that are free, also if the holder has restarted.
+fn assert_signs(mut peer: Scripted, slots: std::ops::Range<Slot>, is_free: impl Fn(Slot) -> bool) {
+    let before = reminder(&mut peer);
+    for said in [before, reminder(&mut restarted(peer, MY_SLOT))] {
+        let mut node = wiped(&said, MY_SLOT);
+        for slot in slots.clone() {
+            assert_eq!(take_turn(&mut node, slot).is_ok(), is_free(slot), "slot {slot}");
+        }
+    }
+}
+
+#[test]
+fn a_wiped_node_signs_none_of_many_slots_that_it_signed_in_a_false_future() {
+    let mut peer = holder(MY_SLOT, Vec::new());
+    let signed = MY_SLOT + 50..MY_SLOT + 90;
+    for slot in (MY_SLOT - 30..MY_SLOT).chain(signed.clone()) {
+        peer.handle(Input::Restored { header: own(slot).into(), chunks: set(0..32) });
+    }
+    peer.handle(Input::Slot(MY_SLOT + 90));
+    peer.run(ms(1500));
+    peer.handle(Input::Slot(MY_SLOT));
+    assert_signs(peer, MY_SLOT..MY_SLOT + 100, |slot| !signed.contains(&slot));
+}
+
+#[test]
+fn nor_any_that_its_peers_have_pruned_there() {
+    let mut peer = holder(MY_SLOT, Vec::new());
+    let signed = MY_SLOT + 130..MY_SLOT + 160;
+    for slot in signed.clone() {
+        peer.handle(Input::Slot(slot));
+        peer.handle(Input::Proposer(slot, key(ME).public()));
+        peer.say(ME, Message::Headers(vec![own(slot)]));
+        peer.run(ms(100));
+    }
+    peer.handle(Input::Slot(MY_SLOT + 1000));
+    peer.run(ms(700_000));
+    assert!(peer.swarm().catalog.in_slots(0..=Slot::MAX).next().is_none());
+    peer.handle(Input::Slot(MY_SLOT));
+    assert_signs(peer, MY_SLOT..MY_SLOT + 170, |slot| !signed.contains(&slot));
+}
+
+#[test]
+fn nor_any_of_more_than_its_peers_keep_aside() {
+    let mut peer = holder(MY_SLOT, Vec::new());
+    let signed = MY_SLOT + 50..MY_SLOT + 80;
+    for header in signed.clone().map(own) {
+        peer.handle(Input::Fetch(header.id().root, peer.now + ms(100)));
+        peer.say(ME, Message::Headers(vec![header]));
+        peer.run(ms(100));
+    }
+    assert_signs(peer, MY_SLOT..MY_SLOT + 90, |slot| !signed.contains(&slot));
+}
+
+#[test]
+fn a_liars_twin_does_not_make_a_holder_forget_who_signed() {
+    let (mut peer, signed) = (holder(MY_SLOT, Vec::new()), own(MY_SLOT));
+    let twin = Header::sign(&told().chain, &key(LIAR), MY_SLOT - 2, signed.commitment);
+    peer.handle(Input::Proposer(twin.slot, twin.proposer));
+    peer.say(LIAR, Message::Headers(vec![twin]));
+    peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+    peer.say(PeerId(2), Message::Announce(ALIAS, signed.into()));
+    assert_signs(peer, MY_SLOT..MY_SLOT + 2, |slot| slot != MY_SLOT);
+}
+
+#[test]
+fn nor_does_a_flood_of_stand_ins() {
+    let mut peer = holder(MY_SLOT, Vec::new());
+    let signed = Vec::from_iter((0..9).map(|nth| own(MY_SLOT + nth)));
+    signed.iter().for_each(|it| peer.handle(Input::Fetch(it.id().root, peer.now + ms(9000))));
+    peer.run(ms(2000));
+    let hear = |peer: &mut Scripted, from, header| {
+        peer.swarm_mut().one_by_one(from, [header], |swarm, it| swarm.on_header(from, it));
+    };
+    for (slot, header) in (MY_SLOT..).zip(signed.iter().cycle().take(300)) {
+        hear(&mut peer, LIAR, Header::stand_in(&told().chain, &key(LIAR), slot, header.commitment));
+    }
+    signed.iter().for_each(|&header| hear(&mut peer, PeerId(2), header));
+    assert_signs(peer, MY_SLOT..MY_SLOT + 10, |slot| slot == MY_SLOT + 9);
+}
+
+fn warning(span: Span) -> [Message; 1] {
+    [Message::Optional(SPANS, spans_to_bytes(&[span]).into())]
+}
+
+#[test]
+fn a_warning_that_the_node_has_not_signed_takes_no_turn() {
+    let (old, next) = (own(MY_SLOT - 5), MY_SLOT + 5);
+    let stand_in = Header::stand_in(&told().chain, &key(ME), next, old.commitment);
+    for last in [header_by(LIAR, next, 9, 0), stand_in] {
+        assert_eq!(take_turn(&mut wiped(&warning([old, last]), MY_SLOT), MY_SLOT), Ok(()));
+    }
+    assert_eq!(take_turn(&mut wiped(&warning([old, own(next)]), MY_SLOT), MY_SLOT), CATCHING_UP);
+}
+
+#[test]
+fn one_header_of_a_far_future_gives_a_liar_no_turn_until_it_is_near() {
+    let span = warning([own(MY_SLOT - 5), own(FAR)]);
+    let mut node = wiped(&span, MY_SLOT);
+    assert_eq!([MY_SLOT, FAR - 50].map(|slot| take_turn(&mut node, slot)), [Ok(()), CATCHING_UP]);
+
+    let mut node = started(Scripted::with(told(), named(4), MY_SLOT), 1..4);
+    remind(&mut node, 6, &[(1, MY_SLOT, &span), (2, MY_SLOT, &span), (3, MY_SLOT, &[])]);
+    assert_eq!(take_turn(&mut node, MY_SLOT), CATCHING_UP, "one of the two is honest");
+}
+
+#[test]
+fn a_liar_and_the_node_itself_do_not_outweigh_an_honest_peer_that_is_ahead() {
+    let mut node = started(Scripted::with(told(), named(4), MY_SLOT), 1..3);
+    answer(&mut node, 6, |peer| Some(if peer == 1 { FAR } else { MY_SLOT }));
+    assert!((MY_SLOT..MY_SLOT + 20).all(|slot| take_turn(&mut node, slot) == CATCHING_UP));
+    assert!(!node.swarm().is_caught_up());
+}
+
+#[test]
+fn a_block_that_is_served_from_a_false_future_makes_no_node_behind() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    for _ in 0..50 {
+        (1..4).for_each(|it| node.say(PeerId(it), Message::Announce(ALIAS, header(FAR).into())));
+        assert!(node.swarm().is_ready() && !node.swarm().is_behind());
+        node.run(ms(100));
+    }
+}
+
+#[test]
+fn a_node_whose_clock_is_slow_stays_behind_as_each_slot_begins_and_not_once_that_is_put_right() {
+    let mut node = started(Scripted::new(4, MY_SLOT), 1..4);
+    for slot in MY_SLOT..MY_SLOT + 3 {
+        answer(&mut node, 6, |_| Some(slot + 3));
+        node.handle(Input::Slot(slot + 1));
+        assert!(node.swarm().is_behind() && !node.swarm().is_ready());
+    }
+    node.handle(Input::Slot(MY_SLOT + 6));
+    assert!(!node.swarm().is_behind());
+}
+
+#[test]
+fn words_from_before_its_clock_stepped_back_make_nothing_expired_or_missing() {
+    let mut node = started(Scripted::new(4, FAR), 1..4);
+    answer(&mut node, 6, |_| Some(FAR));
+    node.handle(Input::Slot(MY_SLOT));
+    assert_eq!(node.swarm().absence(root(1), Some(MY_SLOT), MY_SLOT), Absence::CatchingUp);
+    answer(&mut node, 4, |_| Some(MY_SLOT));
+    assert!(node.swarm().is_ready() && may_sign(&node, MY_SLOT) == Ok(()));
+}
+
+#[test]
+fn a_clock_is_no_second_opinion_on_the_set() {
+    let mut other = Scripted::new(9, MY_SLOT);
+    other.add_epoch(MY_SLOT, 9, PROPOSER);
+    let (word, mut node) = (word_of(other), started(Scripted::new(9, MY_SLOT), 1..3));
+    (1..3).for_each(|peer| node.say(PeerId(peer), word.clone()));
+    answer(&mut node, 10, |_| Some(MY_SLOT));
+    assert!(!node.swarm().is_outvoted() && !node.swarm().is_caught_up());
+}
+
+#[test]
+fn a_node_whose_clock_is_in_an_old_set_learns_from_the_present_one_that_it_is_behind() {
+    for first in [validators(0..1), [validators(0..1), validators(10..20)].concat()] {
+        let mut node = Scripted::with(config(ME), epoch(first), MY_SLOT);
+        node.add_epoch(FAR - 100, 4, PROPOSER);
+        let peers = Vec::from_iter((1..4).map(|it| node.epoch.find(&key(PeerId(it)).public())));
+        node.answers_sync = false;
+        node.run(ms(500));
+        peers.into_iter().flatten().for_each(|peer| node.connect(peer));
+        for _ in 0..8 {
+            assert!(!node.swarm().is_caught_up() && may_sign(&node, MY_SLOT) != Ok(()));
+            answer(&mut node, 1, |_| Some(FAR));
+        }
+        assert!(node.swarm().is_behind());
+    }
+}
+
+#[test]
+fn a_restarted_node_may_publish_its_block_again_though_the_rest_of_that_set_has_left() {
+    let signed = header(MY_SLOT);
+    let first = epoch([validators(0..1), validators(10..13)].concat());
+    let mut node = Scripted::with(told(), first, MY_SLOT + 6);
+    node.add_epoch(MY_SLOT + 1, 4, PROPOSER);
+    node.handle(Input::Restored { header: signed.into(), chunks: set(0..32) });
+    let peers = Vec::from_iter((1..4).map(|it| node.epoch.find(&key(PeerId(it)).public())));
+    peers.into_iter().flatten().for_each(|peer| node.connect(peer));
+    node.run(ms(5000));
+    assert_eq!(node.swarm().may_publish(MY_SLOT, 1, Some(signed.id().root)), Ok(()));
+}
+
+#[test]
+fn items_wait_until_their_slot_may_be_signed_and_hold_back_no_link_meanwhile() {
+    let mut node = started(Scripted::with(told(), epoch(validators(0..4)), MY_SLOT), 1..4);
+    answer(&mut node, 8, |_| Some(FAR));
+    let packs = |node: &mut Scripted| {
+        pick!(node.watch(ms(1000)).outputs, Output::Pack(slot, _) => *slot).len()
+    };
+    node.handle(Input::Waiting { slot: MY_SLOT, item_bytes: 1 << 20 });
+    assert_eq!(packs(&mut node), 0);
+    assert_eq!(node.swarm().affordable_handshakes(), None);
+    let blob = Sample::new(7, 32).encoded;
+    let seen =
+        node.during(ms(100), |it| it.handle(Input::Ahead { slot: MY_SLOT, blob, item_bytes: 9 }));
+    assert_eq!(seen.told(|it| matches!(it, Message::AnnounceBlob(..))), []);
+    node.answers_sync = true;
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    assert!((0..5).map(|_| packs(&mut node)).sum::<usize>() > 0);
+}
+
+/// For so long, the node's questions to the holder reach it, and the headers that answer them come back.
+fn compare(node: &mut Scripted, peer: &mut Scripted, seconds: u32) {
+    for _ in 0..2 * seconds {
+        let mut said = node.watch(ms(500)).messages(HOLDER);
+        said.retain(|it| matches!(it, Message::Sync { .. } | Message::Optional(RIVALS, _)));
+        let seen = peer.during(ms(500), |peer| said.into_iter().for_each(|it| peer.say(ME, it)));
+        let headers = seen.messages(ME).into_iter().filter(|it| matches!(it, Message::Headers(_)));
+        headers.for_each(|it| node.say(HOLDER, it));
+    }
+}
+
+#[test]
+fn sync_brings_both_headers_of_a_slot_whether_the_node_had_one_or_none() {
+    for (rounds, has_one) in [(1, false), (1, true), (1000, true)] {
+        let start = |me| {
+            let rounds_per_height = rounds.try_into().unwrap();
+            let config = Config { rounds_per_height, slots_follow_clock: false, ..config(me) };
+            Scripted::with(config, named(4), 200 * rounds)
+        };
+        let (mut node, mut peer) = (start(ME), start(HOLDER));
+        let is_last = |slot: &Slot| rounds == 1 || slot % rounds == 3;
+        let slots =
+            (110..200).flat_map(|height| (0..rounds.min(4)).map(move |it| height * rounds + it));
+        let mut pairs = Vec::new();
+        for slot in slots {
+            let pair = [0, 1].map(|tag| header_by(LIAR, slot, 9 + slot, tag));
+            let counts = [usize::from(has_one), 1 + usize::from(is_last(&slot))];
+            for (it, count) in [&mut node, &mut peer].into_iter().zip(counts) {
+                it.handle(Input::Proposer(slot, key(LIAR).public()));
+                for header in &pair[..count] {
+                    it.handle(Input::Restored { header: Box::new(*header), chunks: set(0..32) });
+                }
+            }
+            pairs.extend(is_last(&slot).then_some(pair));
+        }
+        peer.connect(ME);
+        peer.run(ms(7000));
+        node.connect(HOLDER);
+        compare(&mut node, &mut peer, if has_one { 30 } else { 10 });
+        let lacked =
+            pairs.concat().into_iter().filter(|it| node.swarm().catalog.get(it.id()).is_none());
+        assert_eq!(lacked.count(), 0, "{rounds} rounds");
+    }
+}
