@@ -56,6 +56,8 @@ pub(crate) enum Signal {
     Seek(BlockId, Seek),
     /// The peer did not send the chunks of this block that it claims to hold.
     ClaimFailed(BlockId, PeerId),
+    /// Let this old block leave memory, since a fetch needs its place.
+    MakeWay(BlockId),
     /// Start to fetch a block that is not live.
     Fetch(BlockId, Goal),
     /// Put these chunks into custody.

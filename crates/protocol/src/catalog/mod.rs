@@ -53,8 +53,8 @@ use crate::{
 
 /// Two roots prove equivocation. A further one is taken only if a client asks for it.
 const UNASKED_ROOTS: usize = 2;
-/// No more than this many records are taken only because a client asked, beyond one for each retained
-/// slot. Only clients can bring that about, by asking for thousands of further roots.
+/// No more than this many proposers' headers are taken only because a client asked, beyond one for each
+/// retained slot. Further roots are fetched under stand-ins.
 const MAX_FOR_CLIENTS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,12 +90,10 @@ pub(crate) struct Record {
     pub was_stand_in: bool,
     /// It is a stand-in for which the disk has no room yet. Only a follower gets its block, and does not save it.
     pub lacks_room: bool,
-    /// It is a stand-in that this process made for a client, and so has a room of its own when it expires.
-    is_fetched: bool,
+    /// It is a stand-in that was made for a client, and so takes no room from blocks that the chain supplies.
+    pub is_fetched: bool,
     /// It is a stand-in that took room for supplied blocks, which peers can have filled.
     is_supplied: bool,
-    /// It took that room although no peer had asked for it.
-    is_unasked: bool,
     /// Its proposer lacks a certificate, so this node should have all of it, and not only its lane.
     pub is_receipt_overdue: bool,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
@@ -146,8 +144,10 @@ pub(crate) struct Catalog {
     stand_ins: BTreeSet<(Root, Slot)>,
     /// The keys of the records again, by signer. Any peer may ask for its own.
     signers: BTreeSet<(PublicKey, BlockId)>,
-    /// Those that are for clients, and some that no longer are.
+    /// The proposers' headers that were taken for clients, though some no longer are.
     for_clients: BTreeSet<BlockId>,
+    /// The blocks that clients wait for. They neither expire nor are forgotten.
+    awaited: BTreeSet<BlockId>,
     /// The roots whose last records have gone, until the router has heard of it.
     departed: Vec<Root>,
     /// The block or blob of each alias.
@@ -193,9 +193,14 @@ impl Catalog {
         self.records.get(&id)
     }
 
-    /// A block's record, unless it has expired and has no lease.
+    /// A block's record, unless it has expired and does not outlast its slot.
     pub fn unexpired(&self, id: BlockId) -> Option<&Record> {
-        self.get(id).filter(|record| id.slot >= self.oldest || record.lease.is_some())
+        self.get(id).filter(|record| id.slot >= self.oldest || self.outlasts_its_slot(record))
+    }
+
+    /// Whether a block is owed, or a client waits for it.
+    pub fn outlasts_its_slot(&self, record: &Record) -> bool {
+        record.lease.is_some() || self.awaited.contains(&record.header.id())
     }
 
     /// The records that have not expired, oldest first.
@@ -270,6 +275,7 @@ impl Catalog {
             stand_ins: BTreeSet::new(),
             signers: BTreeSet::new(),
             for_clients: BTreeSet::new(),
+            awaited: BTreeSet::new(),
             departed: Vec::new(),
             ids: FxHashMap::default(),
             said: Default::default(),
@@ -389,7 +395,7 @@ impl Catalog {
         let max = MAX_FOR_CLIENTS + members.calendar().retained() as usize;
         // Leases end no faster than time passes, which a chain that catches up cannot wait for.
         let unexpired = self.for_clients.range(first_in(self.oldest)..);
-        let counts = |record: &&Record| record.is_for_client && !record.is_unasked;
+        let counts = |record: &&Record| record.is_for_client;
         self.for_clients.len() < max
             || unexpired.map(|id| &self.records[id]).filter(counts).count() < max
     }
@@ -444,7 +450,6 @@ impl Catalog {
             lacks_room: false,
             is_fetched: false,
             is_supplied: false,
-            is_unasked: false,
             is_receipt_overdue: false,
             lease: None,
             is_hearsay: false,
@@ -601,6 +606,11 @@ impl Catalog {
         self.oldest = oldest;
     }
 
+    /// Has these blocks outlast their slots, in the place of those that did.
+    pub fn set_awaited(&mut self, blocks: BTreeSet<BlockId>) {
+        self.awaited = blocks;
+    }
+
     /// Forgets the blocks before `slot` that have no lease, and returns the aliases that they had.
     pub fn prune(&mut self, slot: Slot) -> IndexSet {
         self.own = self.own.split_off(&slot);
@@ -611,6 +621,9 @@ impl Catalog {
     fn forget(&mut self, blocks: impl IntoIterator<Item = BlockId>) -> IndexSet {
         let mut aliases = IndexSet::EMPTY;
         for id in blocks {
+            if self.awaited.contains(&id) {
+                continue;
+            }
             let Some(record) = self.remove(id) else { continue };
             // A stand-in says how old its block is only by having served a lease.
             if !record.is_hearsay && (!record.is_stand_in || record.lease.is_some()) {
@@ -656,7 +669,7 @@ impl Catalog {
             assert_eq!(*id, record.header.id());
             let named = Some(*id).filter(|_| record.alias != NO_ALIAS);
             assert_eq!(self.id_of(record.alias), named, "two blocks share an alias");
-            assert!(!record.is_for_client || self.for_clients.contains(id));
+            assert!(!record.is_for_client || record.is_stand_in || self.for_clients.contains(id));
             assert!(!record.is_stand_in || (record.is_for_client && !record.is_scheduled));
         }
         for (id, record) in &self.blobs {

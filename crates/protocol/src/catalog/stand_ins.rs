@@ -46,17 +46,12 @@ impl Catalog {
         slots.any(|&(root, slot)| self.unexpired(BlockId { slot, root }).is_some())
     }
 
-    /// Whether to take the commitment of a header that was refused, for a client that waits for its
-    /// root. A header that the schedule speaks against is not taken. One of a slot that has yet to
-    /// come is, since a node that is behind may need the block in order to get there.
-    pub fn needs_stand_in(&self, refused: &Header, members: &Membership) -> bool {
+    /// Whether to take the commitment of a header that was refused, for a client that waits for its root.
+    /// Its slot and its signer do not matter, and neither do the blocks that were fetched before. Its size
+    /// does, or a proposer could have a chain vote for a block over the limit.
+    pub fn needs_stand_in(&self, refused: &Header) -> bool {
         self.with_root(refused.id().root).next().is_none()
             && refused.commitment.layout().block_bytes() <= self.max_block_bytes
-            && (members.is_untold(refused.slot)
-                || refused.slot > *members.live_slots().end()
-                || refused.slot < members.oldest_slot()
-                || self.is_stand_in(refused))
-            && self.has_room_for_client(members)
     }
 
     /// Whether one more block may be kept that a peer wants. They get half of the room.
@@ -75,7 +70,7 @@ impl Catalog {
     }
 
     /// Whether the chain may hand over one more that nobody has asked for. It has all the room that
-    /// peers have left, and what it has fetched takes none. A restart forgets which those were.
+    /// peers have left, and what it has fetched takes none.
     pub fn has_room_for_unasked(&self, members: &Membership) -> bool {
         self.has_fewer_stand_ins(members, |max| max, |record| !record.is_fetched)
     }
@@ -119,19 +114,15 @@ impl Catalog {
             let record = self.record(now, header, false);
             (record.is_stand_in, record.is_for_client) = (true, true);
             self.stand_ins.insert((header.id().root, header.slot));
-            self.for_clients.insert(header.id());
         }
         &self.records[&header.id()]
     }
 
     /// Adds the header under which a block that the chain has handed over was saved.
-    pub fn add_supplied(&mut self, now: Time, header: Header, is_unasked: bool) {
+    pub fn add_supplied(&mut self, now: Time, header: Header) {
         let is_new = self.get(header.id()).is_none() || self.lent.contains(&header.id());
         self.add_stand_in(now, header);
-        self.records.entry(header.id()).and_modify(|record| {
-            record.is_supplied |= is_new;
-            record.is_unasked |= is_new && is_unasked;
-        });
+        self.records.entry(header.id()).and_modify(|record| record.is_supplied |= is_new);
     }
 
     /// A record of this root in a live slot that already has its room on the disk.
@@ -151,6 +142,14 @@ impl Catalog {
             record.is_fetched |= is_new;
             record.lacks_room |= lacks_room;
         });
+    }
+
+    /// These chunks of a block have been found on the disk. A supply saves only the first k, and a fetch
+    /// one more at least, so that tells which it was.
+    pub fn on_found(&mut self, id: BlockId, chunks: &IndexSet) {
+        if let Some(record) = self.records.get_mut(&id).filter(|record| record.is_stand_in) {
+            record.is_fetched |= chunks.end() > record.header.commitment.layout().k();
+        }
     }
 
     /// Whether those that have been left behind take less of the disk than supplied blocks may.
@@ -210,9 +209,9 @@ impl Catalog {
         self.unexpired(BlockId { slot, root }).filter(|record| record.lacks_room)
     }
 
-    /// Adds a stand-in that lasts until [`end_loans`](Self::end_loans), if there is room for its record.
-    pub fn add_loan(&mut self, now: Time, header: Header, members: &Membership) -> bool {
-        let is_added = self.get(header.id()).is_none() && self.has_room_for_client(members);
+    /// Adds a stand-in that lasts until [`end_loans`](Self::end_loans), unless its slot has that root.
+    pub fn add_loan(&mut self, now: Time, header: Header) -> bool {
+        let is_added = self.get(header.id()).is_none();
         if is_added {
             self.add_stand_in(now, header);
             self.lent.insert(header.id());

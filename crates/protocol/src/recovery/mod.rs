@@ -30,7 +30,7 @@ pub(crate) use self::watchers::{Watchers, servable};
 use crate::catalog::{Catalog, Record};
 use crate::cx::Cx;
 use crate::signal::{Goal, Seek, Signal};
-use crate::transfers::{Env, OVERDUE, Transfers};
+use crate::transfers::{Applicant, Env, OVERDUE, Place, Places, Transfers};
 use crate::{Answer, BlockId, Header, Output, PeerId, Slot, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.
@@ -117,11 +117,22 @@ impl Recovery {
         self.plan_at = self.plan_at.min(self.planned_at + PLAN_GAP);
     }
 
-    /// Plans again if a fetch was waiting for room, and there is some.
-    pub fn on_tick(&mut self, now: Time, transfers: &Transfers) {
-        if self.is_waiting_for_room && transfers.has_room_to_fetch(now) {
+    /// Plans again if a fetch was waiting for room, and there may be some.
+    pub fn on_tick(&mut self, transfers: &Transfers) {
+        if self.is_waiting_for_room && transfers.has_window_to_fetch() {
             self.wake();
         }
+    }
+
+    /// The blocks that clients wait for: each root's newest, and any other that is `moving`.
+    pub fn awaited(
+        &self,
+        moving: impl Iterator<Item = BlockId>,
+        catalog: &Catalog,
+    ) -> BTreeSet<BlockId> {
+        let newest = self.requested().filter_map(|root| catalog.with_root(root).next());
+        let newest = newest.map(|record| record.header.id());
+        moving.filter(|id| self.is_requested(id.root)).chain(newest).collect()
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, root: Root, until: Time) {
@@ -215,37 +226,37 @@ impl Recovery {
                 && !taken.contains(&id.root)
             {
                 taken.extend(since.map(|_| id.root));
-                let attempts = self.attempts.get(&id).map_or(0, |attempts| attempts.count);
+                let attempts = self.attempts.get(&id).copied().unwrap_or_default();
+                // A client's fetch that has failed goes to the end of the line, and moves up as any other.
+                let turn = since.map(|since| since.max(attempts.last_at));
                 let is_remote = env.custody.held_of(id.root).len() < k_of(record);
                 let wasted = if since.is_none() { self.gaps.wasted_on(id) } else { 0 };
-                wanted.push(((since.is_none(), is_remote, wasted, attempts, since), record));
+                wanted.push(((since.is_none(), is_remote, wasted, turn, attempts.count), record));
             }
         }
         wanted.sort_by_key(|&(order, _)| order);
         let ids = wanted.iter().map(|(_, record)| record.header.id());
         take_turns(cx, ids.filter(|id| self.is_requested(id.root)), env);
 
-        // Whether a fetch has room shows only after the one before it has asked for its chunks.
-        let mut may_start = transfers.has_room_to_fetch(cx.now);
-        let mut may_rescue = transfers.has_room_for_overdue(cx.now);
-        let mut may_read = transfers.has_room_to_read(cx.now);
-        for ((_, is_remote, _, attempts, since), record) in wanted {
+        // Whether a fetch has a window shows only after the one before it has asked for its chunks.
+        let mut may_start = transfers.has_window_to_fetch();
+        let mut may_rescue = transfers.has_window_for_overdue();
+        let mut may_read = true;
+        let mut places = transfers.places(cx.now, |root| self.is_requested(root));
+        for ((_, is_remote, _, turn, attempts), record) in wanted {
             let id = record.header.id();
-            if since.is_some() && !is_remote && attempts == 0 {
-                if std::mem::take(&mut may_read) {
-                    self.start(cx, id, Goal::Block, env);
-                }
-            } else if since.is_some() && catalog.is_condemned(id.root) {
+            if turn.is_some() && !is_remote && attempts == 0 {
+                may_read = may_read && !self.try_start(cx, record, Goal::Block, &mut places, env);
+            } else if turn.is_some() && catalog.is_condemned(id.root) {
                 self.answer(cx, id.root, Answer::Invalid(None));
             } else {
                 // One that must wait looks for holders meanwhile, or the first would get its whole window.
                 let holders = if may_start { 0 } else { transfers.holders_sought() };
                 let Some(goal) = self.pursue(cx, record, holders, env) else { continue };
-                if may_start || (may_rescue && self.is_overdue(cx.now, id.root)) {
-                    (may_start, may_rescue) = (false, false);
-                    self.start(cx, id, goal, env);
-                } else {
+                if !(may_start || (may_rescue && self.is_overdue(cx.now, id.root))) {
                     self.is_waiting_for_room = true;
+                } else if self.try_start(cx, record, goal, &mut places, env) {
+                    (may_start, may_rescue) = (false, false);
                 }
             }
         }
@@ -277,7 +288,24 @@ impl Recovery {
         goal.or(early).filter(|_| may_go && is_due && !record.lacks_room)
     }
 
-    fn start(&mut self, cx: &mut Cx, id: BlockId, goal: Goal, env: &Env) {
+    /// Starts a fetch if it gets a place, and says whether it did.
+    fn try_start(
+        &mut self,
+        cx: &mut Cx,
+        record: &Record,
+        goal: Goal,
+        places: &mut Places,
+        env: &Env,
+    ) -> bool {
+        let (id, place) = (record.header.id(), Place::new(&record.header, &goal, env));
+        let attempts = self.attempts.get(&id).map_or(0, |attempts| attempts.count);
+        let applicant =
+            Applicant { id, place, is_for_client: self.is_requested(id.root), attempts };
+        let Some(leaving) = places.apply(&applicant, env) else {
+            self.is_waiting_for_room = true;
+            return false;
+        };
+        leaving.into_iter().for_each(|id| cx.raise(Signal::MakeWay(id)));
         let attempts = self.attempts.entry(id).or_default();
         attempts.count += 1;
         attempts.last_at = cx.now;
@@ -285,6 +313,7 @@ impl Recovery {
         debug!(block = ?id, is_whole = goal == Goal::Block, attempts.count, "a fetch starts");
         cx.raise(Signal::Fetch(id, goal));
         self.wake();
+        true
     }
 
     /// Housekeeping: ends old requests, and looks further for the roots that are getting nowhere.

@@ -182,7 +182,7 @@ fn clients_go_first_in_order_of_asking_and_then_custody_newest_first_one_at_a_ti
         assert_eq!(rig.recovery.deadline(), rig.world.now() + PLAN_GAP);
     }
     assert_eq!(fetches(&rig.plan()), []);
-    rig.recovery.on_tick(rig.world.now(), &rig.transfers);
+    rig.recovery.on_tick(&rig.transfers);
     assert_eq!(rig.recovery.deadline(), Time::NEVER);
 }
 
@@ -197,10 +197,10 @@ fn a_fetch_that_waits_for_the_window_is_planned_when_there_is_room() {
     let effects = rig.plan();
     assert_eq!(fetches(&effects), []);
     assert_eq!(seeks(&effects), [(true, true)], "meanwhile it looks for more holders");
-    rig.recovery.on_tick(START, &rig.transfers);
+    rig.recovery.on_tick(&rig.transfers);
     assert_eq!(rig.recovery.deadline(), Time::NEVER);
     rig.world.call(|cx, env| rig.transfers.tick(cx, |_| true, env));
-    rig.recovery.on_tick(START, &rig.transfers);
+    rig.recovery.on_tick(&rig.transfers);
     assert_eq!(rig.recovery.deadline(), START + PLAN_GAP);
 }
 

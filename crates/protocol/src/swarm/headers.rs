@@ -104,7 +104,7 @@ impl Swarm {
         let members = &self.peers.members;
         if refusal == Refusal::Forged
             || !self.recovery.is_requested(header.id().root)
-            || !self.catalog.needs_stand_in(&header, members)
+            || !self.catalog.needs_stand_in(&header)
         {
             return Err(refusal);
         }

@@ -176,8 +176,8 @@ impl Engine for Swarm {
             Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
             Input::Unsynced(block, chunks) => self.custody.on_unsynced(block, chunks),
             Input::Supplied(header, chunks) => {
-                let is_unasked = !self.wanted.on_handed_over(header.id().root);
-                self.catalog.add_supplied(now, *header, is_unasked);
+                self.wanted.on_handed_over(header.id().root);
+                self.catalog.add_supplied(now, *header);
                 let is_guessed = header.is_stand_in(&self.config.chain);
                 self.retention.on_saved(now, header.id(), is_guessed, &mut self.catalog);
                 self.custody.restore(&header, chunks);
@@ -201,7 +201,8 @@ impl Engine for Swarm {
             Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => {
-                self.on_restored(*header, chunks);
+                self.on_restored(*header, chunks.clone());
+                self.catalog.on_found(header.id(), &chunks);
                 self.transfers.on_custody_gained(&mut self.cx, header.id().root, env!(self));
             }
             Input::Aged { block, age, has_other_header } => {
@@ -320,6 +321,8 @@ impl Swarm {
     fn delete_old(&mut self) {
         let cx = &mut self.cx;
         let oldest = self.peers.members.oldest_slot();
+        let moving = self.transfers.ids().filter(|&id| self.transfers.is_under_way(id, false));
+        self.catalog.set_awaited(self.recovery.awaited(moving, &self.catalog));
         self.catalog.expire(oldest);
         let Deletion { first_kept, spared, discarded, outrun, is_young, mut aliases } =
             self.retention.delete(cx.now, &self.peers.members, &mut self.catalog, &self.custody);
@@ -726,7 +729,7 @@ impl Swarm {
         self.route();
         self.end_loans();
         self.read_for_follower();
-        self.recovery.on_tick(now, &self.transfers);
+        self.recovery.on_tick(&self.transfers);
     }
 
     fn tick_capacity(&mut self) {

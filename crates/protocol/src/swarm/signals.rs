@@ -147,6 +147,7 @@ impl Swarm {
                 self.holders.seek(cx, &record.header, seek, &mut self.peers);
             }
             Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block.root, peer),
+            Signal::MakeWay(block) => self.transfers.make_way(cx, block, env!(self)),
             Signal::Fetch(block, goal) => {
                 self.catalog.give_alias(block);
                 let Some(record) = self.catalog.get(block) else { return };

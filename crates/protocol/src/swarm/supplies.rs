@@ -48,7 +48,7 @@ impl Swarm {
         let known = self.catalog.with_root(root).next().map(|record| record.header);
         let header =
             known.unwrap_or_else(|| Catalog::sign_stand_in(commitment, &self.config, members));
-        if known.is_none() && !self.catalog.add_loan(self.cx.now, header, members) {
+        if known.is_none() && !self.catalog.add_loan(self.cx.now, header) {
             return;
         }
         if self.catalog.give_alias(header.id()).is_none() {

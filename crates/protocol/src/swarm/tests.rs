@@ -4,6 +4,7 @@
 //! between the parts, on one swarm among [`scripted`] peers. `scripts/cuts.py` finds those that lack one.
 
 mod accounts;
+mod backlogs;
 mod batches;
 mod blobs;
 mod bounds;

@@ -116,8 +116,8 @@ impl Transfers {
     }
 
     /// Whether one more overdue block could be fetched without slowing those under way.
-    pub fn has_room_for_overdue(&self, now: Time) -> bool {
-        self.has_overdue_window && !self.advance.is_drawn_on && self.has_room_to_read(now)
+    pub fn has_window_for_overdue(&self) -> bool {
+        self.has_overdue_window && !self.advance.is_drawn_on
     }
 
     /// Whether this root is being fetched, is overdue, and hardly gains.

@@ -1,13 +1,14 @@
 //! Which blocks are in memory, in what order, and for how long.
 //!
 //! Memory has five uses, and none can take from one before it. A live block always gets room.
-//! Old blocks that this node fetches share half of it. What is read from disk for peers has a small
+//! Old blocks that this node fetches have [`places`] in half of it, which they keep. What is read from disk for peers has a small
 //! cache of its own, and blobs of items have a third. A verdict that the disk has not taken stays until its room is needed.
 //! Those that no peer keeps are [`last_copies`], and have a room beside these, which nothing else can take.
 //! [`loans`] share another half, and give way to live blocks.
 
 mod last_copies;
 mod loans;
+mod places;
 
 use std::cmp::Reverse;
 use std::num::NonZeroU64;
@@ -18,6 +19,9 @@ use swell_codec::Root;
 use tracing::debug;
 
 use self::last_copies::LastCopy;
+use self::places::Progress;
+pub(crate) use self::places::{Applicant, Place, Places};
+use super::FLOWING;
 use super::env::Env;
 use super::feeds::{self, Quotas};
 use super::transfer::Transfer;
@@ -45,7 +49,7 @@ const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 const IDLE: Duration = Duration::from_millis(1500);
 /// An overdue fetch is given this long, in which its rescue has tried every holder.
 const OVERDUE_IDLE: Duration = Duration::from_secs(6);
-/// While other fetches wait for its room, an old block keeps it for this long.
+/// While other fetches wait for its place, an old block that gets nowhere keeps it for this long.
 const FETCH_TURN: Duration = Duration::from_secs(4);
 
 /// Why a block is in memory, in order of importance.
@@ -72,6 +76,9 @@ struct Entry {
     alias: Alias,
     is_reported_missing: bool,
     last_copy: LastCopy,
+    /// What its last fetch by name was given, and how much it held when that was last looked at.
+    place: Option<Place>,
+    counted_bytes: u64,
     transfer: Box<Transfer>,
 }
 
@@ -81,8 +88,20 @@ impl Entry {
             alias: transfer.alias(),
             is_reported_missing: false,
             last_copy: LastCopy::default(),
+            place: None,
+            counted_bytes: 0,
             transfer,
         }
+    }
+
+    /// Whether it is a block that has its verdict and is saved, and that nobody is drawing on.
+    fn is_spent(&self, now: Time) -> bool {
+        let transfer = &self.transfer;
+        matches!(use_of(transfer), Use::Live | Use::Fetch)
+            && transfer.label().block().is_some()
+            && transfer.held().has_verdict()
+            && !(transfer.is_unsaved() || transfer.is_own() || transfer.is_rationing())
+            && now - transfer.used_at() > FLOWING
     }
 }
 
@@ -103,6 +122,7 @@ pub(super) struct Memory {
     entries: Vec<Entry>,
     /// The quotas of the blocks that have lately left. There is one for each block of the catalog at most.
     quotas: FxHashMap<BlockId, Quotas>,
+    progress: Progress,
 }
 
 impl Memory {
@@ -114,6 +134,7 @@ impl Memory {
             tuning,
             entries: Vec::new(),
             quotas: FxHashMap::default(),
+            progress: Progress::default(),
         }
     }
 
@@ -174,72 +195,88 @@ impl Memory {
         self.entries.iter_mut().find(|entry| entry.alias == alias).map(|entry| &mut *entry.transfer)
     }
 
-    /// The block, which is opened for this `purpose` if there is room or room can be made.
+    /// The block, which is opened for this `purpose`. Others of no greater use make way if need be.
     pub fn open(
         &mut self,
         cx: &mut Cx,
-        (label, alias): (Label, Alias),
+        named: (Label, Alias),
         purpose: Use,
         env: &Env,
     ) -> Option<&mut Transfer> {
-        if alias == NO_ALIAS {
-            return None;
-        } else if self.by_alias(alias).is_none() {
-            let is_near = |slot| env.peers.members.is_near(slot, 1);
-            while self.is_full(purpose) {
-                let position = self.least_useful(cx.now, purpose, is_near)?;
+        if named.1 != NO_ALIAS && self.by_alias(named.1).is_none() {
+            let now = cx.now;
+            // Fetches keep their places, so only what nobody needs makes up for those.
+            while purpose == Use::Live
+                && self.iter().map(Transfer::bytes).sum::<u64>() >= self.max_bytes
+                && let Some(position) = self.entries.iter().position(|it| it.is_spent(now))
+            {
                 self.close(cx, position, env);
             }
-            let mut transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
+            while self.is_full(purpose) {
+                let position = self.least_useful(now, purpose, env)?;
+                self.close(cx, position, env);
+            }
+        }
+        Some(&mut self.entry(cx.now, named)?.transfer)
+    }
+
+    /// The same for a fetch that has been given a place.
+    pub fn open_in(
+        &mut self,
+        now: Time,
+        named: (Label, Alias),
+        place: Place,
+    ) -> Option<&mut Transfer> {
+        let entry = self.entry(now, named)?;
+        entry.place = Some(place);
+        Some(&mut entry.transfer)
+    }
+
+    fn entry(&mut self, now: Time, (label, alias): (Label, Alias)) -> Option<&mut Entry> {
+        if alias != NO_ALIAS && self.by_alias(alias).is_none() {
+            let mut transfer = Box::new(Transfer::new(now, label, alias, self.tuning));
             *transfer.quotas() = self.quotas.remove(&transfer.id()).unwrap_or_default();
             self.entries.push(Entry::new(transfer));
         }
-        self.by_alias_mut(alias)
+        self.entries.iter_mut().find(|entry| entry.alias == alias)
     }
 
-    pub fn has_room(&self, now: Time, purpose: Use) -> bool {
-        !self.is_full(purpose) || self.least_useful(now, purpose, |_| true).is_some()
+    /// The blocks that have no place of either kind, and so can be made to go, with their positions.
+    fn movable(&self) -> impl Iterator<Item = (usize, &Transfer)> {
+        let is_movable = |(_, it): &(_, &Entry)| !it.last_copy.has_place && it.place().is_none();
+        self.entries.iter().enumerate().filter(is_movable).map(|(at, it)| (at, &*it.transfer))
+    }
+
+    fn count(&self, purpose: Use) -> usize {
+        self.movable().filter(|(_, transfer)| use_of(transfer) == purpose).count()
     }
 
     fn is_full(&self, purpose: Use) -> bool {
-        let all =
-            || self.entries.iter().filter(|it| !it.last_copy.has_place).map(|it| &*it.transfer);
-        let same = || all().filter(|transfer| use_of(transfer) == purpose);
-        same().count() >= self.max_count
+        let counted =
+            self.movable().filter(|(_, it)| purpose == Use::Live || use_of(it) == purpose);
+        let bytes = counted.map(|(_, transfer)| transfer.bytes()).sum::<u64>();
+        self.count(purpose) >= self.max_count
             || match purpose {
                 Use::Serve => false,
-                Use::Fetch | Use::Loan => {
-                    same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 2
-                }
-                Use::Items => same().map(Transfer::bytes).sum::<u64>() >= self.max_bytes / 3,
-                Use::Live => all().map(Transfer::bytes).sum::<u64>() >= self.max_bytes,
+                Use::Fetch | Use::Loan => bytes >= self.max_bytes / 2,
+                Use::Items => bytes >= self.max_bytes / 3,
+                Use::Live => bytes >= self.max_bytes,
             }
     }
 
     /// The position of the block that should make way for one of this `purpose`, if any should. Being
-    /// in use is no excuse for ever, or a leech could keep the room, and so could a dripping holder.
-    fn least_useful(
-        &self,
-        now: Time,
-        purpose: Use,
-        is_near: impl Fn(Slot) -> bool,
-    ) -> Option<usize> {
+    /// in use is no excuse, or a leech could keep the room.
+    fn least_useful(&self, now: Time, purpose: Use, env: &Env) -> Option<usize> {
         // Where it is the number of live blocks that is too great, no other's going would help.
-        let same = self
-            .entries
-            .iter()
-            .filter(|it| !it.last_copy.has_place && use_of(&it.transfer) == purpose);
-        let are_too_many = same.count() >= self.max_count;
+        let are_too_many = self.count(purpose) >= self.max_count;
         // Liars may have had hundreds of the live rounds, and can announce a block for each.
-        let is_stray = |it: &Transfer| it.fetcher().is_some() && !is_near(it.id().slot);
+        let is_near = |it: &Transfer| env.peers.members.is_near(it.id().slot, 1);
+        let is_stray = |it: &Transfer| it.fetcher().is_some() && !is_near(it);
         let may_go = |transfer: &Transfer| match purpose {
             Use::Live => !are_too_many || use_of(transfer) == purpose,
             _ if use_of(transfer) != purpose || transfer.is_decoding() => false,
             Use::Items => true,
-            _ if transfer.fetcher().is_some() || transfer.is_unsaved() => {
-                transfer.age(now) > FETCH_TURN
-            }
-            _ => true,
+            _ => !transfer.is_unsaved() || transfer.age(now) > FETCH_TURN,
         };
         // A block makes way sooner the more blocks its askers want, so that they cannot push out a modest one's.
         let mut open: FxHashMap<PeerId, usize> = FxHashMap::default();
@@ -250,21 +287,26 @@ impl Memory {
             let counts = transfer.askers().filter_map(|peer| open.get(&peer).copied());
             Reverse(if open.is_empty() { 0 } else { counts.min().unwrap_or(usize::MAX) })
         };
+        // The proposer that has the most blobs loses one, so that none can push out another's.
+        let items_of = |it: &Transfer| it.label().is_items().then(|| it.id().slot);
+        let mut blobs: FxHashMap<Slot, usize> = FxHashMap::default();
+        self.iter().filter_map(items_of).for_each(|slot| *blobs.entry(slot).or_default() += 1);
         let worth = |transfer: &Transfer| {
             let is_awaited =
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_seeding();
-            // The proposer that has the most blobs loses one, so that none can push out another's.
-            let items_of = |t: &Transfer| t.label().is_items().then(|| t.id().slot);
-            let fellows =
-                self.iter().filter_map(items_of).filter(|&slot| Some(slot) == items_of(transfer));
-            let fellows = Reverse(fellows.count());
+            let fellows = Reverse(items_of(transfer).map_or(0, |slot| blobs[&slot]));
             let kind = (use_of(transfer), !(transfer.is_live() && is_stray(transfer)));
             (kind, fellows, is_awaited, transfer.is_unsaved(), crowd(transfer), transfer.used_at())
         };
-        let positions = self.iter().enumerate();
-        let positions =
-            positions.filter(|&(at, it)| !self.entries[at].last_copy.has_place && may_go(it));
-        positions.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)
+        let candidates = self.movable().filter(|(_, transfer)| may_go(transfer));
+        candidates.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)
+    }
+
+    /// A block leaves, since a fetch needs its room.
+    pub fn make_way(&mut self, cx: &mut Cx, id: BlockId, env: &Env) {
+        if let Some(position) = self.entries.iter().position(|it| it.transfer.id() == id) {
+            self.close(cx, position, env);
+        }
     }
 
     fn close(&mut self, cx: &mut Cx, position: usize, env: &Env) {
@@ -284,8 +326,9 @@ impl Memory {
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         let members = &env.peers.members;
         self.entries.retain(|Entry { transfer, .. }| match transfer.label() {
-            Label::Block(header) => (env.catalog.get(header.id()))
-                .is_some_and(|it| header.slot >= members.oldest_slot() || it.lease.is_some()),
+            Label::Block(header) => (env.catalog.get(header.id())).is_some_and(|it| {
+                header.slot >= members.oldest_slot() || env.catalog.outlasts_its_slot(it)
+            }),
             Label::Blob(header) => {
                 members.still_wants(header)
                     && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))
@@ -366,7 +409,14 @@ impl Memory {
         }
         self.quotas.retain(|_, quotas| quotas.is_in_force(now));
         self.shed_cache();
+        self.measure_progress(now, env.peers.capacity.downlink());
         self.choose_last_copies(env);
+        // Live blocks become old without asking for room, and every tick goes through them all.
+        while self.count(Use::Fetch) > self.max_count
+            && let Some(position) = self.least_useful(now, Use::Fetch, env)
+        {
+            self.close(cx, position, env);
+        }
         self.seek_keepers(cx, env);
     }
 

@@ -42,6 +42,7 @@ pub(crate) use self::backstop::OVERDUE;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
+pub(crate) use self::memory::{Applicant, Place, Places};
 use self::memory::{LIVE_FOR, Memory, Use};
 use self::reservations::Reservations;
 use self::scheduler::Candidate;
@@ -204,14 +205,14 @@ impl Transfers {
         self.memory.get(id).is_some_and(Transfer::is_decoding)
     }
 
-    /// Whether one more old block could be read back and rebuilt.
-    pub fn has_room_to_read(&self, now: Time) -> bool {
-        self.memory.has_room(now, Use::Fetch)
+    /// The room that old blocks share.
+    pub fn places(&self, now: Time, is_requested: impl Fn(Root) -> bool) -> Places {
+        self.memory.places(now, is_requested)
     }
 
     /// Whether one more old block could be fetched from peers without slowing those under way.
-    pub fn has_room_to_fetch(&self, now: Time) -> bool {
-        (self.has_spare_window || !self.is_fetching_old()) && self.has_room_to_read(now)
+    pub fn has_window_to_fetch(&self) -> bool {
+        self.has_spare_window || !self.is_fetching_old()
     }
 
     /// How many holders a fetch of a whole block looks for.
@@ -328,9 +329,16 @@ impl Transfers {
         }
     }
 
+    /// A block leaves memory, since a fetch needs its place.
+    pub fn make_way(&mut self, cx: &mut Cx, id: BlockId, env: &Env) {
+        self.memory.make_way(cx, id, env);
+    }
+
+    /// Starts a fetch, for which [`Places`] has found room.
     pub fn fetch(&mut self, cx: &mut Cx, record: &Record, goal: Goal, env: &Env) {
         (self.has_spare_window, self.has_overdue_window) = (false, false);
-        if let Some(transfer) = self.memory.open(cx, record.named(), Use::Fetch, env) {
+        let place = Place::new(&record.header, &goal, env);
+        if let Some(transfer) = self.memory.open_in(cx.now, record.named(), place) {
             transfer.fetch(cx, goal, self.tuning.fetcher, env);
         }
     }

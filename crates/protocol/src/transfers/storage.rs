@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use super::env::Env;
 use super::verified::Verified;
 use crate::custody::Custody;
 use crate::cx::Cx;
-use crate::membership::Membership;
 use crate::signal::Signal;
 use crate::{Header, IndexSet, Time};
 
@@ -115,7 +115,8 @@ impl Storage {
 
     /// Saves what is owed to custody and held: with a verdict, k chunks, this node's lane and what it has lost. What
     /// other slots have of the root is saved too, so that one slot stands for all of its custody.
-    pub fn save(&mut self, cx: &mut Cx, held: &Verified, members: &Membership, custody: &Custody) {
+    pub fn save(&mut self, cx: &mut Cx, held: &Verified, env: &Env) {
+        let (members, custody) = (&env.peers.members, env.custody);
         let whole = if self.is_saved { None } else { held.verdict_chunks() };
         if whole.is_none() && (self.is_saved || cx.now < self.partial_save_at) {
             return;
@@ -127,6 +128,11 @@ impl Storage {
         let is_partial = whole.is_none() && !missing.is_subset(held.chunks());
         owed.add_all(whole.as_ref().unwrap_or(&IndexSet::EMPTY));
         owed.add_all(&custody.held_of(id.root));
+        // A chunk of parity tells the next process that the block was not supplied.
+        let k = held.layout().k();
+        if owed.end() <= k && env.catalog.get(id).is_some_and(|record| record.is_fetched) {
+            owed.insert(k);
+        }
         let unsaved = owed.intersection(held.chunks()).difference(custody.held(id));
         self.is_saved = whole.is_some() && unsaved.is_empty();
         if unsaved.is_empty() {

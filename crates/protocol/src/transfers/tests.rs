@@ -333,14 +333,14 @@ fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe()
         }
     }
     rig.fetch(small, Goal::Block);
-    assert!(!rig.transfers.has_room_to_fetch(rig.world.now()), "it has yet to take its part");
+    assert!(!rig.transfers.has_window_to_fetch(), "it has yet to take its part");
     assert_eq!(wanted(&rig.tick_after(NANO)), [(OLD, window as usize / 2)]);
-    assert!(rig.transfers.has_room_to_fetch(rig.world.now()));
+    assert!(rig.transfers.has_window_to_fetch());
 
     rig.fetch(large, Goal::Block);
     let effects = rig.tick_after(NANO);
     assert_eq!(wanted(&effects), [(OLD, window as usize - window as usize / 2)]);
-    assert!(!rig.transfers.has_room_to_fetch(rig.world.now()));
+    assert!(!rig.transfers.has_window_to_fetch());
     let grants = pick!(effects.signals, Signal::Grant(_, Demand::Request(share, until)) if *until > rig.world.now() => *share);
     assert_eq!(grants.len(), 2);
     assert!(grants.iter().all(|share| (share - 0.5).abs() < 0.02));

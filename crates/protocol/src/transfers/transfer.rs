@@ -638,8 +638,11 @@ impl Transfer {
                 return self.stop_fetching(cx, env);
             }
             (State::Fetching(fetcher), Some(window)) => {
+                let has_window = window.bytes >= self.held.layout().chunk_bytes();
                 fetcher.tick(cx, &self.held, window, env);
-                if window.is_yielding && fetcher.requests().next().is_some() {
+                // It has not stalled if it is only waiting: at its holders, or for its turn to ask them.
+                let is_asking = fetcher.requests().next().is_some();
+                if (is_asking && window.is_yielding) || !(is_asking || has_window) {
                     self.gained_at = cx.now;
                 }
             }

@@ -231,7 +231,7 @@ fn a_client_gets_a_block_whose_proposer_was_never_named_however_far_behind_the_n
 }
 
 #[test]
-fn a_client_gets_a_supplied_block_but_not_one_that_was_signed_out_of_turn() {
+fn a_client_gets_a_block_under_any_header_and_one_that_was_signed_out_of_turn_has_no_slot() {
     let block = Sample::new(SLOT, 32);
     for slot in [0, SLOT, Slot::MAX] {
         let mut node = Scripted::ready(4, SLOT);
@@ -239,7 +239,13 @@ fn a_client_gets_a_supplied_block_but_not_one_that_was_signed_out_of_turn() {
         assert_eq!(pick!(node.status().blocks, block => block.slot), [SLOT]);
     }
     let usurped = Header::sign(&config(PEER).chain, &key(PEER), SLOT, block.header.commitment);
-    assert!(!fetches_under(&mut Scripted::ready(4, SLOT), usurped, &block));
+    let mut node = Scripted::ready(4, SLOT);
+    assert!(fetches_under(&mut node, usurped, &block));
+    assert_eq!(node.swarm().header(block.id().root), None);
+    assert_eq!(node.swarm().catalog.blocks_of(SLOT).count(), 0);
+    let asked = Message::WantReceipts { block: block.id(), lane: false };
+    let seen = node.during(ms(1000), |node| node.say(PEER, asked));
+    assert_eq!(seen.told(|message| matches!(message, Message::Receipts(..))), []);
 }
 
 #[test]

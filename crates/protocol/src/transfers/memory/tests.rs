@@ -60,26 +60,55 @@ fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_l
     assert_eq!(rig.world.dropped(Dropped::Transfer), 1);
 }
 
+/// The slots of the blocks that must leave if this one is to be fetched now, unless it must wait.
+fn leaving_for(rig: &mut Rig, header: Header, attempts: u32) -> Option<Vec<Slot>> {
+    let mut leaving = None;
+    rig.call(|transfers, cx, env| {
+        let place = Place::new(&header, &Goal::Block, env);
+        let applicant = Applicant { id: header.id(), place, is_for_client: true, attempts };
+        leaving = transfers.places(cx.now, |_| true).apply(&applicant, env);
+    });
+    leaving.map(|ids| ids.iter().map(|id| id.slot).collect())
+}
+
 #[test]
-fn fetches_share_half_of_the_memory_and_one_makes_way_only_when_it_has_had_its_turn() {
+fn reads_share_half_of_the_memory_and_none_makes_way_however_slow_the_disk_and_the_codec_are() {
     let mut rig = Rig::new();
     rig.transfers.memory.max_bytes = 4 * WHOLE;
     rig.complete(SLOT);
-    let blocks = [OLD, OLD + 1].map(|slot| Sample::new(slot, 32));
-    for block in &blocks {
-        assert!(rig.transfers.has_room_to_read(START));
-        rig.world.custody.restore(&block.header, set(0..32));
+    let blocks = [OLD, OLD + 1, OLD + 2].map(|slot| Sample::new(slot, 32));
+    blocks.iter().for_each(|block| rig.world.custody.restore(&block.header, set(0..32)));
+    for block in &blocks[..2] {
+        assert_eq!(leaving_for(&mut rig, block.header, 0), Some(vec![]));
         rig.fetch(block.header, Goal::Block);
     }
     rig.loaded(&blocks[0], &set(0..32));
-    rig.world.wait(FETCH_TURN);
-    assert!(!rig.transfers.has_room_to_read(rig.world.now()));
-    rig.fetch(header(OLD + 2), Goal::Block);
-    assert_eq!(slots(&rig), [SLOT, OLD, OLD + 1]);
-    rig.world.wait(NANO);
-    assert!(rig.transfers.has_room_to_read(rig.world.now()));
-    rig.fetch(header(OLD + 2), Goal::Block);
-    assert_eq!(slots(&rig), [SLOT, OLD, OLD + 2], "one that is with the codec never does");
+    for _ in 0..9 {
+        assert_eq!(leaving_for(&mut rig, blocks[2].header, 0), None);
+        rig.tick_after(FETCH_TURN);
+    }
+    assert_eq!(leaving_for(&mut rig, header(OLD + 3), 0), Some(vec![]), "peers need no disk");
+}
+
+#[test]
+fn a_fetch_makes_way_only_when_the_room_is_stuck_and_then_the_one_that_has_least() {
+    let mut rig = Rig::new();
+    rig.transfers.memory.max_bytes = 4 * WHOLE;
+    let blocks = [OLD, OLD + 1, OLD + 2].map(|slot| Sample::new(slot, 32));
+    blocks[..2].iter().for_each(|block| _ = rig.fetch(block.header, Goal::Block));
+    let wait = |rig: &mut Rig, span, attempts| {
+        rig.world.wait(span);
+        rig.transfers.memory.measure_progress(rig.world.now(), 1e9);
+        rig.world.claim(&blocks[2].header, &[(PeerId(3), set(0..32))]);
+        leaving_for(rig, blocks[2].header, attempts)
+    };
+    assert_eq!(wait(&mut rig, NANO, 0), None, "they count before they have a chunk");
+    rig.give(PeerId(2), &blocks[0], set(0..16), Hop::Relay);
+    assert_eq!(wait(&mut rig, FETCH_TURN, 0), None);
+    rig.give(PeerId(2), &blocks[1], set(0..2), Hop::Relay);
+    assert_eq!(wait(&mut rig, FETCH_TURN, 0), None);
+    assert_eq!(wait(&mut rig, NANO, 0), Some(vec![OLD + 1]));
+    assert_eq!(wait(&mut rig, NANO, 2), None, "one that has been tried waits for longer");
 }
 
 #[test]
@@ -89,10 +118,25 @@ fn a_fetched_block_makes_way_as_soon_as_it_is_on_disk() {
     let block = Sample::new(OLD, 32);
     rig.fetch(block.header, Goal::Block);
     rig.verdict(&block);
-    assert!(!rig.transfers.has_room_to_read(START));
+    assert_eq!(leaving_for(&mut rig, header(OLD + 1), 0), None);
     rig.saved(&block, Ok(()));
     rig.tick_after(NANO);
-    assert!(rig.transfers.has_room_to_read(START));
+    assert_eq!(leaving_for(&mut rig, header(OLD + 1), 0), Some(vec![OLD]));
+}
+
+#[test]
+fn live_blocks_take_the_room_of_those_that_are_over_and_never_that_of_a_fetch() {
+    let mut rig = Rig::new();
+    rig.transfers.memory.max_bytes = 2 * WHOLE;
+    let old = Sample::new(OLD, 32);
+    rig.fetch(old.header, Goal::Block);
+    rig.give(PeerId(2), &old, set(0..16), Hop::Relay);
+    for slot in SLOT - 2..=SLOT + 2 {
+        let live = rig.complete(slot);
+        rig.saved(&live, Ok(()));
+        rig.tick_after(NANO);
+    }
+    assert_eq!(slots(&rig), [OLD, SLOT + 1, SLOT + 2]);
 }
 
 #[test]

@@ -67,7 +67,7 @@ impl Transfer {
         let lacks_room = env.catalog.get(self.id()).is_some_and(|record| record.lacks_room);
         match &mut self.storage {
             Some(storage) if lacks_room => storage.pass(),
-            Some(storage) => storage.save(cx, &self.held, &env.peers.members, env.custody),
+            Some(storage) => storage.save(cx, &self.held, env),
             None => {}
         }
     }

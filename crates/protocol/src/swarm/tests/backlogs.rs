@@ -1,0 +1,199 @@
+//! A client gets the blocks that it waits for, however many they are and whatever the slot does.
+
+use std::collections::BTreeMap;
+
+use super::chains::{PEER, ask_for, fetches_under, stand_in};
+use super::scripted::{Scripted, Seen};
+use super::*;
+
+const STEP: Duration = ms(20);
+
+/// A peer that has these blocks, and sends so many chunks in each step, of each in turn.
+struct Holder<'a> {
+    peer: PeerId,
+    blocks: &'a [Sample],
+    per_step: usize,
+    owed: BTreeMap<usize, (IndexSet, IndexSet)>,
+    sent: usize,
+}
+
+impl<'a> Holder<'a> {
+    fn new(peer: PeerId, blocks: &'a [Sample], per_step: usize) -> Self {
+        Self { peer, blocks, per_step, owed: BTreeMap::new(), sent: 0 }
+    }
+
+    fn hear(&mut self, node: &mut Scripted, message: Message) {
+        let root = match &message {
+            Message::Find(root) => *root,
+            Message::Watch(header) => header.id().root,
+            Message::Want { block, .. } | Message::Stop(block) => block.root,
+            _ => return,
+        };
+        let Some(nth) = self.blocks.iter().position(|it| it.id().root == root) else { return };
+        let block = &self.blocks[nth];
+        let answer = match message {
+            Message::Find(_) => Message::Headers(vec![block.header]),
+            Message::Watch(_) => Message::Holding(block.id(), set(0..block.layout().k())),
+            Message::Want { proofs, chunks, .. } => {
+                let owed = self.owed.entry(nth).or_default();
+                owed.0.add_all(&proofs);
+                owed.1.add_all(&chunks);
+                Message::Announce(100 + nth as u16, Box::new(block.header))
+            }
+            _ => return drop(self.owed.remove(&nth)),
+        };
+        node.say(self.peer, answer);
+    }
+
+    fn step(&mut self, node: &mut Scripted, seen: &Seen) {
+        seen.messages(self.peer).into_iter().for_each(|message| self.hear(node, message));
+        for _ in 0..self.per_step {
+            self.owed.retain(|_, (_, chunks)| !chunks.is_empty());
+            let turn = self.sent % self.owed.len().max(1);
+            let Some((&nth, (proofs, chunks))) = self.owed.iter_mut().nth(turn) else { return };
+            let (block, index) = (&self.blocks[nth], chunks.iter().next().unwrap());
+            chunks.remove(index);
+            let group = block.layout().group_of(index);
+            let proof = proofs.remove(group).then_some(PieceId::Proof(group as u16));
+            for id in proof.into_iter().chain([PieceId::Chunk(index as u16)]) {
+                let piece = Piece { alias: 100 + nth as u16, ..block.piece(id, Hop::Relay) };
+                node.send_piece(self.peer, piece);
+            }
+            self.sent += 1;
+        }
+    }
+}
+
+/// The client waits for `wanted` for this long at most. Gives the roots that came, in their order.
+fn come(
+    node: &mut Scripted,
+    wanted: &[Sample],
+    limit: Duration,
+    mut step: impl FnMut(&mut Scripted, &Seen),
+) -> Vec<Root> {
+    let (end, mut come) = (node.now + limit, Vec::new());
+    node.seen = Seen::default();
+    for block in wanted {
+        node.handle(Input::Fetch(block.id().root, end));
+        node.run(ms(2));
+    }
+    while node.now < end && come.len() < wanted.len() {
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        come.extend(pick!(seen.outputs, Output::Answer(root, Answer::Available(_)) => *root));
+        step(node, &seen);
+    }
+    come
+}
+
+/// A node among four, whose old blocks have room for three of 256 chunks. Its chain tells the slots.
+fn with_little_room() -> Scripted {
+    let config = Config {
+        max_memory_bytes: std::num::NonZeroU64::new(6 * 256 * 1408),
+        slots_follow_clock: false,
+        retained_slots: Some(100),
+        ..config(ME)
+    };
+    Scripted::with(config, epoch(validators(0..4)), SLOT).settled()
+}
+
+fn old_blocks(count: u64) -> Vec<Sample> {
+    Vec::from_iter((0..count).map(|nth| Sample::new(SLOT - 90 + nth, 256)))
+}
+
+#[test]
+fn a_backlog_comes_at_its_holders_pace_within_its_room_and_nothing_is_fetched_twice() {
+    for per_step in [1, 8] {
+        let (mut node, blocks) = (with_little_room(), old_blocks(24));
+        node.say(PEER, Message::Headers(blocks[..8].iter().map(|it| it.header).collect()));
+        let mut holder = Holder::new(PEER, &blocks, per_step);
+        let needed = STEP * (24 * 256 / per_step) as u32;
+        let come = come(&mut node, &blocks, needed * 3 / 2, |node, seen| {
+            holder.step(node, seen);
+            let transfers = &node.swarm().transfers;
+            let moving = blocks.iter().filter(|it| !transfers.unfinished(it.id().root).is_empty());
+            assert!(moving.count() <= 2, "there is no room for their bytes");
+        });
+        assert_eq!(come.len(), 24, "{per_step} in a step");
+        assert!(holder.sent < 25 * 256, "{} chunks", holder.sent);
+    }
+}
+
+#[test]
+fn decoys_that_are_dripped_give_up_a_place() {
+    let (mut node, blocks) = (with_little_room(), old_blocks(3));
+    let (decoys, wanted) = blocks.split_at(2);
+    let mut liar = Holder::new(PeerId(3), decoys, 0);
+    let (mut holder, mut steps) = (Holder::new(PEER, wanted, 8), 0..);
+    let mut step = |node: &mut Scripted, seen: &Seen| {
+        decoys.iter().for_each(|decoy| ask_for(node, decoy));
+        liar.per_step = usize::from(steps.next().unwrap() % 10 == 0);
+        liar.step(node, seen);
+        holder.step(node, seen);
+    };
+    assert_eq!(come(&mut node, decoys, ms(2000), &mut step), []);
+    assert_eq!(come(&mut node, wanted, ms(8000), &mut step).len(), 1);
+}
+
+#[test]
+fn live_blocks_do_not_push_a_missed_one_out_of_memory() {
+    let (mut node, blocks) = (with_little_room(), old_blocks(1));
+    let (mut holder, mut steps) = (Holder::new(PEER, &blocks, 1), 0..);
+    let come = come(&mut node, &blocks, ms(12_000), |node, seen| {
+        holder.step(node, seen);
+        if steps.next().unwrap() % 40 == 0 {
+            let live = Sample::new(node.swarm().slot() + 1, 256);
+            node.handle(Input::Slot(live.header.slot));
+            node.announce(PROPOSER, &live);
+            node.send_chunks(PROPOSER, &live, &set(0..256), Hop::Seed);
+        }
+    });
+    assert_eq!((come.len(), node.swarm().counters().dropped.get(Dropped::Transfer)), (1, 0));
+}
+
+#[test]
+fn a_fetch_outlasts_its_slot_and_its_record_goes_once_no_client_waits() {
+    for (slot, per_step) in [(SLOT - 100, 2), (3, 2), (3, 0)] {
+        let (mut node, blocks) = (with_little_room(), [Sample::new(slot, 256)]);
+        let mut holder = Holder::new(PEER, &blocks, per_step);
+        let come = come(&mut node, &blocks, ms(8000), |node, seen| {
+            holder.step(node, seen);
+            node.handle(Input::Slot(node.swarm().slot() + 10));
+        });
+        assert_eq!((come.len(), holder.sent), (per_step / 2, 128 * per_step), "of slot {slot}");
+        node.run(ms(2000));
+        node.handle(Input::Slot(node.swarm().slot() + 200));
+        assert!(per_step > 0 || node.swarm().commitment(blocks[0].id().root).is_none());
+    }
+}
+
+/// A node whose chain stands still, and whose disk has so many stand-ins with these of their 64 chunks.
+fn restarted_with(count: u64, chunks: IndexSet) -> Scripted {
+    let mut node = with_little_room();
+    for number in 0..count {
+        let commitment = header_by(ME, 0, 45_000 - number / 200, (number % 200) as u8).commitment;
+        let header = Header::stand_in(&config(ME).chain, &key(ME), SLOT, commitment);
+        node.handle(Input::Restored { header: header.into(), chunks: chunks.clone() });
+    }
+    node
+}
+
+#[test]
+fn no_count_of_blocks_that_were_fetched_before_stops_the_next() {
+    let (mut node, block) = (restarted_with(4300, set(0..1)), Sample::new(3, 32));
+    assert!(fetches_under(&mut node, stand_in(PEER, SLOT, &block), &block));
+}
+
+#[test]
+fn after_a_restart_only_supplied_blocks_take_the_room_for_them() {
+    let block = Sample::new(3, 32);
+    // It is in no set, and so has no lane.
+    let mut node = Scripted::with(config(PeerId(9)), epoch(validators(0..4)), SLOT);
+    node.during(ms(1000), |node| node.connect(PEER));
+    assert!(fetches_under(&mut node, stand_in(PEER, SLOT, &block), &block));
+    let fetched = node.swarm().custody.held_of(block.id().root);
+    for (chunks, has_room) in [(fetched, true), (set(0..32), false)] {
+        let node = restarted_with(420, chunks);
+        assert_eq!(node.swarm().stand_in(block.header.commitment).is_some(), has_room);
+    }
+}
