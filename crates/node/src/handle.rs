@@ -63,8 +63,8 @@ const MAX_PUBLISHING: usize = 2;
 const MAX_READING: usize = 4;
 
 /// All blocking jobs at once: those above, and one each to take in known items, to supply a block,
-/// to save a validator set and to gather metrics.
-pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 4;
+/// to save a validator set, to check the files and to gather metrics.
+pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 5;
 
 /// Permits for each kind of blocking job, so that no kind waits for threads that another has taken.
 /// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
@@ -74,6 +74,8 @@ pub(crate) struct BlockingJobs {
     caching: Arc<Semaphore>,
     supplying: Arc<Semaphore>,
     saving_epoch: Arc<Semaphore>,
+    #[cfg(feature = "http")]
+    checking: Arc<Semaphore>,
     gathering_metrics: Arc<Semaphore>,
 }
 
@@ -86,6 +88,8 @@ impl Default for BlockingJobs {
             caching: permits(1),
             supplying: permits(1),
             saving_epoch: permits(1),
+            #[cfg(feature = "http")]
+            checking: permits(1),
             gathering_metrics: permits(1),
         }
     }
@@ -511,6 +515,15 @@ impl Node {
     #[cfg(feature = "http")]
     pub(crate) fn may_hide(&self, root: Root) -> bool {
         self.0.store.upgrade().is_some_and(|store| store.may_hide(root))
+    }
+
+    /// Has the store see that its files are still at their paths.
+    #[cfg(feature = "http")]
+    pub(crate) async fn check_files(&self) -> Result<(), Error> {
+        let check =
+            async { self.on_disk(&permit(&self.0.jobs.checking).await, Store::check).await };
+        let checked = tokio::time::timeout(READ_PATIENCE, check).await;
+        checked.map_err(|_| self.shed(Shed::Unreadable, Error::Unreadable))?.map(drop)
     }
 
     /// A chunk in custody, read from this node's disk and checked again, with its proof and the

@@ -32,6 +32,8 @@ pub(crate) struct AsideFile {
 struct State {
     /// What has yet to be written.
     due: Option<Option<Aside>>,
+    /// What was last given.
+    last: Option<Option<Aside>>,
     /// While it is there, what is due lacks the file's headers.
     old: Option<Old>,
 }
@@ -82,7 +84,13 @@ impl AsideFile {
     pub fn set(&self, headers: Option<Aside>) {
         let mut state = locked(&self.state);
         state.old.take_if(|it| matches!(it, Old::Taken));
-        state.due = Some(headers);
+        (state.last, state.due) = (Some(headers.clone()), Some(headers));
+    }
+
+    /// The directory is another, whose file may be old.
+    pub fn renew(&self) {
+        let mut state = locked(&self.state);
+        state.due = state.last.clone();
     }
 
     /// Whether a restart may find a list that could be neither written again nor deleted. No read can

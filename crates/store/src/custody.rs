@@ -14,9 +14,9 @@
 //! Segments stay open, and a full one is used further if no new one can be made. So custody goes on
 //! when the process has run out of descriptors.
 
+mod files;
 mod survey;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -25,7 +25,7 @@ use swell_protocol::{Header, IndexSet, RETAINED_SLOTS, Slot, ToSave};
 
 use self::survey::Survey;
 use crate::batch::{Batch, Reading};
-use crate::disk::{Disk, File};
+use crate::disk::{Disk, File, is_gone};
 use crate::frame::Seal;
 use crate::index::{Entry, Index};
 use crate::locked;
@@ -48,6 +48,8 @@ pub(crate) struct Custody {
 
 struct Writer {
     next_segment: u64,
+    /// The numbers of the files that mark which have been used.
+    marks: Vec<u64>,
     /// One for ordinary blocks, and one for those that have had a stand-in.
     tails: [Option<Tail>; 2],
 }
@@ -80,7 +82,7 @@ impl Tail {
 impl Custody {
     /// It knows nothing until [`discover`](Self::discover) and [`survey`](Self::survey).
     pub fn new(disk: Arc<dyn Disk>, seal: Seal, retained_slots: u64) -> Self {
-        let writer = Mutex::new(Writer { next_segment: 0, tails: [None, None] });
+        let writer = Mutex::new(Writer { next_segment: 0, marks: Vec::new(), tails: [None, None] });
         let (index, survey) = Default::default();
         Self { disk, seal, retained_slots, writer, index, survey }
     }
@@ -116,7 +118,7 @@ impl Custody {
         let batch = Batch::new(*header, chunks.indexes(), tail.bytes);
         let written = batch.write(&self.seal, &*tail.file, &name, chunks);
         if let Err(error) = written.and_then(|()| tail.file.sync()) {
-            self.undo(&tail);
+            self.undo(&tail, &error);
             return Err(error);
         }
         let mut index = self.index();
@@ -129,22 +131,13 @@ impl Custody {
         Ok(())
     }
 
-    /// Makes an empty segment, and syncs its name.
-    fn start_segment(&self, writer: &mut Writer, first_slot: Slot) -> io::Result<Tail> {
-        let number = writer.next_segment;
-        writer.next_segment += 1;
-        let file = self.disk.create(&segment_name(number))?.into();
-        let tail = Tail { number, file, bytes: 0, first_slot };
-        self.disk.sync_names().inspect_err(|_| self.undo(&tail))?;
-        Ok(tail)
-    }
-
     /// After a failed save, the page cache may go on showing bytes that will never reach the disk.
     /// This takes them away, so that a restart does not mistake them for custody.
-    fn undo(&self, tail: &Tail) {
+    fn undo(&self, tail: &Tail, cause: &io::Error) {
         let name = segment_name(tail.number);
         let undone = match tail.bytes {
-            0 => self.disk.remove(&name),
+            // The name may be another file's by now.
+            0 if !is_gone(cause) => self.disk.remove(&name),
             bytes => tail.file.truncate(bytes),
         };
         if let Err(error) = undone {
@@ -189,6 +182,9 @@ impl Custody {
                 return Reading { intact: Vec::new(), unreadable: wanted, error: Some(error) };
             }
         };
+        if reading.error.is_some() {
+            self.reopen(entry.segment);
+        }
         let chunks = self.index().note(entry, &wanted, &reading);
         if chunks > 0 {
             let block = entry.batch.header.id();
@@ -212,21 +208,6 @@ impl Custody {
                 }
             }
         }
-    }
-
-    /// Stops claiming whatever was in segments that have been deleted behind our back.
-    pub fn forget_deleted(&self) -> io::Result<()> {
-        let mut writer = locked(&self.writer);
-        let names = match self.disk.list() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            names => names?,
-        };
-        let present: BTreeSet<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
-        writer.close(|tail| !present.contains(&tail));
-        writer.next_segment = writer.next_segment.max(present.last().map_or(0, |last| last + 1));
-        let files = self.index().keep_segments(&present);
-        drop(files);
-        Ok(())
     }
 }
 

@@ -7,6 +7,10 @@ use std::fs::{self, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use crate::locked;
+use crate::volume::Volume;
 
 /// The unit in which a disk writes, tears and goes bad.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -14,7 +18,19 @@ pub(crate) const PAGE_BYTES: usize = 4096;
 /// Holds a [`Disk::lock`] until it is dropped, or its process dies.
 pub type Lock = Box<dyn Debug + Send + Sync>;
 
-/// One directory.
+/// Tells a file from any other that exists at the same time: its device and its inode.
+pub type FileId = (u64, u64);
+
+/// What a name leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stat {
+    /// Which file that is.
+    pub id: FileId,
+    /// Its length.
+    pub bytes: u64,
+}
+
+/// One directory. While its volume is not mounted, its calls fail with [`io::ErrorKind::NotConnected`].
 pub trait Disk: Debug + Send + Sync {
     /// Claims the directory, which is made again if it has been deleted. It fails with
     /// [`io::ErrorKind::WouldBlock`] if another has it.
@@ -35,6 +51,12 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Makes the list of files durable.
     fn sync_names(&self) -> io::Result<()>;
+
+    /// What a name leads to now; `.` is the directory. A disk whose files cannot be replaced need not say,
+    /// but one that wraps another should pass this on.
+    fn stat(&self, _name: &str) -> io::Result<Option<Stat>> {
+        Ok(None)
+    }
 }
 
 /// One open file.
@@ -60,22 +82,37 @@ pub trait File: Debug + Send + Sync {
     /// sync that failed are forgotten. A file with no cache need do nothing, but one that wraps
     /// another must pass this on.
     fn forget_cache(&self) {}
+
+    /// Which file it is, if its disk [says that](Disk::stat). This does not touch the disk.
+    fn id(&self) -> Option<FileId> {
+        None
+    }
 }
 
 /// A directory of the real file system.
 #[derive(Debug)]
-pub struct Directory(PathBuf);
+pub struct Directory {
+    path: PathBuf,
+    /// Where it was when it was last locked.
+    volume: Mutex<Option<Volume>>,
+}
 
 impl Directory {
     /// The directory at `path`, which is made if it is missing.
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         make_directory(&path)?;
-        Ok(Self(path))
+        Ok(Self { path, volume: Mutex::default() })
+    }
+
+    /// Its path, unless that now leads beneath a mount point.
+    fn path(&self) -> io::Result<&Path> {
+        let volume = locked(&self.volume).clone();
+        volume.map_or(Ok(()), |volume| volume.expect(&self.path)).map(|()| &*self.path)
     }
 
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let path = self.0.join(name);
+        let path = self.path()?.join(name);
         let file = match OpenOptions::new().read(true).write(true).create(create).open(&path) {
             // A file system that has met an error may turn read-only, and its custody is still owed.
             Err(error) if !create && error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
@@ -84,7 +121,8 @@ impl Directory {
             opened => opened,
         }?;
         let direct = create.then(|| open_direct(&path)).flatten();
-        Ok(Box::new(Named { file, direct, path }))
+        let id = id_of(&file.metadata()?);
+        Ok(Box::new(Named { file, direct, path, id }))
     }
 }
 
@@ -98,6 +136,10 @@ fn open_direct(path: &Path) -> Option<fs::File> {
     }
     #[cfg(not(target_os = "linux"))]
     None
+}
+
+fn id_of(metadata: &fs::Metadata) -> FileId {
+    (metadata.dev(), metadata.ino())
 }
 
 fn make_directory(path: &Path) -> io::Result<()> {
@@ -116,16 +158,17 @@ fn make_directory(path: &Path) -> io::Result<()> {
 
 impl Disk for Directory {
     fn lock(&self) -> io::Result<Lock> {
-        make_directory(&self.0)?;
+        make_directory(self.path()?)?;
         // Locking the directory itself needs no space, and leaves no file for anyone to delete.
-        let directory = fs::File::open(&self.0)?;
+        let directory = fs::File::open(self.path()?)?;
         directory.try_lock()?;
+        *locked(&self.volume) = Volume::of(&self.path);
         Ok(Box::new(directory))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
         let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-        fs::read_dir(&self.0)?.map(|entry| entry.map(name)).collect()
+        fs::read_dir(self.path()?)?.map(|entry| entry.map(name)).collect()
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -137,11 +180,16 @@ impl Disk for Directory {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.join(name))
+        fs::remove_file(self.path()?.join(name))
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        fs::File::open(&self.0)?.sync_all()
+        fs::File::open(self.path()?)?.sync_all()
+    }
+
+    fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
+        let metadata = fs::metadata(self.path()?.join(name))?;
+        Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len() }))
     }
 }
 
@@ -153,6 +201,7 @@ struct Named {
     /// they would only cost a copy and fresh memory, and push out what the chain has there.
     direct: Option<fs::File>,
     path: PathBuf,
+    id: FileId,
 }
 
 impl File for Named {
@@ -185,8 +234,7 @@ impl File for Named {
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()?;
         // A file that has been deleted, moved or replaced syncs without complaint.
-        let (open, named) = (self.file.metadata()?, fs::metadata(&self.path)?);
-        let same = (open.dev(), open.ino()) == (named.dev(), named.ino());
+        let same = id_of(&fs::metadata(&self.path)?) == self.id;
         if same { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 
@@ -194,6 +242,20 @@ impl File for Named {
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
     }
+
+    fn id(&self) -> Option<FileId> {
+        Some(self.id)
+    }
+}
+
+/// Whether an error shows that a name leads nowhere.
+pub(crate) fn is_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+/// Whether it shows that the volume is not mounted. Its files may well come back.
+pub(crate) fn is_away(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotConnected
 }
 
 /// Fills `buffer`, and says whether the file has those bytes. One that is cut short or deleted is
@@ -203,5 +265,35 @@ pub(crate) fn read_if_there(file: &dyn File, at: u64, buffer: &mut [u8]) -> io::
     match file.read_at(at, buffer) {
         Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(false),
         outcome => outcome.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_made_beneath_a_volume_that_is_away() {
+        let folder = tempfile::tempdir().unwrap();
+        let point = folder.path().join("volume");
+        for path in [point.clone(), point.join("data")] {
+            let disk = Directory::new(&path).unwrap();
+            *locked(&disk.volume) = Some(Volume::away_from(&point));
+            fs::remove_dir(point.join("data")).ok();
+            let errors = [disk.lock().err(), disk.create("file").err(), disk.list().err()];
+            assert!(errors.iter().all(|error| error.as_ref().is_some_and(is_away)));
+            assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
+        }
+    }
+
+    #[test]
+    fn a_link_may_be_moved_from_such_a_volume_to_another_place() {
+        let folder = tempfile::tempdir().unwrap();
+        let [point, other, link] = ["volume", "other", "data"].map(|it| folder.path().join(it));
+        [&point, &other].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+        std::os::unix::fs::symlink(&other, &link).unwrap();
+        let disk = Directory::new(&link).unwrap();
+        *locked(&disk.volume) = Some(Volume::away_from(&point));
+        assert!(disk.lock().is_ok());
     }
 }

@@ -81,6 +81,11 @@ impl Epochs {
         Ok(first_slots.into_iter().filter(|slot| !synced.contains(slot)).collect())
     }
 
+    /// The directory is another, so the sets that are not intact in it are [lacking](Self::lacking).
+    pub(crate) fn forget_damaged(&self) {
+        locked(&self.synced).retain(|&slot| matches!(self.read_either(slot), Kept::Intact(_)));
+    }
+
     /// The first slots of the first and the last set that were deleted, if any was.
     pub fn deleted(&self) -> io::Result<Option<[Slot; 2]>> {
         let _writing = locked(&self.synced);

@@ -2,23 +2,25 @@
 //!
 //! Another validator's files read as empty, and would be pruned or overwritten as such. So while the
 //! identity cannot be read, every part of the store finds a disk that refuses to make or delete files.
+//! So it is from when another directory may have taken its place, until that has been claimed.
 //! Nothing is written but through [`Disk::create`].
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::disk::{Disk, File, Lock};
+use crate::disk::{Disk, File, Lock, Stat};
 
 #[derive(Debug)]
 pub(crate) struct Gate {
     pub inner: Arc<dyn Disk>,
     is_open: AtomicBool,
+    is_claimed: AtomicBool,
 }
 
 impl Gate {
     pub fn new(inner: Arc<dyn Disk>) -> Self {
-        Self { inner, is_open: false.into() }
+        Self { inner, is_open: false.into(), is_claimed: true.into() }
     }
 
     pub fn set_open(&self, is_open: bool) {
@@ -29,9 +31,21 @@ impl Gate {
         self.is_open.load(Ordering::SeqCst)
     }
 
+    pub fn set_claimed(&self, is_claimed: bool) {
+        self.is_claimed.store(is_claimed, Ordering::SeqCst);
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        self.is_claimed.load(Ordering::SeqCst)
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.is_open() && self.is_claimed()
+    }
+
     fn for_writing(&self) -> io::Result<&dyn Disk> {
         let shut = || io::Error::other("the data directory is not yet known to be this node's");
-        self.is_open().then_some(&*self.inner).ok_or_else(shut)
+        self.may_write().then_some(&*self.inner).ok_or_else(shut)
     }
 }
 
@@ -58,5 +72,9 @@ impl Disk for Gate {
 
     fn sync_names(&self) -> io::Result<()> {
         self.inner.sync_names()
+    }
+
+    fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
+        self.inner.stat(name)
     }
 }

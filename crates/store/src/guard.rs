@@ -24,7 +24,7 @@ use std::sync::{Arc, Mutex};
 use swell_codec::Root;
 use swell_protocol::Slot;
 
-use crate::disk::{Disk, File, PAGE_BYTES};
+use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
 use crate::{Fault, locked};
 
@@ -137,6 +137,19 @@ impl Guard {
 
     pub(crate) fn is_open(&self) -> bool {
         locked(&self.file).is_some()
+    }
+
+    pub(crate) fn id(&self) -> Option<FileId> {
+        locked(&self.file).as_ref()?.id()
+    }
+
+    /// Opens the same file again after an error, in case only its descriptor has died.
+    pub(crate) fn reopen(&self, disk: &dyn Disk) {
+        let Ok(new) = disk.create(NAME) else { return };
+        let _writing = locked(&self.state);
+        if let Some(file) = locked(&self.file).as_mut().filter(|old| old.id() == new.id()) {
+            *file = new.into();
+        }
     }
 
     /// Refuses everything from now on.

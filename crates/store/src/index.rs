@@ -12,7 +12,7 @@ use swell_protocol::{Age, BlockId, ChainId, Header, IndexSet, Input, Slot};
 
 use crate::ages::Contents;
 use crate::batch::{Batch, Reading};
-use crate::disk::File;
+use crate::disk::{File, FileId};
 use crate::{Held, Usage};
 
 /// A node saves a block once, or a few times if it comes slowly or the node restarts. After this
@@ -46,6 +46,8 @@ pub(crate) struct Index {
     doubted: BTreeSet<BlockId>,
     /// The segments of earlier processes that have yet to be synced and scanned.
     troubles: BTreeMap<u64, Trouble>,
+    /// Those that no survey has begun with. One that is under way is still reading the file that they replaced.
+    unsurveyed: BTreeSet<u64>,
 }
 
 /// One batch, and what reading it has shown. The sets are usually empty.
@@ -80,12 +82,25 @@ struct Segment {
     print: u64,
     /// Whether this process has failed to scan it.
     was_unread: bool,
+    /// Whether it has turned up or changed since the start, and so may have blocks of any age.
+    is_late: bool,
+    /// Which file it is, once that has been opened.
+    id: Option<FileId>,
+    /// The length that it had then, unless this process appends to it.
+    found_bytes: Option<u64>,
     file: Option<Arc<dyn File>>,
+}
+
+/// What a segment's name should lead to.
+pub(crate) struct Known {
+    pub number: u64,
+    pub id: Option<FileId>,
+    pub bytes: RangeInclusive<u64>,
 }
 
 impl Segment {
     /// Under this print it ages from the first start that could not read it. No later process saves to it,
-    /// so whatever it has is at least that old. Only its length tells it from a deleted one with its number.
+    /// so whatever it has is at least that old. Its length tells it from one that an earlier release gave its number to.
     fn unread_print(&self) -> u64 {
         u64::MAX - self.bytes
     }
@@ -110,32 +125,74 @@ impl Entry {
 
 impl Index {
     pub fn add_segment(&mut self, number: u64, file: &Arc<dyn File>) {
-        self.segments.insert(number, Segment::default());
-        self.open_segment(number, 0, file);
+        let (id, file) = (file.id(), self.may_keep_open().then(|| file.clone()));
+        self.segments.insert(number, Segment { id, file, ..Segment::default() });
+    }
+
+    fn may_keep_open(&self) -> bool {
+        self.segments.values().filter(|segment| segment.file.is_some()).count() < MAX_OPEN_SEGMENTS
     }
 
     /// Adds segments of which nothing is known yet.
-    pub fn expect_segments(&mut self, numbers: &[u64]) {
-        self.segments.extend(numbers.iter().map(|&number| (number, Segment::default())));
-        self.troubles.extend(numbers.iter().map(|&number| (number, Trouble::default())));
+    pub fn expect_segments(&mut self, numbers: impl Iterator<Item = u64>) {
+        for number in numbers {
+            self.segments.insert(number, Segment::default());
+            self.troubles.insert(number, Trouble::default());
+            self.unsurveyed.insert(number);
+        }
+    }
+
+    pub fn has_unsurveyed(&self) -> bool {
+        !self.unsurveyed.is_empty()
+    }
+
+    pub fn take_unsurveyed(&mut self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.unsurveyed)
+    }
+
+    /// The segment that a survey is reading, unless it has gone or been replaced meanwhile.
+    fn surveyed(&mut self, number: u64) -> Option<&mut Segment> {
+        let is_surveyed = self.troubles.contains_key(&number) && !self.unsurveyed.contains(&number);
+        self.segments.get_mut(&number).filter(|_| is_surveyed)
     }
 
     pub fn open_segment(&mut self, number: u64, bytes: u64, file: &Arc<dyn File>) {
-        let open = self.segments.values().filter(|segment| segment.file.is_some()).count();
-        if let Some(segment) = self.segments.get_mut(&number) {
-            (segment.bytes, segment.file) =
-                (bytes, (open < MAX_OPEN_SEGMENTS).then(|| file.clone()));
+        let kept = self.may_keep_open().then(|| file.clone());
+        if let Some(segment) = self.surveyed(number) {
+            (segment.bytes, segment.found_bytes) = (bytes, Some(bytes));
+            (segment.id, segment.file) = (file.id(), kept);
         }
+    }
+
+    /// Keeps another descriptor of the same file. It gives the one that is not kept, for the caller to close.
+    #[must_use]
+    pub fn swap_file(&mut self, number: u64, file: Arc<dyn File>) -> Option<Arc<dyn File>> {
+        match self.segments.get_mut(&number).filter(|it| it.file.is_some() && it.id == file.id()) {
+            Some(segment) => segment.file.replace(file),
+            None => Some(file),
+        }
+    }
+
+    pub fn known(&self) -> Vec<Known> {
+        let known = |(&number, segment): (&u64, &Segment)| {
+            let bytes = segment.found_bytes.map_or(segment.bytes..=u64::MAX, |it| it..=it);
+            Known { number, id: segment.id, bytes }
+        };
+        self.segments.iter().map(known).collect()
     }
 
     /// Says whether the segment is still there, and in trouble.
     pub fn set_trouble(&mut self, number: u64, trouble: Option<Trouble>) -> bool {
+        let Some(segment) = self.surveyed(number) else { return false };
+        segment.was_unread |= trouble.as_ref().is_some_and(|trouble| !trouble.is_scanned);
         self.troubles.remove(&number);
-        if let Some((trouble, segment)) = trouble.zip(self.segments.get_mut(&number)) {
-            segment.was_unread |= !trouble.is_scanned;
-            self.troubles.insert(number, trouble);
-        }
+        self.troubles.extend(trouble.map(|trouble| (number, trouble)));
         self.troubles.contains_key(&number)
+    }
+
+    /// Whether a segment that has turned up since the start may hold blocks that are not listed.
+    pub fn is_incomplete_since_start(&self) -> bool {
+        self.troubles.iter().any(|(number, it)| !it.is_scanned && self.segments[number].is_late)
     }
 
     /// Whether some segment may hold blocks that are not listed.
@@ -199,7 +256,7 @@ impl Index {
         (is_last, is_synced): (bool, bool),
         (damaged, unreadable): (IndexSet, IndexSet),
     ) {
-        if !self.segments.contains_key(&segment) {
+        if self.surveyed(segment).is_none() {
             return;
         }
         self.found.insert(batch.header.id());
@@ -434,18 +491,28 @@ impl Index {
         self.segments.remove(&number)?.file
     }
 
-    /// Stops claiming whatever was in other segments than these. The caller closes their files too.
+    /// Stops claiming whatever was in these segments. The `new` ones are then expected. The caller closes the old files.
     #[must_use]
-    pub fn keep_segments(&mut self, present: &BTreeSet<u64>) -> Vec<Arc<dyn File>> {
-        let gone = self.segments.extract_if(.., |number, _| !present.contains(number));
+    pub fn replace_segments(
+        &mut self,
+        deleted: &BTreeSet<u64>,
+        new: &BTreeSet<u64>,
+    ) -> Vec<Arc<dyn File>> {
+        let goes = |number: &u64| deleted.contains(number) || new.contains(number);
+        let gone = self.segments.extract_if(.., |number, _| goes(number));
         let files = Vec::from_iter(gone.map(|(_, segment)| segment.file));
-        self.troubles.retain(|number, _| present.contains(number));
+        self.troubles.retain(|number, _| !goes(number));
+        self.unsurveyed.retain(|number| !goes(number));
+        self.expect_segments(new.iter().copied());
+        new.iter().for_each(|&number| self.segments.entry(number).or_default().is_late = true);
         if files.is_empty() {
             return Vec::new();
         }
         self.blocks.retain(|&block, entries| {
-            for entry in entries.extract_if(.., |entry| !present.contains(&entry.segment)) {
-                self.damaged_chunks += u64::from(entry.claimed().len());
+            for entry in entries.extract_if(.., |entry| goes(&entry.segment)) {
+                if deleted.contains(&entry.segment) {
+                    self.damaged_chunks += u64::from(entry.claimed().len());
+                }
                 self.lost.entry(block).or_default().add_all(&entry.claimed());
             }
             !entries.is_empty()

@@ -30,8 +30,10 @@ mod guard;
 mod identity;
 mod index;
 mod opening;
+mod place;
 mod rates;
 mod traces;
+mod volume;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -49,12 +51,13 @@ use ages::Ages;
 use course::CourseFile;
 pub use course::{Course, Jump};
 use custody::Custody;
-pub use disk::{Directory, Disk, File, Lock};
+pub use disk::{Directory, Disk, File, FileId, Lock, Stat};
 pub use epochs::{Epochs, Kept};
 use frame::Seal;
 use gate::Gate;
 pub use guard::{Guard, GuardError};
 pub use identity::FORMAT_VERSION;
+use place::Claim;
 
 /// The store's settings. There is no budget: custody takes what it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,8 +115,8 @@ pub enum Fault {
     Full,
     /// Its files went away under the running node.
     #[error(
-        "the data directory was deleted or moved, and its custody is lost; this node will make it \
-         again and fetch what it owes, but give it the chain's validator sets again"
+        "the data directory was deleted or moved, or its files were replaced; this node will use \
+         what is at its path now, and fetch the custody that it lacks"
     )]
     Deleted,
     /// A file could not be opened, through no fault of the disk.
@@ -248,8 +251,8 @@ pub struct Store {
     /// Whether all that unread segments can hold has expired.
     has_outlived_unread: AtomicBool,
     owner: (ChainId, PublicKey),
-    /// Absent from when the directory is found deleted until it has been made again.
-    lock: Mutex<Option<Lock>>,
+    /// Absent from when the directory is found to have gone until the one at its path has been claimed.
+    claim: Mutex<Option<Claim>>,
 }
 
 #[derive(Default)]
@@ -262,6 +265,8 @@ struct Health {
     /// Why the last reservation was not written.
     unreserved: Option<Fault>,
     is_listed: bool,
+    /// Whether a directory in which a node had run has been claimed again, until that is taken.
+    is_renewed: bool,
     /// Whether the log says that something is unread.
     has_complained: bool,
     failed_saves: u64,
@@ -277,7 +282,7 @@ impl Store {
         key: &SecretKey,
         options: Options,
     ) -> Result<Self, OpenError> {
-        let lock = Mutex::new(Some(claim(&*disk)?));
+        let claim = Mutex::new(Some(Claim::take(&*disk)?));
         let (disk, seal) = (Arc::new(Gate::new(disk)), Seal::new(chain, key));
         let store = Self {
             custody: Custody::new(disk.clone(), seal.clone(), options.retained_slots),
@@ -293,7 +298,7 @@ impl Store {
             opening: Mutex::default(),
             has_outlived_unread: false.into(),
             owner: (*chain, key.public()),
-            lock,
+            claim,
         };
         store.go_on_opening()?;
         store.custody.survey();
@@ -359,7 +364,8 @@ impl Store {
         let is_listed = locked(&self.health).is_listed;
         let index = self.custody.index();
         let has_outlived = self.has_outlived_unread.load(Ordering::Relaxed);
-        (question(&index), !has_outlived && (!is_listed || index.is_incomplete()))
+        let is_incomplete = !has_outlived && (!is_listed || index.is_incomplete());
+        (question(&index), is_incomplete || index.is_incomplete_since_start())
     }
 
     /// Says that every block from before the start has expired, so that files which are still unread
@@ -399,7 +405,7 @@ impl Store {
         move |store: &Self| {
             let mut ages = locked(&store.ages);
             ages.add(more, segments);
-            if locked(&store.lock).is_some()
+            if store.is_claimed()
                 && let Err(error) = ages.write(&*store.disk, &store.seal)
             {
                 tracing::debug!(%error, "the ages of custody were not kept");
@@ -434,6 +440,7 @@ impl Store {
     /// If they have been supplied before, or it has used up its parts, one chunk is written again for that, and then only those that do not read back.
     pub fn supply(&self, header: &Header, block: &Arc<Encoded>) -> Result<(), Fault> {
         assert_eq!(block.commitment().root(), header.id().root, "a save names another block");
+        self.check();
         let all = IndexSet::from(0..block.commitment().layout().k());
         let append = |chunks| self.append(header, &ToSave::FromBlock(block.clone(), chunks));
         let is_first = {
@@ -462,7 +469,8 @@ impl Store {
             Ok(self.custody.save(header, is_stand_in, chunks)?)
         });
         if outcome == Err(Fault::Deleted) {
-            self.note_deletion();
+            self.give_up_claim();
+            self.review_segments();
         }
         let mut health = locked(&self.health);
         health.failed_saves += u64::from(outcome.is_err());
@@ -491,30 +499,6 @@ impl Store {
         if is_here { Ok(()) } else { self.save(header, chunks) }
     }
 
-    /// Looks for files that have been deleted under the running node. What they held of custody is
-    /// [lost](Self::take_lost); the guard is written again from memory. It lists the directory.
-    pub fn inspect(&self) {
-        // Files that have yet to be made are not missing.
-        if !self.disk.is_open() {
-            return;
-        }
-        let deleted = match self.disk.list() {
-            Ok(names) => {
-                let lacks = |name: &str| !names.iter().any(|listed| listed == name);
-                lacks(identity::NAME) || (self.guard.is_open() && lacks(guard::NAME))
-            }
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        };
-        if deleted {
-            self.note_deletion();
-        } else if let Err(error) = self.custody.forget_deleted() {
-            tracing::warn!(%error, "cannot list the data directory; check the disk");
-        }
-        if let Err(fault) = self.reclaim() {
-            locked(&self.health).fault = Some(fault);
-        }
-    }
-
     /// The chunks that have been found damaged, unreadable or gone since the last call, and have not
     /// been saved again. It does not touch the disk.
     pub fn take_lost(&self) -> Vec<(BlockId, IndexSet)> {
@@ -526,10 +510,17 @@ impl Store {
         if !self.guard.is_open() {
             self.try_opening();
         }
+        if self.disk.is_open() && self.has_moved() {
+            self.give_up_claim();
+        }
         self.reclaim().map_err(io::Error::other)?;
+        if locked(&self.health).unreserved.is_some() {
+            self.guard.reopen(&*self.disk);
+        }
         let outcome = match self.guard.reserve(slot) {
             Err(GuardError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
-                self.note_deletion();
+                self.give_up_claim();
+                self.review_segments();
                 self.reclaim().map_err(io::Error::other)?;
                 self.guard.reserve(slot)
             }
@@ -548,33 +539,13 @@ impl Store {
         if !self.disk.is_open() {
             self.try_opening();
         }
+        // A receipt covers what was saved before, so its caller must first hear of what is lost.
+        if self.notice_changes() && !self.is_claimed() {
+            return Err(Fault::Deleted);
+        }
         let unopened = locked(&self.health).unopened.clone();
-        unopened.filter(|_| !self.disk.is_open()).map_or_else(|| self.reclaim(), Err)
-    }
-
-    fn note_deletion(&self) {
-        if locked(&self.lock).take().is_some() {
-            tracing::error!("{}", Fault::Deleted);
-            locked(&self.health).fault = Some(Fault::Deleted);
-        }
-        // If the directory cannot be listed now, the next inspection does this.
-        self.custody.forget_deleted().ok();
-    }
-
-    /// Makes a deleted directory again, unless another node has taken its place.
-    fn reclaim(&self) -> Result<(), Fault> {
-        let mut lock = locked(&self.lock);
-        if lock.is_none() {
-            let (disk, (chain, key)) = (&*self.disk, &self.owner);
-            let make = || -> Result<Lock, OpenError> {
-                let lock = claim(disk)?;
-                check(disk, chain, key)?;
-                self.guard.rewrite(disk)?;
-                identity::write(disk, chain, key)?;
-                Ok(lock)
-            };
-            *lock = Some(make().map_err(|error| Fault::Failed(error.to_string()))?);
-        }
+        unopened.filter(|_| !self.disk.is_open()).map_or_else(|| self.reclaim(), Err)?;
+        self.survey_new_segments();
         Ok(())
     }
 
@@ -639,14 +610,14 @@ impl Store {
 
     /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
-        if self.disk.is_open() {
+        if self.disk.may_write() {
             self.custody.prune(Some(before));
         }
     }
 
     /// Drops all that has expired by the time that no save is under way.
     pub fn prune_expired(&self) {
-        if self.disk.is_open() {
+        if self.disk.may_write() {
             self.custody.prune(None);
         }
     }
@@ -701,7 +672,7 @@ impl Store {
 
     /// Writes and syncs them, unless that has been done. After a failure, the next make up for them.
     pub fn write_traces(&self) {
-        if locked(&self.lock).is_some()
+        if self.is_claimed()
             && let Err(error) = self.traces.flush(&*self.disk, &self.seal)
         {
             tracing::debug!(%error, "the validators' traces were not kept");
@@ -720,7 +691,7 @@ impl Store {
 
     /// Writes it, unless that has been done. A failure only has the next process keep more.
     pub fn write_course(&self) {
-        if locked(&self.lock).is_some()
+        if self.is_claimed()
             && let Err(error) = self.course.flush(&*self.disk, &self.seal)
         {
             tracing::debug!(%error, "the told slots were not kept");
@@ -752,13 +723,6 @@ impl Store {
         let failed_saves = locked(&self.health).failed_saves;
         Usage { failed_saves, ..self.custody.index().usage() }
     }
-}
-
-fn claim(disk: &dyn Disk) -> Result<Lock, OpenError> {
-    disk.lock().map_err(|error| match error.kind() {
-        io::ErrorKind::WouldBlock => OpenError::InUse,
-        _ => error.into(),
-    })
 }
 
 /// State changes only after the disk has, so a panic under a lock leaves it true.

@@ -121,7 +121,7 @@ impl Store {
 
     /// Whether the guard or any segment has our seal. If none has, one that is plainly another's is an
     /// error, and so is one that is unread.
-    fn is_ours(&self) -> Result<bool, OpenError> {
+    pub(crate) fn is_ours(&self) -> Result<bool, OpenError> {
         let (disk, mut mark) = (&*self.disk.inner, Mark::None);
         let mut names = disk.list()?;
         names.retain(|name| name == guard::NAME || segment_number(name).is_some());

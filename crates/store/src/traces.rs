@@ -22,6 +22,8 @@ const FRAME_SPANS: usize = 12;
 pub(crate) struct TraceFiles {
     /// What has yet to be written.
     due: Mutex<Option<Vec<Span>>>,
+    /// What was last given.
+    last: Mutex<Option<Vec<Span>>>,
     /// The files that may be written, the next one first. It is held across a sync.
     turns: Mutex<Vec<&'static str>>,
 }
@@ -35,7 +37,14 @@ impl TraceFiles {
     }
 
     pub fn set(&self, spans: Vec<Span>) {
-        *locked(&self.due) = Some(spans);
+        *locked(&self.last) = Some(spans);
+        self.renew();
+    }
+
+    /// Has the last be written, even if they have been: the directory may be another.
+    pub fn renew(&self) {
+        let last = locked(&self.last);
+        locked(&self.due).clone_from(&last);
     }
 
     /// Writes what is due. If that fails, the same file is written next time.

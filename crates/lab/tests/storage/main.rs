@@ -7,6 +7,7 @@ mod failures;
 mod format;
 mod guard;
 mod model;
+mod place;
 mod power;
 mod rates;
 mod reads;

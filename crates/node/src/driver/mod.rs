@@ -128,6 +128,7 @@ impl Driver {
         if self.now.real >= self.next_chores {
             self.chores();
         }
+        self.workers.check(self.now.real);
         let mut errands = 0;
         while errands < inbox::CAPACITY
             && let Some(errand) = inbox.next()
@@ -158,6 +159,9 @@ impl Driver {
         }
         for held in self.workers.store().take_found() {
             held.into_late_inputs().for_each(|input| self.handle(input));
+        }
+        if self.workers.store().take_renewal() {
+            self.list_sets_again();
         }
         if let Some(input) = self.workers.store().take_aside() {
             self.handle(input);

@@ -31,6 +31,10 @@ const WIND_DOWN: Duration = Duration::from_secs(1);
 /// Chores come every second, and more often when slots are short or the node publishes.
 const RETRY_GAP: Duration = Duration::from_millis(500);
 
+/// How often the store looks whether its files are still at their paths. Saves, supplies and listings look for
+/// themselves, so this bounds only for how long a receipt can be repeated from memory.
+const CHECK_GAP: Duration = Duration::from_millis(200);
+
 /// A coding thread works in megabytes of cache, and on a busy host must fill them again after every
 /// turn of another thread. This is long enough for its part of a 16 MB block.
 #[cfg(target_os = "linux")]
@@ -169,6 +173,8 @@ pub struct Workers {
     sets: Crew,
     sets_tended_at: Instant,
     is_course_queued: Arc<AtomicBool>,
+    check_at: Instant,
+    is_check_queued: Arc<AtomicBool>,
     /// The block that the chain is handing over. The protocol hears of it only after its save.
     pub supplying: Option<BlockId>,
     pub dropped: QueueDrops,
@@ -191,6 +197,8 @@ impl Workers {
             sets: Crew::new("sets", 1, 6, 1)?,
             sets_tended_at: Instant::now(),
             is_course_queued: Arc::default(),
+            check_at: Instant::now(),
+            is_check_queued: Arc::default(),
             supplying: None,
             dropped: QueueDrops::default(),
         })
@@ -296,6 +304,25 @@ impl Workers {
     pub fn inspect(&mut self) {
         let store = self.store.clone();
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.inspect()));
+    }
+
+    /// Has the store [check](Store::check) its files, if that is due. It takes one place in the queue at most.
+    pub fn check(&mut self, now: Instant) {
+        if now < self.check_at || self.is_check_queued.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        self.check_at = now + CHECK_GAP;
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        let is_queued = self.is_check_queued.clone();
+        let check = move || {
+            if store.check() {
+                mailer.send_blocking(|driver| driver.report_losses());
+            }
+            is_queued.store(false, Ordering::SeqCst);
+        };
+        if !self.custody.spawn(check) {
+            self.is_check_queued.store(false, Ordering::SeqCst);
+        }
     }
 
     /// If the queue is full, the next save writes them.

@@ -375,6 +375,7 @@ pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<
 )]
 pub async fn custody(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Custody>> {
     let Path(root) = root?;
+    node.check_files().await?;
     let (slot, chunks) = node.ask(move |driver| driver.listing(root)).await??;
     Ok(Json(Custody { root, slot, chunks: chunks.iter().collect() }))
 }

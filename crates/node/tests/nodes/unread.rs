@@ -967,7 +967,7 @@ fn age_of(store: &swell_store::Store, id: BlockId) -> u64 {
     store.ages().into_iter().find_map(age).unwrap()
 }
 
-/// An unread file is deleted. A start that cannot read `ages` gives its number to a block's second save,
+/// An unread file is deleted. A start that cannot read `ages` makes a file for a block's second save,
 /// and the next start cannot read that. Gives the block's age.
 fn age_after_a_number_is_used_again(is_as_long: bool) -> u64 {
     let cluster = Cluster::new(2);
@@ -978,7 +978,9 @@ fn age_after_a_number_is_used_again(is_as_long: bool) -> u64 {
     std::fs::remove_file(cluster.data_dir(0).join("000000000001.custody")).unwrap();
     let chunks = if is_as_long { kept.1 } else { swell_codec::Pieces::from_iter([]).into() };
     open_beside(&cluster, "ages").save(&signed, chunks).unwrap();
-    age_of(&open_beside(&cluster, "1.custody"), signed.id())
+    let has = |name: &&str| cluster.data_dir(0).join(name).exists();
+    let newest = ["000000000002.custody", "000000000001.custody"].into_iter().find(has).unwrap();
+    age_of(&open_beside(&cluster, newest), signed.id())
 }
 
 #[test]
@@ -987,8 +989,7 @@ fn an_unread_file_does_not_take_the_age_of_a_deleted_one_with_its_number() {
 }
 
 #[test]
-#[should_panic(expected = "it has just been saved")]
-fn known_issue_n_store40_an_unread_file_is_told_from_a_deleted_one_of_its_number_and_length() {
+fn nor_does_one_that_is_just_as_long() {
     assert_eq!(age_after_a_number_is_used_again(true), 0, "it has just been saved");
 }
 

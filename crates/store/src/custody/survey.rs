@@ -38,24 +38,28 @@ struct Unsettled {
 impl Custody {
     /// Takes on the segments that were in the directory at the start. It must come before any save.
     pub fn discover(&self, names: &[String]) {
-        let mut numbers: Vec<u64> = names.iter().filter_map(|name| segment_number(name)).collect();
-        numbers.sort_unstable_by(|a, b| b.cmp(a));
-        self.number_from(numbers.first().map_or(0, |last| last + 1));
-        self.index().expect_segments(&numbers);
-        let unsettled = |number| Unsettled { number, unscanned: None, is_synced: false };
-        locked(&self.survey).segments = numbers.into_iter().map(unsettled).collect();
+        locked(&self.writer).on_listed(names);
+        self.index().expect_segments(names.iter().filter_map(|name| segment_number(name)));
     }
 
-    /// Syncs and scans what is left of those.
+    /// Syncs and scans what is left of those, and of any that have turned up since.
     pub fn survey(&self) {
+        let mut survey = locked(&self.survey);
+        let new = self.index().take_unsurveyed();
+        let unsettled = |&number| Unsettled { number, unscanned: None, is_synced: false };
+        survey.segments.retain(|segment| !new.contains(&segment.number));
+        survey.segments.splice(..0, new.iter().rev().map(unsettled));
         let mut checked_bytes = 0;
-        locked(&self.survey).segments.retain_mut(|segment| {
+        survey.segments.retain_mut(|segment| {
             let name = segment_name(segment.number);
             let trouble =
                 self.settle(segment, &name, &mut checked_bytes).err().map(|error| Trouble {
                     is_scanned: segment.unscanned.as_ref().is_some_and(Vec::is_empty),
                     cause: format!("{name}: {error}"),
                 });
+            if trouble.is_some() {
+                self.reopen(segment.number);
+            }
             self.index().set_trouble(segment.number, trouble)
         });
     }

@@ -15,7 +15,7 @@ use ureq::http::{Request, Response};
 const ROUNDS: u64 = 1000;
 const OPTIONS: &str = "--rounds-per-height 1000 --retained-slots 120";
 
-struct Chain(Network);
+pub struct Chain(pub Network);
 
 impl Chain {
     fn open(&self, node: usize, path: &str, body: Option<&[u8]>) -> Response<ureq::Body> {
@@ -33,7 +33,7 @@ impl Chain {
     }
 
     /// The body of a success, or the status and word of a refusal.
-    fn call(&self, node: usize, path: &str, body: Option<&[u8]>) -> Result<Vec<u8>, String> {
+    pub fn call(&self, node: usize, path: &str, body: Option<&[u8]>) -> Result<Vec<u8>, String> {
         let mut response = self.open(node, path, body);
         let body = response.body_mut().read_to_vec().unwrap();
         match response.status() {
@@ -42,7 +42,7 @@ impl Chain {
         }
     }
 
-    fn advance(&self, node: usize, slot: u64) {
+    pub fn advance(&self, node: usize, slot: u64) {
         self.call(node, &format!("slots/{slot}"), Some(&[])).unwrap();
     }
 
@@ -69,7 +69,7 @@ impl Chain {
     }
 }
 
-fn field(body: &[u8], name: &str) -> String {
+pub fn field(body: &[u8], name: &str) -> String {
     serde_json::from_slice::<Value>(body).unwrap()[name].as_str().unwrap().into()
 }
 

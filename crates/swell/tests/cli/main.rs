@@ -5,6 +5,7 @@ mod chain;
 mod clients;
 mod commands;
 mod common;
+mod disks;
 mod explain;
 mod following;
 mod operating;

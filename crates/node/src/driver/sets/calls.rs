@@ -104,6 +104,12 @@ impl Driver {
         self.sets.save(self.addresses.unexpired(), self.addresses.epochs()[0].first_slot())
     }
 
+    /// Another directory has taken the place of the one that was listed.
+    pub(in crate::driver) fn list_sets_again(&mut self) {
+        self.sets.unlisted = Some("the data directory has been replaced".into());
+        self.tend_sets();
+    }
+
     /// Has the disk read the sets that are wanted, and write those that it lacks or has lost.
     pub(in crate::driver) fn tend_sets(&mut self) {
         let sets = &self.sets;

@@ -1,0 +1,184 @@
+//! Keeping the store at its path: noticing that the directory has been deleted, moved, replaced, restored or
+//! mounted again under the running node, and taking into use whatever is there now.
+//!
+//! A restart goes by the path, so nothing else counts. A file is known by its inode and its length, and not by its
+//! name or an open descriptor. What has changed is no longer claimed, and is read afresh, as at a start.
+
+use std::io;
+
+use crate::disk::{Disk, FileId, Lock};
+use crate::{Fault, OpenError, Store, guard, identity, locked};
+
+/// The directory that this process has locked.
+pub(crate) struct Claim {
+    _lock: Lock,
+    directory: Option<FileId>,
+}
+
+impl Claim {
+    pub fn take(disk: &dyn Disk) -> Result<Self, OpenError> {
+        let _lock = disk.lock().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => OpenError::InUse,
+            _ => error.into(),
+        })?;
+        Ok(Self { _lock, directory: disk.stat(".").ok().flatten().map(|stat| stat.id) })
+    }
+}
+
+/// Whether a name no longer leads to a file, or to the one that is `known`. Other errors prove nothing.
+fn has_changed(disk: &dyn Disk, name: &str, known: Option<FileId>) -> bool {
+    match disk.stat(name) {
+        Ok(stat) => stat.zip(known).is_some_and(|(stat, known)| stat.id != known),
+        Err(error) => crate::disk::is_gone(&error) || crate::disk::is_away(&error),
+    }
+}
+
+impl Store {
+    /// Sees that every file is still at its path, and says whether some is not. What they held is then
+    /// [lost](Self::take_lost), but for what is [found](Self::take_found) in their place. While all is well it
+    /// only asks for their inodes, so it may be called before every confirmation.
+    pub fn check(&self) -> bool {
+        let has_changed = self.notice_changes();
+        // Somebody may be about to put a directory there, so none is made until there is something to write.
+        let is_there = || matches!(self.disk.stat(identity::NAME), Ok(Some(_)));
+        let is_back = self.disk.is_open() && !self.is_claimed() && is_there();
+        if has_changed || is_back {
+            self.take_up(is_back);
+        }
+        has_changed || is_back
+    }
+
+    /// The same, but it also lists the directory, and makes it again if it has gone.
+    pub fn inspect(&self) {
+        // Files that have yet to be made are not missing.
+        if !self.disk.is_open() {
+            return;
+        }
+        let is_deleted = match self.disk.list() {
+            Ok(names) => {
+                let lacks = |name: &str| !names.iter().any(|listed| listed == name);
+                lacks(identity::NAME) || (self.guard.is_open() && lacks(guard::NAME))
+            }
+            Err(error) => crate::disk::is_gone(&error),
+        };
+        if is_deleted || self.has_moved() {
+            self.give_up_claim();
+        }
+        self.review_segments();
+        self.take_up(true);
+    }
+
+    /// Stops claiming what is no longer at its path, and says whether there was any.
+    pub(crate) fn notice_changes(&self) -> bool {
+        if !self.disk.is_open() {
+            return false;
+        }
+        let has_moved = self.has_moved();
+        if has_moved {
+            self.give_up_claim();
+        }
+        let has_changed = has_moved || self.custody.has_changed();
+        if has_changed {
+            self.review_segments();
+        }
+        has_changed
+    }
+
+    /// Whether the directory that is claimed, or its guard, is no longer at its path.
+    pub(crate) fn has_moved(&self) -> bool {
+        let Some(directory) = locked(&self.claim).as_ref().map(|it| it.directory) else {
+            return false;
+        };
+        let disk = &*self.disk;
+        has_changed(disk, ".", directory)
+            || self.guard.id().is_some_and(|id| {
+                has_changed(disk, guard::NAME, Some(id)) || has_changed(disk, identity::NAME, None)
+            })
+    }
+
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.disk.is_claimed()
+    }
+
+    /// Nothing is written until the directory has been claimed again.
+    pub(crate) fn give_up_claim(&self) {
+        let mut claim = locked(&self.claim);
+        if claim.take().is_some() {
+            self.disk.set_claimed(false);
+            tracing::error!("{}", Fault::Deleted);
+            locked(&self.health).fault = Some(Fault::Deleted);
+        }
+    }
+
+    pub(crate) fn review_segments(&self) {
+        match self.custody.review(self.is_claimed()) {
+            // Whoever has put an old segment back may have done so with the guard.
+            Ok(true) => self.give_up_claim(),
+            Ok(false) => {}
+            Err(error) => tracing::warn!(%error, "cannot list the data directory; check the disk"),
+        }
+    }
+
+    /// Reads the segments that are new, after claiming the directory if it `may_claim`.
+    fn take_up(&self, may_claim: bool) {
+        if may_claim && let Err(fault) = self.reclaim() {
+            locked(&self.health).fault = Some(fault);
+        }
+        self.survey_new_segments();
+    }
+
+    pub(crate) fn survey_new_segments(&self) {
+        if self.custody.index().has_unsurveyed() {
+            self.custody.survey();
+        }
+    }
+
+    /// Claims the directory at the path, which is made if need be, unless it is another node's. It gets all that
+    /// this process remembers and an older copy would lack.
+    pub(crate) fn reclaim(&self) -> Result<(), Fault> {
+        let mut claim = locked(&self.claim);
+        if claim.is_some() {
+            return Ok(());
+        }
+        let (taken, was_there) = self.claim_again().map_err(|error| match error {
+            OpenError::Io(error) => Fault::Failed(error.to_string()),
+            refusal => Fault::Failed(refusal.to_string()),
+        })?;
+        *claim = Some(taken);
+        self.disk.set_claimed(true);
+        drop(claim);
+        self.aside.renew();
+        self.sync_aside();
+        self.traces.renew();
+        self.write_traces();
+        self.epochs.forget_damaged();
+        // If it cannot be listed now, the next inspection does this.
+        self.custody.review(true).ok();
+        if was_there {
+            let mut health = locked(&self.health);
+            health.is_renewed = true;
+            tracing::info!("a data directory is at its path again, and is being read");
+            (health.fault, health.unreserved) = (None, None);
+        }
+        Ok(())
+    }
+
+    /// Also says whether a node had run in it.
+    fn claim_again(&self) -> Result<(Claim, bool), OpenError> {
+        let (disk, (chain, key)) = (&*self.disk.inner, &self.owner);
+        let claim = Claim::take(disk)?;
+        let was_there = disk.list()?.iter().any(|name| name == identity::NAME);
+        let is_intact = was_there && identity::check(disk, chain, key)?;
+        if !is_intact && !identity::resembles(disk, chain, key) {
+            self.is_ours()?;
+        }
+        self.guard.rewrite(disk)?;
+        identity::write(disk, chain, key)?;
+        Ok((claim, was_there))
+    }
+
+    /// Whether another directory has been claimed since the last call, which may have validator sets of its own.
+    pub fn take_renewal(&self) -> bool {
+        std::mem::take(&mut locked(&self.health).is_renewed)
+    }
+}

@@ -1,0 +1,16 @@
+# L16: a rolling restart with empty directories lost certified blocks
+
+**Who found it.** A tester.
+
+**How it showed.** Four nodes were restarted one at a time with empty directories, each after `swell status --wait-ready` had passed the one before. Each was ready within seconds, with 0 to 2 of 60 blocks, and 48 to 59 were lost for good.
+
+**The cause.** Readiness did not look at custody. Nor could it have: a node learnt of old blocks only by chance, from one question every 1.5 s.
+
+**The fix.** After a start, after being behind, and after the loss of a file, a node *refills*. It first asks peers about every retained span until the answers bring nothing new (`catalog/sync/survey.rs`), and then waits for the gaps up to that slot (`swarm/refill.rs`).
+A gap that nobody can fill stops counting after 4 s with nothing on offer, or after five failed fetches from a third of the links at most (`recovery/prospects.rs`). Later gaps never count, or any proposer could make all nodes unready. The status and two metrics show what is left.
+
+**Tests.** `a_rolling_restart_with_empty_disks_loses_no_block` and the others in `swarm/tests/refill.rs`; on real processes, `crates/swell/tests/cli/disks.rs`.
+
+**What it cost.** A node that lacks custody is ready only when it has fetched its lanes, and 4 s later if some header has no block. Every start takes a question for each 256 retained heights, about nine a second among four validators. It signs and answers as early as before.
+
+**What is left.** Where the chain names proposers, a node can judge only the rounds that it has been told again. Supplied blocks have no header that peers would list, so an emptied node does not get them back.
