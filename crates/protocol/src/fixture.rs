@@ -118,7 +118,7 @@ impl Sample {
         Self::of(slot, swell_codec::encode(self.encoded.block()).unwrap())
     }
 
-    fn of(slot: Slot, encoded: Encoded) -> Self {
+    pub fn of(slot: Slot, encoded: Encoded) -> Self {
         let config = config(proposer_of(slot));
         let header = Header::sign(&config.chain, &config.key, slot, encoded.commitment());
         Self { header, encoded: Arc::new(encoded) }

@@ -1,13 +1,12 @@
 //! Which peers claim to hold which chunks, of the roots that this node is looking for.
 //!
-//! This part owns one lookup for each such root, however many slots it was signed for. A peer is asked once, with [`Message::Watch`],
-//! and reports again by itself whenever it holds more. So a block that nobody has costs one message
-//! on each link and then nothing, and one that turns up anywhere spreads by itself: every node looks
+//! This part owns one lookup for each such root, however many slots it was signed for. A peer is asked with [`Message::Watch`],
+//! and reports again by itself whenever it holds more. It may forget to, so no answer stands for ever. Yet a block that nobody has
+//! costs little, and one that turns up anywhere spreads by itself: every node looks
 //! for its own lane, and is linked to its lane-mates and to members of every other lane.
 //!
 //! A claim only makes this node try a peer. The fetcher says when one has proved false.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -29,6 +28,9 @@ const WAVE_GAP: Duration = Duration::from_millis(300);
 const FIRST_WAVE_PEERS: usize = 8;
 /// A peer that did not answer, or whose claim failed, is asked again after this long.
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
+/// However often it has been asked, and whatever it has said, it is asked again after this long while the lookup
+/// is short: for custody, and for a whole block.
+const LONGEST_WAIT: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
 /// A lookup ends when nobody has been interested for this long, which spans a block's time.
 const LINGER: Duration = Duration::from_secs(6);
 /// A peer that keeps gaining tells each of 64 watchers within this long.
@@ -51,6 +53,25 @@ const ROOMY_TURN: Duration = Duration::from_secs(6);
 /// 150 peers or more, none is waited for.
 const MAX_FIRST_WAVES: u32 = 6;
 
+/// When a peer that has been asked may be asked again.
+#[derive(Clone, Copy)]
+struct Asked {
+    at: Time,
+    /// There is none while its answer stands.
+    wait: Option<Duration>,
+}
+
+impl Asked {
+    fn again_after(at: Time, wait: Duration) -> Self {
+        Self { at, wait: Some(wait) }
+    }
+
+    fn is_due(&self, now: Time, is_urgent: bool) -> bool {
+        let longest = LONGEST_WAIT[usize::from(is_urgent)];
+        now >= self.at + self.wait.map_or(longest, |wait| wait.min(longest))
+    }
+}
+
 pub(crate) struct HolderLookup {
     header: Header,
     claims: BTreeMap<PeerId, IndexSet>,
@@ -61,8 +82,7 @@ pub(crate) struct HolderLookup {
     offered: IndexSet,
     /// When a peer last added to that, after its first answer.
     grown_at: Option<Time>,
-    /// When each peer that was asked may be asked again: never, while its answer stands.
-    asked: BTreeMap<PeerId, Time>,
+    asked: BTreeMap<PeerId, Asked>,
     /// The wave in which each was last asked. This outlasts its link, so there is one for each validator at most.
     turns: BTreeMap<PeerId, u32>,
     /// The peers whose claims had no room.
@@ -184,8 +204,8 @@ impl HolderLookup {
             self.whole.insert(dropped.0);
         } else {
             self.unheard.insert(dropped.0);
-            // It is asked ever more seldom, or a block that nobody can rebuild would never come to rest.
-            self.asked.insert(dropped, now + LINGER * self.waves.max(1));
+            // It is asked ever more seldom, since the block may be one that nobody can rebuild.
+            self.asked.insert(dropped, Asked::again_after(now, LINGER * self.waves.max(1)));
             // So, too, with its turns at having room.
             self.room_at = self.room_at.min(now + ROOMY_TURN * self.rooms_given_up.pow(2));
         }
@@ -204,7 +224,9 @@ impl HolderLookup {
     fn recall_unheard(&mut self, at: Time) {
         for peer in std::mem::take(&mut self.unheard).iter().map(PeerId) {
             if !self.claims.contains_key(&peer) && !self.whole.contains(peer.0) {
-                self.asked.entry(peer).and_modify(|due| *due = at);
+                self.asked
+                    .entry(peer)
+                    .and_modify(|it| *it = Asked::again_after(at, Duration::ZERO));
             }
         }
     }
@@ -212,7 +234,8 @@ impl HolderLookup {
     /// The peers that may be asked now, best first: those that were asked longest ago, and of them those
     /// that have not failed, taking the lanes in turn. For custody, lane-mates come first, since only they keep the lane's parity.
     fn unasked(&self, cx: &mut Cx, is_urgent: bool, peers: &Peers) -> Vec<PeerId> {
-        let is_due = |peer: &PeerId| self.asked.get(peer).is_none_or(|&at| cx.now >= at);
+        let is_due =
+            |peer: &PeerId| self.asked.get(peer).is_none_or(|it| it.is_due(cx.now, is_urgent));
         let mut unasked: Vec<_> = peers.links.live().filter(is_due).collect();
         unasked.shuffle(&mut cx.rng);
         let epoch = peers.members.epoch_of(self.header.slot);
@@ -307,7 +330,9 @@ impl Holders {
         lookup.passed_over_at.take_if(|_| !asked.is_empty() || unasked.is_empty());
         lookup.wave_at = now + WAVE_GAP;
         for peer in asked {
-            lookup.asked.insert(peer, now + ASK_AGAIN * lookup.waves.div_ceil(4));
+            lookup
+                .asked
+                .insert(peer, Asked::again_after(now, ASK_AGAIN * lookup.waves.div_ceil(4)));
             lookup.turns.insert(peer, lookup.waves);
         }
     }
@@ -331,7 +356,8 @@ impl Holders {
         }
     }
 
-    /// A peer has sent the header of a block that a client waits for, so it is likely to hold it.
+    /// A peer has sent the header of a block that a client waits for, so it is likely to hold it,
+    /// whatever it has said before. It is asked at once if it never was, and else in the next wave.
     pub fn on_lead(
         &mut self,
         cx: &mut Cx,
@@ -342,11 +368,14 @@ impl Holders {
     ) {
         let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
         let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
-        if let Entry::Vacant(unasked) = lookup.asked.entry(peer)
-            && peers.links.try_ask(cx, peer, watch(header), true)
-        {
-            unasked.insert(cx.now + ASK_AGAIN);
-            lookup.turns.insert(peer, lookup.waves);
+        let has_claimed = lookup.whole_holders().any(|holder| holder == peer);
+        match lookup.asked.get_mut(&peer) {
+            Some(asked) if !has_claimed => asked.wait = Some(WAVE_GAP),
+            None if peers.links.try_ask(cx, peer, watch(header), true) => {
+                lookup.asked.insert(peer, Asked::again_after(cx.now, ASK_AGAIN));
+                lookup.turns.insert(peer, lookup.waves);
+            }
+            _ => {}
         }
     }
 
@@ -360,8 +389,9 @@ impl Holders {
         peers: &Peers,
     ) -> bool {
         let Some(lookup) = self.lookups.get_mut(&root) else { return false };
-        let Some(ask_again_at) = lookup.asked.get_mut(&peer) else { return false };
-        let has_answered = std::mem::replace(ask_again_at, Time::NEVER) == Time::NEVER;
+        let Some(asked) = lookup.asked.get_mut(&peer) else { return false };
+        let has_answered =
+            std::mem::replace(asked, Asked { at: cx.now, wait: None }).wait.is_none();
         let chunks = chunks.intersection(&(0..lookup.header.commitment.layout().n()).into());
         if lookup.whole.contains(peer.0)
             || lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks))

@@ -42,7 +42,8 @@ pub(crate) enum Meaning {
 
 #[derive(Default)]
 struct Names {
-    /// The peer's aliases, each with ours for the same block. Newest last, and one for each block.
+    /// The peer's aliases, each with ours for the same block. Newest last. Several can have one of
+    /// ours, since a fetch takes the pieces of every twin that cannot be judged.
     aliases: Vec<(Alias, Alias)>,
     /// The same for blocks that have no alias of ours. A peer that still has one in memory does not
     /// announce it again.
@@ -101,7 +102,7 @@ impl Announcements {
         let label = label.into();
         let id = label.id();
         let names = self.names.entry(peer).or_default();
-        names.aliases.retain(|&(alias, ours)| alias != theirs && Ok(ours) != judged);
+        names.aliases.retain(|&(alias, _)| alias != theirs);
         names.laid_by.retain(|&(alias, block)| alias != theirs && block != id);
         let held = self.held.entry(peer).or_default();
         let earlier = held.extract_if(.., |held| held.alias == theirs).next();
@@ -198,7 +199,6 @@ impl Announcements {
         let Some(Names { aliases, laid_by, .. }) = self.names.get_mut(&peer) else { return };
         let block = laid_by.extract_if(.., |(alias, _)| *alias == theirs).next();
         if let Some(ours) = block.and_then(|(_, id)| ours(id)) {
-            aliases.retain(|&(_, alias)| alias != ours);
             aliases.drain(..(aliases.len() + 1).saturating_sub(MAX_ALIASES));
             aliases.push((theirs, ours));
         }

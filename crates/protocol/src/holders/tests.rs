@@ -157,8 +157,13 @@ fn too_many_claims(has_room: bool) {
         world.holders.lookups.get_mut(&sought()).unwrap().room_at = Time::NEVER;
     }
     let waves = lookup(&world).waves;
-    assert_eq!(seek_after(&mut world, LINGER * waves - WAVE_GAP), [], "it asks again at once");
-    assert_eq!(seek_after(&mut world, WAVE_GAP).len(), 2);
+    world.wait(LONGEST_WAIT[1] - NANO);
+    assert_eq!(seek_after(&mut world, Duration::ZERO), [], "it asks again at once");
+    // For a client all are asked again by now. Custody can wait.
+    world.wait(LINGER * waves - WAVE_GAP - LONGEST_WAIT[1]);
+    assert_eq!(seek_slot(&mut world, SLOT, CUSTODY), []);
+    world.wait(WAVE_GAP + NANO);
+    assert_eq!(seek_slot(&mut world, SLOT, CUSTODY).len(), 2);
 }
 
 #[test]
@@ -239,7 +244,8 @@ fn only_a_few_lookups_keep_every_claim_and_they_take_turns() {
                 world.holders.seek(&mut world.cx, header, seek, &mut world.peers);
                 let lookup = world.holders.lookups.get_mut(&root).unwrap();
                 lookup.is_exhausted = true;
-                lookup.asked.extend(peers.clone().map(|peer| (PeerId(peer), Time::NEVER)));
+                let answered = Asked { at: world.cx.now, wait: None };
+                lookup.asked.extend(peers.clone().map(|peer| (PeerId(peer), answered)));
                 for peer in peers.clone().map(PeerId) {
                     world.holders.on_holding(&mut world.cx, peer, root, &set(1..2), &world.peers);
                 }
@@ -274,4 +280,32 @@ fn a_link_that_never_has_room_is_not_asked_and_is_not_waited_for() {
         assert_eq!(seek_after(&mut world, WAVE_GAP), []);
     }
     assert!(lookup(&world).is_exhausted());
+}
+
+#[test]
+fn no_answer_and_no_silence_stands_for_long_however_long_a_client_has_waited() {
+    let mut world = World::linked(3);
+    let mut asked_at = [world.now(); 3];
+    for _ in 0..2000 {
+        for peer in seek_after(&mut world, WAVE_GAP) {
+            asked_at[peer.index()] = world.now();
+            if peer == PeerId(1) {
+                claim(&mut world, 1, set(0..31));
+            }
+        }
+        assert!(asked_at[1..].iter().all(|&at| world.now() - at < ms(6000)));
+    }
+}
+
+#[test]
+fn a_peer_that_had_too_little_and_then_sends_the_header_is_asked_in_the_next_wave() {
+    let mut world = World::linked(3);
+    world.know(header(SLOT));
+    seek_after(&mut world, NANO);
+    claim(&mut world, 1, set(0..31));
+    claim(&mut world, 2, set(0..32));
+    for peer in [1, 2].map(PeerId) {
+        world.holders.on_lead(&mut world.cx, peer, sought(), &world.catalog, &mut world.peers);
+    }
+    assert_eq!(seek_after(&mut world, WAVE_GAP), [PeerId(1)]);
 }

@@ -211,12 +211,13 @@ impl Recovery {
         // A live block gets its time. After that it may be a twin that nobody is sending.
         let is_relied_on =
             |id: BlockId| transfers.live_alias(id).is_none() || !self.is_missed(cx.now, id.root);
-        let mut taken: BTreeSet<Root> = records()
-            .filter(|&(id, _)| {
-                transfers.is_under_way(id, self.is_requested(id.root)) && is_relied_on(id)
-            })
-            .map(|(id, _)| id.root)
-            .collect();
+        // A twin that is over has a client's answer, but fills no gap in another slot.
+        let is_coming = |id: BlockId| match self.is_requested(id.root) {
+            true => transfers.is_under_way(id, true),
+            false => transfers.is_under_way(id, false) && !transfers.has_verdict(id),
+        };
+        let coming = records().filter(|&(id, _)| is_coming(id) && is_relied_on(id));
+        let mut taken: BTreeSet<Root> = coming.map(|(id, _)| id.root).collect();
         let mut wanted = Vec::new();
         for (id, record) in records() {
             let since = self.requests.since(id.root);

@@ -112,6 +112,7 @@ pub(super) struct Requests {
     dialled: BTreeMap<PeerId, Time>,
     /// Housekeeping may run early, and the budgets are for a time.
     pass_at: Time,
+    passes: usize,
     shared_dial_at: Time,
 }
 
@@ -121,6 +122,7 @@ impl Requests {
             roots: BTreeMap::new(),
             dialled: BTreeMap::new(),
             pass_at: Time::ZERO,
+            passes: 0,
             shared_dial_at: Time::ZERO,
         }
     }
@@ -188,8 +190,7 @@ impl Requests {
         self.roots.entry(root).and_modify(|request| _ = request.seekers.insert(peer.0));
     }
 
-    /// Housekeeping: looks for the roots that are not `coming`. Those that some link has yet to be asked
-    /// for go first, and of them the newest, so that a pile of hopeless ones does not hold them up.
+    /// Housekeeping: looks for the roots that are not `coming`, [in turn](in_turn).
     pub fn look_further(
         &mut self,
         cx: &mut Cx,
@@ -224,9 +225,10 @@ impl Requests {
             request.is_shared = haste == Some(Haste::Shared);
         }
         stuck.retain(|(_, request)| now >= request.find_at);
-        stuck.sort_by_key(|(_, request)| (request.is_swept, Reverse(request.since)));
+        let due = in_turn(stuck, self.passes);
+        self.passes += 1;
         let mut budget = FINDS_PER_PASS * FIND_PEERS;
-        for (&root, request) in stuck.into_iter().take(FINDS_PER_PASS) {
+        for (&root, request) in due {
             let is_sweeping = !request.is_swept;
             let most = if is_sweeping { FIND_PEERS << request.finds.min(2) } else { FIND_PEERS };
             if budget == 0 {
@@ -265,6 +267,26 @@ impl Requests {
     pub fn check_invariants(&self) {
         assert!(self.roots.len() <= MAX_REQUESTS);
     }
+}
+
+type Due<'a> = (&'a Root, &'a mut Request);
+
+/// The roots of one pass. Three lines take turns, so that no root can take every turn from another: those that
+/// some link has yet to be asked for, and the others, each by how long they have been due; and the newest,
+/// which a pile of hopeless ones thus does not hold up.
+fn in_turn(mut due: Vec<Due>, pass: usize) -> Vec<Due> {
+    due.sort_by_key(|(_, request)| request.find_at);
+    let next = |line| {
+        let mut roots = due.iter().enumerate();
+        let position = match line % 4 {
+            1 => roots.find(|(_, it)| it.1.is_swept),
+            3 => roots.filter(|(_, it)| !it.1.is_swept).max_by_key(|(_, it)| it.1.since),
+            _ => roots.find(|(_, it)| !it.1.is_swept),
+        };
+        let position = position.map_or(0, |(position, _)| position);
+        (!due.is_empty()).then(|| due.remove(position))
+    };
+    (pass..pass + FINDS_PER_PASS).map_while(next).collect()
 }
 
 /// Fills so many places from two kinds of root in turn, so that no number of one kind crowds out the other.

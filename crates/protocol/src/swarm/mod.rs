@@ -450,7 +450,8 @@ impl Swarm {
     }
 
     fn on_fetch(&mut self, root: Root, until: Time) {
-        for id in Vec::from_iter(self.catalog.with_root(root).map(|record| record.header.id())) {
+        self.end_loans();
+        for id in Vec::from_iter(self.transfers.ids().filter(|id| id.root == root)) {
             self.keep_loan(id);
         }
         let is_invalid = self.catalog.outcome_of(root) == Some(Outcome::Invalid);

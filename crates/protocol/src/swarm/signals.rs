@@ -6,7 +6,7 @@ use super::Swarm;
 use crate::signal::{Shipment, Signal};
 use crate::transfers::{Env, is_slow_for};
 use crate::wire::{Hop, Message};
-use crate::{Event, PeerId};
+use crate::{BlockId, Event, PeerId};
 
 impl Swarm {
     /// Passes on signals until there are none.
@@ -129,9 +129,7 @@ impl Swarm {
                 self.refill.survey().into_iter().for_each(|it| it.on_header(block.slot));
                 self.shut_newcomer(block);
                 self.keep_loan(block);
-                if let Some(twin) = self.transfers.unsaved_twin(block) {
-                    self.on_verdict(block, &Verdict::Available(twin.clone()));
-                }
+                self.share_twin(block);
                 self.announce_to_followers(block);
                 self.wake();
             }
@@ -152,6 +150,7 @@ impl Swarm {
                 self.catalog.give_alias(block);
                 let Some(record) = self.catalog.get(block) else { return };
                 self.transfers.fetch(cx, record, goal, env!(self));
+                self.share_twin(block);
                 self.tick_at = now;
             }
             Signal::Save(header, chunks) => {
@@ -195,6 +194,13 @@ impl Swarm {
                 self.transfers.on_spread(blob);
                 self.egress.on_confirmed(now, blob.slot, item_bytes);
             }
+        }
+    }
+
+    /// A block that is being fetched needs nothing more if memory has its root under another slot.
+    fn share_twin(&mut self, block: BlockId) {
+        if let Some(twin) = self.transfers.whole_twin(block, env!(self)) {
+            self.on_verdict(block, &Verdict::Available(twin.clone()));
         }
     }
 

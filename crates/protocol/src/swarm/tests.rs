@@ -30,6 +30,7 @@ mod scripted;
 mod seeking;
 mod signing;
 mod stand_ins;
+mod twins;
 mod verdicts;
 
 use rand::{Rng, SeedableRng};

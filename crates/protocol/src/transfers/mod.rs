@@ -192,6 +192,11 @@ impl Transfers {
         self.memory.get(id).is_some_and(|transfer| transfer.held().whole().is_some())
     }
 
+    /// Whether a block is in memory with its verdict.
+    pub fn has_verdict(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(|transfer| transfer.held().has_verdict())
+    }
+
     /// Whether the block needs no further fetch: for its verdict if `is_whole`, or else for custody.
     pub fn is_under_way(&self, id: BlockId, is_whole: bool) -> bool {
         self.memory.get(id).is_some_and(|transfer| match transfer.fetcher() {

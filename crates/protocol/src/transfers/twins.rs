@@ -63,10 +63,13 @@ impl Transfers {
         }
     }
 
-    /// The block that a fetch is for, if a twin has it and the disk, where the fetch begins, does not.
-    pub fn unsaved_twin(&self, id: BlockId) -> Option<&Arc<Encoded>> {
+    /// The block that a fetch is for, if a twin has it. They then share it, and nothing is read or rebuilt.
+    /// A block that has custody of its own reads that back instead, if the disk can give the rest.
+    pub fn whole_twin(&self, id: BlockId, env: &Env) -> Option<&Arc<Encoded>> {
         self.memory.get(id)?.fetcher()?;
-        let twins = self.memory.iter().filter(|it| it.id().root == id.root && it.is_unsaved());
+        let is_new = env.custody.held(id).is_empty();
+        let twins = self.memory.iter().filter(|it| it.id().root == id.root);
+        let twins = twins.filter(|it| it.label().block().is_some() && (is_new || it.is_unsaved()));
         twins.filter_map(|it| it.held().whole()).next()
     }
 

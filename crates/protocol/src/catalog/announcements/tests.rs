@@ -34,14 +34,14 @@ impl Rig {
 }
 
 #[test]
-fn a_peer_has_one_alias_for_each_block_and_one_block_for_each_alias() {
+fn a_peers_alias_stands_for_one_block_until_the_peer_gives_it_another() {
     let mut rig = Rig::new();
     rig.judge(10, 1, Ok(1));
     rig.judge(20, 2, Ok(2));
     assert_eq!([10, 20].map(|a| rig.meaning(a)), [Meaning::Block(1), Meaning::Block(2)]);
     assert_eq!(rig.announcements.meaning(PeerId(3), 10), Meaning::Unknown);
     rig.judge(20, 1, Ok(1));
-    assert_eq!([10, 20].map(|a| rig.meaning(a)), [Meaning::Unknown, Meaning::Block(1)]);
+    assert_eq!([10, 20].map(|a| rig.meaning(a)), [Meaning::Block(1); 2]);
     assert!(rig.judge(20, 3, UNWANTED));
     assert_eq!(rig.meaning(20), Meaning::Refused);
     assert_eq!(rig.world.dropped(Dropped::StaleHeader), 1);

@@ -121,15 +121,37 @@ fn contacts_that_were_picked_for_being_near_cannot_call_off_the_search() {
 }
 
 #[test]
-fn a_pass_asks_for_a_few_roots_however_many_there_are_newest_first() {
+fn a_pass_asks_for_a_few_roots_however_many_there_are_the_oldest_and_the_newest() {
     let mut world = World::linked(2);
     let mut requests = Requests::new();
     for nth in 0..100 {
         requests.add(&mut world.cx, root(nth), Time::NEVER);
         world.wait(FIRST_FIND);
     }
-    let newest: Vec<_> = (0..100).rev().take(FINDS_PER_PASS).map(root).collect();
-    assert_eq!(look(&mut world, &mut requests).0, newest);
+    assert_eq!(look(&mut world, &mut requests).0, [0, 1, 2, 99].map(root));
+}
+
+#[test]
+fn no_root_waits_for_long_behind_newer_ones_whether_those_come_or_not() {
+    for do_others_come in [false, true] {
+        let (mut world, mut requests) = (World::linked(4), Requests::new());
+        let mut asked_at = BTreeMap::new();
+        for pass in 0..200 {
+            while requests.roots.len() < if do_others_come { 24 } else { 100 } {
+                requests.add(&mut world.cx, root(asked_at.len()), Time::NEVER);
+                asked_at.insert(root(asked_at.len()), pass);
+                world.wait(NANO);
+            }
+            world.wait(FIRST_FIND);
+            for asked in look(&mut world, &mut requests).0 {
+                asked_at.insert(asked, pass);
+                if do_others_come && asked != root(0) && asked_at.len() < 250 {
+                    requests.remove(asked);
+                }
+            }
+            assert!(requests.roots().all(|root| pass - asked_at[&root] < 44), "in pass {pass}");
+        }
+    }
 }
 
 #[test]

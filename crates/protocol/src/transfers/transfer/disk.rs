@@ -52,7 +52,8 @@ impl Transfer {
         if self.storage.as_mut().is_some_and(|it| it.on_loaded(pieces.is_none(), env.custody)) {
             self.gained_at = cx.now;
         }
-        if let Some(pieces) = pieces {
+        // A read is for a root. It must not keep the twins in memory that have no use for it.
+        if let Some(pieces) = pieces.filter(|_| !self.held.has_verdict()) {
             self.used_at = cx.now;
             self.held.add(pieces);
             if self.fetcher().is_some() && !pieces.chunks.is_empty() {
