@@ -151,6 +151,11 @@ impl Recovery {
         self.requests.on_seeker(peer, root);
     }
 
+    /// A peer has sent a header of this root that is over the limit. Gives all that have, if a client waits.
+    pub fn add_witness(&mut self, peer: PeerId, root: Root) -> Option<&crate::IndexSet> {
+        self.requests.add_witness(peer, root)
+    }
+
     /// Gives clients a verdict.
     pub fn answer(&mut self, cx: &mut Cx, root: Root, answer: Answer) {
         self.requests.remove(root);

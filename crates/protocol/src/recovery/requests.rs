@@ -71,6 +71,8 @@ struct Request {
     swept_at: Option<Time>,
     /// The peers that are known to look for it too.
     seekers: IndexSet,
+    /// Those that have sent a header of it that is over the limit on blocks.
+    witnesses: IndexSet,
     /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
     is_forlorn: bool,
     /// Whether most contacts look for it too, in such a network.
@@ -170,6 +172,7 @@ impl Requests {
                 is_swept: false,
                 swept_at: None,
                 seekers: IndexSet::EMPTY,
+                witnesses: IndexSet::EMPTY,
                 is_forlorn: false,
                 is_shared: false,
             },
@@ -188,6 +191,12 @@ impl Requests {
     /// A peer looks for this root too.
     pub fn on_seeker(&mut self, peer: PeerId, root: Root) {
         self.roots.entry(root).and_modify(|request| _ = request.seekers.insert(peer.0));
+    }
+
+    pub fn add_witness(&mut self, peer: PeerId, root: Root) -> Option<&IndexSet> {
+        let witnesses = &mut self.roots.get_mut(&root)?.witnesses;
+        witnesses.insert(peer.0);
+        Some(witnesses)
     }
 
     /// Housekeeping: looks for the roots that are not `coming`, [in turn](in_turn).

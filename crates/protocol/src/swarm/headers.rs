@@ -94,20 +94,45 @@ impl Swarm {
             Ok(()) => {}
             Err(Refusal::Forged) => self.cx.raise(Signal::Offence(peer, Offence::BadHeader)),
             Err(Refusal::Early) => self.cx.count_drop(Dropped::FutureHeader),
-            Err(Refusal::Unwanted(reason)) => self.cx.count_drop(reason),
+            Err(Refusal::Unwanted(reason)) => {
+                self.cx.count_drop(reason);
+                self.weigh_oversized(peer, header);
+            }
+        }
+    }
+
+    /// A block over the limit may be from when that was higher. Honest nodes have no header of any other,
+    /// so a client gets it once over a third of the stake has sent one.
+    fn weigh_oversized(&mut self, peer: PeerId, header: Header) {
+        let root = header.id().root;
+        if header.commitment.layout().block_bytes() > self.config.max_block_bytes
+            && self.catalog.with_root(root).next().is_none()
+            && let Some(witnesses) = self.recovery.add_witness(peer, root)
+        {
+            let epoch = self.peers.members.current_epoch();
+            let stake = witnesses.iter().map(|peer| u128::from(epoch.stake(PeerId(peer))));
+            if 3 * stake.sum::<u128>() > epoch.total_stake() {
+                self.stand_in_for(header);
+            }
         }
     }
 
     /// Admits a header, or else a stand-in for it if a client waits for its root.
     pub(super) fn take_header(&mut self, header: Header, may_flow: bool) -> Result<(), Refusal> {
         let Err(refusal) = self.admit(header, may_flow) else { return Ok(()) };
-        let members = &self.peers.members;
         if refusal == Refusal::Forged
             || !self.recovery.is_requested(header.id().root)
             || !self.catalog.needs_stand_in(&header)
         {
             return Err(refusal);
         }
+        self.stand_in_for(header);
+        Ok(())
+    }
+
+    /// Takes only the commitment of a header whose root a client waits for.
+    fn stand_in_for(&mut self, header: Header) {
+        let members = &self.peers.members;
         // This happens once for a root. Its signer may be of a set that this node has yet to be given.
         if let Some(checked) = Checked::header(header, &self.config.chain) {
             self.catalog.traces.add(checked);
@@ -117,7 +142,6 @@ impl Swarm {
         self.catalog.add_fetched(self.cx.now, own, members);
         self.answers.save(&mut self.cx, &self.catalog, members);
         self.cx.raise(Signal::Admitted(own.id()));
-        Ok(())
     }
 
     /// Has the catalog drop headers and take aliases back. Whatever moves, or is awaited, keeps its own.

@@ -197,3 +197,17 @@ fn after_a_restart_only_supplied_blocks_take_the_room_for_them() {
         assert_eq!(node.swarm().stand_in(block.header.commitment).is_some(), has_room);
     }
 }
+
+#[test]
+fn a_block_over_the_limit_is_fetched_only_once_an_honest_peer_must_have_it() {
+    let blocks = [Sample::new(SLOT - 9, 64)];
+    for witnesses in [vec![PEER], vec![PEER, PeerId(3)]] {
+        let config = Config { max_block_bytes: 50_000, ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+        let mut holders = Vec::from_iter(witnesses.iter().map(|&it| Holder::new(it, &blocks, 8)));
+        let come = come(&mut node, &blocks, ms(12_000), |node, seen| {
+            holders.iter_mut().for_each(|holder| holder.step(node, seen));
+        });
+        assert_eq!(come.len(), witnesses.len() - 1);
+    }
+}
