@@ -5,11 +5,14 @@
 //! validators with over a third of the stake have another set, and they outweigh those that agree.
 //! It then signs and certifies nothing, calls no block missing, and is not ready.
 //!
-//! In a large network a node's links hold less than a third of the stake. So while most of its
-//! lane-mates differ, whom nobody can join by dialling, it dials others to hear them too.
+//! In a large network a node's links hold only a part of the stake. So while any of them differs it
+//! *polls* the others, and keeps their words. That is slow, since one liar can bring it about. It is
+//! fast while over a third of the stake differs, or most of its lane-mates and of those that it has
+//! polled, whom nobody can join by dialling.
 //!
 //! A follower hears only its upstreams. One honest one is enough, so it is outvoted only by all of them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -20,7 +23,7 @@ use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{Config, PeerId, RosterStatus, Slot};
+use crate::{Config, PeerId, RosterStatus, Slot, Time};
 
 /// The tag of its optional message.
 pub(crate) const ROSTERS: u8 = 128;
@@ -28,6 +31,9 @@ pub(crate) const ROSTERS: u8 = 128;
 const MAX_EPOCHS: usize = 17;
 /// A node in doubt dials so many at each housekeeping, and so hears a third of 1,000 within 20 s.
 const DIALS: usize = 4;
+/// Any other that polls dials one in this long. It asks for no word again that is younger than that.
+const POLL_GAP: Duration = Duration::from_secs(1);
+const FRESH: Duration = Duration::from_secs(30);
 /// Such a link is kept for this long, which is several round trips.
 const HEARING: Duration = Duration::from_secs(1);
 
@@ -41,12 +47,20 @@ struct Prints {
 
 pub(crate) struct Agreement {
     own: Prints,
-    /// One for each link, and while in doubt one for each validator at most.
+    /// One for each link, and while it polls one for each validator at most.
     heard: BTreeMap<PeerId, Prints>,
     status: RosterStatus,
     /// Whether the status must be worked out again.
     is_stale: bool,
+    /// A network of so many validators links everybody to everybody.
+    mesh_size: usize,
+    /// Whether it polls, and whom it has dialled for that, and when.
+    is_polling: bool,
+    polled: BTreeMap<PeerId, Time>,
+    poll_at: Time,
     /// Whether most lane-mates differ.
+    does_lane_differ: bool,
+    /// Whether so many differ that it polls fast.
     is_in_doubt: bool,
     /// Whether one side has over half of the stake, so that no further word could change the outcome.
     is_decided: bool,
@@ -69,9 +83,14 @@ impl Agreement {
             heard: BTreeMap::new(),
             status: RosterStatus::default(),
             is_stale: true,
+            mesh_size: config.tuning.overlay.entries as usize,
+            is_polling: false,
+            polled: BTreeMap::new(),
+            poll_at: Time::ZERO,
+            does_lane_differ: false,
             is_in_doubt: false,
             is_decided: false,
-            next_dial: 0,
+            next_dial: members.me().map_or(0, PeerId::index),
         }
     }
 
@@ -90,8 +109,10 @@ impl Agreement {
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
-        if !self.is_in_doubt {
-            self.is_stale |= self.heard.remove(&peer).is_some();
+        // It may have been the last link that differed.
+        self.is_stale |= self.heard.contains_key(&peer);
+        if !self.is_polling {
+            self.heard.remove(&peer);
         }
     }
 
@@ -119,12 +140,14 @@ impl Agreement {
             self.own.epochs = epochs;
             peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
             // Those who have gone may have had the same news.
-            self.heard.retain(|&peer, _| peers.links.get(peer).is_some());
+            self.forget_unlinked(peers);
             self.is_stale = true;
         }
         self.refresh(peers);
         if self.is_in_doubt && !self.is_decided {
             self.dial_more(cx, peers);
+        } else if self.is_polling && cx.now >= self.poll_at {
+            self.poll_one(cx, peers);
         }
         has_changed
     }
@@ -168,11 +191,20 @@ impl Agreement {
     fn review(&mut self, peers: &Peers) {
         let (epoch, me) = (peers.members.current_epoch(), peers.members.me());
         let lane = me.and_then(|me| epoch.lanes().lane_of(me));
-        let is_linked = |peer: &PeerId| peers.links.get(*peer).is_some();
-        let mates = self.heard.iter().filter(|(peer, _)| epoch.lanes().lane_of(**peer) == lane);
-        let votes = mates.filter(|(peer, _)| is_linked(peer)).map(|(_, its)| self.own.agrees(its));
-        self.is_in_doubt = votes.map(|agrees| if agrees { -1 } else { 1 }).sum::<i32>() > 0;
-        self.heard.retain(|peer, _| self.is_in_doubt || is_linked(peer));
+        let is_linked = |peer: PeerId| peers.links.get(peer).is_some();
+        let is_mate = |peer: PeerId| epoch.lanes().lane_of(peer) == lane && is_linked(peer);
+        let does_lane_differ = self.do_most_differ(is_mate);
+        let is_large = epoch.roster().validators().len() > self.mesh_size;
+        let counts = |&peer: &PeerId| is_linked(peer) && epoch.stake(peer) > 0;
+        let does_any_differ =
+            self.heard.iter().any(|(it, its)| counts(it) && !self.own.agrees(its));
+        self.is_polling = does_lane_differ || (is_large && does_any_differ);
+        // If the lane has changed sides, so may those who have gone.
+        let has_changed =
+            std::mem::replace(&mut self.does_lane_differ, does_lane_differ) != does_lane_differ;
+        if has_changed || !self.is_polling {
+            self.forget_unlinked(peers);
+        }
 
         let stake = |peer| u128::from(epoch.stake(peer));
         let (mut agreeing, mut differing) = (me.map_or(0, stake), 0);
@@ -187,7 +219,45 @@ impl Agreement {
         status.differing_stake = differing as f64 / epoch.total_stake() as f64;
         status.outvoted = 3 * differing > epoch.total_stake() && differing > agreeing;
         self.is_decided = 2 * differing.max(agreeing) > epoch.total_stake();
+        self.is_in_doubt = self.is_polling
+            && (3 * differing > epoch.total_stake()
+                || self.do_most_differ(|peer| is_mate(peer) || self.polled.contains_key(&peer)));
         self.status = status;
+    }
+
+    fn do_most_differ(&self, is_counted: impl Fn(PeerId) -> bool) -> bool {
+        let words = self.heard.iter().filter(|(peer, _)| is_counted(**peer));
+        words.map(|(_, its)| if self.own.agrees(its) { -1 } else { 1 }).sum::<i32>() > 0
+    }
+
+    fn forget_unlinked(&mut self, peers: &Peers) {
+        self.heard.retain(|&peer, _| peers.links.get(peer).is_some());
+        self.polled.clear();
+    }
+
+    /// Dials the richest that has not been tried, or else the one that was tried longest ago. If it is
+    /// outvoted, those that differed come first, since they may have had the set since.
+    fn poll_one(&mut self, cx: &mut Cx, peers: &Peers) {
+        let (epoch, now) = (peers.members.current_epoch(), cx.now);
+        self.poll_at = now + POLL_GAP;
+        let with_address = epoch.roster().validators().iter().filter(|it| it.address.is_some());
+        let open =
+            with_address.filter_map(|validator| epoch.find(&validator.key)).filter(|&peer| {
+                epoch.stake(peer) > 0
+                    && peers.members.admits(peer)
+                    && peers.links.get(peer).is_none()
+                    && peers.links.may_dial(now, peer)
+                    && self.polled.get(&peer).is_none_or(|&at| now - at >= FRESH)
+            });
+        let is_suspect = |peer| self.status.outvoted && self.differs(peer) == Some(true);
+        let order = |&peer: &PeerId| {
+            let lot = peer.index().wrapping_sub(self.next_dial);
+            (!is_suspect(peer), self.polled.get(&peer).copied(), Reverse(epoch.stake(peer)), lot)
+        };
+        if let Some(peer) = open.min_by_key(order) {
+            self.polled.insert(peer, now);
+            cx.raise(Signal::Connect(peer, HEARING));
+        }
     }
 
     fn dial_more(&mut self, cx: &mut Cx, peers: &Peers) {
@@ -202,12 +272,13 @@ impl Agreement {
         });
         for (at, peer) in Vec::from_iter(unheard.take(DIALS)) {
             self.next_dial = at + 1;
+            self.polled.insert(peer, cx.now);
             cx.raise(Signal::Connect(peer, HEARING));
         }
     }
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
-        assert!(self.is_in_doubt || self.heard.keys().all(|&peer| is_linked(peer)));
+        assert!(self.is_polling || self.heard.keys().all(|&peer| is_linked(peer)));
     }
 }
 

@@ -21,7 +21,7 @@ use tracing::debug;
 use self::uplink::Uplink;
 use self::upstream::{Ask, Upstream};
 use crate::agreement::ROSTERS;
-use crate::catalog::Refusal;
+use crate::catalog::{Refusal, UNSURE};
 use crate::serving::MAX_FEEDS;
 use crate::signal::{Alias, Signal};
 use crate::transfers::{Checked, Verified};
@@ -186,6 +186,9 @@ impl Follower {
             match message {
                 Message::Announce(alias, header) => self.on_announce(now, from, alias, *header),
                 Message::Optional(ROSTERS, bytes) => self.upstreams[from].on_rosters(bytes),
+                Message::Optional(UNSURE, bytes) => {
+                    self.upstreams[from].on_unsure(bytes[..] != [0])
+                }
                 Message::Synced { slot, .. } => self.upstreams[from].on_slot(slot),
                 _ => {}
             }
@@ -365,6 +368,9 @@ impl Follower {
             upstream.report(&mut self.swarm.upstreams_mut()[at]);
         }
         let slot = self.upstreams.iter().filter_map(Upstream::slot).min();
+        if slot.is_some() {
+            self.swarm.set_sure_slot(self.upstreams.iter().filter_map(Upstream::sure_slot).min());
+        }
         self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), slot);
         self.forget_unasked();
     }

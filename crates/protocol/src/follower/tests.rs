@@ -491,3 +491,17 @@ fn a_search_for_its_own_follower_holds_its_place_for_as_long_as_it_takes_an_answ
         assert_eq!(left as u64, half, "the second came {gap} ms after the first");
     }
 }
+
+#[test]
+fn a_follower_has_not_caught_up_while_no_upstream_in_its_slot_has() {
+    let mut rig = Rig::new();
+    let mut is_ready_after = |from: usize, is_unsure: u8, slot| {
+        rig.links[from].send(Message::Optional(UNSURE, vec![is_unsure].into()));
+        rig.links[from].send(Message::Synced { slot, has_blocks: true });
+        rig.run(ms(2000));
+        rig.follower.swarm().is_ready()
+    };
+    assert_eq!([0, 1, 2].map(|from| is_ready_after(from, 1, SLOT)), [true, true, false]);
+    assert!(!is_ready_after(1, 0, SLOT + 50));
+    assert!(is_ready_after(2, 0, SLOT));
+}

@@ -51,6 +51,8 @@ struct Connection {
     rosters: Bytes,
     /// Its last word on its slot. An upstream of an earlier release gives none.
     slot: Slot,
+    /// Whether it has said that it has not caught up.
+    is_unsure: bool,
 }
 
 pub(super) struct Upstream {
@@ -86,9 +88,9 @@ impl Upstream {
         }
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
-        let (asks, early, is_clogged, word, rosters, slot) = Default::default();
+        let (asks, early, is_clogged, word, rosters, slot, is_unsure) = Default::default();
         self.connection =
-            Some(Connection { session, asks, early, is_clogged, word, rosters, slot });
+            Some(Connection { session, asks, early, is_clogged, word, rosters, slot, is_unsure });
     }
 
     pub fn on_disconnected(&mut self, now: Time) {
@@ -155,6 +157,15 @@ impl Upstream {
     pub fn slot(&self) -> Option<Slot> {
         let has_answered = |it: &&Connection| it.session.link.rtt().is_some();
         self.connection.as_ref().filter(has_answered).map(|it| it.slot)
+    }
+
+    pub fn on_unsure(&mut self, is_unsure: bool) {
+        self.connection.iter_mut().for_each(|it| it.is_unsure = is_unsure);
+    }
+
+    /// The same, if it has caught up.
+    pub fn sure_slot(&self) -> Option<Slot> {
+        self.slot().filter(|_| self.connection.as_ref().is_some_and(|it| !it.is_unsure))
     }
 
     pub fn rosters(&self) -> Option<Bytes> {

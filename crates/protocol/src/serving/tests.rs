@@ -1,5 +1,6 @@
 use super::*;
 use crate::agreement::ROSTERS;
+use crate::catalog::UNSURE;
 use crate::fixture::*;
 use crate::wire::PieceId;
 use crate::{Engine, Input, PublishError, Swarm};
@@ -127,11 +128,12 @@ fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
     // It may have published, so it has not spoken yet.
     rig.say(Message::Synced { slot: MY_SLOT, has_blocks: true }, ms(10_000));
     rig.heard.retain(|it| !matches!(it, Message::Synced { slot: MY_SLOT, has_blocks: false }));
-    assert!(matches!(rig.heard[..], [Message::Optional(ROSTERS, _)]), "{:?}", rig.heard);
+    let tags = pick!(rig.heard, Message::Optional(tag, _) => *tag);
+    assert_eq!((tags, rig.heard.len()), (vec![ROSTERS, UNSURE], 2));
     assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
 }
 
-/// What a follower hears, beside rosters, while its upstream goes through 20 slots in 10 s and then stays.
+/// What a follower hears, beside rosters and that it has not caught up, while its upstream goes through 20 slots in 10 s and then stays.
 fn told_of_slots() -> Vec<Message> {
     let mut rig = Rig::new(2, SLOT);
     for slot in SLOT + 1..=SLOT + 20 {
@@ -139,7 +141,10 @@ fn told_of_slots() -> Vec<Message> {
         rig.swarm.handle(rig.now, Input::Slot(slot));
     }
     rig.say(Message::Keep(true), ms(10_000));
-    rig.heard.into_iter().filter(|it| !matches!(it, Message::Optional(ROSTERS, _))).collect()
+    rig.heard
+        .into_iter()
+        .filter(|it| !matches!(it, Message::Optional(ROSTERS | UNSURE, _)))
+        .collect()
 }
 
 #[test]
@@ -320,4 +325,14 @@ fn a_loan_lasts_for_as_long_as_a_follower_takes_to_fetch_it() {
     (0..20).for_each(|_| rig.say(Message::Keep(true), ms(1000)));
     assert_eq!(chunks(&rig.pieces).len(), 8192);
     assert!(rig.swarm.status().blocks.is_empty());
+}
+
+#[test]
+fn a_follower_is_told_whether_its_upstream_has_caught_up() {
+    for (size, is_unsure) in [(2, 1), (1, 0)] {
+        let mut rig = Rig::new(size, SLOT);
+        rig.say(Message::Keep(true), ms(10_000));
+        let said = pick!(rig.heard, Message::Optional(UNSURE, bytes) => bytes[0]);
+        assert_eq!(said.last().unwrap_or(&0), &is_unsure);
+    }
 }

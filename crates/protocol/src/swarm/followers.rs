@@ -7,7 +7,7 @@ use bytes::Bytes;
 use swell_codec::{Root, Verdict};
 
 use super::Swarm;
-use crate::catalog::{Record, Refusal};
+use crate::catalog::{Record, Refusal, UNSURE};
 use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::explain::{self, Origin};
@@ -20,6 +20,11 @@ use crate::{Slot, Time, UpstreamStatus};
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
 /// there are 61, and with rounds there could be more than its link's queue holds.
 const MAX_GREETING: usize = 64;
+
+/// What tells a follower whether its upstream has yet to catch up.
+fn unsure(is_unsure: bool) -> Message {
+    Message::Optional(UNSURE, vec![u8::from(is_unsure)].into())
+}
 
 /// Serving followers.
 impl Swarm {
@@ -38,6 +43,9 @@ impl Swarm {
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(self.cx.now, id, packet_bytes);
                 self.serving.send(id, self.agreement.message());
+                if !self.serving.is_said_to_be_sure {
+                    self.serving.send(id, unsure(true));
+                }
                 self.serving.send(id, self.word_on_slot());
                 let live = self.catalog.in_slots(self.peers.members.live_slots());
                 let live = live.filter(|record| self.is_live(record)).map(|r| r.header.id());
@@ -209,6 +217,10 @@ impl Swarm {
     }
 
     pub(super) fn tend_followers(&mut self) {
+        let is_sure = self.is_caught_up();
+        if std::mem::replace(&mut self.serving.is_said_to_be_sure, is_sure) != is_sure {
+            self.serving.send_to_all(unsure(!is_sure));
+        }
         if self.serving.is_slot_news(self.cx.now, self.calendar().height(self.slot())) {
             self.serving.send_to_all(self.word_on_slot());
         }
@@ -237,6 +249,11 @@ impl Swarm {
         self.agreement.on_upstreams(rosters);
         self.upstream_slot = slot.or(self.upstream_slot);
         self.review_step();
+    }
+
+    /// Takes the earliest slot of the upstreams that have caught up. Only one of those can show that this node has.
+    pub(crate) fn set_sure_slot(&mut self, slot: Option<Slot>) {
+        self.sure_slot = slot;
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

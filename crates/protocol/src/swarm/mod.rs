@@ -78,6 +78,8 @@ pub struct Swarm {
     upstreams: Vec<UpstreamStatus>,
     /// The earliest slot that those said they were in, when it was last in touch with any.
     upstream_slot: Option<Slot>,
+    /// The same for those of them that had caught up.
+    sure_slot: Option<Slot>,
     reminder: Reminder,
     tick_at: Time,
     housekeeping_at: Time,
@@ -275,6 +277,7 @@ impl Swarm {
             serving: Serving::default(),
             upstreams: Vec::new(),
             upstream_slot: None,
+            sure_slot: None,
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             housekeeping_at: now,

@@ -62,7 +62,7 @@ impl Swarm {
     pub fn is_caught_up(&self) -> bool {
         let members = &self.peers.members;
         let has_heard = match self.is_follower() {
-            true => self.upstream_slot.is_some(),
+            true => self.sure_slot.is_some_and(|slot| slot <= *members.live_slots().end()),
             false => self.sync.has_heard_enough(members),
         };
         has_heard && !members.is_out_of_step()

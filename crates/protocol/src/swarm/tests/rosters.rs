@@ -173,3 +173,55 @@ fn nor_can_it_tell_a_node_that_its_slot_is_behind() {
         assert!(node.swarm().is_ready());
     }
 }
+
+/// For so many seconds, each peer that is dialled says its word and goes. Gives how many were.
+fn poll(node: &mut Scripted, seconds: u32, word_of: impl Fn(u32) -> Message) -> usize {
+    let mut count = 0;
+    for _ in 0..4 * seconds {
+        for peer in node.watch(ms(250)).dials() {
+            node.say(peer, word_of(peer.0));
+            node.disconnect(peer);
+            count += 1;
+        }
+    }
+    count
+}
+
+/// Each of its links says its word.
+fn hear_links(node: &mut Scripted, word_of: impl Fn(u32) -> Message) {
+    for peer in pick!(node.status().peers, peer => node.epoch.find(&peer.key).unwrap()) {
+        node.say(peer, word_of(peer.0));
+    }
+}
+
+#[test]
+fn in_a_large_network_one_rich_neighbour_does_not_outvote_the_stake_that_is_not_linked() {
+    let mut list = validators(0..400);
+    list[1].stake *= 215;
+    let start = || Scripted::with(config(ME), epoch(list.clone()), SLOT);
+    let (mut node, same, other) = (start(), word_of(start()), other_word(400));
+    node.answers_dials = true;
+    node.run(ms(8000));
+    node.connect(PeerId(1));
+    node.say(PeerId(1), Message::Keep(true));
+    let word = |peer| if peer == 1 { other.clone() } else { same.clone() };
+    hear_links(&mut node, word);
+    poll(&mut node, 30, word);
+    for _ in 0..20 {
+        let status = node.status().peer_rosters;
+        assert!(status.differing == 1 && !status.outvoted, "{status:?}");
+        let dials = poll(&mut node, 5, word);
+        assert!(dials <= 15, "it goes on dialling fast: {dials} in 5 s");
+    }
+}
+
+#[test]
+fn nor_does_a_lane_that_is_late_too_hide_that_most_have_another_set() {
+    let (mut node, mates) = among_many();
+    let (same, other) = (word_of(Scripted::new(MANY, SLOT)), other_word(MANY));
+    let is_late = |peer| if mates.contains(&peer) { peer % 5 < 3 } else { peer % 5 == 0 };
+    let word = |peer| if is_late(peer) { same.clone() } else { other.clone() };
+    hear_links(&mut node, word);
+    poll(&mut node, 70, word);
+    assert!(node.swarm().is_outvoted(), "{:?}", node.status().peer_rosters);
+}
