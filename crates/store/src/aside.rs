@@ -53,6 +53,11 @@ impl AsideFile {
         })
     }
 
+    /// Whether there is certainly neither a file nor a mark.
+    pub fn is_absent(&self, disk: &dyn Disk) -> bool {
+        [NAME, MARK].into_iter().all(|name| matches!(open(disk, name), Ok(None)))
+    }
+
     /// Why the file is unread, if it is.
     pub fn trouble(&self) -> Option<String> {
         let Some(Old::Unread(cause)) = &locked(&self.state).old else { return None };

@@ -655,6 +655,23 @@ impl Store {
         self.aside.read(&*self.disk, &self.seal)
     }
 
+    /// The same for a node that starts. If there is no file, and every stand-in is as a supply leaves it,
+    /// no block was fetched under one. An empty list is then begun, which the next save writes.
+    pub fn resume_aside(&self) -> Option<Aside> {
+        self.aside().or_else(|| {
+            let (chain, key) = &self.owner;
+            let may_hide = |Held { header, chunks, lost, .. }: &Held| {
+                let first_k = IndexSet::from(0..header.commitment.layout().k());
+                let is_supplied = *chunks == first_k && lost.is_subset(&first_k);
+                !is_supplied && header.proposer == *key && header.is_stand_in(chain)
+            };
+            let is_new = self.aside.is_absent(&*self.disk)
+                && self.unread().is_none()
+                && !self.inventory().iter().any(may_hide);
+            is_new.then(Aside::default).inspect(|empty| self.set_aside(Some(empty.clone())))
+        })
+    }
+
     /// An [`Input::Aside`], once such a retry has succeeded. It does not touch the disk.
     pub fn take_aside(&self) -> Option<Input> {
         self.aside.take().map(Input::Aside)

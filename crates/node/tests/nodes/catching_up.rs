@@ -83,3 +83,30 @@ async fn a_publish_waits_four_seconds_for_a_node_to_catch_up_and_may_be_made_aga
     let _others = [1, 2].map(|index| cluster.builder(index).start().unwrap());
     eventually(async || first.publish(0, block(2, 1000)).await.is_ok()).await;
 }
+
+/// So it is after an upgrade, or a stop just after the first supply.
+#[tokio::test]
+async fn peers_with_a_supplied_block_and_no_list_of_headers_keep_nobody_from_the_waiting_slot() {
+    let cluster = Cluster::new(4);
+    let start = || Vec::from_iter((0..4).map(|index| cluster.builder(index).start().unwrap()));
+    let nodes = start();
+    advance(&nodes, 5).await;
+    ready(&nodes).await;
+    for (index, node) in nodes.into_iter().enumerate() {
+        node.supply(block(1, 1000)).await.unwrap();
+        node.shutdown().await;
+        std::fs::remove_file(cluster.data_dir(index).join("aside")).ok();
+    }
+    let nodes = start();
+    advance(&nodes, 5).await;
+    ready(&nodes).await;
+    eventually(async || {
+        for node in &nodes {
+            if node.publish(5, block(2, 1000)).await.is_ok() {
+                return true;
+            }
+        }
+        false
+    })
+    .await;
+}

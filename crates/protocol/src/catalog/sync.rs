@@ -549,7 +549,7 @@ impl Sync {
 
     /// Takes the first and last slots of the spans that a peer has shown. This node has signed those.
     pub fn on_spans(&mut self, peer: PeerId, spans: Vec<[Slot; 2]>) {
-        self.warnings.0.insert(peer, spans);
+        self.warnings.add(peer, spans);
     }
 
     /// Notes which peers go by another validator set, as far as that is known.

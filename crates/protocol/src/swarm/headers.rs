@@ -54,7 +54,13 @@ impl Swarm {
         }
         let mut spans = Vec::from_iter(spans_from_bytes(bytes).take(MAX_SPANS));
         spans.retain(|span| span.iter().all(|header| header.proposer == self.key()));
-        let is_signed = |swarm: &Self, it: &Header| swarm.catalog.signed_here(it.slot).is_some();
+        // An expired record can outlast the note that its slot was signed here.
+        let is_signed = |Self { catalog, .. }: &Self, header: &Header| {
+            catalog.signed_here(header.slot).is_some()
+                || catalog
+                    .get(header.id())
+                    .is_some_and(|it| it.header == *header && !it.is_stand_in)
+        };
         self.one_by_one(peer, spans.concat(), |swarm, header| {
             if !is_signed(swarm, &header) {
                 swarm.on_header(peer, header);

@@ -11,11 +11,22 @@ use super::witnesses::Witnesses;
 use crate::membership::Membership;
 use crate::{Epoch, PeerId, Slot};
 
+/// So many of one peer's spans are kept, the last that it showed.
+const MAX_KEPT: usize = 4 * super::MAX_SPANS;
+
 /// The first and last slots of each peer's spans. They outlast its link and its word.
 #[derive(Default)]
-pub(super) struct Warnings(pub BTreeMap<PeerId, Vec<[Slot; 2]>>);
+pub(super) struct Warnings(BTreeMap<PeerId, Vec<[Slot; 2]>>);
 
 impl Warnings {
+    /// A peer may have lost its disk since it last showed some, so those are kept too.
+    pub fn add(&mut self, peer: PeerId, spans: Vec<[Slot; 2]>) {
+        let kept = self.0.entry(peer).or_default();
+        kept.retain(|old| !spans.iter().any(|new| new[0] <= old[0] && old[1] <= new[1]));
+        kept.extend(spans);
+        kept.drain(..kept.len().saturating_sub(MAX_KEPT));
+    }
+
     pub fn forbid(
         &self,
         slot: Slot,
