@@ -84,6 +84,7 @@ async fn a_node_serves_the_followers_that_it_lists_and_only_so_many_others() {
     let cluster = Cluster::new(7);
     let upstream = node(&cluster, 0, &[]).followers([key(4).public()]).other_followers(1);
     let upstream = upstream.start().unwrap();
+    let _peers = [1, 2, 3].map(|index| node(&cluster, index, &[]).start().unwrap());
     let follow = |index| node(&cluster, index, &[0]).start().unwrap();
     let first = follow(5);
     ready(std::slice::from_ref(&first)).await;
