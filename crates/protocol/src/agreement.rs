@@ -128,7 +128,9 @@ impl Agreement {
     pub fn on_upstreams(&mut self, words: impl Iterator<Item = Bytes>) {
         let mut status = RosterStatus::default();
         words.filter_map(Prints::read).for_each(|its| _ = self.own.compare(&its, &mut status));
-        status.outvoted = status.heard > 0 && status.differing == status.heard;
+        // Silence is no reason to think that it has come right.
+        status.outvoted =
+            status.differing == status.heard && (status.heard > 0 || self.status.outvoted);
         self.status = status;
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use tracing::debug;
 
-use super::first_k;
+use super::{first_k, is_old};
 use crate::cx::Cx;
 use crate::overlay::{Contacts, Overlays};
 use crate::peers::Peers;
@@ -47,6 +47,8 @@ pub(super) struct Certifier {
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
     collectors: IndexSet,
+    /// Those that have lately been sent the header, since the block is no longer live.
+    reminded: IndexSet,
     /// How often it has asked for receipts, and when it next will.
     attempts: u32,
     ask_at: Time,
@@ -69,8 +71,9 @@ impl Certifier {
             signers: IndexSet::default(),
             asked: IndexSet::default(),
             collectors: IndexSet::default(),
+            reminded: IndexSet::default(),
             attempts: 0,
-            ask_at: now + DUE,
+            ask_at: if is_old(&header, peers) { now } else { now + DUE },
             has_spread: false,
             certificate: None,
         }
@@ -122,6 +125,7 @@ impl Certifier {
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.asked.remove(peer.0);
         self.collectors.remove(peer.0);
+        self.reminded.remove(peer.0);
     }
 
     /// Checks the receipts that are new and still of use. An honest collector has checked them too.
@@ -219,7 +223,10 @@ impl Certifier {
     /// Asks more collectors in each lane that has members out of reach. From the second attempt on,
     /// it also asks the contacts themselves, which may have signed while they were not linked.
     fn ask(&mut self, cx: &mut Cx, contacts: &Contacts, peers: &Peers) {
-        let block = self.header.id();
+        // A peer may have had no time to check the header.
+        if self.attempts.is_power_of_two() {
+            self.reminded = IndexSet::default();
+        }
         let links = &peers.links;
         let is_owing = |peer: &PeerId| {
             self.collectors.contains(peer.0)
@@ -227,34 +234,54 @@ impl Certifier {
         };
         let owing = links.live().filter(|peer| self.attempts > 1 && is_owing(peer));
         for peer in owing.choose_multiple(&mut cx.rng, REPEATS) {
-            cx.send(peer, Message::WantReceipts { block, lane: self.collectors.contains(peer.0) });
+            self.request(cx, peer, peers);
         }
-        for lane in 0..contacts.lane_count() {
-            let is_out_of_reach = |&peer: &PeerId| {
-                !self.signers.contains(peer.0)
-                    && !links.is_live(peer)
-                    && Some(peer) != peers.members.me()
-            };
-            let is_short = contacts.epoch().lanes().members(lane).iter().any(is_out_of_reach);
+        let signers = self.signers.clone();
+        let is_out_of_reach = |peer: PeerId| {
+            !signers.contains(peer.0) && !links.is_live(peer) && Some(peer) != peers.members.me()
+        };
+        let (epoch, lanes) = (contacts.epoch(), 0..contacts.lane_count());
+        let is_hidden = |peer| epoch.validator(peer).is_some_and(|it| it.address.is_none());
+        // Any lane's collector may be the only one that is linked to such a validator.
+        let is_all_short = lanes.clone().any(|lane| {
+            (self.attempts > 1 || contacts.live(lane, links).next().is_none())
+                && epoch
+                    .lanes()
+                    .members(lane)
+                    .iter()
+                    .any(|&it| is_hidden(it) && is_out_of_reach(it))
+        });
+        for lane in lanes {
+            let is_short =
+                is_all_short || epoch.lanes().members(lane).iter().any(|&it| is_out_of_reach(it));
             let fresh = contacts.live(lane, links).filter(|peer| !self.collectors.contains(peer.0));
             let count = if is_short { 1 << self.attempts.min(MAX_DOUBLINGS) } else { 0 };
             for peer in fresh.choose_multiple(&mut cx.rng, count) {
                 self.collectors.insert(peer.0);
                 self.asked.insert(peer.0);
-                cx.send(peer, Message::WantReceipts { block, lane: true });
+                self.request(cx, peer, peers);
             }
             if is_short && self.attempts > 0 {
-                let epoch = contacts.epoch().first_slot();
+                let epoch = epoch.first_slot();
                 cx.raise(Signal::NeedContacts { epoch, lane, count: 2 * count });
             }
         }
-        for peer in links.live().filter(|_| self.attempts > 0) {
+        let is_again = self.attempts > 0;
+        for peer in links.live().filter(|_| is_again) {
             if !self.signers.contains(peer.0) && self.asked.insert(peer.0) {
-                cx.send(peer, Message::WantReceipts { block, lane: false });
+                self.request(cx, peer, peers);
             }
         }
         self.attempts += 1;
         self.ask_at = cx.now + RETRY;
+    }
+
+    fn request(&mut self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
+        if is_old(&self.header, peers) && self.reminded.insert(peer.0) {
+            cx.send(peer, Message::Headers(vec![self.header]));
+        }
+        let (block, lane) = (self.header.id(), self.collectors.contains(peer.0));
+        cx.send(peer, Message::WantReceipts { block, lane });
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A validator that has synced the first k chunks signs for them. If it is linked to the proposer
 //! it sends that receipt at once. In a large network most are not, so the proposer asks a few
-//! contacts in each lane to be *collectors*: they ask their lane-mates, and pass the receipts on.
+//! contacts in each lane to be *collectors*: they ask their lane-mates, and pass the receipts on. Validators
+//! with no address may have no such mate left, so any collector that is linked to them asks them too.
 //!
 //! This part owns the receipts of this node's own blocks ([`certifier`]), and others' requests for
 //! receipts. It reports [`Event::Dispersed`](crate::Event::Dispersed), and raises
@@ -32,7 +33,8 @@ const LIFETIME: Duration = Duration::from_secs(30);
 const COLLECT_AGAIN: Duration = Duration::from_secs(2);
 
 /// A collector can have its lane-mates fetch a block of so many heights ago. Only a proposer can have an
-/// older one fetched, or any key could make a node that was away download all that it missed.
+/// older one fetched, or any key could make a node that was away download all that it missed. A node with no
+/// address must put up with that, since its proposer may have no way to it.
 const COLLECTED_HEIGHTS: u64 = 8;
 
 /// Receipts are asked for so many blocks at each housekeeping, the newest. A height may have had
@@ -49,7 +51,8 @@ struct Requests {
     waiting: IndexSet,
     /// The lane-mates that this node, as a collector, has asked and not heard from.
     awaited: IndexSet,
-    is_collecting: bool,
+    /// The proposer, once that has asked it to collect.
+    collects_for: Option<PeerId>,
     /// When it may next ask them, and those that have answered.
     collect_at: Time,
     answered: IndexSet,
@@ -83,12 +86,15 @@ impl Dispersal {
                     && lane_mates(header, peers).any(|mate| mate == peer)
             };
             // The receipt of a validator that has left counts for nothing, and it gets no new blocks.
-            let is_member = (members.epoch_of(id.slot).zip(members.me()))
-                .is_some_and(|(epoch, me)| epoch.validator(me).is_some());
-            is_member
-                && waiting.contains(peer.0)
+            let Some(me) = members.epoch_of(id.slot).and_then(|it| it.validator(members.me()?))
+            else {
+                return false;
+            };
+            waiting.contains(peer.0)
                 && now - *since >= COLLECT_AGAIN
-                && (proposer_of(header, peers) == Some(peer) || is_collector())
+                && (me.address.is_none()
+                    || proposer_of(header, peers) == Some(peer)
+                    || is_collector())
         })
     }
 
@@ -158,7 +164,7 @@ impl Dispersal {
             signed: None,
             waiting: IndexSet::default(),
             awaited: IndexSet::default(),
-            is_collecting: false,
+            collects_for: None,
             collect_at: cx.now,
             answered: IndexSet::default(),
             collected: Vec::new(),
@@ -171,11 +177,15 @@ impl Dispersal {
         }
         if is_for_lane && cx.now >= requests.collect_at && proposer_of(header, peers) == Some(peer)
         {
-            requests.is_collecting = true;
+            let is_again = requests.collects_for.replace(peer).is_some();
             requests.collect_at = cx.now + COLLECT_AGAIN.max(cx.now - requests.since);
             let is_owing = |mate: &PeerId| *mate != peer && !requests.answered.contains(mate.0);
-            for mate in lane_mates(header, peers).filter(is_owing) {
+            let asked = lane_mates(header, peers).chain(hidden(header, is_again, peers));
+            for mate in asked.filter(is_owing) {
                 requests.awaited.insert(mate.0);
+                if is_old(header, peers) {
+                    cx.send(mate, Message::Headers(vec![*header]));
+                }
                 cx.send(mate, Message::WantReceipts { block: id, lane: false });
             }
         }
@@ -212,6 +222,11 @@ impl Dispersal {
         for certifier in self.own.values_mut() {
             certifier.on_link_down(peer);
         }
+        // What was passed on may have been lost with the link, or with the proposer's process.
+        for requests in self.requests.values_mut().filter(|it| it.collects_for == Some(peer)) {
+            (requests.answered, requests.collect_at) = (IndexSet::default(), Time::ZERO);
+            (requests.awaited, requests.collected) = Default::default();
+        }
     }
 
     /// Asks for receipts that are overdue, and passes on those that were collected.
@@ -241,11 +256,17 @@ impl Dispersal {
     pub fn check_invariants(&self) {
         for requests in self.requests.values() {
             assert!(
-                requests.is_collecting
+                requests.collects_for.is_some()
                     || (requests.awaited.is_empty() && requests.collected.is_empty())
             );
         }
     }
+}
+
+/// Whether its block is no longer passed on. A peer may then never have heard of it, and would drop a
+/// request that came without the header.
+fn is_old(header: &Header, peers: &Peers) -> bool {
+    header.slot < *peers.members.live_slots().start()
 }
 
 fn first_k(header: &Header) -> IndexSet {
@@ -266,6 +287,19 @@ fn lane_mates(header: &Header, peers: &Peers) -> impl Iterator<Item = PeerId> {
     let lanes = peers.members.epoch_of(header.slot).map(|epoch| epoch.lanes());
     let members = lanes.and_then(|lanes| Some(lanes.members(lanes.lane_of(peers.members.me()?)?)));
     members.into_iter().flatten().copied().filter(|&mate| peers.links.get(mate).is_some())
+}
+
+/// The members of other lanes that have no address, and are linked to this node. Unless it is to be `all`,
+/// they are left to a lane-mate that has an address and is seen to be up.
+fn hidden(header: &Header, all: bool, peers: &Peers) -> Vec<PeerId> {
+    let Some(epoch) = peers.members.epoch_of(header.slot) else { return Vec::new() };
+    let (lanes, links) = (epoch.lanes(), &peers.links);
+    let has_address = |peer| epoch.validator(peer).is_some_and(|it| it.address.is_some());
+    let is_served =
+        |lane| lanes.members(lane).iter().any(|&it| has_address(it) && links.is_live(it));
+    let mine = peers.members.me().and_then(|me| lanes.lane_of(me));
+    let is_asked = |lane| Some(lane) != mine && (all || !is_served(lane));
+    links.live().filter(|&it| !has_address(it) && lanes.lane_of(it).is_some_and(is_asked)).collect()
 }
 
 #[cfg(test)]

@@ -106,3 +106,72 @@ fn a_collector_passes_on_one_checked_receipt_from_each_mate_in_batches() {
     assert_eq!(batches.concat(), pick!(mates, mate => signed(*mate, &header)));
     assert_eq!(rig.tend(), []);
 }
+
+impl Rig {
+    /// Among sixteen that are all linked, these have no address.
+    fn hiding(hidden: &[PeerId], slot: u64) -> Self {
+        let mut list = validators(0..16);
+        hidden.iter().for_each(|peer| list[peer.index()].address = None);
+        let mut world = World::with(config(ME), epoch(list), SLOT);
+        world.link((1..16).map(PeerId));
+        world.know(header(slot));
+        Self { world, dispersal: Dispersal::default(), header: header(slot) }
+    }
+}
+
+#[test]
+fn a_collector_asks_its_mates_again_for_a_proposer_that_has_lost_its_link() {
+    let mut rig = Rig::new(16, SLOT);
+    let (header, asked) = (rig.header, rig.want(PROPOSER, true));
+    for &(mate, _) in &asked {
+        rig.hear(mate, signed(mate, &header));
+    }
+    assert_eq!(rig.tend().len(), 1);
+    rig.dispersal.on_link_down(PROPOSER);
+    assert_eq!(rig.want(PROPOSER, true), asked);
+}
+
+#[test]
+fn a_collector_also_asks_the_validators_of_other_lanes_that_have_no_address() {
+    let hidden = Vec::from_iter((8..16).map(PeerId));
+    let mut rig = Rig::hiding(&hidden, SLOT);
+    let lane = rig.world.members(rig.world.far_lane());
+    let (far, open): (Vec<_>, Vec<_>) = lane.into_iter().partition(|it| hidden.contains(it));
+    let asks_far = |rig: &mut Rig| rig.want(PROPOSER, true).iter().any(|(to, _)| *to == far[0]);
+    assert!(!asks_far(&mut rig), "its own lane has a collector");
+    rig.world.wait(COLLECT_AGAIN);
+    assert!(asks_far(&mut rig));
+    let mut rig = Rig::hiding(&hidden, SLOT);
+    open.into_iter().for_each(|it| rig.world.peers.links.end_session(&mut rig.world.cx, it));
+    assert!(asks_far(&mut rig));
+}
+
+#[test]
+fn only_a_node_with_no_address_fetches_an_old_block_for_a_collector() {
+    for (hidden, is_overdue) in [(&[ME][..], true), (&[], false)] {
+        let mut rig = Rig::hiding(hidden, SLOT - 2 * COLLECTED_HEIGHTS);
+        let mate = rig.world.mates()[0];
+        rig.want(mate, false);
+        let (later, id) = (rig.world.now() + COLLECT_AGAIN, rig.header.id());
+        assert_eq!(rig.dispersal.is_overdue(later, id, mate, &rig.world.peers), is_overdue);
+    }
+}
+
+#[test]
+fn a_request_for_the_receipts_of_an_old_block_brings_its_header() {
+    let mut collector = Rig::new(16, SLOT - 10);
+    let mut proposer = Rig::new(16, SLOT - 10);
+    proposer.header = header_by(ME, MY_SLOT, 1000, 0);
+    let World { cx, peers, .. } = &mut proposer.world;
+    proposer.dispersal.on_publish(cx, proposer.header, peers);
+    proposer.tend();
+    proposer.world.wait(COLLECT_AGAIN);
+    for (sent, header) in
+        [(proposer.tend(), proposer.header), (collector.want(PROPOSER, true), collector.header)]
+    {
+        let first = Vec::from_iter(sent.iter().filter(|(to, _)| *to == sent[0].0).map(|it| &it.1));
+        assert!(
+            matches!(first[..], [Message::Headers(it), Message::WantReceipts { .. }] if *it == [header])
+        );
+    }
+}

@@ -26,6 +26,8 @@ const TOKENS_PER_BYTE: f64 = 16.0;
 /// The tokens that a peer needs if this node did not choose it, and the most that any peer needs.
 const UNASKED_LEVEL: f64 = OVERHEAD_BURST / 2.0;
 const MAX_LEVEL: f64 = OVERHEAD_BURST * 0.75;
+/// A packet less than this still affords three handshakes while a block is going out.
+const SURPLUS_LEVEL: f64 = UNASKED_LEVEL + 3.0 * HANDSHAKE_BYTES + 1600.0;
 /// Up to this many further tokens break ties in favour of the peer that has been sent less. Otherwise
 /// the peer with the lowest number would win every time.
 const TURN_TOKENS: f64 = 1000.0;
@@ -142,9 +144,10 @@ impl Overhead {
         self.reaches((floor + used * TOKENS_PER_BYTE).min(MAX_LEVEL) + turn)
     }
 
-    /// When the bucket has more than even the greediest peer needs.
+    /// When the bucket is all but full. Pieces that take what is beyond that then leave enough for the
+    /// greediest peer, and for the handshake of a follower that has no name, which comes last of all.
     pub fn surplus_at(&self) -> Time {
-        self.reaches((MAX_LEVEL + OVERHEAD_BURST) / 2.0)
+        self.reaches(SURPLUS_LEVEL)
     }
 
     fn reaches(&self, level: f64) -> Time {
@@ -174,6 +177,23 @@ impl Overhead {
     pub fn charge_transport(&mut self, now: Time, peer: Option<PeerId>, bytes: usize) {
         if self.is_capped() {
             self.charge(now, peer, bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{PACKET_BYTES, START};
+
+    #[test]
+    fn pieces_that_take_the_surplus_leave_enough_for_the_last_handshake_in_line() {
+        let (mut overhead, mut now) = (Overhead::new(START), START);
+        overhead.cap(now, 1 << 20);
+        for _ in 0..100 {
+            now = now.max(overhead.surplus_at());
+            overhead.charge(now, None, PACKET_BYTES);
+            assert!(overhead.affordable_handshakes(now) >= Some(3));
         }
     }
 }

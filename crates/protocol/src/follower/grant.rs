@@ -55,6 +55,10 @@ impl Grant {
         Self { rate: FIRST.min(ceiling), ceiling, period, heard_at, may_fall_at }
     }
 
+    pub fn set_ceiling(&mut self, ceiling: f64) {
+        (self.ceiling, self.rate) = (ceiling, self.rate.max(LEAST).min(ceiling));
+    }
+
     /// In bytes a second.
     pub fn rate(&self) -> f64 {
         self.rate

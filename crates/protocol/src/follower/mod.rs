@@ -7,6 +7,7 @@
 //! Headers, verdicts, the disk and this node's own followers are left to a [`Swarm`] that has no
 //! peers. It checks each header as a validator does, and this engine checks each piece likewise.
 
+mod gaps;
 mod grant;
 mod uplink;
 mod upstream;
@@ -14,10 +15,12 @@ mod upstream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use swell_codec::{Commitment, Root};
 use tracing::debug;
 
+use self::gaps::Gaps;
+pub(crate) use self::gaps::WINDOW;
 use self::uplink::Uplink;
 use self::upstream::{Ask, Upstream};
 use crate::agreement::ROSTERS;
@@ -40,6 +43,10 @@ const LATE: Duration = Duration::from_secs(2);
 const GIVE_UP: Duration = Duration::from_secs(15);
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
 const MAX_OLD: usize = MAX_FEEDS / 2;
+/// So many of them may be gaps, which no client waits for.
+const MAX_FILLING: usize = MAX_OLD / 2;
+/// The upstreams that have brought nothing for this long, while another has, share this part of a ceiling.
+const IDLE: (Duration, f64) = (Duration::from_secs(2), 1.0 / 16.0);
 /// So many dropped blocks wait to be given up: 15 s of the shortest slots. Then the oldest goes at once.
 const MAX_DROPPED: usize = 150;
 
@@ -71,6 +78,9 @@ pub struct Follower {
     arrivals: Vec<Arrival>,
     /// The blocks that no upstream is asked for any more, and when each is given up.
     dropped: Vec<(BlockId, Time)>,
+    gaps: Gaps,
+    /// The most that all upstreams together may be granted.
+    ceiling: Option<f64>,
     uplink: Uplink,
     /// All that its own followers had been sent at the last housekeeping.
     served_bytes: u64,
@@ -97,6 +107,7 @@ impl Engine for Follower {
             Input::Rebuilt(id, verdict) if self.arrival(id.root).is_some() => {
                 self.end(id.root);
                 self.arrivals.retain(|arrival| arrival.id.root != id.root);
+                self.gaps.on_filled(id.root);
                 self.swarm.adopt(id.root, &verdict);
             }
             // The disk can now give the verdict, which ends the arrival.
@@ -165,11 +176,21 @@ impl Follower {
         let mut swarm = Swarm::new(config, epoch, slot, now);
         let status = |&key| UpstreamStatus { key, rtt_ms: None, useful_bytes: 0 };
         swarm.become_follower(upstreams.iter().map(status).collect());
-        let ceiling = ceiling.map(|rate| rate / upstreams.len() as f64);
-        let upstreams = (0..upstreams.len() as u32).map(|at| Upstream::new(PeerId(at), ceiling));
-        let (upstreams, arrivals) = (upstreams.collect(), Vec::new());
-        let dropped = Vec::new();
-        Self { swarm, upstreams, arrivals, dropped, uplink, served_bytes: 0, housekeeping_at: now }
+        let share = ceiling.map(|rate| rate / upstreams.len() as f64);
+        let upstreams = (0..upstreams.len() as u32).map(|at| Upstream::new(PeerId(at), share));
+        let (arrivals, dropped, gaps, served_bytes) = Default::default();
+        let (upstreams, housekeeping_at) = (upstreams.collect(), now);
+        Self {
+            swarm,
+            upstreams,
+            arrivals,
+            dropped,
+            gaps,
+            ceiling,
+            uplink,
+            served_bytes,
+            housekeeping_at,
+        }
     }
 
     fn arrival(&self, root: Root) -> Option<usize> {
@@ -185,6 +206,7 @@ impl Follower {
         for message in messages {
             match message {
                 Message::Announce(alias, header) => self.on_announce(now, from, alias, *header),
+                Message::Headers(headers) => self.on_headers(now, from, headers),
                 Message::Optional(ROSTERS, bytes) => self.upstreams[from].on_rosters(bytes),
                 Message::Optional(UNSURE, bytes) => {
                     self.upstreams[from].on_unsure(bytes[..] != [0])
@@ -205,8 +227,24 @@ impl Follower {
         self.upstreams[from].on_piece(now, sample, is_useful);
     }
 
+    /// An upstream lists blocks that this node may have missed.
+    fn on_headers(&mut self, now: Time, from: usize, headers: Vec<Header>) {
+        let (calendar, slot) = (self.swarm.calendar(), self.swarm.slot());
+        for header in
+            headers.into_iter().filter(|it| (calendar.oldest(slot)..slot).contains(&it.slot))
+        {
+            match self.swarm.judge(PeerId(from as u32), header, false) {
+                Err(Refusal::Forged) => {
+                    return self.upstreams[from].ban(self.swarm.cx(now), Offence::BadHeader);
+                }
+                judged => self.gaps.on_listed(from, calendar.height(header.slot), judged.is_ok()),
+            }
+        }
+    }
+
     fn on_announce(&mut self, now: Time, from: usize, alias: Alias, header: Header) {
-        let (id, judged) = (header.id(), self.swarm.judge(PeerId(from as u32), header));
+        let id = header.id();
+        let judged = self.swarm.judge(PeerId(from as u32), header, self.gaps.is_sought(id.root));
         let is_pending = judged.is_ok() && self.swarm.is_pending(&header);
         let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
         upstream.on_alias(alias, id, judged == Ok(true));
@@ -334,8 +372,39 @@ impl Follower {
         self.swarm.set_uplink(self.uplink.rate());
     }
 
+    /// Divides the ceiling among the upstreams that bring something. The others keep enough to begin.
+    fn share_ceiling(&mut self) {
+        let Some(ceiling) = self.ceiling else { return };
+        let latest = self.upstreams.iter().map(Upstream::useful_at).fold(Time::ZERO, Time::max);
+        let is_idle = |it: &Upstream| latest - it.useful_at() > IDLE.0;
+        let (all, idle) =
+            (self.upstreams.len(), self.upstreams.iter().filter(|it| is_idle(it)).count());
+        let least = IDLE.1 * ceiling / all as f64;
+        let full = (ceiling - idle as f64 * least) / (all - idle) as f64;
+        for upstream in &mut self.upstreams {
+            upstream.set_ceiling(if is_idle(upstream) { least } else { full });
+        }
+    }
+
+    /// Looks for gaps if it is time, and gives those to ask for now.
+    fn tend_gaps(&mut self, now: Time) -> Vec<Root> {
+        let answering = (0..self.upstreams.len()).filter(|&at| self.upstreams[at].answers());
+        let (answering, calendar) = (Vec::from_iter(answering), self.swarm.calendar());
+        if let Some((to, slots)) =
+            self.gaps.next_look(now, (calendar, self.swarm.slot()), &answering)
+            && let Some(question) =
+                self.gaps.on_look(calendar, &slots, &self.swarm.blocks_in(&slots))
+        {
+            self.upstreams[to].send(question);
+        }
+        let filling = self.arrivals.iter().filter(|it| self.gaps.is_sought(it.id.root)).count();
+        let room = if answering.is_empty() { 0 } else { MAX_FILLING.saturating_sub(filling) };
+        self.gaps.take_due(now, room, |root| self.arrivals.iter().any(|it| it.id.root == root))
+    }
+
     fn housekeeping(&mut self, now: Time) {
         self.review_uplink(now);
+        self.share_ceiling();
         self.housekeeping_at = now + HOUSEKEEPING;
         let is_lost = |it: &mut Arrival| !it.is_gathered() && now - it.gained_at > GIVE_UP;
         for Arrival { id, .. } in Vec::from_iter(self.arrivals.extract_if(.., is_lost)) {
@@ -355,10 +424,12 @@ impl Follower {
             arrival
                 .is_some_and(|it| it.is_gathered() || now < it.find_at.min(it.gained_at + STALLED))
         };
-        // A random choice keeps roots that nobody has from standing in the way of others.
-        let sought = Vec::from_iter(self.swarm.awaited().filter(|&root| !is_coming(root)));
+        // A random order keeps roots that nobody has from standing in the way of others.
+        let mut sought = Vec::from_iter(self.swarm.awaited().filter(|&root| !is_coming(root)));
         let room = MAX_OLD.saturating_sub(self.arrivals.len()).max(1);
-        let sought = sought.into_iter().choose_multiple(&mut self.swarm.cx(now).rng, room);
+        sought.shuffle(&mut self.swarm.cx(now).rng);
+        sought.truncate(room);
+        sought.extend(self.tend_gaps(now));
         for arrival in self.arrivals.iter_mut().filter(|it| sought.contains(&it.id.root)) {
             arrival.find_at = now + LATE;
         }

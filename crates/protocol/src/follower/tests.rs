@@ -220,11 +220,12 @@ fn a_header_that_comes_before_its_slot_waits_for_it() {
 }
 
 #[test]
-fn an_old_block_is_taken_only_for_a_client() {
+fn an_old_block_is_taken_only_if_it_was_asked_for() {
     let (mut rig, old) = (Rig::new(), header(SLOT - 10));
     rig.announce(0, ALIAS, old);
     rig.run(HOUSEKEEPING);
-    assert!(rig.heard.is_empty());
+    assert!(rig.stripes().is_empty());
+    rig.heard.clear();
     rig.handle(Input::Fetch(old.id().root, rig.now + ms(2000)));
     rig.run(HOUSEKEEPING);
     assert_eq!(pick!(rig.heard, (to, Message::Find(_)) => *to), [0, 1, 2]);
@@ -504,4 +505,99 @@ fn a_follower_has_not_caught_up_while_no_upstream_in_its_slot_has() {
     assert_eq!([0, 1, 2].map(|from| is_ready_after(from, 1, SLOT)), [true, true, false]);
     assert!(!is_ready_after(1, 0, SLOT + 50));
     assert!(is_ready_after(2, 0, SLOT));
+}
+
+#[test]
+fn it_asks_for_the_headers_that_it_has_missed_and_then_for_their_blocks() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT - 10, 32));
+    rig.run(ms(3000));
+    let asked =
+        pick!(rig.heard, (to, Message::Sync { first, known, .. }) => (*to, *first, known.clone()));
+    let (from, first, known) = asked[0].clone();
+    assert!(!known.contains((SLOT - 10 - first) as u32) && known.contains((SLOT - first) as u32));
+    rig.links[from].send(Message::Headers(vec![block.header]));
+    rig.run(2 * HOUSEKEEPING);
+    assert_eq!(pick!(rig.heard, (to, Message::Find(_)) => *to), [0, 1, 2]);
+    rig.announce(from, ALIAS, block.header);
+    rig.give_chunks(from, &block, 0..32);
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), [block.id()]);
+    assert_eq!(pick!(rig.outputs, Output::Save(header, _) => header.id()), [block.id()]);
+    rig.run(ms(20_000));
+    assert_eq!(pick!(rig.heard, (to, Message::Find(_)) => *to).len(), 3);
+}
+
+#[test]
+fn a_live_block_that_it_has_dropped_is_asked_for_again() {
+    let mut rig = Rig::new();
+    rig.announce(0, ALIAS, header(SLOT));
+    rig.handle(Input::Slot(SLOT + 10));
+    rig.run(GIVE_UP + ms(3000));
+    assert!(rig.heard.contains(&(0, Message::Find(header(SLOT).id().root))));
+    rig.announce(0, ALIAS, header(SLOT));
+    assert_eq!(rig.stripes().len(), 2);
+}
+
+#[test]
+fn it_lists_the_headers_that_its_own_follower_lacks() {
+    let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
+    rig.links[0].send(Message::Headers([10, 9, 8].map(|ago| header(SLOT - ago)).to_vec()));
+    rig.run(ms(10));
+    rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
+    let (mut link, mut heard) = (Link::new(rig.now, PACKET_BYTES), Vec::new());
+    for step in 0..1000 {
+        rig.now += ms(2);
+        if step == 500 {
+            link.send(Message::Sync { first: SLOT - 10, known: set(1..2), own: false });
+        }
+        let intake = Intake { grant: 0.0, own_queue: ms(0) };
+        if let Some(packet) = link.poll(rig.now, intake, &mut Vec::new()) {
+            rig.follower.handle(rig.now, Input::Packet(own, packet));
+        }
+        while let Some((to, packet)) = rig.follower.poll_transmit(rig.now) {
+            let stamp = packet.stamp.filter(|_| to == own);
+            let taken = stamp.and_then(|it| link.receive(rig.now, it, 0, packet.messages));
+            heard.extend(taken.into_iter().flat_map(|it| it.1));
+        }
+    }
+    let listed = pick!(heard, Message::Headers(headers) => headers.clone());
+    assert_eq!(listed, [[header(SLOT - 8), header(SLOT - 10)]]);
+}
+
+#[test]
+fn the_one_upstream_that_works_gets_nearly_all_of_a_ceiling() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    rig.follower.ceiling = Some(30e3);
+    rig.announce(0, ALIAS, block.header);
+    rig.give_chunks(0, &block, 0..2);
+    rig.run(HOUSEKEEPING);
+    let grants = Vec::from_iter(rig.follower.upstreams.iter().map(Upstream::granted));
+    assert!(grants[0] > 27e3 && grants.iter().sum::<f64>() <= 30e3, "{grants:?}");
+}
+
+#[test]
+fn the_roots_that_clients_wait_for_take_turns_to_be_asked_for_first() {
+    let mut rig = Rig::new();
+    (0..4).for_each(|it| rig.handle(Input::Fetch(root(it), rig.now + ms(60_000))));
+    rig.heard.clear();
+    rig.run(40 * HOUSEKEEPING);
+    let asked = pick!(rig.heard, (0, Message::Find(root)) => *root);
+    assert!((0..4).all(|it| asked.chunks(4).any(|round| round[0] == root(it))));
+}
+
+#[test]
+fn a_follower_that_is_outvoted_or_behind_stays_so_while_its_upstreams_are_silent() {
+    let others = World::new(41).peers.members;
+    let other_set = crate::agreement::Agreement::new(&config(ME), &others).message();
+    for word in [other_set, Message::Synced { slot: SLOT + 500, has_blocks: true }] {
+        let mut rig = Rig::new();
+        rig.links.iter_mut().for_each(|link| _ = link.send(word.clone()));
+        rig.run(2 * HOUSEKEEPING);
+        (0..3).for_each(|from| rig.handle(Input::Disconnected(PeerId(from))));
+        rig.run(2 * HOUSEKEEPING);
+        assert!(!rig.follower.swarm().is_caught_up());
+        rig.connect(0);
+        rig.run(2 * HOUSEKEEPING);
+        assert!(!rig.follower.swarm().is_caught_up());
+    }
 }

@@ -49,8 +49,6 @@ struct Connection {
     word: Option<bool>,
     /// Its last word on the validator sets that it goes by.
     rosters: Bytes,
-    /// Its last word on its slot. An upstream of an earlier release gives none.
-    slot: Slot,
     /// Whether it has said that it has not caught up.
     is_unsure: bool,
 }
@@ -63,14 +61,26 @@ pub(super) struct Upstream {
     banned_until: Time,
     grant: Grant,
     useful_bytes: u64,
+    useful_at: Time,
+    /// Its last word on its slot, on any connection. An upstream of an earlier release gives none.
+    slot: Slot,
 }
 
 /// Opening and closing.
 impl Upstream {
     pub fn new(peer: PeerId, ceiling: Option<f64>) -> Self {
-        let (dial_at, banned_until) = (Time::ZERO, Time::ZERO);
+        let [dial_at, banned_until, useful_at] = [Time::ZERO; 3];
         let grant = Grant::new(ceiling);
-        Self { peer, connection: None, dial_at, banned_until, grant, useful_bytes: 0 }
+        Self {
+            peer,
+            connection: None,
+            dial_at,
+            banned_until,
+            grant,
+            useful_bytes: 0,
+            useful_at,
+            slot: 0,
+        }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -88,9 +98,9 @@ impl Upstream {
         }
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
-        let (asks, early, is_clogged, word, rosters, slot, is_unsure) = Default::default();
+        let (asks, early, is_clogged, word, rosters, is_unsure) = Default::default();
         self.connection =
-            Some(Connection { session, asks, early, is_clogged, word, rosters, slot, is_unsure });
+            Some(Connection { session, asks, early, is_clogged, word, rosters, is_unsure });
     }
 
     pub fn on_disconnected(&mut self, now: Time) {
@@ -148,15 +158,13 @@ impl Upstream {
     }
 
     pub fn on_slot(&mut self, slot: Slot) {
-        if let Some(it) = &mut self.connection {
-            it.slot = slot;
-        }
+        self.slot = slot;
     }
 
     /// Its slot at least, once it has answered on this connection.
     pub fn slot(&self) -> Option<Slot> {
         let has_answered = |it: &&Connection| it.session.link.rtt().is_some();
-        self.connection.as_ref().filter(has_answered).map(|it| it.slot)
+        self.connection.as_ref().filter(has_answered).map(|_| self.slot)
     }
 
     pub fn on_unsure(&mut self, is_unsure: bool) {
@@ -182,7 +190,7 @@ impl Upstream {
 
 /// What it is asked.
 impl Upstream {
-    fn send(&mut self, message: Message) {
+    pub fn send(&mut self, message: Message) {
         if let Some(it) = &mut self.connection {
             it.is_clogged |= !it.session.link.send(message);
         }
@@ -304,10 +312,24 @@ impl Upstream {
 
     pub fn on_piece(&mut self, now: Time, sample: Sample, is_useful: bool) {
         self.useful_bytes += if is_useful { sample.bytes as u64 } else { 0 };
+        self.useful_at = if is_useful { now } else { self.useful_at };
         self.grant.on_piece(now, sample, is_useful);
         if let Some(it) = &mut self.connection {
             it.session.link.review_grant(now, self.grant.rate());
         }
+    }
+
+    /// When it last brought a piece that was new.
+    pub fn useful_at(&self) -> Time {
+        self.useful_at
+    }
+
+    pub fn granted(&self) -> f64 {
+        self.grant.rate()
+    }
+
+    pub fn set_ceiling(&mut self, ceiling: f64) {
+        self.grant.set_ceiling(ceiling);
     }
 
     pub fn due(&self) -> Time {
@@ -315,7 +337,7 @@ impl Upstream {
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Option<(PeerId, Packet)> {
-        let intake = Intake { grant: self.grant.rate(), own_queue: Duration::ZERO };
+        let intake = Intake { grant: self.granted(), own_queue: Duration::ZERO };
         let packet =
             self.connection.as_mut()?.session.link.poll(cx.now, intake, &mut Vec::new())?;
         cx.counters.sent_bytes.add(Purpose::Upkeep, packet.wire_bytes());

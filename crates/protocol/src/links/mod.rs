@@ -184,6 +184,11 @@ impl Links {
         self.dials.get(&peer).is_some_and(|dial| dial.failures > 0)
     }
 
+    /// From when it may be dialled again.
+    pub fn retry_at(&self, peer: PeerId) -> Time {
+        self.dials.get(&peer).map_or(Time::ZERO, |dial| dial.retry_at)
+    }
+
     /// How many more dials could go out now.
     pub fn dial_room(&self) -> usize {
         let room = MAX_DIALS - (self.dials_under_way - self.scouts);

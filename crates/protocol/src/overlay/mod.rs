@@ -212,9 +212,12 @@ impl Overlays {
         takers: usize,
         view: &View,
     ) {
+        let mine =
+            self.overlays.iter().rev().find_map(|it| it.contacts.epoch().validator(view.me?));
+        let is_hidden = mine.is_some_and(|mine| mine.address.is_none());
         for overlay in &mut self.overlays {
             match turn(overlay.first_slot()) {
-                Some(turn) => overlay.tend(cx, turn, takers, view),
+                Some(turn) => overlay.tend(cx, turn, takers, is_hidden, view),
                 None => overlay.providers.clear(cx, &overlay.contacts),
             }
         }
@@ -279,20 +282,24 @@ impl Overlay {
         self.contacts.my_room(view)
     }
 
-    fn tend(&mut self, cx: &mut Cx, turn: Turn, takers: usize, view: &View) {
+    /// A node that `is_hidden` has no address. No link to it comes back unless it dials.
+    fn tend(&mut self, cx: &mut Cx, turn: Turn, takers: usize, is_hidden: bool, view: &View) {
         self.contacts.is_reserved = turn == Turn::Next;
         self.contacts.survey(cx.now, view);
         self.contacts.judge_flood(cx.now, self.subscribers.len(), takers, view);
         let mut dials = view.links.dial_room();
         let Some(my_lane) = self.contacts.my_lane() else {
             // A node outside the epoch gets no live blocks, but its clients may still ask for any.
-            return self.contacts.draw(cx, 0, OUTSIDER_LINKS, &mut dials, view);
+            self.contacts.draw(cx, 0, OUTSIDER_LINKS, &mut dials, view);
+            return self.link_from_outside(cx, is_hidden, view);
         };
+        let mut retries = Vec::new();
         for lane in 0..self.contacts.lane_count() {
             if lane == my_lane || self.contacts.is_full_mesh() {
                 // A dead lane-mate is always tried again. Others are tried again before our turn.
-                let retries = lane == my_lane || turn == Turn::Near;
-                self.link_standing(cx, lane, retries, view);
+                let is_retried = lane == my_lane || turn == Turn::Near || is_hidden;
+                retries
+                    .extend(self.link_standing(cx, lane, view).into_iter().filter(|_| is_retried));
             } else {
                 self.contacts.draw(cx, lane, self.sample_size(turn), &mut dials, view);
             }
@@ -300,6 +307,7 @@ impl Overlay {
                 self.providers.tend(cx, lane, &mut self.contacts, view);
             }
         }
+        connect_in_turn(cx, retries, view);
         let tuning = self.contacts.cost().tuning;
         let mates = self.contacts.live(my_lane, view.links).count() as f64;
         let entries = mates.min(tuning.entries / self.contacts.lane_count() as f64);
@@ -328,23 +336,45 @@ impl Overlay {
         }
     }
 
-    /// Links to the contacts that the deal gives, and to those that seem down if it `retries`.
-    fn link_standing(&self, cx: &mut Cx, lane: usize, retries: bool, view: &View) {
+    /// Links to the contacts that the deal gives. Gives those that seem down, and could be tried again.
+    fn link_standing(&self, cx: &mut Cx, lane: usize, view: &View) -> Vec<PeerId> {
         let epoch = self.contacts.epoch();
         let mine = view.me.and_then(|me| epoch.validator(me));
         let is_patient = cx.now - self.created_at < DIAL_PATIENCE;
+        let mut down = Vec::new();
         for peer in self.contacts.of_lane(lane) {
             let waits = is_patient
                 && mine
                     .zip(epoch.validator(peer))
                     .is_some_and(|(mine, theirs)| mine.address.is_some() && mine.key > theirs.key);
-            let dials = !waits
-                && view.can_dial(cx.now, epoch, peer)
-                && (retries || !view.links.seems_down(peer));
-            let signal = if dials { Signal::Connect } else { Signal::Keep };
+            let (dials, seems_down) =
+                (!waits && view.can_dial(cx.now, epoch, peer), view.links.seems_down(peer));
+            let signal = if dials && !seems_down { Signal::Connect } else { Signal::Keep };
             cx.raise(signal(peer, view.links.linger()));
+            down.extend((dials && seems_down).then_some(peer));
         }
+        down
     }
+
+    /// A validator that has left, and that nobody can dial, links to all members of a small epoch. They
+    /// may need its custody.
+    fn link_from_outside(&self, cx: &mut Cx, is_hidden: bool, view: &View) {
+        let (epoch, now) = (self.contacts.epoch(), cx.now);
+        let lanes =
+            (0..self.contacts.lane_count()).filter(|_| is_hidden && self.contacts.is_full_mesh());
+        let members = lanes.flat_map(|lane| epoch.lanes().members(lane)).copied();
+        connect_in_turn(
+            cx,
+            members.filter(|&it| view.is_reachable(now, epoch, it)).collect(),
+            view,
+        );
+    }
+}
+
+/// Dials first those that have waited longest. While dials are few, the same dead peers would take them all.
+fn connect_in_turn(cx: &mut Cx, mut peers: Vec<PeerId>, view: &View) {
+    peers.sort_by_key(|&peer| view.links.retry_at(peer));
+    peers.into_iter().for_each(|peer| cx.raise(Signal::Connect(peer, view.links.linger())));
 }
 
 #[cfg(test)]

@@ -107,7 +107,7 @@ fn of_two_standing_contacts_the_lower_key_dials_first_unless_it_cannot_reach_the
     let mut dials_after = |wait| {
         rig.world.wait(wait);
         rig.change(|overlay, cx, peers| {
-            (0..4).for_each(|lane| overlay.link_standing(cx, lane, true, peers))
+            (0..4).for_each(|lane| _ = overlay.link_standing(cx, lane, peers))
         });
         dialled(&rig.world.effects())
     };
@@ -277,4 +277,50 @@ fn an_epoch_that_is_over_gives_up_its_subscriptions_and_is_no_longer_reported_on
         &rig.world.peers.for_overlay(),
     );
     assert_eq!(rig.world.sent(), [(provider, Message::Subscribed { epoch: 0, accepted: false })]);
+}
+
+impl Rig {
+    /// Sixteen that are not linked. This node has no address, unless it `has_address`.
+    fn unlinked(has_address: bool) -> Self {
+        let mut list = validators(0..16);
+        list[ME.index()].address.take_if(|_| !has_address);
+        Self::of(World::with(config(ME), epoch(list), SLOT))
+    }
+
+    fn fail_dial(&mut self, peer: PeerId) {
+        let World { cx, peers, .. } = &mut self.world;
+        peers.links.on_disconnected(cx, peer);
+        self.world.wait(ms(5000));
+    }
+}
+
+#[test]
+fn a_node_with_no_address_dials_again_every_peer_that_seems_down() {
+    for has_address in [false, true] {
+        let mut rig = Rig::unlinked(has_address);
+        let far = rig.members[0];
+        rig.fail_dial(far);
+        assert_eq!(dialled(&rig.tend(Turn::Far)).contains(&far), !has_address);
+    }
+}
+
+#[test]
+fn a_leaver_with_no_address_dials_all_of_a_small_set() {
+    let mut rig = Rig::unlinked(false);
+    rig.world.add_epoch(SLOT + 1, validators(20..36), 0);
+    assert_eq!(
+        BTreeMap::from_iter(dialled(&rig.tend(Turn::Far)).into_iter().map(|it| (it, ()))).len(),
+        15 + 16
+    );
+}
+
+#[test]
+fn the_peer_that_was_tried_longest_ago_is_dialled_first() {
+    let mut rig = Rig::unlinked(true);
+    let failed = Vec::from_iter((1..16).rev().map(PeerId));
+    failed.iter().for_each(|&peer| rig.fail_dial(peer));
+    let signals = rig.tend(Turn::Near).signals;
+    let order =
+        pick!(signals, Signal::Connect(peer, _) if rig.world.mates().contains(peer) => *peer);
+    assert!(order.len() > 1 && order.is_sorted_by(|one, next| one > next), "{order:?}");
 }

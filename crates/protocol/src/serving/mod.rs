@@ -43,10 +43,12 @@ const DISK_PATIENCE: Duration = Duration::from_millis(100);
 /// The pause after a read that failed.
 const PAUSE: Duration = Duration::from_secs(1);
 /// A search for a block that this node has missed lasts this long, and that root's next begins no
-/// sooner than the second. Followers have equal parts of one search in each gap.
+/// sooner than the second. Those followers that search have equal parts of one search in each gap.
 const SEARCH: Duration = Duration::from_secs(2);
 const SEARCH_REST: Duration = Duration::from_secs(5);
 const SEARCH_GAP: Duration = Duration::from_millis(250);
+/// A follower's Sync is answered this often at most.
+const LIST_GAP: Duration = Duration::from_millis(200);
 /// Followers are told of this node's slot no more often than this.
 const SLOT_GAP: Duration = Duration::from_millis(1500);
 /// Followers send no pieces.
@@ -123,6 +125,7 @@ struct Seat {
     /// The block of which it needs more from the disk.
     waits_for: Option<Root>,
     may_search_at: Time,
+    may_list_at: Time,
     /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
     /// for a block that came after it connected, and after the last such block, so a lie gains little.
     precedence: u32,
@@ -208,6 +211,7 @@ impl Serving {
             read_at: now,
             waits_for: None,
             may_search_at: now + SEARCH_GAP,
+            may_list_at: now,
             precedence: 0,
             precedence_since: now,
             is_starved: true,
@@ -290,12 +294,21 @@ impl Serving {
     /// root rest, or followers of each other would ask each other for ever.
     pub fn may_search(&mut self, now: Time, id: FollowerId, root: Root) -> Option<Time> {
         self.searches.retain(|&(_, began_at)| now - began_at < SEARCH_REST);
-        let gap = SEARCH_GAP * self.seats.len() as u32;
+        let searches = |seat: &&Seat| seat.id == id || now - seat.may_search_at < SEARCH_REST;
+        let gap = SEARCH_GAP * self.seats.iter().filter(searches).count() as u32;
         let is_resting = self.searches.iter().any(|&(searched, _)| searched == root);
         self.seat(id).filter(|seat| !is_resting && now >= seat.may_search_at)?.may_search_at =
             now + gap;
         self.searches.push((root, now));
         Some(now + SEARCH)
+    }
+
+    /// Whether to answer its Sync. Headers must not pile up in front of its live blocks' announcements.
+    pub fn may_list(&mut self, now: Time, id: FollowerId) -> bool {
+        let seat = self
+            .seat(id)
+            .filter(|it| now >= it.may_list_at && it.session.link.backlog_bytes() == 0);
+        seat.map(|seat| seat.may_list_at = now + LIST_GAP).is_some()
     }
 
     /// The roots that it was lately allowed to look for.

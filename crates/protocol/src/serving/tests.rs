@@ -336,3 +336,13 @@ fn a_follower_is_told_whether_its_upstream_has_caught_up() {
         assert_eq!(said.last().unwrap_or(&0), &is_unsure);
     }
 }
+
+#[test]
+fn followers_that_do_not_search_leave_their_turns_to_one_that_does() {
+    let mut serving = Serving::default();
+    (0..30).for_each(|id| serving.on_connected(START, FollowerId(id), PACKET_BYTES));
+    for turn in 0..10 {
+        let now = START + 2 * SEARCH_REST + turn * SEARCH_GAP;
+        assert!(serving.may_search(now, FOLLOWER, root(turn as usize)).is_some());
+    }
+}

@@ -3,6 +3,9 @@
 //! A follower's inputs turn off here, before any other part sees them. Only the upload's ledger hears
 //! of its connection, since every byte must be paid for.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use swell_codec::{Root, Verdict};
 
@@ -11,10 +14,11 @@ use crate::catalog::{Record, Refusal, UNSURE};
 use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::explain::{self, Origin};
+use crate::follower::WINDOW;
 use crate::serving::Source;
 use crate::transfers::{Env, Verified};
 use crate::wire::{Message, Packet};
-use crate::{BlockId, FollowerId, Header, Input, Offence, Output, PeerId, Purpose};
+use crate::{BlockId, FollowerId, Header, IndexSet, Input, Offence, Output, PeerId, Purpose};
 use crate::{Slot, Time, UpstreamStatus};
 
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
@@ -25,6 +29,9 @@ const MAX_GREETING: usize = 64;
 fn unsure(is_unsure: bool) -> Message {
     Message::Optional(UNSURE, vec![u8::from(is_unsure)].into())
 }
+
+/// An answer to a follower's Sync ends with the height at which it has so many headers, or at the second number.
+const MAX_LISTED: (usize, usize) = (4 * Message::MAX_BATCH, 16 * Message::MAX_BATCH);
 
 /// Serving followers.
 impl Swarm {
@@ -85,8 +92,32 @@ impl Swarm {
             }
             Message::Stop(block) => self.serving.on_stop(id, block.root),
             Message::Find(root) => self.on_followers_find(id, root),
+            Message::Sync { first, known, .. } if self.serving.may_list(self.cx.now, id) => {
+                for batch in self.headers_for_follower(first, &known).chunks(Message::MAX_BATCH) {
+                    self.serving.send(id, Message::Headers(batch.to_vec()));
+                }
+            }
             _ => {}
         }
+    }
+
+    /// The newest headers of the heights from that of `first` on that a follower does not call `known`.
+    fn headers_for_follower(&self, first: Slot, known: &IndexSet) -> Vec<Header> {
+        let (calendar, mut headers) = (self.calendar(), Vec::new());
+        let first = calendar.before(first.min(self.slot()), 0);
+        for ahead in (0..WINDOW).rev().filter(|&ahead| !known.contains(ahead as u32)) {
+            let records = self
+                .catalog
+                .in_slots(calendar.until(first.saturating_add(calendar.span(ahead)), 0));
+            let records = records
+                .rev()
+                .filter(|it| it.is_for_all() && it.header.slot >= calendar.oldest(self.slot()));
+            headers.extend(records.map(|it| it.header).take(MAX_LISTED.1 - headers.len()));
+            if headers.len() >= MAX_LISTED.0 {
+                break;
+            }
+        }
+        headers
     }
 
     /// A follower asks for a root. If this node lacks the block, it asks its own peers or its chain.
@@ -265,16 +296,22 @@ impl Swarm {
         &mut self.cx
     }
 
-    /// Takes in an upstream's header, and says whether its block is wanted.
-    pub(crate) fn judge(&mut self, upstream: PeerId, header: Header) -> Result<bool, Refusal> {
+    /// Takes in an upstream's header, and says whether its block is wanted: as live, by a client, or as a gap.
+    pub(crate) fn judge(
+        &mut self,
+        upstream: PeerId,
+        header: Header,
+        is_gap: bool,
+    ) -> Result<bool, Refusal> {
         let named = (header.id(), header.proposer);
         let judged = self.at_cost_of(upstream, named, |it| it.take_header(header, false));
         let root = header.id().root;
         self.route();
         let is_new = |record: &Record| self.is_live(record) && record.outcome.is_none();
         // A root binds its commitment, so any header will do for one that is known.
-        let is_asked_for =
-            self.recovery.is_requested(root) && self.commitment(root).is_some() && self.lacks(root);
+        let is_asked_for = (is_gap || self.recovery.is_requested(root))
+            && self.commitment(root).is_some()
+            && self.lacks(root);
         match judged {
             Err(refusal) if refusal == Refusal::Forged || !is_asked_for => Err(refusal),
             _ => Ok(is_asked_for || self.catalog.get(header.id()).is_some_and(is_new)),
@@ -304,6 +341,19 @@ impl Swarm {
         let is_on_disk = |k| self.custody.held_of(root).len() >= k;
         !self.transfers.held(root).is_some_and(Verified::has_verdict)
             && !self.commitment(root).is_some_and(|it| is_on_disk(it.layout().k()))
+    }
+
+    /// The blocks that these slots' proposers have signed, each with whether this node has yet to get it.
+    pub(crate) fn blocks_in(&self, slots: &RangeInclusive<Slot>) -> Vec<(BlockId, bool)> {
+        let is_lacking =
+            |root| !self.has_verdict(root) && self.lacks(root) && !self.custody.is_unread();
+        let mut roots = BTreeMap::new();
+        let ids = self
+            .catalog
+            .in_slots(slots.clone())
+            .filter(|it| it.is_for_all())
+            .map(|it| it.header.id());
+        ids.map(|id| (id, *roots.entry(id.root).or_insert_with(|| is_lacking(id.root)))).collect()
     }
 
     /// The roots that clients wait for, and that must come from elsewhere.

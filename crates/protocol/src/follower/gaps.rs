@@ -1,0 +1,136 @@
+//! The retained blocks that a follower has missed, because it was away or had no room for them.
+//!
+//! It goes over the retained heights again and again. An upstream is asked for the headers of those that
+//! have none, and a header with no block is a gap. So nothing depends on how the block came to be missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use swell_codec::Root;
+
+use crate::wire::Message;
+use crate::{BlockId, Calendar, IndexSet, Slot, Time};
+
+/// So many heights are looked at together. A question about them fits a packet.
+pub(crate) const WINDOW: u64 = 4096;
+/// The time between two looks, unless the last has brought headers.
+const PAUSE: Duration = Duration::from_secs(2);
+/// An upstream is not asked about a height again for this long after it has listed that.
+const MEMORY: Duration = Duration::from_secs(60);
+/// A gap is tried again after this long, and after twice as long each time, up to the second.
+const RETRY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
+
+struct Gap {
+    /// The latest that has its root.
+    slot: Slot,
+    try_at: Time,
+    /// Zero until it has been tried.
+    pause: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Gaps {
+    by_root: BTreeMap<Root, Gap>,
+    /// The upstream that was asked last, and how many windows back from the live slots.
+    upstream: usize,
+    window: u64,
+    look_at: Time,
+    has_news: bool,
+    /// The heights that each upstream has listed since `forgotten_at`.
+    listed: BTreeSet<(usize, u64)>,
+    forgotten_at: Time,
+}
+
+impl Gaps {
+    /// The upstream to ask and the slots to look at, if it is time. Live slots are left out.
+    pub fn next_look(
+        &mut self,
+        now: Time,
+        (calendar, slot): (Calendar, Slot),
+        answering: &[usize],
+    ) -> Option<(usize, RangeInclusive<Slot>)> {
+        let (oldest, live) = (calendar.oldest(slot), *calendar.live(slot).start());
+        if !std::mem::take(&mut self.has_news) {
+            let first = answering.first().filter(|_| now >= self.look_at)?;
+            let next = answering.iter().find(|&&it| it > self.upstream);
+            self.window += u64::from(next.is_none());
+            self.upstream = *next.unwrap_or(first);
+        }
+        if calendar.before(live, self.window * WINDOW) <= oldest {
+            self.window = 0;
+        }
+        if now - self.forgotten_at >= MEMORY && self.window == 0 {
+            (self.listed, self.forgotten_at) = (BTreeSet::new(), now);
+        }
+        self.look_at = now + PAUSE;
+        self.by_root.retain(|_, gap| gap.slot >= oldest);
+        let end = calendar.before(live, self.window * WINDOW);
+        let first = calendar.before(end, WINDOW).max(oldest);
+        (first < end).then(|| (self.upstream, first..=end - 1))
+    }
+
+    /// Takes the `blocks` of those `slots` that have a header, each with whether it is lacking. Gives the
+    /// question for the upstream, if there is one.
+    pub fn on_look(
+        &mut self,
+        calendar: Calendar,
+        slots: &RangeInclusive<Slot>,
+        blocks: &[(BlockId, bool)],
+    ) -> Option<Message> {
+        for &(BlockId { slot, root }, is_lacking) in blocks {
+            let new = Gap { slot, try_at: Time::ZERO, pause: Duration::ZERO };
+            match is_lacking {
+                true => self.by_root.entry(root).or_insert(new).slot = slot,
+                false => _ = self.by_root.remove(&root),
+            }
+        }
+        let (first, last) = (calendar.height(*slots.start()), calendar.height(*slots.end()));
+        let had = BTreeSet::from_iter(blocks.iter().map(|(id, _)| calendar.height(id.slot)));
+        // An absence may have begun or ended between two rounds of one height.
+        let is_whole = |height: u64| {
+            let near = u64::from(calendar.span(1) > 1);
+            let heights = height.saturating_sub(near).max(first)..=(height + near).min(last);
+            heights.into_iter().all(|height| had.contains(&height))
+        };
+        let is_known =
+            |&it: &u64| it > last || is_whole(it) || self.listed.contains(&(self.upstream, it));
+        let heights = first..first + WINDOW;
+        let known: IndexSet = heights.filter(is_known).map(|it| (it - first) as u32).collect();
+        let question = Message::Sync { first: *slots.start(), known: known.clone(), own: false };
+        (u64::from(known.len()) < WINDOW).then_some(question)
+    }
+
+    /// An upstream has sent a header of this retained height.
+    pub fn on_listed(&mut self, upstream: usize, height: u64, is_admitted: bool) {
+        self.has_news |= self.listed.insert((upstream, height)) && is_admitted;
+    }
+
+    /// Whether this root is a gap that has been asked for.
+    pub fn is_sought(&self, root: Root) -> bool {
+        self.by_root.get(&root).is_some_and(|gap| !gap.pause.is_zero())
+    }
+
+    pub fn on_filled(&mut self, root: Root) {
+        self.by_root.remove(&root);
+    }
+
+    /// So many gaps to ask for now. New ones go first, and among them those that expire first.
+    pub fn take_due(
+        &mut self,
+        now: Time,
+        count: usize,
+        is_under_way: impl Fn(Root) -> bool,
+    ) -> Vec<Root> {
+        let due =
+            self.by_root.iter_mut().filter(|(it, gap)| now >= gap.try_at && !is_under_way(**it));
+        let mut due = Vec::from_iter(due);
+        due.sort_unstable_by_key(|(_, gap)| (gap.try_at, gap.slot));
+        let take = |(&root, gap): (&Root, &mut Gap)| {
+            gap.pause = (2 * gap.pause).clamp(RETRY.0, RETRY.1);
+            gap.try_at = now + gap.pause;
+            root
+        };
+        due.into_iter().take(count).map(take).collect()
+    }
+}
