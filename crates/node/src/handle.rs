@@ -41,8 +41,8 @@ const GRACE: Duration = Duration::from_millis(300);
 /// How long a publish waits for a node that is catching up, and how often it looks.
 const CATCHING_UP: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(10));
 
-/// A longer timeout is cut to this. It is as long as a block is kept, at 6 s a slot.
-pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(600);
+/// A longer timeout is cut to these ten years, so that no deadline overflows.
+const MAX_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 /// A get renews its lease when half of it is over.
 const RENEWAL: Duration = FETCH_LEASE.checked_div(2).unwrap();

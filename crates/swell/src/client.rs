@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use swell_node::http::model::Problem;
 use swell_node::{ConfigFile, Status, config};
-use ureq::http::Response;
+use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
 
 /// How long a node may take beyond the wait that it was asked for.
@@ -69,12 +69,21 @@ impl Client {
 
     pub fn get(&self, path: &str) -> Result<Reply> {
         let request = self.agent.get(format!("http://{}{path}", self.api));
-        self.read(request.header("Authorization", &self.authorization).call())
+        self.read(request.header("Authorization", &self.authorization).call(), StatusCode::OK)
     }
 
     pub fn post(&self, path: &str, body: &[u8]) -> Result<Reply> {
+        self.send(path, body, StatusCode::OK)
+    }
+
+    /// The same, where a success has no body.
+    pub fn tell(&self, path: &str, body: &[u8]) -> Result<Reply> {
+        self.send(path, body, StatusCode::NO_CONTENT)
+    }
+
+    fn send(&self, path: &str, body: &[u8], success: StatusCode) -> Result<Reply> {
         let request = self.agent.post(format!("http://{}{path}", self.api));
-        self.read(request.header("Authorization", &self.authorization).send(body))
+        self.read(request.header("Authorization", &self.authorization).send(body), success)
     }
 
     pub fn status(&self) -> Result<Status> {
@@ -82,12 +91,12 @@ impl Client {
             .context("cannot read the validator's status; use the release of swell that it runs")
     }
 
-    fn read(&self, response: Result<Response<Body>, ureq::Error>) -> Result<Reply> {
+    fn read(&self, response: Result<Response<Body>, ureq::Error>, success: StatusCode) -> Result<Reply> {
         let api = self.api;
         let response = response.map_err(|error| {
             anyhow!("no validator answers at {api} ({error}); start it with swell run")
         })?;
-        let succeeded = response.status().is_success();
+        let succeeded = response.status() == success;
         let mut body = Vec::new();
         (response.into_body().into_reader().read_to_end(&mut body))
             .context("the validator's answer was cut short; check that it is still running")?;

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use swell_codec::Root;
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use swell_codec::{Evidence, Root};
 
 use crate::client::{Client, Target, refusal};
 
@@ -25,7 +26,7 @@ pub struct Args {
     /// Where to write it [default: standard output]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// How long to wait for it: ten minutes at most
+    /// How long to wait for it
     #[arg(long, default_value_t = 12_000, value_name = "MS")]
     timeout_ms: u64,
     /// Get the evidence that the root is invalid, for `swell verify evidence`
@@ -51,6 +52,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
             return Ok(code.into());
         }
     };
+    let bytes = Bytes::from(bytes);
+    let commitment = match args.evidence {
+        true => Evidence::verify(bytes.clone()).ok().map(|evidence| evidence.commitment()),
+        false => swell_codec::encode(bytes.clone()).ok().map(|encoded| encoded.commitment()),
+    };
+    ensure!(
+        commitment.is_some_and(|it| it.root() == root),
+        "the answer is not of that root, so what gave it is not Swell; check the port"
+    );
     match args.out {
         Some(path) => crate::output::write(&path, &bytes)
             .with_context(|| format!("cannot write {}; choose another --out", path.display()))?,

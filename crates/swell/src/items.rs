@@ -79,7 +79,7 @@ impl Files {
 /// Posts the items, a few batches at a time, and says how many there were.
 fn give(client: &Client, path: &str, batches: &[Batch]) -> Result<String> {
     for some in batches.chunks(BATCHES_PER_REQUEST) {
-        client.post(path, &Batch::body(some.iter().flat_map(Batch::items))?)?.map_err(refusal)?;
+        client.tell(path, &Batch::body(some.iter().flat_map(Batch::items))?)?.map_err(refusal)?;
     }
     let items = || batches.iter().flat_map(Batch::items);
     let bytes = items().map(|item| item.len() as u64).sum();

@@ -36,7 +36,6 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use super::lobby::{ACCEPT_PAUSE, Lobby, MAX_GUESTS};
 use super::{SEND_BUFFER_BYTES, locked};
 use crate::Node;
-use crate::handle::MAX_TIMEOUT;
 use crate::shed::{Shed, ShedCounts};
 
 /// The most connections in each of the API's two pools: many times a backlog of 100 blocks.
@@ -57,8 +56,8 @@ const MAX_CLOSING: usize = 8;
 /// That is far more than a live client on the same host needs.
 pub const STALL: Duration = Duration::from_secs(10);
 
-/// How long a trusted connection may be silent. It is longer than any request can wait.
-const TRUSTED_IDLE: Duration = MAX_TIMEOUT.saturating_add(Duration::from_secs(60));
+/// How long a trusted connection may be silent, while it waits for no answer.
+const TRUSTED_IDLE: Duration = Duration::from_secs(11 * 60);
 
 /// Requests to this API have a few short headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -92,6 +91,8 @@ pub struct Connection {
 struct Activity {
     is_trusted: bool,
     is_streaming: bool,
+    /// Whether a request with the token waits for its answer.
+    is_waiting: bool,
     /// Whether its last request had a body and was refused, perhaps before all of that had come.
     is_refused: bool,
     /// When it was accepted, or last took some of an answer. Bytes that it sends do not count, or a
@@ -110,7 +111,7 @@ impl Connection {
     pub fn trust(self: &Arc<Self>) {
         let mut activity = locked(&self.activity);
         activity.active_at = Instant::now();
-        activity.is_streaming = false;
+        (activity.is_streaming, activity.is_waiting) = (false, true);
         let was_trusted = std::mem::replace(&mut activity.is_trusted, true);
         drop(activity);
         if !was_trusted && locked(&self.pools.strangers).remove(&self.id).is_some() {
@@ -184,6 +185,7 @@ impl Connection {
         let activity = locked(&self.activity);
         match activity.blocked_since {
             Some(since) => (since + STALL, Shed::SlowReader),
+            None if activity.is_waiting => (Instant::now() + TRUSTED_IDLE, Shed::Idle),
             None if activity.is_trusted => (activity.active_at + TRUSTED_IDLE, Shed::Idle),
             None => (activity.active_at + STALL, Shed::Idle),
         }
@@ -335,7 +337,9 @@ async fn converse(socket: Socket, router: Router, node: Node) {
                 tokio::task::yield_now().await;
             }
             answer.await.inspect(|answer| {
-                locked(&connection.activity).is_refused = has_body && !answer.status().is_success();
+                let mut activity = locked(&connection.activity);
+                (activity.is_waiting, activity.active_at) = (false, Instant::now());
+                activity.is_refused = has_body && !answer.status().is_success();
             })
         }
     });
@@ -379,6 +383,7 @@ impl Socket {
         let activity = Mutex::new(Activity {
             is_trusted: false,
             is_streaming: false,
+            is_waiting: false,
             is_refused: false,
             active_at: Instant::now(),
             blocked_since: None,

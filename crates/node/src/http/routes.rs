@@ -58,7 +58,7 @@ pub struct Wait {
     /// Answer only once the others can rebuild the block without this node.
     #[param(inline)]
     wait: Option<Milestone>,
-    /// How long to wait for that. The default is 12,000, and more than 600,000 counts as that.
+    /// How long to wait for that. The default is 12,000.
     timeout_ms: Option<u64>,
 }
 
@@ -66,7 +66,7 @@ pub struct Wait {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Patience {
-    /// How long to wait for a verdict. The default is 2,000, and more than 600,000 counts as that.
+    /// How long to wait for a verdict. The default is 2,000.
     timeout_ms: Option<u64>,
     /// The block's slot, if that is known. It lets the node tell `expired` from `missing`.
     slot: Option<u64>,
@@ -540,6 +540,6 @@ pub async fn readyz(State(node): State<Node>) -> Reply<&'static str> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", security(()), responses((status = 200, body = String)))]
 pub async fn metrics(State(Shared { node, scrapes, .. }): State<Shared>) -> Reply<Response> {
-    let text = node.unattended(async move |node| scrapes.fresh(&node).await).await?;
+    let text = scrapes.fresh(&node).await?;
     Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response())
 }

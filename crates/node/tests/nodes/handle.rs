@@ -383,3 +383,15 @@ async fn every_block_of_a_burst_is_kept_whole() {
         eventually(async || node.status().await.unwrap().store.archive_blocks == 12).await;
     }
 }
+
+#[tokio::test]
+async fn a_timeout_of_over_ten_minutes_is_not_cut_short() {
+    let cluster = Cluster::new(2);
+    let nodes = cluster.start().await;
+    nodes[1].shutdown().await;
+    let publication = nodes[0].publish(0, "a block").await.unwrap();
+    tokio::time::pause();
+    let (began, timeout) = (tokio::time::Instant::now(), Duration::from_secs(900));
+    assert!(matches!(publication.dispersed(timeout).await, Err(Error::NotDispersed)));
+    assert!(began.elapsed() >= timeout);
+}

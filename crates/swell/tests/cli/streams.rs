@@ -58,3 +58,21 @@ fn get_fails_if_its_file_cannot_be_synced() {
     network.fails(&format!("get {root} --out /proc/self/comm @0"), "cannot write");
     assert_eq!(network.succeeds(&format!("get {root} --out /dev/stdout @0")), "a block");
 }
+
+#[test]
+fn no_command_takes_another_programs_answer_for_the_nodes() {
+    let network = Network::init(1, "");
+    let listener = std::net::TcpListener::bind(("127.0.0.1", network.port)).unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            std::io::Read::read(&mut stream, &mut [0; 4096]).ok();
+            stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nhello").ok();
+            std::io::copy(&mut stream, &mut std::io::sink()).ok();
+        }
+    });
+    fs::write(network.path("item"), [7; 100]).unwrap();
+    let get = format!("get {}", "01".repeat(32));
+    for command in [&get, &format!("{get} --evidence"), "known item", "ahead item --slot 1"] {
+        network.fails(&format!("{command} @0"), "is not Swell");
+    }
+}
