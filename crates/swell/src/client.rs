@@ -91,7 +91,11 @@ impl Client {
             .context("cannot read the validator's status; use the release of swell that it runs")
     }
 
-    fn read(&self, response: Result<Response<Body>, ureq::Error>, success: StatusCode) -> Result<Reply> {
+    fn read(
+        &self,
+        response: Result<Response<Body>, ureq::Error>,
+        success: StatusCode,
+    ) -> Result<Reply> {
         let api = self.api;
         let response = response.map_err(|error| {
             anyhow!("no validator answers at {api} ({error}); start it with swell run")

@@ -49,7 +49,8 @@ mod tests {
     async fn strangers_that_scrape_do_not_hold_up_the_token() {
         let key = SecretKey::from_bytes([1; 32]);
         let (address, up_mbps, down_mbps, region) = Default::default();
-        let validator = Validator { key: key.public(), stake: 1, address, up_mbps, down_mbps, region };
+        let validator =
+            Validator { key: key.public(), stake: 1, address, up_mbps, down_mbps, region };
         let set = crate::ValidatorSet::new(0, Roster::new(vec![validator]).unwrap(), [0; 32]);
         let (listen, directory) = ("127.0.0.1:0".parse().unwrap(), tempfile::tempdir().unwrap());
         let node = crate::Builder::new("test", key, set, listen, directory.path()).start().unwrap();
