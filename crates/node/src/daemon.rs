@@ -1,7 +1,8 @@
 //! A node as a process of its own: the handle, the HTTP API on it, and signals.
 //!
 //! SIGTERM and SIGINT stop the node, but first let it finish with a block that nobody else could
-//! rebuild yet. A second signal stops it at once. SIGHUP reads the roster again.
+//! rebuild yet. A second signal stops it at once. A thread of its own sees to both limits, whatever the
+//! disk and the clients do. SIGHUP reads the roster again.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -26,6 +27,10 @@ use crate::{Builder, Node, StartError};
 /// How long a stop waits for this node's own block, and how often it looks. A block that is not
 /// dispersed within a slot has failed anyway, and `docker stop` kills after 10 s.
 const DRAIN: (Duration, Duration) = (Duration::from_secs(6), Duration::from_millis(20));
+
+/// The process ends so long after the first signal, or so long after the second, even if it is stuck. That
+/// is a crash like any other, which loses nothing that was confirmed.
+const LAST_MOMENT: (Duration, Duration) = (Duration::from_secs(7), Duration::from_millis(500));
 
 /// How often readiness is looked at, for the log.
 const READINESS_POLL: Duration = Duration::from_secs(1);
@@ -55,7 +60,32 @@ impl Daemon {
         let (terminate, interrupt) =
             (catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?);
         let hangup = catch(SignalKind::hangup())?;
+        start_watchdog()?;
         Ok(Self { runtime, terminate, interrupt, hangup })
+    }
+}
+
+/// Ends the process at the [`LAST_MOMENT`]. It shares nothing with those who may be waiting for the disk.
+fn start_watchdog() -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let catch = |kind| runtime.block_on(async { signal(kind) });
+    let (mut terminate, mut interrupt) =
+        (catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?);
+    let watch = async move {
+        asked_to_stop(&mut terminate, &mut interrupt).await;
+        if timeout(LAST_MOMENT.0, asked_to_stop(&mut terminate, &mut interrupt)).await.is_ok() {
+            sleep(LAST_MOMENT.1).await;
+        }
+        std::process::exit(0)
+    };
+    let thread = std::thread::Builder::new().name("swell-watchdog".into());
+    thread.spawn(move || runtime.block_on(watch)).map(drop)
+}
+
+async fn asked_to_stop(terminate: &mut Signal, interrupt: &mut Signal) {
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
     }
 }
 
@@ -71,12 +101,6 @@ pub fn run(
     let api = Server::bind(config.api, &config::read_token(&config.token_file)?)?;
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
     runtime.block_on(async {
-        let mut asked_to_stop = async || {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-        };
         let node = builder.start()?;
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
@@ -99,13 +123,13 @@ pub fn run(
             }
         };
         tokio::select! {
-            () = asked_to_stop() => {}
+            () = asked_to_stop(&mut terminate, &mut interrupt) => {}
             () = node.stopped() => {}
             () = reloads => {}
             () = log_readiness(&node) => {}
         }
         tokio::select! {
-            () = asked_to_stop() => {}
+            () = asked_to_stop(&mut terminate, &mut interrupt) => {}
             () = drain(&node) => {}
         }
         node.shutdown().await;

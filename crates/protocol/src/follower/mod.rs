@@ -39,7 +39,8 @@ const STALLED: Duration = Duration::from_secs(1);
 /// However it gains, it is asked for again this often. One upstream may be dripping it,
 /// while the others have not been asked.
 const LATE: Duration = Duration::from_secs(2);
-/// After this long without gain it is given up: over twice the time of its proposer's cap.
+/// After this long without gain it is given up: over twice the time of its proposer's cap. If it is
+/// still sought, what it has is kept until the upstreams have been idle for that long too.
 const GIVE_UP: Duration = Duration::from_secs(15);
 /// Old blocks are asked for until so many are under way, which leaves room for live ones.
 const MAX_OLD: usize = MAX_FEEDS / 2;
@@ -60,6 +61,8 @@ struct Arrival {
     sharers: Vec<usize>,
     first_chunk_at: Option<Time>,
     gained_at: Time,
+    /// For how much of the time since then no piece of any block has come.
+    idle: Duration,
     /// When the upstreams are next asked for it, although it gains.
     find_at: Time,
 }
@@ -79,6 +82,8 @@ pub struct Follower {
     /// The blocks that no upstream is asked for any more, and when each is given up.
     dropped: Vec<(BlockId, Time)>,
     gaps: Gaps,
+    /// Whether a piece has come since the last housekeeping.
+    is_busy: bool,
     /// The most that all upstreams together may be granted.
     ceiling: Option<f64>,
     uplink: Uplink,
@@ -178,7 +183,7 @@ impl Follower {
         swarm.become_follower(upstreams.iter().map(status).collect());
         let share = ceiling.map(|rate| rate / upstreams.len() as f64);
         let upstreams = (0..upstreams.len() as u32).map(|at| Upstream::new(PeerId(at), share));
-        let (arrivals, dropped, gaps, served_bytes) = Default::default();
+        let (arrivals, dropped, gaps, is_busy, served_bytes) = Default::default();
         let (upstreams, housekeeping_at) = (upstreams.collect(), now);
         Self {
             swarm,
@@ -186,6 +191,7 @@ impl Follower {
             arrivals,
             dropped,
             gaps,
+            is_busy,
             ceiling,
             uplink,
             served_bytes,
@@ -218,6 +224,7 @@ impl Follower {
         let Some(piece) = packet.piece else {
             return self.swarm.cx(now).counters.received_bytes.add(Purpose::Control, sample.bytes);
         };
+        self.is_busy = true;
         let is_useful = self.on_piece(now, from, piece).unwrap_or_else(|offence| {
             self.upstreams[from].ban(self.swarm.cx(now), offence);
             false
@@ -303,6 +310,7 @@ impl Follower {
             sharers,
             first_chunk_at: None,
             gained_at: now,
+            idle: Duration::ZERO,
             find_at: now + LATE,
         });
         Some(self.arrivals.len() - 1)
@@ -328,7 +336,7 @@ impl Follower {
             }
             (Checked::Held, _) => Ok(false),
             (Checked::New, _) => {
-                arrival.gained_at = now;
+                (arrival.gained_at, arrival.idle) = (now, Duration::ZERO);
                 let first_chunk_at = *arrival.first_chunk_at.get_or_insert(now);
                 let (cx, held) = (self.swarm.cx(now), &arrival.held);
                 let wire_bytes = cx.counters.received_bytes.total();
@@ -402,16 +410,30 @@ impl Follower {
         self.gaps.take_due(now, room, |root| self.arrivals.iter().any(|it| it.id.root == root))
     }
 
+    fn give_up_stalled(&mut self, now: Time) {
+        let idle = if std::mem::take(&mut self.is_busy) { Duration::ZERO } else { HOUSEKEEPING };
+        self.arrivals.iter_mut().for_each(|arrival| arrival.idle += idle);
+        let stalled =
+            self.arrivals.iter().filter(|it| !it.is_gathered() && now - it.gained_at > GIVE_UP);
+        let is_sought =
+            |root| self.gaps.is_sought(root) || self.swarm.awaited().any(|it| it == root);
+        let is_queued =
+            |it: &Arrival| it.held.count() > 0 && it.idle <= GIVE_UP && is_sought(it.id.root);
+        for (id, is_queued) in Vec::from_iter(stalled.map(|it| (it.id, is_queued(it)))) {
+            self.swarm.on_given_up(id);
+            if !is_queued {
+                debug!(block = ?id, "a block is given up");
+                self.arrivals.retain(|arrival| arrival.id != id);
+                self.end(id.root);
+            }
+        }
+    }
+
     fn housekeeping(&mut self, now: Time) {
         self.review_uplink(now);
         self.share_ceiling();
         self.housekeeping_at = now + HOUSEKEEPING;
-        let is_lost = |it: &mut Arrival| !it.is_gathered() && now - it.gained_at > GIVE_UP;
-        for Arrival { id, .. } in Vec::from_iter(self.arrivals.extract_if(.., is_lost)) {
-            debug!(block = ?id, "a block is given up");
-            self.swarm.on_given_up(id);
-            self.end(id.root);
-        }
+        self.give_up_stalled(now);
         let has_resumed = |id: BlockId| self.arrivals.iter().any(|it| it.id.root == id.root);
         for (id, _) in self.dropped.extract_if(.., |&mut (id, at)| now > at && !has_resumed(id)) {
             self.swarm.on_given_up(id);

@@ -601,3 +601,19 @@ fn a_follower_that_is_outvoted_or_behind_stays_so_while_its_upstreams_are_silent
         assert!(!rig.follower.swarm().is_caught_up());
     }
 }
+
+#[test]
+fn a_block_that_a_client_waits_for_keeps_its_chunks_while_a_long_live_one_goes_first() {
+    let (mut rig, old, live) = (Rig::new(), Sample::new(SLOT - 10, 32), Sample::new(SLOT, 256));
+    rig.handle(Input::Fetch(old.id().root, rig.now + ms(60_000)));
+    rig.announce(0, ALIAS, old.header);
+    rig.give_chunks(0, &old, 0..20);
+    rig.announce(0, ALIAS + 1, live.header);
+    for index in 0..200 {
+        rig.give(0, Piece { alias: ALIAS + 1, ..live.piece(PieceId::Proof(0), Hop::Relay) });
+        rig.give(0, Piece { alias: ALIAS + 1, ..live.piece(PieceId::Chunk(index), Hop::Relay) });
+        rig.run(ms(100));
+    }
+    rig.give_chunks(0, &old, 20..32);
+    assert_eq!(pick!(rig.outputs, Output::Rebuild(id, ..) => *id), [old.id()]);
+}

@@ -76,3 +76,19 @@ fn no_command_takes_another_programs_answer_for_the_nodes() {
         network.fails(&format!("{command} @0"), "is not Swell");
     }
 }
+
+#[test]
+fn a_stop_ends_though_the_disk_hangs() {
+    let network = Network::init(1, "");
+    let roster = network.path("net/roster.toml");
+    fs::remove_file(&roster).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&roster).status().unwrap().success());
+    let running = Running::spawn(&mut network.command("run @0"));
+    // This opens once the node reads, and gives it nothing for a minute.
+    let hang = File::options().write(true).open(&roster).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(60));
+        drop(hang);
+    });
+    running.terminate();
+}

@@ -176,6 +176,30 @@ fn a_key_that_keeps_its_loans_busy_cannot_keep_out_anothers() {
 }
 
 #[test]
+fn a_loan_that_is_in_use_does_not_end_for_the_same_peers_next() {
+    let mut node = without_room();
+    let is_lent =
+        |node: &Scripted, block: &Sample| node.swarm().commitment(block.id().root).is_some();
+    let mut held = Vec::new();
+    for block in (1..).map(|slot| Sample::new(slot, 1024)) {
+        lend(&mut node, PROPOSER, &block);
+        if !is_lent(&node, &block) {
+            break;
+        }
+        held.push(block);
+        held.iter().for_each(|block| node.say(PROPOSER, want(block, set(0..1))));
+    }
+    for chunk in 1..40 {
+        held.iter().for_each(|block| node.say(PROPOSER, want(block, set(chunk..chunk + 1))));
+        node.run(ms(500));
+    }
+    held.iter().for_each(|block| node.say(PROPOSER, want(block, set(50..51))));
+    lend(&mut node, PROPOSER, &Sample::new(900, 1024));
+    node.run(ms(300));
+    assert!(held.iter().all(|block| is_lent(&node, block)));
+}
+
+#[test]
 fn a_loan_is_kept_once_a_client_asks_for_it_or_its_proposers_header_comes() {
     let block = Sample::new(SLOT, 32);
     for is_asked in [false, true] {

@@ -45,13 +45,15 @@ impl Memory {
     }
 
     /// One that is idle goes first, then one of a peer that has more than its share, and then one that
-    /// has had its turn.
+    /// has had its turn. No peer's loan makes way for its own next, or on a slow link none would ever finish.
     fn loan_to_end(&self, now: Time, asker: PeerId) -> Option<usize> {
         let share = self.loans_of(asker) + 1;
         let loans = self.iter().enumerate().filter_map(|(position, transfer)| {
             let count = self.loans_of(transfer.borrower()?);
             let is_used = now - transfer.used_at() <= IDLE;
-            let may_go = !is_used || count > share || transfer.age(now) > LIVE_GIVE_UP;
+            let has_had_turn =
+                transfer.borrower() != Some(asker) && transfer.age(now) > LIVE_GIVE_UP;
+            let may_go = !is_used || count > share || has_had_turn;
             may_go.then_some((is_used, Reverse(count), transfer.used_at(), position))
         });
         loans.min().map(|(.., position)| position)
