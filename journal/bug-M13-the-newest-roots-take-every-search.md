@@ -12,3 +12,6 @@ been due, and the newest. No line can take another's place, and the first two se
 **Test.** `no_root_waits_for_long_behind_newer_ones_whether_those_come_or_not`, in `recovery/requests/tests.rs`.
 
 **Cost.** None. There are still 16 searches a second, so a round of over 190 unknown roots takes more than 12 s.
+
+**At a follower** the roots that clients wait for were always asked for in the order of their bytes, and an upstream gave idle followers their shares of its searches. So the first few took every turn.
+They now go in a random order, and only followers that search share the turns. Tests: `the_roots_that_clients_wait_for_take_turns_to_be_asked_for_first` and `followers_that_do_not_search_leave_their_turns_to_one_that_does`.

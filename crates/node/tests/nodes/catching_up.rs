@@ -110,3 +110,14 @@ async fn peers_with_a_supplied_block_and_no_list_of_headers_keep_nobody_from_the
     })
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is not found")]
+async fn known_issue_m17_a_block_behind_nat_reaches_another_validator_behind_nat() {
+    let (open, hidden) = (("127.0.0.1:0", Some("127.0.0.1")), ("127.0.0.1:0", None));
+    let cluster = Cluster::at(&[open, open, open, hidden, hidden]);
+    let nodes = cluster.start().await;
+    let root = nodes[3].supply(block(1, 20_000)).await.unwrap();
+    let outcome = nodes[4].get(root, Duration::from_secs(12)).await;
+    assert!(matches!(outcome, Ok(Outcome::Available(_))), "it is not found");
+}
