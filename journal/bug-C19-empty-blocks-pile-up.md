@@ -8,7 +8,7 @@
 Choosing a block to close took time by the square of that number.
 
 **Fix.** A read does not touch a block that has its verdict. A new slot shares the block that a twin has in memory. Old blocks are held to 128 in every tick, however they came, and the choice is linear.
-A get looks only at the twins that are in memory.
+A get looks only at the twins that are in memory, and what the disk has of a root is kept as a tally.
 
 **Test.** `twins_share_one_rebuilt_block_and_leave_memory_as_others_do` and `small_blocks_that_the_disk_refuses_are_bounded_by_their_number_too`, in `swarm/tests/twins.rs`.
 

@@ -234,7 +234,7 @@ impl Custody {
     }
 
     pub fn on_unsynced(&mut self, id: BlockId, chunks: IndexSet) {
-        if let Some(stored) = self.blocks.get_mut(&key(id)) {
+        if let Some(stored) = self.blocks.get_mut(id) {
             stored.unsynced = chunks;
         }
     }
@@ -288,7 +288,7 @@ impl Custody {
         }
         self.failing_until = if result.is_err() { cx.now + FAILING_FOR } else { Time::ZERO };
         // The block may have been pruned meanwhile.
-        let Some(stored) = self.blocks.get_mut(&key(id)) else { return };
+        let Some(stored) = self.blocks.get_mut(id) else { return };
         let Some(chunks) = stored.saving.take() else { return };
         if result.is_err() {
             debug!(block = ?id, "a save failed");
@@ -323,26 +323,31 @@ impl Custody {
         }
         chunks = chunks.intersection(&self.readable(id.root));
         let sound = self.held_of(id.root);
-        let mut sources: Vec<_> = self.blocks.range_mut(slots_of(id.root)).collect();
-        sources.sort_by_key(|(source, _)| **source != key(id));
-        for (&(root, slot), stored) in sources {
+        let own = self.blocks.get_key_value(&key(id));
+        let others = self.blocks.range(slots_of(id.root)).filter(|(source, _)| **source != key(id));
+        let mut reads = Vec::new();
+        for (&(root, slot), stored) in own.into_iter().chain(others) {
             let elsewhere = chunks.difference(&stored.held).difference(&stored.unsynced);
             let elsewhere = elsewhere.difference(&stored.doubtful.difference(&sound));
             let here = chunks.difference(&elsewhere);
             if !here.is_empty() {
-                stored.loading = Some(here.clone());
-                cx.output(Output::Load(BlockId { slot, root }, here));
+                reads.push((BlockId { slot, root }, here));
             }
             chunks = elsewhere;
             if chunks.is_empty() {
                 break;
             }
         }
+        for (source, chunks) in reads {
+            self.blocks.get_mut(source).expect("it has just been listed").loading =
+                Some(chunks.clone());
+            cx.output(Output::Load(source, chunks));
+        }
     }
 
     /// What a successful read leaves out is damaged. A read that fails proves nothing.
     pub fn on_loaded(&mut self, cx: &mut Cx, id: BlockId, result: &Result<Pieces, DiskError>) {
-        let Some(stored) = self.blocks.get_mut(&key(id)) else { return };
+        let Some(stored) = self.blocks.get_mut(id) else { return };
         let Some(asked) = stored.loading.take() else { return };
         let Ok(pieces) = result else { return cx.count(Incident::LoadFailed) };
         let intact = indexes_of(pieces).intersection(&asked);
@@ -361,7 +366,7 @@ impl Custody {
 
     /// Stops claiming chunks that some reader of the disk has failed to get.
     pub fn on_lost(&mut self, cx: &mut Cx, id: BlockId, chunks: &IndexSet) {
-        let Some(stored) = self.blocks.get_mut(&key(id)).filter(|_| !chunks.is_empty()) else {
+        let Some(stored) = self.blocks.get_mut(id).filter(|_| !chunks.is_empty()) else {
             return;
         };
         debug!(block = ?id, chunks = chunks.len(), "custody is in doubt");
@@ -393,6 +398,7 @@ impl Custody {
     }
 
     pub fn check_invariants(&self, is_known: impl Fn(BlockId) -> bool) {
+        self.blocks.check_invariants();
         for (&(root, slot), stored) in self.blocks.iter() {
             assert!(
                 is_known(BlockId { slot, root }),
