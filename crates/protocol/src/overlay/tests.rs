@@ -316,11 +316,11 @@ fn a_leaver_with_no_address_dials_all_of_a_small_set() {
 
 #[test]
 fn the_peer_that_was_tried_longest_ago_is_dialled_first() {
-    let mut rig = Rig::unlinked(true);
-    let failed = Vec::from_iter((1..16).rev().map(PeerId));
-    failed.iter().for_each(|&peer| rig.fail_dial(peer));
-    let signals = rig.tend(Turn::Near).signals;
-    let order =
-        pick!(signals, Signal::Connect(peer, _) if rig.world.mates().contains(peer) => *peer);
-    assert!(order.len() > 1 && order.is_sorted_by(|one, next| one > next), "{order:?}");
+    for failed in [Vec::from_iter((1..16).map(PeerId)), Vec::from_iter((1..16).rev().map(PeerId))] {
+        let mut rig = Rig::unlinked(true);
+        failed.iter().for_each(|&peer| rig.fail_dial(peer));
+        let (mates, signals) = (rig.world.mates(), rig.tend(Turn::Near).signals);
+        let order = pick!(signals, Signal::Connect(peer, _) if mates.contains(peer) => *peer);
+        assert_eq!(order, pick!(failed, peer if mates.contains(peer) => *peer));
+    }
 }
