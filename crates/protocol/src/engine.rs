@@ -288,7 +288,7 @@ pub enum Output {
     /// them before any later save. With `None`, or if that fails, the earlier ones must not come back.
     SetAside(Option<crate::Aside>),
     /// Keep these on disk, for the next [`Config::traces`](crate::Config::traces). They cover all that
-    /// came before. It comes once a second at most.
+    /// came before. It comes twice a second at most, on average.
     Traces(Vec<crate::Span>),
     /// The verdict on a root, for whichever clients are waiting. It also comes unasked.
     Answer(Root, Answer),

@@ -58,6 +58,12 @@ impl AsideFile {
         [NAME, MARK].into_iter().all(|name| matches!(open(disk, name), Ok(None)))
     }
 
+    /// The file may lack some headers, so no start must take it for whole. If the mark cannot be made, nor can
+    /// a segment, and the next start finds the same.
+    pub fn disown(&self, disk: &dyn Disk) {
+        mark(disk, &mut false).ok();
+    }
+
     /// Why the file is unread, if it is.
     pub fn trouble(&self) -> Option<String> {
         let Some(Old::Unread(cause)) = &locked(&self.state).old else { return None };

@@ -655,20 +655,28 @@ impl Store {
         self.aside.read(&*self.disk, &self.seal)
     }
 
-    /// The same for a node that starts. If there is no file, and every stand-in is as a supply leaves it,
-    /// no block was fetched under one. An empty list is then begun, which the next save writes.
+    /// The same for a node that starts, perhaps after a release that kept no list. If that has fetched a block
+    /// under a stand-in, any list is out of date. If none was ever fetched, an empty one is begun, which the next save writes.
     pub fn resume_aside(&self) -> Option<Aside> {
+        if self.custody.has_foreign_segment() && self.has_fetched_stand_in() {
+            self.aside.disown(&*self.disk);
+            return None;
+        }
         self.aside().or_else(|| {
-            let (chain, key) = &self.owner;
-            let may_hide = |Held { header, chunks, lost, .. }: &Held| {
-                let first_k = IndexSet::from(0..header.commitment.layout().k());
-                let is_supplied = *chunks == first_k && lost.is_subset(&first_k);
-                !is_supplied && header.proposer == *key && header.is_stand_in(chain)
-            };
             let is_new = self.aside.is_absent(&*self.disk)
                 && self.unread().is_none()
-                && !self.inventory().iter().any(may_hide);
+                && !self.has_fetched_stand_in();
             is_new.then(Aside::default).inspect(|empty| self.set_aside(Some(empty.clone())))
+        })
+    }
+
+    /// Whether some stand-in has other chunks than the first k, which are what a supply leaves.
+    fn has_fetched_stand_in(&self) -> bool {
+        let (chain, key) = &self.owner;
+        self.inventory().iter().any(|Held { header, chunks, lost, .. }| {
+            let first_k = IndexSet::from(0..header.commitment.layout().k());
+            let is_supplied = *chunks == first_k && lost.is_subset(&first_k);
+            !is_supplied && header.proposer == *key && header.is_stand_in(chain)
         })
     }
 

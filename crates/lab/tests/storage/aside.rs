@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced, flip_bit};
 use swell_lab::plan::DiskFault;
+use swell_protocol::Header;
+use swell_store::Disk;
 
-use crate::{Block, open};
+use crate::{Block, chain, files, key, open};
 
 #[test]
 fn custody_that_outlasts_a_power_cut_never_has_an_older_list_of_headers() {
@@ -83,5 +85,33 @@ fn the_cleared_signers_come_back_as_far_as_they_fit_and_no_note_is_lost_for_them
         assert!(read.headers == list.headers && read.dropped == list.dropped);
         assert!(read.cleared.len() >= least, "{}", read.cleared.len());
         assert!(read.cleared.iter().all(|(name, slot)| name == slot));
+    }
+}
+
+#[test]
+fn a_list_is_out_of_date_once_an_earlier_release_has_fetched_a_block() {
+    let [old, new] = [1, 2].map(|slot| Block::new(slot, 1000));
+    let (commitment, list) = (new.header.commitment, Some(vec![old.header].into()));
+    let (stand_in, k) =
+        (Header::stand_in(&chain(), &key(), 2, commitment), commitment.layout().k());
+    for (is_earlier, chunks, is_whole) in
+        [(false, k + 1, true), (true, k, true), (true, k + 1, false)]
+    {
+        let disk = MemoryDisk::default();
+        let store = open(&disk);
+        store.set_aside(list.clone());
+        store.save(&old.header, old.pieces(0..1)).unwrap();
+        drop(store);
+        let mark = files(&disk, ".next").remove(0);
+        open(&disk).save(&stand_in, new.pieces(0..chunks)).unwrap();
+        if is_earlier {
+            disk.remove(&files(&disk, ".next")[0]).unwrap();
+            disk.create(&mark).unwrap();
+        }
+        for _ in 0..2 {
+            let store = open(&disk);
+            assert_eq!(store.resume_aside(), list.clone().filter(|_| is_whole));
+            store.save(&old.header, old.pieces(1..2)).unwrap();
+        }
     }
 }

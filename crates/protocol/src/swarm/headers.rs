@@ -40,9 +40,11 @@ impl Swarm {
         let Some(peer) = catalog.checks.sender() else { return };
         let shown = (header, is_requested || catalog.with_root(root).next().is_some());
         if let Some(checked) = catalog.glances.check(self.cx.now, peer, shown, &self.config.chain) {
-            catalog.traces.add(checked);
             if is_hidden {
+                catalog.traces.add_hidden(&mut self.cx, checked, members);
                 self.answers.set_aside(checked);
+            } else {
+                catalog.traces.add(checked);
             }
         }
     }
@@ -141,7 +143,7 @@ impl Swarm {
         let members = &self.peers.members;
         // This happens once for a root. Its signer may be of a set that this node has yet to be given.
         if let Some(checked) = Checked::header(header, &self.config.chain) {
-            self.catalog.traces.add(checked);
+            self.catalog.traces.add_hidden(&mut self.cx, checked, members);
             self.answers.set_aside(checked);
         }
         let own = Catalog::sign_stand_in(header.commitment, &self.config, members);

@@ -151,6 +151,13 @@ impl Swarm {
             Err(PublishError::OutOfTurn(slot))
         } else if let Some(other) = other {
             Err(PublishError::AlreadySigned(slot, other))
+        } else if self.is_retained(slot)
+            && !members.is_time_for(slot)
+            && signed.is_none()
+            && !self.is_caught_up()
+        {
+            // Its peers may yet show that this is a block of its own.
+            Err(PublishError::CatchingUp)
         } else if (!members.is_time_for(slot) && !self.may_publish_again(slot))
             || Sync::is_buried(slot, &self.catalog, members)
         {
@@ -170,8 +177,12 @@ impl Swarm {
 
     /// Whether `slot` has a block of this node's own, whose certificate can still be waited for.
     fn may_publish_again(&self, slot: Slot) -> bool {
-        let retained = self.calendar().oldest_for_clients(self.slot())..self.slot();
-        retained.contains(&slot) && self.catalog.signed_here(slot).is_some()
+        self.is_retained(slot) && self.catalog.signed_here(slot).is_some()
+    }
+
+    /// Whether `slot` is past, and within the retention.
+    fn is_retained(&self, slot: Slot) -> bool {
+        (self.calendar().oldest_for_clients(self.slot())..self.slot()).contains(&slot)
     }
 
     /// The commitment of a retained block with this root, whoever has its slot now. This, and not

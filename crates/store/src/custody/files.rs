@@ -38,6 +38,13 @@ impl Writer {
 }
 
 impl Custody {
+    /// Whether an earlier release has made a segment since this one last did. It leaves the mark as it was.
+    pub fn has_foreign_segment(&self) -> bool {
+        let names = self.disk.list().unwrap_or_default();
+        let next = names.iter().filter_map(|name| mark_number(name)).max();
+        next.is_some() && names.iter().filter_map(|name| segment_number(name)).max() >= next
+    }
+
     /// Makes an empty segment, and syncs its name.
     pub(super) fn start_segment(&self, writer: &mut Writer, first_slot: Slot) -> io::Result<Tail> {
         let mut number = writer.take_number();

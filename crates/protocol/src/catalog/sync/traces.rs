@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::bucket::Bucket;
 use crate::catalog::{Catalog, Checked};
 use crate::cx::Cx;
 use crate::membership::Membership;
@@ -31,20 +32,24 @@ const MAX_STRANGERS: usize = 256;
 const MAX_UNSAVED: usize = 1024;
 /// The disk is given the traces no more often than this for each hundred signers.
 const SAVE_GAP: Duration = Duration::from_secs(1);
+/// As many again may be written at once for the headers behind stand-ins, and that is saved up for so long.
+const HURRIED: (f64, Duration) = (1.0, Duration::from_secs(16));
 
-#[derive(Default)]
 pub(crate) struct Traces {
     /// Each signer's spans are in order, and do not overlap.
     spans: BTreeMap<PublicKey, Vec<Span>>,
     /// The blocks that have changed them since the disk was given them.
     unsaved: BTreeSet<BlockId>,
     save_at: Time,
+    hurried: Bucket,
 }
 
 impl Traces {
     /// `saved` is what the disk has of [`Output::Traces`].
     pub fn new(saved: &[Span]) -> Self {
-        let mut traces = Self::default();
+        let hurried = Bucket::new(HURRIED.0, HURRIED.1);
+        let mut traces =
+            Self { spans: BTreeMap::new(), unsaved: BTreeSet::new(), save_at: Time::ZERO, hurried };
         saved.iter().for_each(|&span| traces.insert(span));
         traces
     }
@@ -82,6 +87,26 @@ impl Traces {
             let at = (1..=MAX_SPANS).min_by(|&a, &b| cost(a).total_cmp(&cost(b))).expect("some");
             spans[at - 1][1] = spans.remove(at)[1];
         }
+    }
+
+    /// The same for a header whose block is about to be saved under a stand-in. The disk has it first, unless many come.
+    pub fn add_hidden(&mut self, cx: &mut Cx, header: Checked<Header>, members: &Membership) {
+        self.add(header);
+        if !self.unsaved.is_empty() && self.hurried.try_spend(cx.now, self.weight() as usize) {
+            self.save(cx, members);
+        }
+    }
+
+    /// What it takes to write them all, in [`SAVE_GAP`]s.
+    fn weight(&self) -> u32 {
+        1 + (self.spans.len() / 100) as u32
+    }
+
+    fn save(&mut self, cx: &mut Cx, members: &Membership) {
+        self.prune(members);
+        self.unsaved.clear();
+        self.save_at = cx.now + SAVE_GAP * self.weight();
+        cx.output(Output::Traces(self.spans.values().flatten().copied().collect()));
     }
 
     /// Makes room among the strangers. Those whose last header is oldest go first.
@@ -133,13 +158,9 @@ impl Catalog {
         };
         let unsaved = &self.traces.unsaved;
         let is_due = unsaved.len() > MAX_UNSAVED || !unsaved.iter().all(is_safe);
-        let traces = &mut self.traces;
-        traces.save_at = cx.now + SAVE_GAP;
+        self.traces.save_at = cx.now + SAVE_GAP;
         if is_due {
-            traces.prune(members);
-            traces.unsaved.clear();
-            traces.save_at += SAVE_GAP * (traces.spans.len() / 100) as u32;
-            cx.output(Output::Traces(traces.spans.values().flatten().copied().collect()));
+            self.traces.save(cx, members);
         }
     }
 }
@@ -151,7 +172,7 @@ mod tests {
     use crate::fixture::*;
 
     fn traced(slots: impl IntoIterator<Item = Slot>) -> Traces {
-        let mut traces = Traces::default();
+        let mut traces = Traces::new(&[]);
         for header in slots.into_iter().map(|slot| header_by(PROPOSER, slot, 9, 0)) {
             traces.add(Checked::header(header, &config(ME).chain).unwrap());
         }

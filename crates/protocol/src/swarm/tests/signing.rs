@@ -131,6 +131,31 @@ fn nor_does_a_flood_of_stand_ins() {
     assert_signs(peer, MY_SLOT..MY_SLOT + 10, |slot| slot == MY_SLOT + 9);
 }
 
+#[test]
+fn a_header_behind_a_stand_in_is_in_the_traces_on_disk_before_its_block_comes() {
+    let (mut peer, signed) = (holder(MY_SLOT, Vec::new()), own(MY_SLOT + 20));
+    let seen = peer.during(ms(0), |peer| {
+        peer.handle(Input::Fetch(signed.id().root, peer.now + ms(1000)));
+        peer.say(ME, Message::Headers(vec![signed]));
+    });
+    let traces = pick!(seen.outputs, Output::Traces(it) => it.clone()).concat();
+    let said = reminder(&mut holder(signed.slot, traces));
+    let refusal = PublishError::AlreadySigned(signed.slot, signed.id().root);
+    assert_eq!(take_turn(&mut wiped(&said, signed.slot), signed.slot), Err(refusal));
+}
+
+#[test]
+fn a_wiped_node_does_not_refuse_its_own_retained_block_before_its_peers_have_shown_it() {
+    let mut node = started(Scripted::with(told(), epoch(validators(0..4)), MY_SLOT + 9), 1..4);
+    let signed = header(MY_SLOT);
+    let again = |node: &Scripted, slot| node.swarm().may_publish(slot, 1, Some(signed.id().root));
+    assert_eq!(again(&node, MY_SLOT), CATCHING_UP);
+    let shown = [Message::Headers(vec![signed])];
+    remind(&mut node, 1, &[1, 2, 3].map(|peer| (peer, MY_SLOT + 9, &shown[..])));
+    assert_eq!(again(&node, MY_SLOT), Ok(()));
+    assert!(matches!(again(&node, MY_SLOT - 100), Err(PublishError::WrongTime { .. })));
+}
+
 fn warning(span: Span) -> [Message; 1] {
     [Message::Optional(SPANS, spans_to_bytes(&[span]).into())]
 }
