@@ -8,7 +8,7 @@
 
 **Fix.** Every header that is checked goes into its signer's *trace* (`catalog/sync/traces.rs`): four spans at most, each given by its first and last header. That happens where headers are checked, so no rule for dropping them can miss it.
 The trace is on disk, and goes with each answer that has the asker's own headers. The signer withholds every slot of a span whose two ends it has signed.
-Spans are joined where the gap is least for its age, so a leap of the clock stays a gap. A liar could pair an old header with one of a far future, so a lone word counts only for a retention before a span's end (`warnings.rs`).
+Spans are joined where the gap is least for its distance from the current slot, so a leap of the clock stays a gap. A liar could pair an old header with one of a far future, so a lone word counts only for a retention before a span's end (`warnings.rs`).
 
 **Tests,** in `swarm/tests/signing.rs`: `a_wiped_node_signs_none_of_many_slots_that_it_signed_in_a_false_future` and the two after it, `a_warning_that_the_node_has_not_signed_takes_no_turn`, and `one_header_of_a_far_future_gives_a_liar_no_turn_until_it_is_near`.
 

@@ -413,7 +413,7 @@ impl Catalog {
     /// Adds a header from the disk, unless its signature fails: peers would ban us for passing it on.
     pub fn restore(&mut self, now: Time, header: Header, members: &Membership) -> Option<&Record> {
         match self.verify(&header) {
-            Ok(checked) => self.traces.add(checked),
+            Ok(checked) => self.traces.add(checked, members.slot()),
             Err(Refusal::Forged) => return None,
             Err(_) => return Some(self.add_stand_in(now, header)),
         }
@@ -481,7 +481,7 @@ impl Catalog {
         peers: &Peers,
     ) -> Alias {
         let header = *checked;
-        self.traces.add(checked);
+        self.traces.add(checked, peers.members.slot());
         let rivals: Vec<_> = self.blocks_of(header.slot).map(|record| record.header).collect();
         let is_one_too_many = !self.room.lets_flow(cx, header.slot, &peers.members);
         let record = self.record(cx.now, header, is_scheduled);

@@ -604,7 +604,8 @@ impl Sync {
         self.has_enough_answers |= (self.informed >= INFORMED_ANSWERS && !self.is_synced)
             || self.witnesses.words.len() >= most.unwrap_or(0).min(ANY_ANSWERS);
         // One that is alone in its set hears those of later sets first, since its clock may be slow.
-        let most_needed = if others == 0 { most.unwrap_or(0) } else { others };
+        let most_needed =
+            if others == 0 && self.slots_follow_clock { most.unwrap_or(0) } else { others };
         self.is_synced |= self.has_enough_answers
             || self.answered.len() >= most_needed
             || (now > until && !self.answered.is_empty())
@@ -612,12 +613,14 @@ impl Sync {
         if self.is_synced {
             self.answered.clear();
         }
-        self.proven_slot = self.witnesses.proven_slot(members, |word| word.slot);
-        self.reached_slot = self.witnesses.proven_slot(members, Word::reached);
         self.has_chain_begun |= self.informed > 0 || catalog.iter().next().is_some();
         if self.doubt.is_none() && now > self.settles_at {
             self.doubt = Some(self.doubt_now(members));
         }
+        // The current set has its time to answer first. Until a chain tells it the slot, a joiner is in its set's first.
+        let may_be_in_old_set = self.slots_follow_clock && (self.doubt.is_some() || others == 0);
+        self.proven_slot = self.witnesses.proven_slot(members, may_be_in_old_set, |word| word.slot);
+        self.reached_slot = self.witnesses.proven_slot(members, may_be_in_old_set, Word::reached);
         let is_new = self.doubt.is_some() && !self.has_chain_begun;
         // If its slot has gone back since, some of those witnesses may have been ahead as well.
         let last = *members.live_slots().end();

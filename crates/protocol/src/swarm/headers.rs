@@ -44,7 +44,7 @@ impl Swarm {
                 catalog.traces.add_hidden(&mut self.cx, checked, members);
                 self.answers.set_aside(checked);
             } else {
-                catalog.traces.add(checked);
+                catalog.traces.add(checked, members.slot());
             }
         }
     }

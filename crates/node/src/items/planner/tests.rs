@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
 use swell_protocol::{
-    Answer, ChainId, Engine, Epoch, Listed, Roster, SecretKey, Time, Timing, Validator,
+    Answer, ChainId, Engine, Epoch, Listed, PeerId, Roster, SecretKey, Time, Timing, Validator,
 };
 
 use super::*;
@@ -49,7 +49,29 @@ impl Rig {
         let defaults = Config::new(ChainId::named("test"), key(0), [0; 32]);
         let config = Config { max_block_bytes: MAX_BLOCK_BYTES, ..defaults };
         let (planner, now) = (Planner::new(&config), Time::ZERO);
-        Self { planner, swarm: Swarm::new(config, epoch, SLOT, now), now }
+        let peer = Swarm::new(Config::new(config.chain, key(1), [1; 32]), epoch.clone(), SLOT, now);
+        let mut rig = Self { planner, swarm: Swarm::new(config, epoch, SLOT, now), now };
+        rig.catch_up(peer);
+        rig
+    }
+
+    /// Items wait until the node may sign, so it hears from the other validator first.
+    fn catch_up(&mut self, mut peer: Swarm) {
+        let connected =
+            |peer| Input::Connected { peer: PeerId(peer), packet_bytes: 1400, version: 2 };
+        self.swarm.handle(self.now, connected(1));
+        peer.handle(self.now, connected(0));
+        while self.swarm.may_publish(SLOT, 0, None).is_err() {
+            self.now += Duration::from_millis(10);
+            assert!(self.now - Time::ZERO < Duration::from_secs(10), "it does not catch up");
+            while let Some((_, packet)) = self.swarm.poll_transmit(self.now) {
+                peer.handle(self.now, Input::Packet(PeerId(0), packet));
+            }
+            while let Some((_, packet)) = peer.poll_transmit(self.now) {
+                self.swarm.handle(self.now, Input::Packet(PeerId(1), packet));
+            }
+        }
+        while self.swarm.poll_output().is_some() {}
     }
 
     fn ahead(&mut self, slot: Slot, items: Vec<Batch>) -> Result<(), AheadError> {

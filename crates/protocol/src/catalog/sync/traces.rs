@@ -5,8 +5,8 @@
 //! also goes into its signer's *trace*: a few *spans* that between them cover every slot that it is known
 //! to have signed. A span is its first and its last header, so nobody can invent one.
 //!
-//! With a span too many, the two are joined whose gap is least for its age. That needs no clock. A leap
-//! into a false future stays a gap, so the signer keeps its turns until it is really there.
+//! With a span too many, the two are joined whose gap is least for its distance from the current slot. So the gap
+//! before a false future stays, and the signer keeps its turns until it is really there. A wrong slot here loses no header.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::catalog::{Catalog, Checked};
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::wire::Message;
-use crate::{BlockId, Header, Output, PublicKey, Time};
+use crate::{BlockId, Header, Output, PublicKey, Slot, Time};
 
 /// The first and the last header of some that one key has signed. It may have signed any slot between them.
 pub type Span = [Header; 2];
@@ -50,7 +50,7 @@ impl Traces {
         let hurried = Bucket::new(HURRIED.0, HURRIED.1);
         let mut traces =
             Self { spans: BTreeMap::new(), unsaved: BTreeSet::new(), save_at: Time::ZERO, hurried };
-        saved.iter().for_each(|&span| traces.insert(span));
+        saved.iter().for_each(|&span| traces.insert(span, 0));
         traces
     }
 
@@ -63,14 +63,14 @@ impl Traces {
         self.of(&header.proposer).iter().any(has_it)
     }
 
-    pub fn add(&mut self, header: Checked<Header>) {
+    pub fn add(&mut self, header: Checked<Header>, current: Slot) {
         if !self.covers(&header) {
-            self.insert([*header; 2]);
+            self.insert([*header; 2], current);
             self.unsaved.insert(header.id());
         }
     }
 
-    fn insert(&mut self, [mut first, mut last]: Span) {
+    fn insert(&mut self, [mut first, mut last]: Span, current: Slot) {
         let spans = self.spans.entry(first.proposer).or_default();
         let (from, to) = (first.slot, last.slot);
         for [a, b] in spans.extract_if(.., |[a, b]| a.slot <= to && from <= b.slot) {
@@ -79,10 +79,9 @@ impl Traces {
         }
         spans.insert(spans.partition_point(|span| span[0].slot < first.slot), [first, last]);
         if spans.len() > MAX_SPANS {
-            let newest = spans[MAX_SPANS][1].slot;
             let cost = |at: usize| {
                 let (end, next) = (spans[at - 1][1].slot, spans[at][0].slot);
-                (next - end) as f64 / (newest - next) as f64
+                (next - end) as f64 / current.abs_diff(current.clamp(end, next)) as f64
             };
             let at = (1..=MAX_SPANS).min_by(|&a, &b| cost(a).total_cmp(&cost(b))).expect("some");
             spans[at - 1][1] = spans.remove(at)[1];
@@ -91,7 +90,7 @@ impl Traces {
 
     /// The same for a header whose block is about to be saved under a stand-in. The disk has it first, unless many come.
     pub fn add_hidden(&mut self, cx: &mut Cx, header: Checked<Header>, members: &Membership) {
-        self.add(header);
+        self.add(header, members.slot());
         if !self.unsaved.is_empty() && self.hurried.try_spend(cx.now, self.weight() as usize) {
             self.save(cx, members);
         }
@@ -168,13 +167,13 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Slot;
     use crate::fixture::*;
 
-    fn traced(slots: impl IntoIterator<Item = Slot>) -> Traces {
+    /// `current` gives the slot in which a header of each is seen.
+    fn traced(slots: impl IntoIterator<Item = Slot>, current: impl Fn(Slot) -> Slot) -> Traces {
         let mut traces = Traces::new(&[]);
         for header in slots.into_iter().map(|slot| header_by(PROPOSER, slot, 9, 0)) {
-            traces.add(Checked::header(header, &config(ME).chain).unwrap());
+            traces.add(Checked::header(header, &config(ME).chain).unwrap(), current(header.slot));
         }
         traces
     }
@@ -186,7 +185,7 @@ mod tests {
     #[test]
     fn a_few_spans_cover_every_slot_in_whatever_order_it_came_and_outlast_the_wire_and_the_disk() {
         let slots = Vec::from_iter((0..300).map(|nth| nth * 7919 % 1009).chain([Slot::MAX]));
-        let (traces, signer) = (traced(slots.clone()), key(PROPOSER).public());
+        let (traces, signer) = (traced(slots.clone(), |_| 500), key(PROPOSER).public());
         assert!(slots.iter().all(|&slot| covers(&traces, slot)));
         let Some(Message::Optional(SPANS, bytes)) = traces.message(&signer) else { panic!() };
         let read = Vec::from_iter(spans_from_bytes(&bytes));
@@ -200,8 +199,16 @@ mod tests {
         let past = (0..5).flat_map(|run| 10_000 * run..10_000 * run + 50).chain(90_000..90_200);
         for leap in [130, 1 << 40] {
             let future = (0..32).map(|turn| 90_200 + leap + 4 * turn);
-            let traces = traced(past.clone().chain(future).chain(90_200..90_220));
+            let traces = traced(past.clone().chain(future).chain(90_200..90_220), |slot| slot);
             assert!((90_220..90_330).all(|slot| !covers(&traces, slot)));
+        }
+    }
+
+    #[test]
+    fn so_does_a_second_leap_that_is_nearer_whether_or_not_this_node_leapt_too() {
+        let slots = [0, 4, 8, 86_400, 86_404, 86_408, 12, 16, 3600, 20, 24, 28, 32];
+        for traces in [traced(slots, |slot| slot), traced(slots, |slot| slot.min(32))] {
+            assert!([33, 3599, 3601, 86_399].iter().all(|&slot| !covers(&traces, slot)));
         }
     }
 }

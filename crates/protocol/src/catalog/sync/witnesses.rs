@@ -146,16 +146,36 @@ impl Witnesses {
         })
     }
 
-    /// The latest slot that so many have reached that one of them is honest. This node's slot may be
-    /// in an old set, so the validators of a later one can also show that theirs has begun.
-    pub fn proven_slot(&self, members: &Membership, slot_of: fn(&Word) -> Slot) -> Option<Slot> {
+    /// The latest slot that so many have reached that one of them is honest. If this node's clock
+    /// `may_be_in_old_set`, a later set can also show that.
+    pub fn proven_slot(
+        &self,
+        members: &Membership,
+        may_be_in_old_set: bool,
+        slot_of: fn(&Word) -> Slot,
+    ) -> Option<Slot> {
+        let by_later = may_be_in_old_set.then(|| self.proven_by_later(members, slot_of));
+        by_later.flatten().max(self.proven_by(members.current_epoch(), members, slot_of))
+    }
+
+    /// A later set may have no stake in force yet. So with this node over two thirds of it must say that it has
+    /// begun, and its word is void if some of the current set, with this node over a third, are not ahead.
+    fn proven_by_later(&self, members: &Membership, slot_of: fn(&Word) -> Slot) -> Option<Slot> {
+        let with_own = |epoch: &Epoch, some: Weight| {
+            epoch.total_stake() - Weight::of_others(epoch, members).stake + some.stake
+        };
         let (current, latest) = (members.current_epoch(), self.words.values().map(slot_of).max()?);
+        let staying = self.weigh(current, |word| !word.is_ahead(members));
+        if staying.stake > 0 && 3 * with_own(current, staying) > current.total_stake() {
+            return None;
+        }
         let begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= latest);
-        let later = begun.filter(|epoch| epoch.first_slot() > current.first_slot());
-        let by_later = later.rev().find_map(|epoch| {
-            self.proven_by(epoch, members, slot_of).filter(|&slot| slot >= epoch.first_slot())
-        });
-        by_later.max(self.proven_by(current, members, slot_of))
+        let mut later = begun.filter(|epoch| epoch.first_slot() > current.first_slot());
+        let epoch = later.rfind(|epoch| {
+            let in_it = self.weigh(epoch, |it| !it.is_void && slot_of(it) >= epoch.first_slot());
+            in_it.stake > 0 && 3 * with_own(epoch, in_it) > 2 * epoch.total_stake()
+        })?;
+        self.proven_by(epoch, members, slot_of).filter(|&slot| slot >= epoch.first_slot())
     }
 
     /// Where this node has most of the stake itself, two thirds of the others will do, by number and by stake.

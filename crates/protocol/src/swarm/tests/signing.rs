@@ -249,6 +249,23 @@ fn a_node_whose_clock_is_in_an_old_set_learns_from_the_present_one_that_it_is_be
 }
 
 #[test]
+fn joiners_that_are_in_their_own_set_already_do_not_halt_the_one_before() {
+    for (config, size) in [(config(ME), 4), (told(), 4), (told(), 1)] {
+        let mut node = Scripted::with(config, epoch(validators(0..size)), MY_SLOT);
+        node.add_epoch(FAR, 14, PROPOSER);
+        let mut node = started(node, 4..14);
+        answer(&mut node, 1, |_| Some(FAR));
+        assert!(!node.swarm().is_behind());
+        let mut node = started(node, 1..size);
+        for _ in 0..10 {
+            answer(&mut node, 1, |peer| Some(if peer < 4 { MY_SLOT } else { FAR }));
+            assert!(!node.swarm().is_behind());
+        }
+        assert_eq!(may_sign(&node, MY_SLOT), Ok(()));
+    }
+}
+
+#[test]
 fn a_restarted_node_may_publish_its_block_again_though_the_rest_of_that_set_has_left() {
     let signed = header(MY_SLOT);
     let first = epoch([validators(0..1), validators(10..13)].concat());
