@@ -8,9 +8,10 @@
 
 **The fix.** After a start, after being behind, and after the loss of a file, a node *refills*. It first asks peers about every retained span until the answers bring nothing new (`catalog/sync/survey.rs`), and then waits for the gaps up to that slot (`swarm/refill.rs`).
 A gap that nobody can fill stops counting after 4 s with nothing on offer, or after five failed fetches from a third of the links at most (`recovery/prospects.rs`). Later gaps never count, or any proposer could make all nodes unready. The status and two metrics show what is left.
+Where the chain names proposers, a restarted node cannot judge old headers. It takes those that peers with over a third of the stake list, since one of them is honest (`survey/unnamed.rs`).
 
 **Tests.** `a_rolling_restart_with_empty_disks_loses_no_block` and the others in `swarm/tests/refill.rs`; on real processes, `crates/swell/tests/cli/disks.rs`.
 
 **What it cost.** A node that lacks custody is ready only when it has fetched its lanes, and 4 s later if some header has no block. Every start takes a question for each 256 retained heights, about nine a second among four validators. It signs and answers as early as before.
 
-**What is left.** Where the chain names proposers, a node can judge only the rounds that it has been told again. Supplied blocks have no header that peers would list, so an emptied node does not get them back.
+**What is left.** An emptied node gets back only the blocks of the retained *slots*. Those that a fast chain has outrun within its ten minutes are lost by such a round (`known_issue_l16_…`), and so are supplied ones, which the chain still has.

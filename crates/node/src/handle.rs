@@ -38,6 +38,9 @@ use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, Status};
 /// the disk this long to give back one that it holds. A get is promised to end within 0.5 s.
 const GRACE: Duration = Duration::from_millis(300);
 
+/// A get of a root that is known to be invalid waits so long for the disk to give back the evidence.
+const EVIDENCE_PATIENCE: Duration = Duration::from_secs(2);
+
 /// How long a publish waits for a node that is catching up, and how often it looks.
 const CATCHING_UP: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(10));
 
@@ -220,7 +223,7 @@ pub enum Outcome {
     /// These bytes re-encode to the root.
     Available(Bytes),
     /// No bytes do, and every honest node will say so. The evidence, which anyone can check
-    /// offline, is there unless this node has had to let it go.
+    /// offline, is there unless this node has had to let it go, or is slow to read it back.
     Invalid(Option<Arc<Evidence>>),
     /// There was no verdict in time. There may be one later. This is never said of a block that
     /// the node holds, or on which it has given a verdict since it started.
@@ -359,7 +362,7 @@ impl Node {
     /// A node that cannot tell in time, or has not caught up, gives a [transient](Error::is_transient)
     /// error instead of [`Outcome::Missing`]. Either comes at most 0.3 s after the timeout.
     pub async fn get(&self, root: Root, timeout: Duration) -> Result<Outcome, Error> {
-        self.look_for(root, None, timeout).await
+        self.get_or_recall(root, None, timeout, EVIDENCE_PATIENCE).await
     }
 
     /// The same as [`get`](Self::get), where the chain knows the block's slot. The node can then tell
@@ -370,7 +373,26 @@ impl Node {
         slot: Slot,
         timeout: Duration,
     ) -> Result<Outcome, Error> {
-        self.look_for(root, Some(slot), timeout).await
+        self.get_or_recall(root, Some(slot), timeout, EVIDENCE_PATIENCE).await
+    }
+
+    /// A get that waits no longer than `patience` for the evidence, if the root is known to be invalid.
+    pub(crate) async fn get_or_recall(
+        &self,
+        root: Root,
+        slot: Option<Slot>,
+        timeout: Duration,
+        patience: Duration,
+    ) -> Result<Outcome, Error> {
+        let recall = async {
+            tokio::time::sleep(patience.min(timeout.saturating_add(GRACE / 2))).await;
+            self.ask(move |driver| driver.swarm().is_condemned(root)).await
+        };
+        tokio::select! {
+            biased;
+            outcome = self.look_for(root, slot, timeout) => outcome,
+            Ok(true) = recall => Ok(Outcome::Invalid(None)),
+        }
     }
 
     pub(crate) async fn look_for(

@@ -33,6 +33,8 @@ const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
 
 /// The time in which a live block is promised.
 const DEFAULT_GET_TIMEOUT_MS: u64 = 2_000;
+/// The answer *invalid* has no evidence in it, and so waits for none. Most gets are over before it is looked up.
+const RECALL_AFTER: Duration = Duration::from_millis(20);
 
 /// Room for a roster of 10,000 validators.
 const MAX_JSON_BYTES: u64 = 8 << 20;
@@ -73,9 +75,8 @@ pub struct Patience {
 }
 
 impl Patience {
-    async fn get(&self, node: &Node, root: Root) -> Result<Outcome, Error> {
-        let timeout = Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_GET_TIMEOUT_MS));
-        node.look_for(root, self.slot, timeout).await
+    fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms.unwrap_or(DEFAULT_GET_TIMEOUT_MS))
     }
 }
 
@@ -327,7 +328,8 @@ pub async fn block(
     root: InPath<Root>,
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
-    match query?.get(&node, root?.0).await? {
+    let (query, Path(root)) = (query?, root?);
+    match node.get_or_recall(root, query.slot, query.timeout(), RECALL_AFTER).await? {
         Outcome::Available(bytes) => downloads.send(bytes, client),
         Outcome::Invalid(_) => Err(Failure::new(
             StatusCode::UNPROCESSABLE_ENTITY,
@@ -427,7 +429,8 @@ pub async fn evidence(
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
     let Path(root) = root?;
-    match query?.get(&node, root).await? {
+    let query = query?;
+    match node.look_for(root, query.slot, query.timeout()).await? {
         Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
         Outcome::Invalid(None) if node.may_hide(root) => Err(crate::Error::Unreadable.into()),
         Outcome::Invalid(None) => Err(Failure::missing("the evidence is gone; ask another node")),

@@ -235,6 +235,32 @@ async fn a_slow_disk_is_an_error_and_not_a_missing_block_and_a_vote_waits_it_out
 }
 
 #[tokio::test]
+async fn invalid_is_given_again_while_a_read_of_the_evidence_hangs() {
+    let honest = swell_codec::encode(block(9, 20_000)).unwrap();
+    let n = honest.commitment().layout().n();
+    let mut chunks = Vec::from_iter((0..n).map(|index| honest.chunk(index).bytes().clone()));
+    chunks.swap(0, 1);
+    let bad = Arc::new(swell_codec::Encoded::commit_unchecked(20_000, chunks).unwrap());
+    let (cluster, root) = (Cluster::new(1), bad.commitment().root());
+    let (chain, key) = (swell_protocol::ChainId::named("test"), crate::common::key(0));
+    let directory = || Directory::new(cluster.data_dir(0)).unwrap();
+    let store = swell_store::Store::open(Arc::new(directory()), &chain, &key, Default::default());
+    let header = swell_protocol::Header::sign(&chain, &key, 0, bad.commitment());
+    store.unwrap().save(&header, swell_protocol::ToSave::FromBlock(bad, (0..n).into())).unwrap();
+
+    let controls = Arc::new(Controls::default());
+    let disk = Arc::new(Controlled(directory(), controls.clone()));
+    let node = cluster.builder(0).slot(10).disk(disk).start().unwrap();
+    let _release = Release(controls.clone());
+    assert!(matches!(node.get(root, PATIENCE).await, Ok(Outcome::Invalid(Some(_)))));
+    controls.reads_hang.store(true, SeqCst);
+    // It is answered from memory for as long as it is asked for.
+    while node.get(root, PATIENCE).await.unwrap() != Outcome::Invalid(None) {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_failed_read_is_an_error_and_not_a_missing_block_or_chunk() {
     let Holder { node, controls, root, .. } = &holder().await;
     let index = node.custody(*root).unwrap().iter().next().unwrap();

@@ -55,6 +55,11 @@ impl Swarm {
         self.catalog.outcome_of(root).is_some() || self.transfers.is_withheld(root)
     }
 
+    /// Whether this node has found a root invalid since it started.
+    pub fn is_condemned(&self, root: Root) -> bool {
+        self.catalog.is_condemned(root)
+    }
+
     /// Whether something within this node keeps the block from coming.
     fn is_held_up(&self, root: Root) -> bool {
         self.catalog.waiting_for_room(root).is_some()

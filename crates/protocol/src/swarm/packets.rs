@@ -267,6 +267,7 @@ impl Swarm {
             }
             Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
                 swarm.on_header(peer, header);
+                swarm.on_listed(peer, header);
                 let root = header.id().root;
                 if swarm.recovery.is_requested(root) {
                     let peers = &mut swarm.peers;

@@ -6,8 +6,9 @@
 
 use super::Swarm;
 use crate::catalog::Survey;
+use crate::signal::Signal;
 use crate::transfers::Env;
-use crate::{BlockId, CustodyStatus, Slot};
+use crate::{BlockId, CustodyStatus, Header, PeerId, Slot};
 
 pub(super) enum Refill {
     Surveying(Survey),
@@ -58,6 +59,18 @@ impl Swarm {
             && !self.recovery.waits_for_custody(last, env!(self))
         {
             self.refill = Refill::Done;
+        }
+    }
+
+    /// A peer has listed a header. If its round has no name, enough peers' word may stand in for that.
+    pub(super) fn on_listed(&mut self, peer: PeerId, header: Header) {
+        let members = &self.peers.members;
+        if let Some(survey) = self.refill.survey()
+            && self.catalog.get(header.id()).is_none()
+            && survey.on_listed(peer, &header, &self.config.chain, members)
+            && self.catalog.restore(self.cx.now, header, members).is_some()
+        {
+            self.cx.raise(Signal::Admitted(header.id()));
         }
     }
 

@@ -65,7 +65,7 @@ impl Swarm {
                             now,
                             peer,
                             (*first, known),
-                            &self.catalog,
+                            (&self.sync, &self.catalog),
                             &self.peers.members,
                         );
                     }

@@ -3,10 +3,13 @@
 //! An answer to Sync is short, and covers one span of heights. So a few peers are asked about each span, the newest
 //! first, and again for as long as that brings news. The links share the spans, since each takes few questions.
 
+mod unnamed;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use self::unnamed::{Unnamed, is_unnamed, open_heights};
 use super::{ANY_ANSWERS, INFORMED_ANSWERS, SPAN, Sync, count_others};
 use super::{known_from, with_lacked_rounds};
 use crate::catalog::Catalog;
@@ -14,7 +17,7 @@ use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::wire::Message;
-use crate::{IndexSet, PeerId, Slot, Time};
+use crate::{ChainId, Header, IndexSet, PeerId, Slot, Time};
 
 /// A peer that leaves a question open for this long is not waited for.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -31,6 +34,7 @@ pub(crate) struct Survey {
     blank: BTreeSet<PeerId>,
     /// There is one for each validator at most.
     questions: BTreeMap<PeerId, Question>,
+    unnamed: Unnamed,
 }
 
 struct Question {
@@ -48,11 +52,11 @@ impl Survey {
         now: Time,
         peer: PeerId,
         (first, known): (Slot, &IndexSet),
-        catalog: &Catalog,
+        (sync, catalog): (&Sync, &Catalog),
         members: &Membership,
     ) {
         let asked = members.calendar().until(first, SPAN - 1);
-        let is_open = known.is_subset(&unwanted(first, catalog, members));
+        let is_open = known.is_subset(&unwanted(first, sync, catalog, members));
         let is_covered = |&cell: &u64| {
             let slots = slots_of(cell, members);
             is_open && asked.contains(slots.start()) && asked.contains(slots.end())
@@ -66,6 +70,27 @@ impl Survey {
     pub fn on_header(&mut self, slot: Slot) {
         let spoilt = self.questions.values_mut().filter(|question| question.past.contains(&slot));
         spoilt.for_each(|question| question.cells.clear());
+    }
+
+    /// A peer has sent a header that is not known. Says whether it is of an unnamed round, and may now be taken.
+    pub fn on_listed(
+        &mut self,
+        peer: PeerId,
+        header: &Header,
+        chain: &ChainId,
+        members: &Membership,
+    ) -> bool {
+        let is_taken = self.questions.get(&peer).is_some_and(|it| it.past.contains(&header.slot))
+            && is_unnamed(header.slot, members)
+            && self.unnamed.on_listed(peer, header, members)
+            && header.is_signed_by(chain, &header.proposer);
+        if is_taken {
+            self.unnamed.on_taken(header);
+            // The answers that had this header may have left others out.
+            let cell = members.calendar().height(header.slot) / CELL;
+            (cell.saturating_sub(1)..=cell + 1).for_each(|cell| _ = self.told.remove(&cell));
+        }
+        is_taken
     }
 
     pub fn on_answer(&mut self, peer: PeerId, has_blocks: bool) {
@@ -112,8 +137,13 @@ impl Survey {
             // A small network's few links would take long to say all of a long retention three times.
             let quorum = if nth < 2 { willing.len() } else { willing.len() / 2 };
             let told = self.told.get(&cell);
-            let lacking =
-                quorum.clamp(1, INFORMED_ANSWERS).saturating_sub(told.map_or(0, BTreeSet::len));
+            let lacking = if sync.is_mesh(members)
+                && self.unnamed.is_pending(slots_of(cell, members))
+            {
+                willing.iter().filter(|peer| told.is_none_or(|told| !told.contains(peer))).count()
+            } else {
+                quorum.clamp(1, INFORMED_ANSWERS).saturating_sub(told.map_or(0, BTreeSet::len))
+            };
             is_done &= lacking == 0;
             let due = lacking.saturating_sub(coming.iter().filter(|&&it| it == cell).count());
             let is_free = |peer: &PeerId| {
@@ -124,7 +154,7 @@ impl Survey {
             for peer in Vec::from_iter(willing.iter().copied().filter(is_free).take(due.min(room)))
             {
                 let first = *slots_of(cell.saturating_sub(1), members).start();
-                let known = unwanted(first, catalog, members);
+                let known = unwanted(first, sync, catalog, members);
                 sync.asked.insert(peer, false);
                 cx.send(peer, Message::Sync { first, known, own: false });
                 coming.extend(cell.checked_sub(1));
@@ -147,7 +177,17 @@ fn slots_of(cell: u64, members: &Membership) -> RangeInclusive<Slot> {
     members.oldest_slot().max(*all.start())..=members.slot().min(*all.end())
 }
 
-/// The heights, counted from that of `first`, of which no round that can be judged lacks its header.
-fn unwanted(first: Slot, catalog: &Catalog, members: &Membership) -> IndexSet {
-    known_from(first, catalog, members).difference(&with_lacked_rounds(first, catalog, members))
+/// The heights, counted from that of `first`, of which no round that can be judged or vouched for lacks its header.
+fn unwanted(first: Slot, sync: &Sync, catalog: &Catalog, members: &Membership) -> IndexSet {
+    let mut wanted = with_lacked_rounds(first, catalog, members);
+    if sync.is_mesh(members) && members.epochs().iter().any(|epoch| epoch.is_told()) {
+        wanted.add_all(&open_heights(first, catalog, members));
+    }
+    known_from(first, catalog, members).difference(&wanted)
+}
+
+impl Sync {
+    fn is_mesh(&self, members: &Membership) -> bool {
+        self.witnesses.is_mesh(members.current_epoch())
+    }
 }

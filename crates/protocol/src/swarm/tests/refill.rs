@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::chains::{HEIGHT, ROUNDS};
 use super::network::Network;
 use super::scripted::Scripted;
 use crate::fixture::*;
@@ -80,6 +81,94 @@ fn nor_does_one_in_which_each_node_is_told_the_slot_late() {
     network.begin_slot(slot);
     await_ready(&mut network, 2);
     assert!(blocks.iter().all(|it| on_disk(&network, 2, it).len() >= 32));
+}
+
+#[test]
+#[should_panic(expected = "it is on no disk")]
+fn known_issue_l16_one_loses_what_a_fast_chain_has_outrun_within_its_ten_minutes() {
+    let mut network = Network::ready(4);
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.run(ms(5000));
+    let block = Sample::new(SLOT, 32);
+    network.publish(1, &block);
+    for slot in SLOT + 1..SLOT + 130 {
+        network.run(ms(100));
+        network.begin_slot(slot);
+    }
+    let holders =
+        |network: &Network| (0..4).filter(|&it| !on_disk(network, it, &block).is_empty()).count();
+    assert_eq!(holders(&network), 4);
+    for node in 0..4 {
+        wipe(&mut network, node);
+        await_ready(&mut network, node);
+    }
+    assert!(holders(&network) > 0, "it is on no disk");
+}
+
+#[test]
+fn a_wiped_node_gets_back_a_block_whose_slot_has_a_second_header() {
+    let (mut network, blocks) = with_blocks(4, 40);
+    for block in &blocks {
+        let others = (0..=u8::MAX).map(|tag| header_by(PROPOSER, block.header.slot, 9, tag));
+        let highest = others.max_by_key(|header| header.id()).unwrap();
+        [0, 2, 3].into_iter().for_each(|to| network.say(1, to, Message::Headers(vec![highest])));
+        network.run(ms(100));
+    }
+    network.run(ms(60_000));
+    wipe(&mut network, 2);
+    await_ready(&mut network, 2);
+    assert!(blocks.iter().all(|it| on_disk(&network, 2, it).len() >= 32));
+}
+
+fn told_epoch() -> Arc<crate::Epoch> {
+    let roster = crate::Roster::new(validators(0..4)).unwrap();
+    Arc::new(crate::Epoch::first(0, roster, [1; 32], Arc::new(crate::Told)))
+}
+
+#[test]
+fn nor_does_one_on_a_chain_that_does_not_name_its_old_rounds_again() {
+    let mut network = Network::with(4, told_epoch());
+    network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+    network.run(ms(5000));
+    let mut blocks = Vec::new();
+    // Some heights have several blocks, and some have rounds with none.
+    for (height, round) in (0..30)
+        .flat_map(|it| [&[1][..], &[1, 2], &[3]][it as usize % 3].iter().map(move |r| (it, r)))
+    {
+        let block = Sample::new(HEIGHT + height * ROUNDS + round, 32);
+        network.begin_slot(block.header.slot);
+        (0..4).for_each(|it| {
+            network.handle(it, Input::Proposer(network.slot, block.header.proposer))
+        });
+        network.publish(1, &block);
+        network.run(ms(300));
+        blocks.push(block);
+    }
+    rest(&mut network);
+    for node in 0..4 {
+        wipe(&mut network, node);
+        await_ready(&mut network, node);
+        let lacked = blocks.iter().filter(|it| on_disk(&network, node, it).len() < 32);
+        assert_eq!(lacked.count(), 0, "node {node}");
+    }
+}
+
+#[test]
+fn an_unnamed_round_takes_the_word_of_over_a_third_and_a_true_signature() {
+    let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
+    let config = Config { rounds_per_height, slots_follow_clock: false, ..config(ME) };
+    let old = header(HEIGHT - ROUNDS + 1);
+    let forged = Header { proposer: key(PeerId(2)).public(), ..old };
+    for (header, listers, is_taken) in [(old, 1, false), (old, 2, true), (forged, 2, false)] {
+        let mut node = Scripted::with(config.clone(), told_epoch(), HEIGHT);
+        node.answers_sync = false;
+        (1..4).for_each(|peer| node.connect(PeerId(peer)));
+        node.run(ms(300));
+        for peer in [1, 1, listers] {
+            node.say(PeerId(peer), Message::Headers(vec![header]));
+        }
+        assert_eq!(node.swarm().header(old.id().root).is_some(), is_taken);
+    }
 }
 
 #[test]
