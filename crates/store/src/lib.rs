@@ -119,6 +119,12 @@ pub enum Fault {
          what is at its path now, and fetch the custody that it lacks"
     )]
     Deleted,
+    /// Its volume has been unmounted under the running node.
+    #[error(
+        "the data directory's volume is not mounted, so this node takes and serves no custody, and \
+         signs nothing; mount it again"
+    )]
+    Away,
     /// A file could not be opened, through no fault of the disk.
     #[error(
         "the process has run out of file descriptors, so this node takes no custody; raise its \
@@ -150,6 +156,7 @@ impl From<io::Error> for Fault {
         match (error.kind(), Errno::from_io_error(&error)) {
             (io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded, _) => Self::Full,
             (io::ErrorKind::NotFound, _) => Self::Deleted,
+            (io::ErrorKind::NotConnected, _) => Self::Away,
             (_, Some(Errno::MFILE | Errno::NFILE)) => Self::NoDescriptors,
             _ => Self::Failed(error.to_string()),
         }

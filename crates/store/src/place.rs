@@ -6,7 +6,7 @@
 
 use std::io;
 
-use crate::disk::{Disk, FileId, Lock};
+use crate::disk::{Disk, FileId, Lock, is_away, is_gone};
 use crate::{Fault, OpenError, Store, guard, identity, locked};
 
 /// The directory that this process has locked.
@@ -29,7 +29,7 @@ impl Claim {
 fn has_changed(disk: &dyn Disk, name: &str, known: Option<FileId>) -> bool {
     match disk.stat(name) {
         Ok(stat) => stat.zip(known).is_some_and(|(stat, known)| stat.id != known),
-        Err(error) => crate::disk::is_gone(&error) || crate::disk::is_away(&error),
+        Err(error) => is_gone(&error) || is_away(&error),
     }
 }
 
@@ -59,7 +59,7 @@ impl Store {
                 let lacks = |name: &str| !names.iter().any(|listed| listed == name);
                 lacks(identity::NAME) || (self.guard.is_open() && lacks(guard::NAME))
             }
-            Err(error) => crate::disk::is_gone(&error),
+            Err(error) => is_gone(&error),
         };
         if is_deleted || self.has_moved() {
             self.give_up_claim();
@@ -105,8 +105,10 @@ impl Store {
         let mut claim = locked(&self.claim);
         if claim.take().is_some() {
             self.disk.set_claimed(false);
-            tracing::error!("{}", Fault::Deleted);
-            locked(&self.health).fault = Some(Fault::Deleted);
+            let is_away = self.disk.stat(".").is_err_and(|error| is_away(&error));
+            let fault = if is_away { Fault::Away } else { Fault::Deleted };
+            tracing::error!("{fault}");
+            locked(&self.health).fault = Some(fault);
         }
     }
 
@@ -115,6 +117,7 @@ impl Store {
             // Whoever has put an old segment back may have done so with the guard.
             Ok(true) => self.give_up_claim(),
             Ok(false) => {}
+            Err(error) if is_away(&error) => {}
             Err(error) => tracing::warn!(%error, "cannot list the data directory; check the disk"),
         }
     }
@@ -141,6 +144,7 @@ impl Store {
             return Ok(());
         }
         let (taken, was_there) = self.claim_again().map_err(|error| match error {
+            OpenError::Io(error) if is_away(&error) => Fault::Away,
             OpenError::Io(error) => Fault::Failed(error.to_string()),
             refusal => Fault::Failed(refusal.to_string()),
         })?;

@@ -81,7 +81,8 @@ impl Custody {
                 (stat.id != id || !known.bytes.contains(&stat.bytes)).then_some(Change::Replaced)
             }
             Err(error) if is_gone(&error) => Some(Change::Deleted),
-            Err(error) => is_away(&error).then_some(Change::Replaced),
+            // One that has not been opened claims nothing, and is being tried already.
+            Err(error) => known.id.filter(|_| is_away(&error)).map(|_| Change::Replaced),
         }
     }
 
@@ -100,9 +101,8 @@ impl Custody {
             let is_listed = listed.as_mut().is_none_or(|listed| listed.remove(&known.number));
             match if is_listed { self.change_of(&known) } else { Some(Change::Deleted) } {
                 Some(Change::Deleted) => deleted.insert(known.number),
-                // One that has not been opened claims nothing, and is being tried already.
-                Some(Change::Replaced) if known.id.is_some() => replaced.insert(known.number),
-                _ => false,
+                Some(Change::Replaced) => replaced.insert(known.number),
+                None => false,
             };
         }
         writer.close(|tail| deleted.contains(&tail) || replaced.contains(&tail));
