@@ -349,7 +349,11 @@ impl Sync {
             return;
         }
         let first = self.first_to_ask(&peers.members);
-        let mut known = known_from(first, catalog, &peers.members);
+        let mut known = match self.is_synced {
+            true => known_from(first, catalog, &peers.members),
+            // These first questions also serve the survey.
+            false => survey::unwanted(first, self, catalog, &peers.members),
+        };
         // Most earlier rounds have no block at all, so they are asked for in only one cycle of the spans in three.
         let cycle = self.questions / (2 * older_spans(&peers.members)).max(1);
         if cycle % 3 == 2 {

@@ -178,7 +178,12 @@ fn slots_of(cell: u64, members: &Membership) -> RangeInclusive<Slot> {
 }
 
 /// The heights, counted from that of `first`, of which no round that can be judged or vouched for lacks its header.
-fn unwanted(first: Slot, sync: &Sync, catalog: &Catalog, members: &Membership) -> IndexSet {
+pub(super) fn unwanted(
+    first: Slot,
+    sync: &Sync,
+    catalog: &Catalog,
+    members: &Membership,
+) -> IndexSet {
     let mut wanted = with_lacked_rounds(first, catalog, members);
     if sync.is_mesh(members) && members.epochs().iter().any(|epoch| epoch.is_told()) {
         wanted.add_all(&open_heights(first, catalog, members));
