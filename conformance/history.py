@@ -132,7 +132,7 @@ class History:
     def receipts(self):
         for entry in self.all("custody event"):
             event = entry["event"]
-            yield entry, event["slot"], event["root"], event["receipt"]
+            yield entry, event["receipt_slot"], event["root"], event["receipt"]
         for entry, certificate in self.certificates():
             for receipt in certificate["receipts"]:
                 yield entry, entry["slot"], entry["json"]["root"], receipt

@@ -409,6 +409,7 @@ impl Builder {
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
         config.remembered = store.remembered();
+        config.deleted = store.deleted();
         config.set_aside = store.resume_aside();
         config.traces = store.traces();
         let has_run = store.was_used();

@@ -66,8 +66,10 @@ pub enum Event {
     },
     /// Chunks are synced to this node's disk.
     Custody {
-        /// The block's slot.
-        slot: u64,
+        /// The block's slot. There is none if it was fetched without its proposer's header.
+        slot: Option<u64>,
+        /// The slot that the receipt is signed for: the block's, or else this node's when it fetched the block.
+        receipt_slot: u64,
         /// The block's root.
         #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
@@ -106,7 +108,7 @@ pub enum Event {
 }
 
 impl Event {
-    pub(crate) fn of(news: News) -> Option<Self> {
+    pub(crate) fn of(news: News, is_signed: impl Fn(BlockId) -> bool) -> Option<Self> {
         let ms = |span: Duration| span.as_micros() as f64 / 1e3;
         Some(match news {
             News::Announced(header, proposer) => {
@@ -124,7 +126,12 @@ impl Event {
             News::Invalid(BlockId { slot, root }) => Self::Invalid { slot, root },
             News::Verdict(root, valid) => Self::Verdict { root, valid },
             News::Missing(BlockId { slot, root }) => Self::Missing { slot, root },
-            News::Custody(BlockId { slot, root }, receipt) => Self::Custody { slot, root, receipt },
+            News::Custody(block @ BlockId { slot, root }, receipt) => Self::Custody {
+                slot: is_signed(block).then_some(slot),
+                receipt_slot: slot,
+                root,
+                receipt,
+            },
             News::Dispersed(certificate) => {
                 let BlockId { slot, root } = certificate.header.id();
                 Self::Dispersed { slot, root }

@@ -535,8 +535,8 @@ impl Node {
 
     /// Whether the disk may have the block of `root`, or its evidence, and cannot say so now.
     #[cfg(feature = "http")]
-    pub(crate) fn may_hide(&self, root: Root) -> bool {
-        self.0.store.upgrade().is_some_and(|store| store.may_hide(root))
+    pub(crate) async fn may_hold(&self, root: Root) -> Result<bool, Error> {
+        self.ask(move |driver| driver.may_hold(root)).await
     }
 
     /// Has the store see that its files are still at their paths.

@@ -50,6 +50,8 @@ pub struct Config {
     pub set_aside: Option<crate::Aside>,
     /// All that the disk has of [`Output::Traces`](crate::Output::Traces).
     pub traces: Vec<crate::Span>,
+    /// The roots of earlier processes' [`Output::Deleted`](crate::Output::Deleted), oldest first.
+    pub deleted: Vec<swell_codec::Root>,
     /// If the first slot is a guess, the earliest that the chain may tell instead. Until it has told one,
     /// nothing is deleted that this one retains.
     pub earliest_slot: Option<Slot>,
@@ -84,6 +86,7 @@ impl Config {
             last_signed: None,
             set_aside: None,
             traces: Vec::new(),
+            deleted: Vec::new(),
             earliest_slot: None,
             has_run: false,
             is_key_new: false,

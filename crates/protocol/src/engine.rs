@@ -278,6 +278,9 @@ pub enum Output {
     /// Stop serving these blocks, whose slots have not expired. A [`Delete`](Self::Delete) follows,
     /// which frees their space.
     Discard(Vec<BlockId>),
+    /// Blocks with these roots are being deleted. Keep the last [so many](crate::REMEMBERED_ROOTS) for the next
+    /// [`Config::deleted`](crate::Config::deleted). That needs no sync.
+    Deleted(Vec<Root>),
     /// The blocks that were on disk at the last of these, and have not been saved since, are older by
     /// this much. Keep their ages for [`Input::Aged`]. That needs no sync. It comes once a second at most.
     Age(Age),

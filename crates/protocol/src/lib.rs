@@ -72,7 +72,7 @@ mod tuning;
 pub mod wire;
 
 pub use blob::{AHEAD_SLOTS, BlobHeader, Content, MAX_ITEM_BLOBS, Recipe};
-pub use catalog::{Aside, Span, spans_from_bytes, spans_to_bytes};
+pub use catalog::{Aside, REMEMBERED_ROOTS, Span, spans_from_bytes, spans_to_bytes};
 pub use config::{Config, RETAINED_SLOTS};
 pub use counters::{Counters, Dropped, Incident, Offence, Purpose, Tally};
 pub use engine::{

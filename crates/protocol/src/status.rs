@@ -165,9 +165,9 @@ pub enum BlockState {
 
 /// One block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BlockStatus {
+pub struct BlockStatus<S = Slot> {
     /// Its slot.
-    pub slot: Slot,
+    pub slot: S,
     /// Its root.
     pub root: Root,
     /// Its length.

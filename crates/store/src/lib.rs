@@ -22,6 +22,7 @@ mod aside;
 mod batch;
 mod course;
 mod custody;
+mod deleted;
 mod disk;
 mod epochs;
 mod frame;
@@ -248,6 +249,7 @@ pub struct Store {
     guard: Guard,
     epochs: Epochs,
     ages: Mutex<Ages>,
+    deleted: Mutex<deleted::Deleted>,
     aside: aside::AsideFile,
     course: CourseFile,
     traces: traces::TraceFiles,
@@ -301,6 +303,7 @@ impl Store {
             traces: Default::default(),
             seal,
             health: Mutex::default(),
+            deleted: Mutex::default(),
             disk,
             opening: Mutex::default(),
             has_outlived_unread: false.into(),
@@ -735,6 +738,18 @@ impl Store {
         if let Err(error) = rates::write(&*self.disk, &self.seal, rates) {
             tracing::debug!(%error, "the link's rates were not kept");
         }
+    }
+
+    /// Does what [`Output::Deleted`](swell_protocol::Output::Deleted) asks. It is not synced.
+    pub fn note_deleted(&self, roots: &[Root]) {
+        if let Err(error) = locked(&self.deleted).add(&*self.disk, roots) {
+            tracing::debug!(%error, "the roots of deleted blocks were not noted");
+        }
+    }
+
+    /// The last of those, oldest first, as far as they can be read.
+    pub fn deleted(&self) -> Vec<Root> {
+        locked(&self.deleted).read(&*self.disk).unwrap_or_default()
     }
 
     /// The rates that were last [kept](Self::remember), unless they are damaged or implausible.

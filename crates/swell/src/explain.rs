@@ -77,10 +77,14 @@ fn short(key: Option<PublicKey>) -> String {
 fn summary(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
     let block = &it.block;
     writeln!(out, "block     {}", block.root)?;
-    writeln!(out, "slot      {}; {} in {} chunks", block.slot, size(block.block_bytes), it.k)?;
+    let slot = block.slot.map_or("unknown".to_string(), |slot| slot.to_string());
+    writeln!(out, "slot      {slot}; {} in {} chunks", size(block.block_bytes), it.k)?;
     let own = if it.origin == Origin::Own { " (this validator)" } else { "" };
     let header = it.into_slot_ms.map(|ms| format!("; its header came {ms:.0} ms into the slot"));
-    writeln!(out, "proposer  {:.12}{own}{}", it.proposer, header.unwrap_or_default())?;
+    match it.proposer {
+        Some(key) => writeln!(out, "proposer  {key:.12}{own}{}", header.unwrap_or_default())?,
+        None => writeln!(out, "proposer  unknown: this node has the block without its header")?,
+    }
     let ms: f64 = it.phases.iter().map(|phase| phase.ms).sum();
     let is_certified = it.steps.iter().any(|step| step.step == Step::Certified);
     let state = format!("{:?}", block.state).to_lowercase();

@@ -176,6 +176,8 @@ impl Process {
                 self.use_disk(now, Duration::ZERO, Job::Prune);
             }
             Output::Discard(blocks) => parts.disk.discard(blocks),
+            // Simulated clients do not tell expired from missing.
+            Output::Deleted(_) => {}
             Output::Age(more) => parts.disk.grow_older(more),
             Output::SetAside(headers) => parts.disk.set_aside(headers),
             Output::Traces(spans) => parts.disk.keep_traces(spans),

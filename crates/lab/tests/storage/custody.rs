@@ -350,3 +350,17 @@ fn the_disk_holds_117_slots_at_most_with_the_spare_heights_and_blocks_that_come_
         store.prune(config.calendar().oldest(slot));
     }
 }
+
+#[test]
+fn the_last_roots_that_were_deleted_come_back_in_order() {
+    let count = swell_protocol::REMEMBERED_ROOTS;
+    let roots = Vec::from_iter((0..count as u32 + 10).map(|number| {
+        swell_codec::Root::from_bytes(number.to_le_bytes().repeat(8).try_into().unwrap())
+    }));
+    let disk = MemoryDisk::default();
+    assert_eq!(open(&disk).deleted(), []);
+    open(&disk).note_deleted(&roots[..5]);
+    assert_eq!(open(&disk).deleted(), roots[..5]);
+    open(&disk).note_deleted(&roots[5..]);
+    assert!(open(&disk).deleted() == roots[10..]);
+}

@@ -386,7 +386,7 @@ impl Model {
     fn note_saves(&mut self) {
         let events = self.events.as_mut().unwrap();
         while let Some(Some(event)) = tokio::task::unconstrained(events.next()).now_or_never() {
-            if let Event::Custody { slot, root, .. } = event {
+            if let Event::Custody { receipt_slot: slot, root, .. } = event {
                 let saved = self.saving.extract_if(.., |it| (it.0, it.1.root) == (slot, root));
                 self.owed.extend(saved.map(|it| it.1));
             }

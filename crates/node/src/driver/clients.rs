@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
-use swell_protocol::{Answer, BlockId, Calendar, Certificate, Event as News, Slot};
+use swell_protocol::{Answer, BlockId, Calendar, Certificate, Event as News, Swarm};
 use tokio::sync::{broadcast, oneshot};
 
 #[cfg(feature = "metrics")]
@@ -144,10 +144,10 @@ impl Clients {
         self.certificates.sweep();
     }
 
-    /// Passes on something that happened during `slot`.
-    pub fn tell(&mut self, slot: Slot, news: News) {
+    /// Passes on something that has just happened.
+    pub fn tell(&mut self, swarm: &Swarm, news: News) {
         #[cfg(feature = "metrics")]
-        self.metrics.observe(slot, &news);
+        self.metrics.observe(swarm.slot(), &news);
         match &news {
             News::Dispersed(certificate) => {
                 self.certificates.answer(&certificate.header.id(), certificate);
@@ -166,7 +166,7 @@ impl Clients {
             }
             _ => {}
         }
-        if let Some(event) = Event::of(news) {
+        if let Some(event) = Event::of(news, |block| swarm.is_signed(block)) {
             // It fails only if nobody is listening.
             self.events.send(event).ok();
         }

@@ -323,6 +323,7 @@ impl Host for Driver {
                 self.workers.delete(before, spared, self.jumps.kept(self.now.time))
             }
             Output::Discard(blocks) => self.workers.discard(blocks),
+            Output::Deleted(roots) => self.workers.note_deleted(roots),
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),
             Output::Traces(spans) => self.workers.keep_traces(spans),
@@ -341,7 +342,7 @@ impl Host for Driver {
                 if let Event::Available(block, timing) = &event {
                     self.log_if_late(*block, timing.verdict);
                 }
-                self.clients.tell(self.engine.swarm().slot(), event);
+                self.clients.tell(self.engine.swarm(), event);
             }
         }
         answer
@@ -474,12 +475,17 @@ impl Driver {
         Ok((first.or_else(|| swarm.header(root).map(|header| header.slot)), all))
     }
 
+    /// Whether the disk has enough of a root for its verdict, or may have and cannot say so now.
+    pub fn may_hold(&mut self, root: Root) -> bool {
+        let is_hidden = self.workers.store().may_hide(root);
+        self.report_losses();
+        is_hidden || self.holding(root) == Holding::Block
+    }
+
     /// What to say of a block that has not come. After a restart the slot is a guess until the chain
     /// speaks, and no block expires by a guess.
     pub fn absence(&mut self, root: Root, slot: Option<Slot>) -> Absence {
-        let is_hidden = self.lacks_retained_set() || self.workers.store().may_hide(root);
-        self.report_losses();
-        if is_hidden || self.holding(root) == Holding::Block {
+        if self.may_hold(root) || self.lacks_retained_set() {
             return Absence::Held;
         }
         self.swarm().absence(root, slot, self.reached())

@@ -368,6 +368,12 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || job(&store)));
     }
 
+    /// If the queue is full, the next process does not know that it once had these blocks.
+    pub fn note_deleted(&mut self, roots: Vec<swell_codec::Root>) {
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.note_deleted(&roots)));
+    }
+
     pub fn discard(&self, blocks: Vec<BlockId>) {
         self.store.discard(blocks.into_iter().filter(|&block| Some(block) != self.supplying));
     }

@@ -355,9 +355,9 @@ pub async fn block(
     )
 )]
 pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {
-    let is_caught_up = node.ask(|driver| driver.swarm().is_caught_up()).await?;
+    let knows_headers = node.ask(|driver| driver.swarm().knows_headers()).await?;
     let header = node.header(root?.0).await?;
-    if header.is_none() && !is_caught_up {
+    if header.is_none() && !knows_headers {
         return Err(crate::Error::CatchingUp.into());
     }
     header
@@ -432,7 +432,9 @@ pub async fn evidence(
     let query = query?;
     match node.look_for(root, query.slot, query.timeout()).await? {
         Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
-        Outcome::Invalid(None) if node.may_hide(root) => Err(crate::Error::Unreadable.into()),
+        Outcome::Invalid(None) if node.may_hold(root).await? => {
+            Err(crate::Error::Unreadable.into())
+        }
         Outcome::Invalid(None) => Err(Failure::missing("the evidence is gone; ask another node")),
         Outcome::Available(_) => Err(Failure::missing("there is no evidence: the block is valid")),
         Outcome::Missing => Err(Failure::missing("there is no verdict yet; ask again later")),

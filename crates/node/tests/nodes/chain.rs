@@ -123,7 +123,8 @@ async fn custody_that_is_taken_while_behind_outlasts_learning_the_height_and_a_r
     let mut late = [start(3)];
     let mut events = late[0].events();
     assert_everywhere(&late, root, &bytes).await;
-    next_named(&mut events, "custody").await;
+    let custody = next_named(&mut events, "custody").await;
+    assert!(matches!(custody, Event::Custody { slot: None, receipt_slot: 0, .. }), "{custody:?}");
     for node in nodes {
         node.shutdown().await;
     }
@@ -908,4 +909,24 @@ async fn peers_that_fetch_a_block_before_they_are_told_its_proposer_certify_it_a
     assert_everywhere(&nodes, publication.root(), &bytes).await;
     begin(&nodes, ROUNDS, 0).await;
     publication.dispersed(PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_block_that_was_deleted_is_still_expired_after_a_restart() {
+    let cluster = Cluster::new(1);
+    let start = || [cluster.builder(0).retained_slots(100).start().unwrap()];
+    let nodes = start();
+    advance(&nodes, 1).await;
+    let mut events = nodes[0].events();
+    let root = nodes[0].publish(1, block(1, 10_000)).await.unwrap().root();
+    next_named(&mut events, "custody").await;
+    for slot in (20..=200).step_by(20) {
+        advance(&nodes, slot).await;
+    }
+    nodes[0].shutdown().await;
+    let nodes = start();
+    advance(&nodes, 200).await;
+    ready(&nodes).await;
+    let soon = Duration::from_millis(50);
+    eventually(async || matches!(nodes[0].get(root, soon).await, Ok(Outcome::Expired))).await;
 }

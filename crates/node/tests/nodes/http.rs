@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 use swell_codec::Commitment;
 use swell_node::http::Server;
 use swell_node::{Builder, Node, StartError};
+use swell_protocol::wire::Packet;
+use swell_protocol::{Answer, Engine, Input, Output, PeerId, Swarm, Time};
 use tokio::runtime::Runtime;
 use ureq::http::{Request, Response};
 
@@ -308,4 +310,40 @@ fn known_issue_w5_a_get_at_a_live_node_with_a_sound_disk_gives_200_404_or_422() 
     let has_looked = |it: &String| it == "503 catching_up" || !it.starts_with("503");
     let answer = std::iter::repeat_with(get).take(100).find(has_looked);
     assert_eq!(answer.as_deref(), Some("404 missing"));
+}
+
+/// It calls every block invalid, and never has the evidence at hand.
+struct Hasty(Swarm);
+
+impl Engine for Hasty {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.0.handle(now, input)
+    }
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.0.poll_transmit(now)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.0.poll_output().map(|output| match output {
+            Output::Answer(root, _) => Output::Answer(root, Answer::Invalid(None)),
+            output => output,
+        })
+    }
+
+    fn deadline(&self) -> Time {
+        self.0.deadline()
+    }
+
+    fn swarm(&self) -> &Swarm {
+        &self.0
+    }
+}
+
+#[test]
+fn evidence_that_is_on_the_disk_is_not_called_gone() {
+    let served = serve_with(1, |builder| builder.wrap_engine(|swarm| Box::new(Hasty(swarm))));
+    let root = served.runtime.block_on(served.nodes[0].supply(block(1, 10_000))).unwrap();
+    let refusal = served.apis[0].refusal("GET", &format!("/v1/blocks/{root}/evidence"), b"");
+    assert!(refusal.starts_with("503"), "{refusal}");
 }

@@ -38,6 +38,7 @@ pub(crate) use self::heights::Footing;
 pub(crate) use self::retention::{Deletion, Lease, Retention};
 pub(crate) use self::rivals::RIVALS;
 pub(crate) use self::room::NO_ALIAS;
+pub use self::roots::REMEMBERED_ROOTS;
 pub(crate) use self::sync::{Answers, MAX_SPANS, SPANS, Survey, Sync, UNSURE};
 pub use self::sync::{Aside, Span, spans_from_bytes, spans_to_bytes};
 use crate::blob::Label;
@@ -278,7 +279,7 @@ impl Catalog {
             awaited: BTreeSet::new(),
             departed: Vec::new(),
             ids: FxHashMap::default(),
-            said: Default::default(),
+            said: roots::Roots::new(&config.deleted),
             lent: BTreeSet::new(),
             turns: stand_ins::turns(config),
             judged: BTreeMap::new(),

@@ -191,14 +191,16 @@ impl Retention {
         self.heights.footing()
     }
 
+    /// How many of a clock's slots the promised time takes.
+    fn promised_slots(&self) -> u64 {
+        self.promised.map_or(0, |span| span.div_duration_f64(self.slot_duration).ceil() as u64)
+    }
+
     /// Whether the time that is promised, if any, is known to have passed since this slot.
     pub fn has_had_time(&self, now: Time, slot: Slot) -> bool {
         let Some(span) = self.promised else { return true };
         let then = match self.readings {
-            Some(_) => {
-                let slots = span.div_duration_f64(self.slot_duration).ceil() as u64;
-                Some(self.calendar.before(self.footing().frontier, slots))
-            }
+            Some(_) => Some(self.calendar.before(self.footing().frontier, self.promised_slots())),
             None => self.reached.begun(now, span).map(|it| *self.calendar.live(it).start()),
         };
         then.is_some_and(|then| slot < then)
@@ -271,6 +273,9 @@ impl Retention {
         members: &Membership,
     ) -> bool {
         let owed = debt.map_or(0, |debt| debt.slot).max(record.header.slot);
+        // Where slots are so short that the longest retention is, the promised time lasts for more.
+        let owed =
+            owed.saturating_add(self.promised_slots().saturating_sub(self.calendar.retained()));
         let retains = |slot| owed >= members.calendar().oldest_listed(slot);
         // A peer's word may be late, and that must not add to the leeway.
         let peer_retains = |slot| owed >= members.calendar().oldest(slot);

@@ -11,7 +11,7 @@ use super::{Catalog, Outcome};
 use crate::{BlockId, Slot, Time};
 
 /// So many roots are remembered beyond their records, in a few megabytes: two days of 6 s slots.
-const MAX_REMEMBERED: usize = 1 << 15;
+pub const REMEMBERED_ROOTS: usize = 1 << 15;
 
 /// The node has called a root available for this slot, and so owes it as a block of that slot. The copy
 /// that it has may be of an earlier one. Like the verdict, this binds only the process.
@@ -29,15 +29,18 @@ struct Remembered {
 }
 
 impl Remembered {
-    fn insert(&mut self, root: Root) {
-        if self.roots.insert(root) {
+    /// Says whether it is new.
+    fn insert(&mut self, root: Root) -> bool {
+        let is_new = self.roots.insert(root);
+        if is_new {
             self.oldest_first.push_back(root);
         }
-        if self.roots.len() > MAX_REMEMBERED
+        if self.roots.len() > REMEMBERED_ROOTS
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.roots.remove(&oldest);
         }
+        is_new
     }
 }
 
@@ -51,9 +54,18 @@ pub(super) struct Roots {
     condemned: Remembered,
     /// Those of which a block has been deleted.
     deleted: Remembered,
+    /// Those of them that the disk has yet to be told of.
+    unnoted: Vec<Root>,
 }
 
 impl Roots {
+    /// Earlier processes have `deleted` these.
+    pub fn new(deleted: &[Root]) -> Self {
+        let mut roots = Self::default();
+        deleted.iter().for_each(|&root| _ = roots.deleted.insert(root));
+        roots
+    }
+
     pub fn on_verdict(&mut self, root: Root, outcome: Outcome) {
         self.verdicts.insert(root, outcome);
         if outcome == Outcome::Invalid {
@@ -62,7 +74,9 @@ impl Roots {
     }
 
     pub fn on_deleted(&mut self, root: Root) {
-        self.deleted.insert(root);
+        if self.deleted.insert(root) {
+            self.unnoted.push(root);
+        }
     }
 
     /// The root's last record has gone.
@@ -70,7 +84,7 @@ impl Roots {
         self.debts.remove(&root);
         self.rumours.remove(&root);
         if self.verdicts.remove(&root).is_some() {
-            self.deleted.insert(root);
+            self.on_deleted(root);
         }
     }
 }
@@ -105,7 +119,12 @@ impl Catalog {
         self.said.condemned.roots.contains(&root)
     }
 
-    /// Whether this process has deleted a block with this root. That says nothing of any later slot.
+    /// The roots that have been deleted since the last call, if there are any.
+    pub fn take_deleted(&mut self) -> Option<Vec<Root>> {
+        Some(std::mem::take(&mut self.said.unnoted)).filter(|roots| !roots.is_empty())
+    }
+
+    /// Whether this node has deleted a block with this root. That says nothing of any later slot.
     pub fn has_deleted(&self, root: Root) -> bool {
         self.said.deleted.roots.contains(&root)
     }

@@ -24,11 +24,11 @@ const RECEIPTS: Duration = Duration::from_secs(2);
 /// One block's story at one node. Times are in milliseconds from the first sight of its header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
-    /// Its slot, root, length and state.
+    /// Its slot, root, length and state. It has no slot if it was supplied, or fetched without its proposer's header.
     #[serde(flatten)]
-    pub block: BlockStatus,
-    /// Who signed its header. That is this node, if its chain supplied the block.
-    pub proposer: PublicKey,
+    pub block: BlockStatus<Option<crate::Slot>>,
+    /// Who signed that header.
+    pub proposer: Option<PublicKey>,
     /// How many chunks rebuild it.
     pub k: u32,
     /// How this node came by it.
@@ -189,7 +189,7 @@ impl Records {
     pub fn explain(
         &self,
         now: Time,
-        (header, block): (&Header, BlockStatus),
+        (header, block): (&Header, BlockStatus<Option<crate::Slot>>),
         key_of: impl Fn(PeerId) -> Option<PublicKey>,
     ) -> Explanation {
         let id = header.id();
@@ -209,11 +209,11 @@ impl Records {
         };
         let phases = record.phases(now);
         Explanation {
-            block,
-            proposer: header.proposer,
+            proposer: block.slot.map(|_| header.proposer),
             k: header.commitment.layout().k(),
             origin: record.origin,
-            into_slot_ms: record.into_slot.map(ms),
+            into_slot_ms: block.slot.and(record.into_slot).map(ms),
+            block,
             bound: record.bound(now, &phases),
             phases: phases.iter().map(|&(phase, span)| PhaseTime { phase, ms: ms(span) }).collect(),
             carried_mbps: record.carried().map(|rate| rate / BYTES_PER_MBIT),

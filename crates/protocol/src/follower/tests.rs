@@ -617,3 +617,17 @@ fn a_block_that_a_client_waits_for_keeps_its_chunks_while_a_long_live_one_goes_f
     rig.give_chunks(0, &old, 20..32);
     assert_eq!(pick!(rig.outputs, Output::Rebuild(id, ..) => *id), [old.id()]);
 }
+
+#[test]
+fn one_that_is_far_behind_learns_from_all_its_upstreams_that_a_slot_has_expired() {
+    let mut rig = Rig::new();
+    for (from, absence) in [(0..2, crate::Absence::Missing), (2..3, crate::Absence::Expired)] {
+        rig.links[2].send(Message::Synced { slot: SLOT, has_blocks: true });
+        (0..3).for_each(|from| rig.announce(from, ALIAS, header(SLOT)));
+        for from in from {
+            rig.links[from].send(Message::Synced { slot: SLOT + 500, has_blocks: true });
+        }
+        rig.run(ms(600));
+        assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), absence);
+    }
+}

@@ -12,6 +12,7 @@ use std::time::Duration;
 use swell_codec::Root;
 
 use super::Swarm;
+use super::refill::Refill;
 use crate::catalog::Record;
 use crate::{Absence, BlockId, Event, Slot};
 
@@ -27,8 +28,7 @@ impl Swarm {
     /// known, and the chain has certainly `reached` a slot of which the current one may be a guess.
     pub fn absence(&self, root: Root, slot: Option<Slot>, reached: Slot) -> Absence {
         let reached = reached.min(self.slot());
-        let is_past_for_peers = |slot| self.sync.has_expired(slot, &self.peers.members);
-        let may_speak = self.is_caught_up() || slot.is_some_and(is_past_for_peers);
+        let may_speak = self.is_caught_up() || slot.is_some_and(|it| self.is_past_for_peers(it));
         let is_old = self.is_old(root, slot, reached);
         if !self.lacks(root) || self.custody.is_unread() || (self.has_verdict(root) && !is_old) {
             Absence::Held
@@ -41,6 +41,11 @@ impl Swarm {
         } else {
             Absence::Missing
         }
+    }
+
+    /// Whether it has learnt of its peers' headers, so that one which it lacks may be called missing.
+    pub fn knows_headers(&self) -> bool {
+        self.is_caught_up() && (self.is_follower() || !matches!(self.refill, Refill::Surveying(_)))
     }
 
     /// Tells the chain that a block has not come in its time, unless a get would say anything else.
@@ -68,14 +73,19 @@ impl Swarm {
     /// Whether the root is known to have had a slot, and all that it is known to have had are past
     /// retention, for this node or for an honest peer. A stand-in's slot says only when it was asked for.
     pub(super) fn is_old(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
-        let members = &self.peers.members;
-        let oldest = members.calendar().oldest_for_clients(reached);
-        let is_past = |slot| slot < oldest || self.sync.has_expired(slot, members);
+        let oldest = self.calendar().oldest_for_clients(reached);
+        let is_past = |slot| slot < oldest || self.is_past_for_peers(slot);
         let signed = self.catalog.with_root(root).find(|record| !record.is_stand_in);
         let mut slots = (slot.into_iter())
             .chain(signed.map(|record| record.header.slot))
             .chain(self.catalog.debt(root).map(|debt| debt.slot));
         slots.all(is_past) && (slot.is_some() || self.catalog.has_had(root, oldest))
+    }
+
+    /// Whether a slot is past retention for an honest peer, or for all of a follower's upstreams.
+    fn is_past_for_peers(&self, slot: Slot) -> bool {
+        self.sync.has_expired(slot, &self.peers.members)
+            || self.upstream_slot.is_some_and(|it| slot < self.calendar().oldest_for_clients(it))
     }
 
     /// Whether there is evidence that a root which [is old](Self::is_old) as far as is known really is so.

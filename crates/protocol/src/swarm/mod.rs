@@ -343,6 +343,9 @@ impl Swarm {
         cx.output(Output::Prune(first_held));
         self.transfers.prune(cx, env!(self));
         self.overlays.prune(|epoch| self.peers.members.has_epoch(epoch));
+        if let Some(roots) = self.catalog.take_deleted() {
+            cx.output(Output::Deleted(roots));
+        }
         self.custody.discard(cx, discarded);
         if let Some((before, spared)) = spared {
             self.custody.prune(cx, before, spared);
@@ -501,9 +504,9 @@ impl Swarm {
         if self.recovery.is_requested(root) {
             self.wanted.on_fetched(root);
             // It has come from peers, who chose its header. By the clock its lease has the time.
-            let lease = self.catalog.get(ids[0]).and_then(|record| record.lease);
-            let is_new =
-                self.catalog.outcome_of(root).is_none() && lease.is_none_or(|it| !it.is_restored);
+            let is_new = self.catalog.get(ids[0]).is_some_and(|record| {
+                record.outcome.is_none() && record.lease.is_none_or(|it| !it.is_restored)
+            });
             if is_new && !self.config.slots_follow_clock {
                 let slot = self.retention.footing().frontier;
                 self.catalog.owe(self.cx.now, BlockId { slot, root });

@@ -125,6 +125,11 @@ impl Swarm {
         IndexSet::from(0..layout.k()).is_subset(chunks) && members.epochs().iter().all(has_lane)
     }
 
+    /// Whether a proposer has signed this root for this slot. A stand-in's slot is not its block's.
+    pub fn is_signed(&self, block: BlockId) -> bool {
+        self.catalog.get(block).is_some_and(|record| !record.is_stand_in)
+    }
+
     /// Whether `slot` is this node's.
     pub fn is_proposer(&self, slot: Slot) -> bool {
         self.peers.members.is_my_slot(slot)
@@ -309,7 +314,8 @@ impl Swarm {
             })
         };
         let next = members.epochs().iter().find(|next| next.first_slot() > epoch.first_slot());
-        let listed = Vec::from_iter(self.catalog.iter().rev().take(LISTED_BLOCKS));
+        let listed = self.catalog.iter().filter(|record| !record.is_stand_in);
+        let listed = Vec::from_iter(listed.rev().take(LISTED_BLOCKS));
         Status {
             key: members.key(),
             slot: members.slot(),
@@ -331,7 +337,11 @@ impl Swarm {
             down_confidence: self.peers.capacity.down_confidence(),
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
-            blocks: listed.into_iter().rev().map(|record| self.block_status(record)).collect(),
+            blocks: listed
+                .into_iter()
+                .rev()
+                .map(|it| self.block_status(it, it.header.slot))
+                .collect(),
             ahead: self.egress.sent_ahead().collect(),
             followers: self.serving.ids().len(),
             upstreams: self.upstreams.clone(),
@@ -351,16 +361,17 @@ impl Swarm {
     }
 
     fn explain(&self, record: &Record) -> Explanation {
-        let block = (&record.header, self.block_status(record));
+        let slot = (!record.is_stand_in).then_some(record.header.slot);
+        let block = (&record.header, self.block_status(record, slot));
         let upstream = |peer: PeerId| self.upstreams.get(peer.index()).map(|it| it.key);
         let key_of = |peer| upstream(peer).or_else(|| self.peers.members.key_of(peer));
         self.cx.records.explain(self.cx.now, block, key_of)
     }
 
-    fn block_status(&self, record: &Record) -> BlockStatus {
+    fn block_status<S>(&self, record: &Record, slot: S) -> BlockStatus<S> {
         let (id, outcome) = (record.header.id(), record.outcome.or(record.reported));
         BlockStatus {
-            slot: id.slot,
+            slot,
             root: id.root,
             block_bytes: record.header.commitment.layout().block_bytes(),
             state: match outcome {

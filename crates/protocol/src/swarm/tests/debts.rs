@@ -5,7 +5,7 @@ use super::leases::{fetch, go_on, is_served, receive, start, supply};
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
-use crate::{Absence, Age, BlockState, Event, Header, Input, Output, PeerId, Slot};
+use crate::{Absence, Age, BlockState, Config, Event, Header, Input, Output, PeerId, Slot};
 
 const PEER: PeerId = PeerId(2);
 const SLOT_MS: u64 = 1000;
@@ -287,4 +287,36 @@ fn no_receipt_is_given_for_a_header_that_has_replaced_another_until_the_disk_has
     assert_eq!(pick!(seen.outputs, Output::Save(header, _) => **header), [second]);
     let seen = node.during(ms(100), |node| node.handle(Input::Saved(block.id(), Ok(()))));
     assert_eq!(seen.told(is_receipt), [PEER]);
+}
+
+#[test]
+fn a_block_under_a_stand_in_has_neither_a_slot_nor_a_proposer() {
+    let (mut node, block) = (told(), Sample::new(3, 32));
+    fetch(&mut node, &block);
+    let [it] = &node.swarm().explain_root(block.id().root)[..] else { panic!() };
+    assert_eq!((it.block.slot, it.proposer, it.into_slot_ms), (None, None, None));
+    assert!(it.block.state == BlockState::Available && node.status().blocks.is_empty());
+}
+
+#[test]
+fn with_slots_of_a_few_milliseconds_custody_is_listed_for_ten_minutes() {
+    let config = Config { slot_duration: ms(10), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let block = Sample::new(SLOT, 32);
+    receive(&mut node, &block);
+    for slot in (SLOT..=SLOT + 59_900).step_by(100).skip(1) {
+        node.run(ms(1000));
+        node.handle(Input::Slot(slot));
+    }
+    assert!(node.swarm().is_promised(block.id()));
+}
+
+#[test]
+fn no_header_is_missing_until_all_the_retained_slots_have_been_compared() {
+    let mut node = start(true, Some(6000), SLOT + 6000);
+    PEERS.into_iter().for_each(|peer| node.connect(peer));
+    node.run(ms(600));
+    assert!(node.swarm().is_caught_up() && !node.swarm().knows_headers());
+    node.run(ms(30_000));
+    assert!(node.swarm().knows_headers());
 }

@@ -1,0 +1,62 @@
+//! The roots of the last blocks that were deleted, so that the next process knows that it once had them.
+//!
+//! The file is a ring of entries, and is never synced. It needs no seal: a damaged entry is a root that
+//! nobody asks for, and a lost one costs only the word *expired*.
+
+use std::io;
+
+use swell_codec::Root;
+use swell_protocol::REMEMBERED_ROOTS;
+
+use crate::disk::Disk;
+
+const NAME: &str = "deleted";
+/// A serial number from 1, and a root.
+const ENTRY_BYTES: usize = 40;
+
+#[derive(Default)]
+pub(crate) struct Deleted {
+    /// That of the last entry, once the file has been read.
+    serial: Option<u64>,
+}
+
+impl Deleted {
+    /// Oldest first.
+    pub fn read(&mut self, disk: &dyn Disk) -> io::Result<Vec<Root>> {
+        let mut bytes = Vec::new();
+        match disk.open(NAME) {
+            Ok(file) => {
+                bytes
+                    .resize(file.bytes()?.min((REMEMBERED_ROOTS * ENTRY_BYTES) as u64) as usize, 0);
+                file.read_at(0, &mut bytes)?;
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        let entries = bytes.as_chunks::<ENTRY_BYTES>().0.iter().enumerate();
+        let mut entries = Vec::from_iter(entries.filter_map(|(at, entry)| {
+            let serial = u64::from_le_bytes(*entry.first_chunk()?);
+            let root = Root::from_bytes(*entry.last_chunk()?);
+            (serial > 0 && place(serial) == at).then_some((serial, root))
+        }));
+        entries.sort_unstable();
+        self.serial = Some(entries.last().map_or(0, |&(serial, _)| serial));
+        Ok(entries.into_iter().map(|(_, root)| root).collect())
+    }
+
+    pub fn add(&mut self, disk: &dyn Disk, roots: &[Root]) -> io::Result<()> {
+        if self.serial.is_none() {
+            self.read(disk)?;
+        }
+        let (file, serial) = (disk.create(NAME)?, self.serial.get_or_insert(0));
+        roots.iter().try_for_each(|root| {
+            *serial = serial.wrapping_add(1);
+            let entry = [&serial.to_le_bytes()[..], root.as_bytes()].concat();
+            file.write_at((place(*serial) * ENTRY_BYTES) as u64, &entry)
+        })
+    }
+}
+
+fn place(serial: u64) -> usize {
+    (serial.wrapping_sub(1) % REMEMBERED_ROOTS as u64) as usize
+}
