@@ -7,7 +7,7 @@
 
 **The cause.** Stand-ins were reported as if they were signed headers, and an inherited verdict was not noted in its record.
 
-**The fix.** Such a block has no slot and no proposer in `explain` and in the event, and the status, which lists slots, leaves it out. A record has the verdict
+**The fix.** Such a block has no slot and no proposer in `explain`, the status and the event. A record has the verdict
 that was reported for it.
 
 **Tests.** In `swarm/tests/debts.rs`: `a_block_under_a_stand_in_has_neither_a_slot_nor_a_proposer` and

@@ -165,9 +165,9 @@ pub enum BlockState {
 
 /// One block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BlockStatus<S = Slot> {
-    /// Its slot.
-    pub slot: S,
+pub struct BlockStatus {
+    /// Its slot. There is none if it was supplied, or fetched without its proposer's header.
+    pub slot: Option<Slot>,
     /// Its root.
     pub root: Root,
     /// Its length.

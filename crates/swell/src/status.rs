@@ -189,7 +189,8 @@ fn blocks(out: &mut impl Write, status: &Status) -> io::Result<()> {
             Some(ms) => format!("{ms:.0} ms"),
             None => "-".into(),
         };
-        let (slot, root, kept) = (block.slot, block.root, block.custody_chunks);
+        let slot = block.slot.map_or("?".to_string(), |slot| slot.to_string());
+        let (root, kept) = (block.root, block.custody_chunks);
         let size = size(block.block_bytes);
         writeln!(out, "{slot:>8}  {root:.12}  {size:>9}  {state:<9}  {time:>8}  {kept:>11}")?;
     }

@@ -277,7 +277,8 @@ impl Machine {
     pub fn sent_by_block(&self) -> Spent {
         let mut sent = self.retired_blocks.clone();
         if let Some(status) = self.process.as_ref().map(|it| it.engine.swarm().status()) {
-            let blocks = status.blocks.iter().map(|b| ((b.slot, Some(b.root)), b.sent_bytes));
+            let blocks =
+                status.blocks.iter().filter_map(|b| Some(((b.slot?, Some(b.root)), b.sent_bytes)));
             let items = status.ahead.iter().map(|ahead| ((ahead.slot, None), ahead.own_bytes));
             blocks.chain(items).for_each(|(key, bytes)| *sent.entry(key).or_default() += bytes);
         }

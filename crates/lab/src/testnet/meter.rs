@@ -100,7 +100,7 @@ impl Harness {
             self.node(planned.proposer).filter(|node| node.condition.borrow().is_up())
             && let Ok(status) = node.api.status().await
             && let Some(own) =
-                status.swarm.blocks.iter().find(|b| (b.slot, b.root) == (planned.slot, root))
+                status.swarm.blocks.iter().find(|b| (b.slot, b.root) == (Some(planned.slot), root))
         {
             let ahead = status.swarm.ahead.iter().filter(|ahead| ahead.slot == planned.slot);
             let own_bytes = own.sent_bytes + ahead.map(|ahead| ahead.own_bytes).sum::<u64>();

@@ -126,7 +126,9 @@ async fn a_node_that_is_behind_costs_the_others_no_block() {
         for node in healthy {
             eventually(async || {
                 let mut blocks = node.status().await.unwrap().swarm.blocks.into_iter();
-                blocks.any(|b| b.slot == slot && b.state == swell_protocol::BlockState::Available)
+                blocks.any(|b| {
+                    b.slot == Some(slot) && b.state == swell_protocol::BlockState::Available
+                })
             })
             .await;
         }

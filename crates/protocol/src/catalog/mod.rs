@@ -87,6 +87,8 @@ pub(crate) struct Record {
     pub is_for_client: bool,
     /// Its header is this node's [stand-in](Header::stand_in). It is then for a client too.
     pub is_stand_in: bool,
+    /// It is a stand-in for a signed header of this slot, which could not be judged.
+    pub shown_for: Option<Slot>,
     /// Its header has taken the place of a stand-in, under which the block may have come already.
     pub was_stand_in: bool,
     /// It is a stand-in for which the disk has no room yet. Only a follower gets its block, and does not save it.
@@ -122,11 +124,6 @@ impl Record {
     /// What its transfer is opened with.
     pub fn named(&self) -> (Label, Alias) {
         (self.header.into(), self.alias)
-    }
-
-    /// Whether it is a stand-in for a header that a peer has shown, and its block has yet to come.
-    pub fn is_sought_anew(&self) -> bool {
-        self.is_stand_in && self.outcome.is_none()
     }
 
     /// Whether every member should hear of it, and keep its lane.
@@ -447,6 +444,7 @@ impl Catalog {
             is_scheduled,
             is_for_client: false,
             is_stand_in: false,
+            shown_for: None,
             was_stand_in: false,
             lacks_room: false,
             is_fetched: false,

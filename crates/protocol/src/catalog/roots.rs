@@ -106,6 +106,11 @@ impl Catalog {
         }
     }
 
+    /// The same, for the header that has caused this stand-in.
+    pub fn on_shown(&mut self, stand_in: BlockId, slot: Slot) {
+        self.records.entry(stand_in).and_modify(|record| record.shown_for = Some(slot));
+    }
+
     pub fn rumour(&self, root: Root) -> Option<Slot> {
         self.said.rumours.get(&root).copied()
     }

@@ -24,10 +24,10 @@ const RECEIPTS: Duration = Duration::from_secs(2);
 /// One block's story at one node. Times are in milliseconds from the first sight of its header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
-    /// Its slot, root, length and state. It has no slot if it was supplied, or fetched without its proposer's header.
+    /// Its slot, root, length and state.
     #[serde(flatten)]
-    pub block: BlockStatus<Option<crate::Slot>>,
-    /// Who signed that header.
+    pub block: BlockStatus,
+    /// Who signed its header, if it has a slot.
     pub proposer: Option<PublicKey>,
     /// How many chunks rebuild it.
     pub k: u32,
@@ -189,7 +189,7 @@ impl Records {
     pub fn explain(
         &self,
         now: Time,
-        (header, block): (&Header, BlockStatus<Option<crate::Slot>>),
+        (header, block): (&Header, BlockStatus),
         key_of: impl Fn(PeerId) -> Option<PublicKey>,
     ) -> Explanation {
         let id = header.id();

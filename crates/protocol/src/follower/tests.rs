@@ -18,9 +18,13 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
+        Self::with(config(PeerId(99)))
+    }
+
+    fn with(config: Config) -> Self {
         let keys = [11, 12, 13].map(|number| key(PeerId(number)).public());
         let epoch = epoch(validators(0..40));
-        let follower = Follower::new(config(PeerId(99)), &keys, epoch, SLOT, START);
+        let follower = Follower::new(config, &keys, epoch, SLOT, START);
         let links = (0..3).map(|_| Link::new(START, PACKET_BYTES)).collect();
         let mut rig = Self { follower, now: START, links, heard: Vec::new(), outputs: Vec::new() };
         rig.run(ms(10));
@@ -629,5 +633,19 @@ fn one_that_is_far_behind_learns_from_all_its_upstreams_that_a_slot_has_expired(
         }
         rig.run(ms(600));
         assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), absence);
+    }
+}
+
+#[test]
+fn heights_do_not_count_while_no_upstream_has_caught_up() {
+    for is_unsure in [false, true] {
+        let config = Config { slots_follow_clock: false, ..config(PeerId(99)) };
+        let mut rig = Rig::with(config);
+        for link in &mut rig.links {
+            link.send(Message::Optional(UNSURE, vec![u8::from(is_unsure)].into()));
+            link.send(Message::Synced { slot: SLOT, has_blocks: true });
+        }
+        rig.run(ms(2000));
+        assert_eq!(rig.follower.swarm().is_at_frontier(), !is_unsure);
     }
 }

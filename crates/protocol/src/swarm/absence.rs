@@ -3,8 +3,8 @@
 //! *Missing* and *expired* each need their evidence, and anything else is "ask again".
 //!
 //! - *Expired*: every slot that the root is known to have is past retention, and nobody is sending or
-//!   offering it. Either the client has named the slot, and the promised time is over too, or else the
-//!   peers have just been asked for the root, and none knows it. The same bytes may be published again at any time.
+//!   offering enough of it. Either the client has named the slot, and the promised time is over too, or else the
+//!   peers have just been asked for the root, and none knows of a later slot. The same bytes may be published again at any time.
 //! - *Missing*: the node has caught up, nothing of its own holds the block up, and it has never had it.
 
 use std::time::Duration;
@@ -34,7 +34,7 @@ impl Swarm {
             Absence::Held
         } else if !may_speak || self.is_held_up(root) {
             Absence::CatchingUp
-        } else if is_old && self.has_no_later_slot(root, slot) {
+        } else if is_old && self.has_no_later_slot(root, slot, reached) {
             Absence::Expired
         } else if is_old || self.catalog.has_deleted(root) {
             Absence::CatchingUp
@@ -74,12 +74,16 @@ impl Swarm {
     /// retention, for this node or for an honest peer. A stand-in's slot says only when it was asked for.
     pub(super) fn is_old(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
         let oldest = self.calendar().oldest_for_clients(reached);
-        let is_past = |slot| slot < oldest || self.is_past_for_peers(slot);
+        let is_past = |slot| self.is_past(slot, reached);
         let signed = self.catalog.with_root(root).find(|record| !record.is_stand_in);
         let mut slots = (slot.into_iter())
             .chain(signed.map(|record| record.header.slot))
             .chain(self.catalog.debt(root).map(|debt| debt.slot));
         slots.all(is_past) && (slot.is_some() || self.catalog.has_had(root, oldest))
+    }
+
+    fn is_past(&self, slot: Slot, reached: Slot) -> bool {
+        slot < self.calendar().oldest_for_clients(reached) || self.is_past_for_peers(slot)
     }
 
     /// Whether a slot is past retention for an honest peer, or for all of a follower's upstreams.
@@ -89,13 +93,26 @@ impl Swarm {
     }
 
     /// Whether there is evidence that a root which [is old](Self::is_old) as far as is known really is so.
-    fn has_no_later_slot(&self, root: Root, slot: Option<Slot>) -> bool {
-        let is_coming = !self.transfers.unfinished(root).is_empty()
-            || self.holders.get(root).is_some_and(|lookup| !lookup.offered().is_empty());
+    fn has_no_later_slot(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
         let has_had_time = |slot| self.retention.has_had_time(self.cx.now, slot);
-        let is_known_to_peers = self.catalog.with_root(root).any(Record::is_sought_anew);
-        !is_coming
-            && (slot.is_some_and(has_had_time) || (!is_known_to_peers && self.is_sought(root)))
+        // A peer has shown a header. Its holders have yet to answer, or it may be of a round that was missed.
+        let is_open = |record: &Record| {
+            let is_looked_up = self.holders.get(root).is_some_and(|it| it.is_exhausted());
+            record.shown_for.is_some_and(|slot| !self.is_past(slot, reached))
+                || (record.is_stand_in && (self.is_follower() || !is_looked_up))
+        };
+        !self.is_coming(root)
+            && (slot.is_some_and(has_had_time)
+                || (self.is_sought(root) && !self.catalog.with_root(root).any(is_open)))
+    }
+
+    /// Whether what has come and what is on offer are enough for a verdict. Less may be passed to and fro
+    /// for as long as anybody asks.
+    fn is_coming(&self, root: Root) -> bool {
+        let mut chunks = self.custody.held_of(root);
+        self.transfers.held(root).inspect(|held| chunks.add_all(held.chunks()));
+        self.holders.get(root).inspect(|lookup| chunks.add_all(lookup.offered()));
+        self.commitment(root).is_some_and(|it| chunks.len() >= it.layout().k())
     }
 
     /// Whether so many have been asked for a root, and have had their say, that one of them has signed

@@ -142,12 +142,16 @@ impl Swarm {
     fn stand_in_for(&mut self, header: Header) {
         let members = &self.peers.members;
         // This happens once for a root. Its signer may be of a set that this node has yet to be given.
-        if let Some(checked) = Checked::header(header, &self.config.chain) {
+        let checked = Checked::header(header, &self.config.chain);
+        if let Some(checked) = checked {
             self.catalog.traces.add_hidden(&mut self.cx, checked, members);
             self.answers.set_aside(checked);
         }
         let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
         self.catalog.add_fetched(self.cx.now, own, members);
+        if checked.is_some() {
+            self.catalog.on_shown(own.id(), header.slot);
+        }
         self.answers.save(&mut self.cx, &self.catalog, members);
         self.cx.raise(Signal::Admitted(own.id()));
     }

@@ -595,10 +595,13 @@ impl Swarm {
     /// Tells the leases how far the chain is known to have come. A clock is its own witness.
     fn review_footing(&mut self) {
         let now = self.cx.now;
-        let frontier = self.sync.frontier(&self.peers.members).max(self.upstream_slot.unwrap_or(0));
+        let theirs = self.sure_slot.max(self.upstream_slot).unwrap_or(0);
+        let frontier = self.sync.frontier(&self.peers.members).max(theirs);
         let is_backed = self.config.slots_follow_clock
             || match self.is_follower() {
-                true => self.upstreams.iter().any(|it| it.rtt_ms.is_some()),
+                true => {
+                    self.sure_slot.is_some() && self.upstreams.iter().any(|it| it.rtt_ms.is_some())
+                }
                 false => self.sync.is_frontier_backed(now, &self.peers),
             };
         self.retention.observe(now, Footing { frontier, is_backed }, &self.catalog);

@@ -314,8 +314,7 @@ impl Swarm {
             })
         };
         let next = members.epochs().iter().find(|next| next.first_slot() > epoch.first_slot());
-        let listed = self.catalog.iter().filter(|record| !record.is_stand_in);
-        let listed = Vec::from_iter(listed.rev().take(LISTED_BLOCKS));
+        let listed = Vec::from_iter(self.catalog.iter().rev().take(LISTED_BLOCKS));
         Status {
             key: members.key(),
             slot: members.slot(),
@@ -337,11 +336,7 @@ impl Swarm {
             down_confidence: self.peers.capacity.down_confidence(),
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
-            blocks: listed
-                .into_iter()
-                .rev()
-                .map(|it| self.block_status(it, it.header.slot))
-                .collect(),
+            blocks: listed.into_iter().rev().map(|record| self.block_status(record)).collect(),
             ahead: self.egress.sent_ahead().collect(),
             followers: self.serving.ids().len(),
             upstreams: self.upstreams.clone(),
@@ -361,17 +356,16 @@ impl Swarm {
     }
 
     fn explain(&self, record: &Record) -> Explanation {
-        let slot = (!record.is_stand_in).then_some(record.header.slot);
-        let block = (&record.header, self.block_status(record, slot));
+        let block = (&record.header, self.block_status(record));
         let upstream = |peer: PeerId| self.upstreams.get(peer.index()).map(|it| it.key);
         let key_of = |peer| upstream(peer).or_else(|| self.peers.members.key_of(peer));
         self.cx.records.explain(self.cx.now, block, key_of)
     }
 
-    fn block_status<S>(&self, record: &Record, slot: S) -> BlockStatus<S> {
+    fn block_status(&self, record: &Record) -> BlockStatus {
         let (id, outcome) = (record.header.id(), record.outcome.or(record.reported));
         BlockStatus {
-            slot,
+            slot: (!record.is_stand_in).then_some(id.slot),
             root: id.root,
             block_bytes: record.header.commitment.layout().block_bytes(),
             state: match outcome {

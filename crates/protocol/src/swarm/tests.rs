@@ -48,7 +48,7 @@ const OTHERS: std::ops::Range<usize> = 2..8;
 
 fn status_of(network: &Network, node: usize, block: &Sample) -> crate::BlockStatus {
     let blocks = network.swarm(node).status().blocks;
-    blocks.into_iter().find(|status| status.slot == block.header.slot).unwrap()
+    blocks.into_iter().find(|status| status.slot == Some(block.header.slot)).unwrap()
 }
 
 #[test]
@@ -345,7 +345,7 @@ fn a_restored_block_that_has_expired_is_not_listed_even_before_the_first_new_slo
         lone.swarm.handle(START, restored);
     }
     let listed = lone.swarm.status().blocks.into_iter().map(|block| block.slot);
-    assert_eq!(Vec::from_iter(listed), [oldest]);
+    assert_eq!(Vec::from_iter(listed), [Some(oldest)]);
 }
 
 #[test]

@@ -89,7 +89,8 @@ fn rounds_are_skipped_and_their_proposers_are_named_after_the_block_has_left() {
         let root = chain.publish(proposer, slot, &block).unwrap();
         chain.begin(0..4, slot, proposer);
         // No client has asked for it, so only the name can have let it in.
-        let has_come = |node| chain.0.status(node).swarm.blocks.iter().any(|b| b.slot == slot);
+        let has_come =
+            |node| chain.0.status(node).swarm.blocks.iter().any(|b| b.slot == Some(slot));
         eventually("every node takes the header", || (0..4).all(has_come));
         (0..4).for_each(|node| chain.assert_gets(node, &root, &block));
         assert_eq!(chain.name(0, slot, (proposer + 1) % 4).unwrap_err(), "409 wrong_proposer");

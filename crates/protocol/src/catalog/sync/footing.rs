@@ -25,23 +25,23 @@ impl Sync {
     }
 
     /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier). A
-    /// node that is in no validator set, or alone in its own, has nobody to ask.
+    /// node whose last validator set has expired, or that is alone in its own, has nobody to ask.
     pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
         let members = &peers.members;
         let last = *members.calendar().live(self.frontier(members)).end();
         let word = |peer| self.witnesses.words.get(&peer);
         let is_recent =
             |peer| word(peer).is_some_and(|it| it.slot <= last && now - it.at < BACKED_FOR);
-        let is_seated = members
+        let has_left = members
             .me()
-            .is_some_and(|me| members.epochs().iter().any(|epoch| epoch.validator(me).is_some()));
+            .is_some_and(|me| members.epochs().iter().all(|epoch| epoch.validator(me).is_none()));
         let agreeing = self.weigh_links(|peer| word(peer).is_none_or(|it| it.slot <= last), peers);
         let is_backed = (agreeing.are_most || agreeing.has_honest)
             && (self.has_heard_enough(members) || self.is_behind(peers))
             && peers.links.live().any(is_recent);
         let is_alone =
             self.weigh_links(|_| false, peers).are_most && peers.links.live().next().is_none();
-        is_backed || ((!is_seated || is_alone) && !members.is_out_of_step())
+        is_backed || ((has_left || is_alone) && !members.is_out_of_step())
     }
 
     /// Weighs the live links that `count`. Where a node is linked to only some validators, since the

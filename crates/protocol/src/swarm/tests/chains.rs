@@ -236,7 +236,7 @@ fn a_client_gets_a_block_under_any_header_and_one_that_was_signed_out_of_turn_ha
     for slot in [0, SLOT, Slot::MAX] {
         let mut node = Scripted::ready(4, SLOT);
         assert!(fetches_under(&mut node, stand_in(PEER, slot, &block), &block));
-        assert_eq!(pick!(node.status().blocks, block => block.slot), [SLOT]);
+        assert_eq!(Vec::from_iter(node.swarm().catalog.iter().map(|it| it.header.slot)), [SLOT]);
     }
     let usurped = Header::sign(&config(PEER).chain, &key(PEER), SLOT, block.header.commitment);
     let mut node = Scripted::ready(4, SLOT);

@@ -216,7 +216,7 @@ fn a_root_that_was_deleted_is_expired_only_once_peers_have_not_known_it() {
 fn a_root_that_was_deleted_and_is_published_again_is_neither_expired_nor_missing() {
     let (mut node, block) = after_deletion();
     let chain = config(ME).chain;
-    let unjudged = Header::stand_in(&chain, &key(PEER), SLOT + 110, block.header.commitment);
+    let unjudged = Header::sign(&chain, &key(PEER), SLOT + 110, block.header.commitment);
     node.handle(Input::Fetch(block.id().root, node.now + ms(1000)));
     node.say(PEER, Message::Headers(vec![unjudged]));
     assert_eq!(after_get(&mut node, &block, None, 4000), Absence::CatchingUp);
@@ -295,7 +295,7 @@ fn a_block_under_a_stand_in_has_neither_a_slot_nor_a_proposer() {
     fetch(&mut node, &block);
     let [it] = &node.swarm().explain_root(block.id().root)[..] else { panic!() };
     assert_eq!((it.block.slot, it.proposer, it.into_slot_ms), (None, None, None));
-    assert!(it.block.state == BlockState::Available && node.status().blocks.is_empty());
+    assert!(it.block.state == BlockState::Available && node.status().blocks[0].slot.is_none());
 }
 
 #[test]
@@ -319,4 +319,36 @@ fn no_header_is_missing_until_all_the_retained_slots_have_been_compared() {
     assert!(node.swarm().is_caught_up() && !node.swarm().knows_headers());
     node.run(ms(30_000));
     assert!(node.swarm().knows_headers());
+}
+
+#[test]
+fn a_block_of_which_too_little_is_on_offer_expires_though_clients_keep_asking() {
+    for slot in [None, Some(SLOT)] {
+        let (mut node, block) = (told(), Sample::new(SLOT, 32));
+        node.announce(PROPOSER, &block);
+        node.send_chunks(PROPOSER, &block, &set(0..10), Hop::Seed);
+        for _ in 0..120 {
+            after_get(&mut node, &block, slot, SLOT_MS);
+            node.say(PEER, Message::Holding(block.id(), set(0..12)));
+            go_on(&mut node, 1, 0);
+        }
+        assert_eq!(after_get(&mut node, &block, slot, 2000), Absence::Expired);
+    }
+}
+
+#[test]
+fn a_node_that_has_yet_to_join_counts_no_height() {
+    let (slots_follow_clock, retained_slots) = (false, Some(100));
+    let config = Config {
+        slots_follow_clock,
+        retained_slots,
+        slot_duration: ms(SLOT_MS),
+        ..config(PeerId(9))
+    };
+    let (mut node, block) =
+        (Scripted::with(config.clone(), epoch(validators(0..4)), SLOT), Sample::new(3, 32));
+    let header = Header::stand_in(&config.chain, &config.key, SLOT, block.header.commitment);
+    node.handle(Input::Supplied(header.into(), set(0..32)));
+    go_on(&mut node, 160, SLOT_MS);
+    assert!(node.swarm().is_promised(header.id()));
 }
