@@ -168,6 +168,8 @@ pub(crate) struct Catalog {
     pub checks: checks::Checks,
     pub glances: glances::Glances,
     pub traces: sync::Traces,
+    /// The latest slot that has had a record, since a live block last showed where the chain is.
+    tip: Slot,
     /// Earlier slots have expired.
     oldest: Slot,
 }
@@ -247,11 +249,6 @@ impl Catalog {
         self.has_deleted(root) || old.any(|record| !record.is_stand_in && !record.is_hearsay)
     }
 
-    /// The latest slot that has a record.
-    pub fn newest_slot(&self) -> Slot {
-        self.records.last_key_value().map_or(0, |(id, _)| id.slot)
-    }
-
     /// The block or blob that has this alias.
     pub fn id_of(&self, alias: Alias) -> Option<BlockId> {
         self.ids.get(&alias).copied()
@@ -289,6 +286,7 @@ impl Catalog {
             checks: checks::Checks::new(),
             glances: glances::Glances::new(),
             traces: sync::Traces::new(&config.traces),
+            tip: 0,
             oldest: 0,
         }
     }
@@ -437,6 +435,7 @@ impl Catalog {
         self.checks.on_useful();
         self.room.added += usize::from(known.is_none());
         self.roots.insert((header.id().root, header.slot));
+        self.tip = self.tip.max(header.slot);
         self.lent.remove(&header.id());
         let record = self.records.entry(header.id()).or_insert(Record {
             header,
@@ -486,6 +485,9 @@ impl Catalog {
         let record = self.record(cx.now, header, is_scheduled);
         record.is_one_too_many = is_one_too_many;
         let alias = record.alias;
+        if is_scheduled && peers.members.live_slots().contains(&header.slot) {
+            self.tip = header.slot;
+        }
         debug!(block = ?header.id(), is_scheduled, "a header is admitted");
         explain::open(cx, header.id(), Origin::Unasked, peers);
         cx.raise(Signal::Admitted(header.id()));

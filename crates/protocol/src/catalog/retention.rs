@@ -181,7 +181,7 @@ impl Retention {
 
     /// Takes what is now known of the chain.
     pub fn observe(&mut self, now: Time, footing: Footing, catalog: &Catalog) {
-        self.heights.observe(now, footing, catalog.newest_slot());
+        self.heights.observe(now, footing, catalog.tip);
         if let Some(span) = self.promised {
             self.reached.take(now, footing.frontier, span);
         }

@@ -106,6 +106,15 @@ fn validators_that_all_replay_count_no_height_before_their_newest_block() {
 }
 
 #[test]
+fn a_block_of_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes() {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    node.handle(Input::Restored { header: header(SLOT + 5000).into(), chunks: set(0..1) });
+    receive(&mut node, &block);
+    supply(&mut node, &block);
+    lasts_a_retention(&mut node, &block);
+}
+
+#[test]
 fn a_node_that_always_lags_counts_the_heights_of_its_peers() {
     let (mut node, block) = (told(), Sample::new(3, 32));
     fall_behind(&mut node, 20);
