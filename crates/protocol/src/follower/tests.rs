@@ -649,3 +649,19 @@ fn heights_do_not_count_while_no_upstream_has_caught_up() {
         assert_eq!(rig.follower.swarm().is_at_frontier(), !is_unsure);
     }
 }
+
+#[test]
+fn a_block_that_its_disk_has_lost_is_fetched_and_saved_again() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    for times in 1..=2 {
+        rig.announce(0, ALIAS, block.header);
+        rig.give_chunks(0, &block, 0..32);
+        rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+        rig.handle(Input::Saved(block.id(), Ok(())));
+        assert_eq!(pick!(rig.outputs, Output::Save(..) => ()).len(), times);
+        rig.handle(Input::Slot(SLOT + 10));
+        rig.run(ms(30_000));
+        rig.handle(Input::Lost(block.id(), set(0..64)));
+        rig.run(ms(3000));
+    }
+}

@@ -343,10 +343,11 @@ impl Swarm {
             && !self.commitment(root).is_some_and(|it| is_on_disk(it.layout().k()))
     }
 
-    /// The blocks that these slots' proposers have signed, each with whether this node has yet to get it.
+    /// The blocks that these slots' proposers have signed, each with whether this node lacks it.
     pub(crate) fn blocks_in(&self, slots: &RangeInclusive<Slot>) -> Vec<(BlockId, bool)> {
-        let is_lacking =
-            |root| !self.has_verdict(root) && self.lacks(root) && !self.custody.is_unread();
+        // What a failing disk has not taken would be fetched again and again.
+        let is_owed = |root| !(self.has_verdict(root) && self.custody.is_failing(self.cx.now));
+        let is_lacking = |root| is_owed(root) && self.lacks(root) && !self.custody.is_unread();
         let mut roots = BTreeMap::new();
         let ids = self
             .catalog
