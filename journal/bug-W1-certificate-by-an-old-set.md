@@ -44,4 +44,4 @@ Tests: `what_a_collector_with_a_later_set_brings_…`, `a_word_of_a_later_set_�
 
 **Still open.** A collector that lacks the set too, or lies, hides that its signers have it: a receipt does not name its signer's set. Test: `known_issue_w1_a_collector_hides_…`.
 For signers to refuse such a collector would not stop a liar, which can tell them one set and the proposer another. To name the set would change the format of receipts and certificates, which has not been tried.
-Nor does a word count if its set begins no later than the proposer's last, as when it replaces that one. Only being outvoted guards against that. Test: `known_issue_w1_a_word_of_a_set_that_replaces_…`, where the signers have 2 of 21 of the chain's stake.
+A word of a set that replaces one of the proposer's counts since [N-sets6](bug-N-sets6-a-lacked-set-between-two-others.md).

@@ -174,14 +174,14 @@ impl Agreement {
         (own.0 == epoch.first_slot() && are_enough).then_some(own.0)
     }
 
-    /// The peers that say they have a later set than this node's last, each with the slot where it begins.
-    pub fn later_sets(&self, members: &Membership) -> BTreeMap<PeerId, Slot> {
+    /// The peers that say they have a set which this node lacks, each with all its sets.
+    pub fn later_sets(&self, members: &Membership) -> BTreeMap<PeerId, Vec<(Slot, u64)>> {
         let later = |(&peer, its): (_, &Prints)| Some((peer, its.later_set(members)?));
         self.heard.iter().filter_map(later).collect()
     }
 
     /// The same for one peer.
-    pub fn later_set(&self, peer: PeerId, members: &Membership) -> Option<Slot> {
+    pub fn later_set(&self, peer: PeerId, members: &Membership) -> Option<Vec<(Slot, u64)>> {
         self.heard.get(&peer)?.later_set(members)
     }
 
@@ -291,9 +291,12 @@ fn epochs_of(members: &Membership) -> Vec<(Slot, u64)> {
 }
 
 impl Prints {
-    fn later_set(&self, members: &Membership) -> Option<Slot> {
-        let last = members.epochs().last().map_or(0, |epoch| epoch.first_slot());
-        self.epochs.iter().map(|it| it.0).find(|&first| first > last)
+    /// Its sets, if this node lacks one. That may lie between two of its own.
+    fn later_set(&self, members: &Membership) -> Option<Vec<(Slot, u64)>> {
+        let is_lacked = |&(first, print): &(Slot, u64)| {
+            members.epoch_of(first).is_some_and(|epoch| epoch.fingerprint() != print)
+        };
+        self.epochs.iter().any(is_lacked).then(|| self.epochs.clone())
     }
 
     /// Whether both would use one epoch when the later of their current ones begins. So it does not
@@ -310,7 +313,9 @@ impl Prints {
         status.heard += 1;
         status.differing += usize::from(!agrees);
         status.other_settings += usize::from(other.settings != self.settings);
-        status.other_next_epoch += usize::from(agrees && other.epochs.last() != self.epochs.last());
+        let slot = self.epochs[0].0.max(other.epochs[0].0);
+        let coming = |of: &Self| Vec::from_iter(of.epochs.iter().copied().filter(|it| it.0 > slot));
+        status.other_next_epoch += usize::from(agrees && coming(other) != coming(self));
         agrees
     }
 

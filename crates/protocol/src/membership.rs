@@ -73,8 +73,8 @@ pub(crate) struct Membership {
     is_out_of_step: bool,
     /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
     confirmed_epoch: Option<Slot>,
-    /// Where a set begins that a peer says it has, and this node lacked when it last looked.
-    later_sets: BTreeMap<PeerId, Slot>,
+    /// The first slots and fingerprints of each peer's sets, if this node lacked one when it last looked.
+    later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -195,17 +195,21 @@ impl Membership {
         !self.is_out_of_step || self.confirmed_epoch == Some(epoch.first_slot())
     }
 
-    /// Whether a peer says that a later set than this epoch's has the slot. It then lies, or else the
+    /// Whether a peer says that a later set than this epoch's has the slot, or one in its place. It then lies, or else the
     /// epoch's stakes are the wrong ones, so no certificate that is owed needs its receipt.
     pub fn disowns(&self, peer: PeerId, epoch: &Epoch, slot: Slot) -> bool {
-        self.later_sets.get(&peer).is_some_and(|&first| epoch.first_slot() < first && first <= slot)
+        let theirs =
+            self.later_sets.get(&peer).and_then(|sets| sets.iter().rfind(|it| it.0 <= slot));
+        theirs.is_some_and(|&(first, print)| {
+            first >= epoch.first_slot() && print != epoch.fingerprint()
+        })
     }
 
-    pub fn add_later_set(&mut self, peer: PeerId, first_slot: Slot) {
-        self.later_sets.insert(peer, first_slot);
+    pub fn add_later_set(&mut self, peer: PeerId, sets: Vec<(Slot, u64)>) {
+        self.later_sets.insert(peer, sets);
     }
 
-    pub fn set_later_sets(&mut self, later_sets: BTreeMap<PeerId, Slot>) {
+    pub fn set_later_sets(&mut self, later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>) {
         self.later_sets = later_sets;
     }
 

@@ -339,8 +339,8 @@ impl Swarm {
             Message::Optional(ROSTERS, bytes) => {
                 self.agreement.on_rosters(peer, bytes);
                 // Its receipts may come before the next housekeeping.
-                if let Some(first_slot) = self.agreement.later_set(peer, &peers.members) {
-                    self.peers.members.add_later_set(peer, first_slot);
+                if let Some(sets) = self.agreement.later_set(peer, &peers.members) {
+                    self.peers.members.add_later_set(peer, sets);
                 }
             }
             Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),

@@ -1253,8 +1253,7 @@ fn the_receipts_of_those_who_have_a_later_set_for_the_slot_make_no_certificate()
 
 /// The same stakes, but the chain's set begins in the same slot as the node's last. Both signers say so.
 #[test]
-#[should_panic(expected = "the chain's set refuses the certificate")]
-fn known_issue_w1_a_word_of_a_set_that_replaces_the_last_does_not_count() {
+fn a_word_of_a_set_that_replaces_the_last_counts_too() {
     let with_stakes = |stakes: [u64; 5]| {
         let mut list = validators(0..5);
         list.iter_mut().zip(stakes).for_each(|(validator, stake)| validator.stake = stake);
@@ -1320,6 +1319,18 @@ fn what_a_collector_with_a_later_set_brings_counts_once_the_proposer_has_that_se
     assert!(certificates_in(node.during(ms(4700), |node| bring(node, 1, &block, 4..9))).is_empty());
     let seen = node.during(ms(600), |node| node.handle(Input::Epoch(later.clone())));
     assert_eq!(certificates_in(seen)[0].verify(&told().chain, &later), Ok(()));
+}
+
+#[test]
+fn so_does_a_word_of_a_set_that_lies_before_one_that_the_proposer_has() {
+    let ((mut node, later, _), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    let mut informed = Scripted::new(9, MY_SLOT);
+    informed.handle(Input::Epoch(later));
+    [&mut node, &mut informed].into_iter().for_each(|it| it.add_epoch(FAR, 9, ME));
+    let word = word_of(informed);
+    (1..4).for_each(|peer| node.say(PeerId(peer), word.clone()));
+    node.during(ms(300), |node| node.publish(&block));
+    assert!(certificates_in(node.during(ms(4700), |node| bring(node, 4, &block, 1..5))).is_empty());
 }
 
 #[test]
