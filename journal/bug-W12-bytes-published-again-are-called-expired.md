@@ -14,4 +14,4 @@ that is being fetched or offered, or has a later slot.
 **Tests.** In `swarm/tests/debts.rs`: `a_root_that_was_deleted_is_expired_only_once_peers_have_not_known_it` and
 `a_root_that_was_deleted_and_is_published_again_is_neither_expired_nor_missing`.
 
-**What it cost.** Such a get says `catching_up` for its first second, and for as long as over a third of the stake is out of reach.
+**What it cost.** Such a get says `catching_up` until its peers have answered, for which they are asked at once, and for as long as over a third of the stake is out of reach.

@@ -13,4 +13,4 @@ know the root](bug-W12-bytes-published-again-are-called-expired.md).
 **Tests.** In `swarm/tests/debts.rs`: `a_block_is_not_expired_in_its_last_retained_slot_or_while_it_is_offered` and
 `by_default_a_fast_chains_slot_is_expired_after_ten_minutes_or_if_no_peer_has_its_block`.
 
-**What it cost.** With told slots and the default retention, a node that is under ten minutes old takes a second to say expired.
+**What it cost.** With told slots and the default retention, a node that is under ten minutes old asks its peers before it says expired.

@@ -37,6 +37,8 @@ use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, Status};
 /// After a get's timeout, the network thread has this long to confirm that the block is missing, and
 /// the disk this long to give back one that it holds. A get is promised to end within 0.5 s.
 const GRACE: Duration = Duration::from_millis(300);
+/// So much of that goes to nearby peers, if their word is needed to call a block expired.
+const PEERS_TIME: Duration = Duration::from_millis(220);
 
 /// A get of a root that is known to be invalid waits so long for the disk to give back the evidence.
 const EVIDENCE_PATIENCE: Duration = Duration::from_secs(2);
@@ -401,12 +403,14 @@ impl Node {
         slot: Option<Slot>,
         timeout: Duration,
     ) -> Result<Outcome, Error> {
-        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        let began = Instant::now();
+        let deadline = began + timeout.min(MAX_TIMEOUT);
         let last_moment = (deadline + GRACE).into();
         let begin = self.ask(move |driver| {
             let is_caught_up = driver.swarm().is_caught_up();
+            let (answer, is_sought) = (driver.await_verdict(root)?, driver.fetch(root));
             driver.handle(Input::Asked(root, slot));
-            driver.await_verdict(root).map(|answer| (answer, driver.fetch(root), is_caught_up))
+            Ok::<_, Error>((answer, is_sought, is_caught_up))
         });
         let Ok(begun) = timeout_at(last_moment, begin).await else {
             return Err(self.shed(Shed::Unresponsive, Error::Unresponsive));
@@ -415,7 +419,13 @@ impl Node {
         let mut is_held = false;
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
-            match self.ask(move |driver| driver.absence(root, slot)).await? {
+            let look = move |driver: &mut Driver| driver.absence(root, slot);
+            let mut absence = self.ask(look).await?;
+            if absence == Absence::CatchingUp && was_caught_up && timeout < PEERS_TIME {
+                tokio::time::sleep_until((began + PEERS_TIME).into()).await;
+                absence = self.ask(look).await?;
+            }
+            match absence {
                 Absence::Held => {
                     is_held = true;
                     std::future::pending().await

@@ -128,7 +128,7 @@ pub enum Input {
     /// The answer to [`Output::Mend`]: the block, if the draft gave its root. A draft is only a
     /// guess, so this cannot say that a block is invalid. One that needs no parity may come unasked.
     Assembled(BlockId, Option<Arc<Encoded>>),
-    /// A client begins to ask for this root, and may know its slot. If the node has the block, its answer
+    /// After its first [`Fetch`](Self::Fetch): a client has begun to ask for this root, and may know its slot. If the node has the block, its answer
     /// holds for that slot's retention.
     Asked(Root, Option<Slot>),
     /// A client waits for this root until then. [`Output::Answer`] comes if there is a verdict;

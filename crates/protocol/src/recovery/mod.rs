@@ -141,6 +141,10 @@ impl Recovery {
         }
     }
 
+    pub fn ask_at_once(&mut self, cx: &mut Cx, root: Root, peers: &crate::peers::Peers) {
+        self.requests.ask_at_once(cx, root, peers);
+    }
+
     /// A new link may lead to the part of the network that has the headers that clients wait for.
     pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId, catalog: &Catalog) {
         self.requests.ask_newcomer(cx, peer, |root| catalog.with_root(root).next().is_none());

@@ -115,6 +115,8 @@ pub(super) struct Requests {
     /// Housekeeping may run early, and the budgets are for a time.
     pass_at: Time,
     passes: usize,
+    /// When a root may next be asked for without waiting for a pass.
+    at_once_at: Time,
     shared_dial_at: Time,
 }
 
@@ -125,6 +127,7 @@ impl Requests {
             dialled: BTreeMap::new(),
             pass_at: Time::ZERO,
             passes: 0,
+            at_once_at: Time::ZERO,
             shared_dial_at: Time::ZERO,
         }
     }
@@ -197,6 +200,18 @@ impl Requests {
         let witnesses = &mut self.roots.get_mut(&root)?.witnesses;
         witnesses.insert(peer.0);
         Some(witnesses)
+    }
+
+    /// Asks a pass's worth of links for a new root, whose header is not on its way. That may go for as many
+    /// roots as passes take.
+    pub fn ask_at_once(&mut self, cx: &mut Cx, root: Root, peers: &Peers) {
+        let is_due = |request: &&mut Request| request.finds == 0 && cx.now >= self.at_once_at;
+        let Some(request) = self.roots.get_mut(&root).filter(is_due) else { return };
+        self.at_once_at = cx.now + FIRST_FIND / FINDS_PER_PASS as u32;
+        request.finds = 1;
+        for peer in request.next_links(cx, FINDS_PER_PASS * FIND_PEERS, peers) {
+            cx.send(peer, Message::Find(root));
+        }
     }
 
     /// Housekeeping: looks for the roots that are not `coming`, [in turn](in_turn).

@@ -16,8 +16,8 @@ use super::refill::Refill;
 use crate::catalog::Record;
 use crate::{Absence, BlockId, Event, Slot};
 
-/// Peers that were asked for a root have had the time to answer after this long.
-const ANSWER_TIME: Duration = Duration::from_millis(400);
+/// Peers that were asked for a root have had the time to answer after this long, and two round trips.
+const ANSWER_TIME: Duration = Duration::from_millis(150);
 /// They are asked again at least this often, so one that has not been heard for longer is cut off.
 const FRESH_FOR: Duration = Duration::from_secs(5);
 /// A follower's upstreams ask their own peers, and one that is cut off takes a while to show.
@@ -46,6 +46,15 @@ impl Swarm {
     /// Whether it has learnt of its peers' headers, so that one which it lacks may be called missing.
     pub fn knows_headers(&self) -> bool {
         self.is_caught_up() && (self.is_follower() || !matches!(self.refill, Refill::Surveying(_)))
+    }
+
+    /// A client has begun to wait. If only the peers' word is lacking for *expired*, they are asked at once.
+    pub(super) fn seek_evidence(&mut self, root: Root, slot: Option<Slot>) {
+        if self.is_old(root, slot, self.slot())
+            && !slot.is_some_and(|slot| self.retention.has_had_time(self.cx.now, slot))
+        {
+            self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
+        }
     }
 
     /// Tells the chain that a block has not come in its time, unless a get would say anything else.
@@ -123,9 +132,12 @@ impl Swarm {
             let has_waited = self.recovery.since(root).is_some_and(|at| now - at >= UPSTREAM_TIME);
             return has_waited && self.upstreams.iter().any(|it| it.rtt_ms.is_some());
         }
-        let asked_at = self.recovery.swept_at(root).filter(|&at| now - at >= ANSWER_TIME);
-        let since = asked_at.map(|at| at.max(now.before(FRESH_FOR)));
-        let has_spoken = |peer| links.get(peer).zip(since).is_some_and(|(it, t)| it.heard_at() > t);
+        let has_spoken = |peer| {
+            links.get(peer).zip(self.recovery.swept_at(root)).is_some_and(|(link, at)| {
+                link.heard_at() > at.max(now.before(FRESH_FOR))
+                    && link.rtt().is_some_and(|rtt| now - at >= ANSWER_TIME + 2 * rtt)
+            })
+        };
         self.sync.weigh_links(has_spoken, &self.peers).are_most
     }
 }

@@ -447,6 +447,7 @@ impl Swarm {
     /// A client may be given a root from an older copy. That answers for the slot that it has named. If it has
     /// named none, the block may be of one that this node has missed, or whose proposer it was not told.
     fn on_asked(&mut self, root: Root, slot: Option<Slot>) {
+        self.seek_evidence(root, slot);
         let (members, frontier) = (&self.peers.members, self.retention.footing().frontier);
         let missed = members.is_out_of_step().then_some(frontier).or(self.catalog.rumour(root));
         if let Some(slot) = slot.or(missed).filter(|_| !self.lacks(root)) {

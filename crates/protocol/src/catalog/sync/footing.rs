@@ -35,7 +35,7 @@ impl Sync {
         let has_left = members
             .me()
             .is_some_and(|me| members.epochs().iter().all(|epoch| epoch.validator(me).is_none()));
-        let agreeing = self.weigh_links(|peer| word(peer).is_none_or(|it| it.slot <= last), peers);
+        let agreeing = self.weigh_links(|peer| word(peer).is_some_and(|it| it.slot <= last), peers);
         let is_backed = (agreeing.are_most || agreeing.has_honest)
             && (self.has_heard_enough(members) || self.is_behind(peers))
             && peers.links.live().any(is_recent);

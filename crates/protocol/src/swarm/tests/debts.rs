@@ -21,8 +21,8 @@ fn absence(node: &Scripted, block: &Sample, slot: Option<Slot>) -> Absence {
 
 /// What a get says that has waited for so long.
 fn after_get(node: &mut Scripted, block: &Sample, slot: Option<Slot>, wait_ms: u64) -> Absence {
-    node.handle(Input::Asked(block.id().root, slot));
     node.handle(Input::Fetch(block.id().root, node.now + ms(wait_ms)));
+    node.handle(Input::Asked(block.id().root, slot));
     node.run(ms(wait_ms));
     absence(node, block, slot)
 }
@@ -214,7 +214,7 @@ fn after_deletion() -> (Scripted, Sample) {
 fn a_root_that_was_deleted_is_expired_only_once_peers_have_not_known_it() {
     let (mut node, block) = after_deletion();
     assert_eq!(after_get(&mut node, &block, None, 0), Absence::CatchingUp);
-    assert_eq!(after_get(&mut node, &block, None, 2000), Absence::Expired);
+    assert_eq!(after_get(&mut node, &block, None, 220), Absence::Expired);
 
     let (mut node, block) = after_deletion();
     node.unreachable = PEERS[1..].to_vec();
