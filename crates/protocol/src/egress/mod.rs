@@ -202,6 +202,12 @@ impl Egress {
             .max(self.allowance(block).map_or(Time::ZERO, Allowance::next_batch_at))
     }
 
+    /// The same for followers. Beyond the allowance they could otherwise keep new ones from connecting.
+    pub fn open_to_followers_at(&self, block: Alias) -> Time {
+        let own_at = self.allowance(block).map_or(Time::ZERO, Allowance::allowed_at);
+        self.open_at(block).max(own_at.min(self.overhead.brim_at()))
+    }
+
     /// Until when a block sends nothing, because its root is capped under another slot.
     pub fn shut_until(&self, block: Alias) -> Time {
         self.accounts.get(&block).map_or(Time::ZERO, |account| account.shut_until)

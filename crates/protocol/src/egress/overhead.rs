@@ -27,7 +27,7 @@ const TOKENS_PER_BYTE: f64 = 16.0;
 const UNASKED_LEVEL: f64 = OVERHEAD_BURST / 2.0;
 const MAX_LEVEL: f64 = OVERHEAD_BURST * 0.75;
 /// A packet less than this still affords three handshakes while a block is going out.
-const SURPLUS_LEVEL: f64 = UNASKED_LEVEL + 3.0 * HANDSHAKE_BYTES + 1600.0;
+const BRIM_LEVEL: f64 = UNASKED_LEVEL + 3.0 * HANDSHAKE_BYTES + 1600.0;
 /// Up to this many further tokens break ties in favour of the peer that has been sent less. Otherwise
 /// the peer with the lowest number would win every time.
 const TURN_TOKENS: f64 = 1000.0;
@@ -144,10 +144,15 @@ impl Overhead {
         self.reaches((floor + used * TOKENS_PER_BYTE).min(MAX_LEVEL) + turn)
     }
 
-    /// When the bucket is all but full. Pieces that take what is beyond that then leave enough for the
-    /// greediest peer, and for the handshake of a follower that has no name, which comes last of all.
+    /// When the bucket has more than even the greediest peer needs.
     pub fn surplus_at(&self) -> Time {
-        self.reaches(SURPLUS_LEVEL)
+        self.reaches((MAX_LEVEL + OVERHEAD_BURST) / 2.0)
+    }
+
+    /// When it is all but full. A piece for a follower then leaves enough for the handshake of another,
+    /// which comes last of all if that has no name.
+    pub fn brim_at(&self) -> Time {
+        self.reaches(BRIM_LEVEL)
     }
 
     fn reaches(&self, level: f64) -> Time {
@@ -187,11 +192,11 @@ mod tests {
     use crate::fixture::{PACKET_BYTES, START};
 
     #[test]
-    fn pieces_that_take_the_surplus_leave_enough_for_the_last_handshake_in_line() {
+    fn pieces_for_followers_leave_enough_for_the_last_handshake_in_line() {
         let (mut overhead, mut now) = (Overhead::new(START), START);
         overhead.cap(now, 1 << 20);
         for _ in 0..100 {
-            now = now.max(overhead.surplus_at());
+            now = now.max(overhead.brim_at());
             overhead.charge(now, None, PACKET_BYTES);
             assert!(overhead.affordable_handshakes(now) >= Some(3));
         }

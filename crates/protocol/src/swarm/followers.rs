@@ -191,7 +191,7 @@ impl Swarm {
             let is_reserved = egress.caps(now, record.alias)
                 && (self.dispersal.is_needed()
                     || self.transfers.askers_wait(now, id)
-                    || egress.open_at(record.alias) > now);
+                    || egress.open_to_followers_at(record.alias) > now);
             let k = record.header.commitment.layout().k();
             match self.transfers.held(id.root) {
                 _ if is_reserved || now < egress.shut_until(record.alias) => Source::Nothing,
