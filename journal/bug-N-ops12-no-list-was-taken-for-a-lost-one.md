@@ -12,4 +12,4 @@
 
 **Cost.** One more small file is synced before a new directory's first save.
 
-**What is left.** Nodes that had *fetched* a block under a stand-in in the last slots of `702784d` cannot show its header, and are rightly unsure. If they hold over a third of the stake, the chain must go on to a later slot.
+**What is left.** Nodes that had *fetched* a block under a stand-in in the last slots of `702784d` cannot show its header, and are rightly unsure. If they hold over a third of the stake, the chain must go on to a later slot. Test: `known_issue_n_ops12_…`.

@@ -412,6 +412,7 @@ impl Builder {
         config.deleted = store.deleted();
         config.set_aside = store.resume_aside();
         config.traces = store.traces();
+        config.has_unread_traces = store.has_unread_traces();
         let has_run = store.was_used();
         config.has_run = has_run;
         config.is_key_new = self.unused_mark.is_some_and(|it| crate::files::remove(&it).is_ok());

@@ -50,6 +50,8 @@ pub struct Config {
     pub set_aside: Option<crate::Aside>,
     /// All that the disk has of [`Output::Traces`](crate::Output::Traces).
     pub traces: Vec<crate::Span>,
+    /// Whether it may have more, which could not be read.
+    pub has_unread_traces: bool,
     /// The roots of earlier processes' [`Output::Deleted`](crate::Output::Deleted), oldest first.
     pub deleted: Vec<swell_codec::Root>,
     /// If the first slot is a guess, the earliest that the chain may tell instead. Until it has told one,
@@ -86,6 +88,7 @@ impl Config {
             last_signed: None,
             set_aside: None,
             traces: Vec::new(),
+            has_unread_traces: false,
             deleted: Vec::new(),
             earliest_slot: None,
             has_run: false,

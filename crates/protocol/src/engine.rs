@@ -163,6 +163,13 @@ pub enum Input {
     Unread(bool),
     /// What [`Config::set_aside`](crate::Config::set_aside) would have been, had the disk been read then.
     Aside(Option<crate::Aside>),
+    /// The disk has been asked again for [`Config::traces`](crate::Config::traces).
+    Traces {
+        /// What it gave.
+        spans: Vec<crate::Span>,
+        /// Whether it may still have more.
+        is_unread: bool,
+    },
     /// A block of which the disk holds something: at start-up, before any connection, or else as soon
     /// as the disk lets it be read.
     Restored {

@@ -98,9 +98,20 @@ impl AsideFile {
         (state.last, state.due) = (Some(headers.clone()), Some(headers));
     }
 
-    /// The directory is another, whose file may be old.
-    pub fn renew(&self) {
+    /// The directory is another, whose file may be old, or have headers that this process has not seen.
+    pub fn renew(&self, disk: &dyn Disk, seal: &Seal) {
+        let found = read(disk, seal, false);
         let mut state = locked(&self.state);
+        let known = state.last.clone().flatten().unwrap_or_default();
+        let has_news = |it: &Aside| {
+            it.headers.iter().any(|header| !known.headers.contains(header))
+                || it.dropped.iter().any(|(name, slot)| known.dropped.get(name) < Some(slot))
+        };
+        match found {
+            Ok(Some(list)) if has_news(&list) => state.old = Some(Old::Read(Some(list))),
+            Ok(_) => {}
+            Err(error) => state.old = Some(Old::Unread(format!("{NAME}: {error}"))),
+        }
         state.due = state.last.clone();
     }
 

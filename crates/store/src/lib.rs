@@ -333,19 +333,32 @@ impl Store {
         self.custody.survey();
         self.custody.reread();
         self.aside.retry(&*self.disk, &self.seal);
+        if self.has_unread_traces() {
+            self.traces.read_again(&*self.disk, &self.seal);
+        }
+        if self.traces.has_failed() {
+            self.write_traces();
+        }
         self.log_unread();
     }
 
     /// Whether a [`retry`](Self::retry) has anything to do. It does not touch the disk.
     pub fn has_unread(&self) -> bool {
         let has_complained = locked(&self.health).has_complained;
-        has_complained || self.unread().is_some() || self.custody.index().is_incomplete()
+        has_complained
+            || self.traces.has_failed()
+            || self.unread().is_some()
+            || self.custody.index().is_incomplete()
     }
 
     fn unread(&self) -> Option<Fault> {
         let unopened = locked(&self.health).unopened.clone();
         let trouble = self.custody.index().trouble();
-        unopened.or_else(|| trouble.or_else(|| self.aside.trouble()).map(Fault::Unread))
+        unopened.or_else(|| {
+            trouble
+                .or_else(|| self.aside.trouble().or_else(|| self.traces.trouble()))
+                .map(Fault::Unread)
+        })
     }
 
     fn log_unread(&self) {
@@ -700,12 +713,22 @@ impl Store {
         self.traces.read(&*self.disk, &self.seal)
     }
 
+    /// Whether some could not be read. That is a fault until a [`retry`](Self::retry) succeeds.
+    pub fn has_unread_traces(&self) -> bool {
+        self.traces.trouble().is_some()
+    }
+
+    /// An [`Input::Traces`], after such a retry or in another directory. It does not touch the disk.
+    pub fn take_traces(&self) -> Option<Input> {
+        self.traces.take()
+    }
+
     /// Takes later ones. It never waits: they are written by [`write_traces`](Self::write_traces).
     pub fn set_traces(&self, spans: Vec<swell_protocol::Span>) {
         self.traces.set(spans);
     }
 
-    /// Writes and syncs them, unless that has been done. After a failure, the next make up for them.
+    /// Writes and syncs them, unless that has been done. After a failure, a [`retry`](Self::retry) does it.
     pub fn write_traces(&self) {
         if self.is_claimed()
             && let Err(error) = self.traces.flush(&*self.disk, &self.seal)

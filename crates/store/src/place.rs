@@ -151,9 +151,9 @@ impl Store {
         *claim = Some(taken);
         self.disk.set_claimed(true);
         drop(claim);
-        self.aside.renew();
+        self.aside.renew(&*self.disk, &self.seal);
         self.sync_aside();
-        self.traces.renew();
+        self.traces.read_again(&*self.disk, &self.seal);
         self.write_traces();
         self.epochs.forget_damaged();
         // If it cannot be listed now, the next inspection does this.

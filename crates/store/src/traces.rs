@@ -2,12 +2,12 @@
 //!
 //! Two files take turns, so a crash in a write leaves the other. Each is a row of frames, overwritten in
 //! place. Every span that was ever written stays true, so a start takes all that it finds in both.
-//! A file that could not be read then is not written.
+//! A file that could not be read is a fault, and is not written until it has been.
 
 use std::io;
 use std::sync::Mutex;
 
-use swell_protocol::{Span, spans_from_bytes, spans_to_bytes};
+use swell_protocol::{Input, Span, spans_from_bytes, spans_to_bytes};
 
 use crate::disk::Disk;
 use crate::frame::Seal;
@@ -20,42 +20,90 @@ const FRAME_SPANS: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct TraceFiles {
-    /// What has yet to be written.
-    due: Mutex<Option<Vec<Span>>>,
-    /// What was last given.
-    last: Mutex<Option<Vec<Span>>>,
-    /// The files that may be written, the next one first. It is held across a sync.
+    state: Mutex<State>,
+    /// The files that may be written, the next one first. It is held across a sync, which the other must not be.
     turns: Mutex<Vec<&'static str>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// What was last given, and whether it has yet to be written.
+    last: Option<Vec<Span>>,
+    is_due: bool,
+    has_failed: bool,
+    /// What was read late, and whether it has been taken. It is written too, until a later list has it.
+    found: Vec<Span>,
+    is_news: bool,
+    /// Why a file is unread.
+    trouble: Option<String>,
 }
 
 impl TraceFiles {
     pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Vec<Span> {
-        let mut spans = Vec::new();
-        let readable = NAMES.into_iter().filter(|name| read(disk, seal, name, &mut spans).is_ok());
-        *locked(&self.turns) = readable.collect();
+        let (mut spans, mut trouble) = (Vec::new(), None);
+        let mut is_read = |name: &&str| {
+            let outcome = read(disk, seal, name, &mut spans);
+            outcome.inspect_err(|error| trouble = Some(format!("{name}: {error}"))).is_ok()
+        };
+        let readable = NAMES.into_iter().filter(&mut is_read).collect();
+        *locked(&self.turns) = readable;
+        locked(&self.state).trouble = trouble;
         spans
     }
 
+    /// Reads the files under a running node: they were unread, or the directory may be another.
+    pub fn read_again(&self, disk: &dyn Disk, seal: &Seal) {
+        // Nothing is written until what is found is among it.
+        locked(&self.turns).clear();
+        let late = Self::default();
+        let spans = late.read(disk, seal);
+        let mut state = locked(&self.state);
+        state.found.extend(spans);
+        state.found.sort_by_key(|span| (span[0].proposer, span.map(|it| it.slot)));
+        state.found.dedup();
+        (state.is_news, state.is_due) = (true, state.last.is_some());
+        state.trouble = locked(&late.state).trouble.take();
+        drop(state);
+        *locked(&self.turns) = std::mem::take(&mut locked(&late.turns));
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        locked(&self.state).trouble.clone()
+    }
+
+    /// Whether the last write failed.
+    pub fn has_failed(&self) -> bool {
+        locked(&self.state).has_failed
+    }
+
+    /// What has been read again, once.
+    pub fn take(&self) -> Option<Input> {
+        let mut state = locked(&self.state);
+        let is_unread = state.trouble.is_some();
+        std::mem::take(&mut state.is_news)
+            .then(|| Input::Traces { spans: state.found.clone(), is_unread })
+    }
+
     pub fn set(&self, spans: Vec<Span>) {
-        *locked(&self.last) = Some(spans);
-        self.renew();
+        let mut state = locked(&self.state);
+        (state.last, state.is_due) = (Some(spans), true);
+        if !state.is_news {
+            state.found.clear();
+        }
     }
 
-    /// Has the last be written, even if they have been: the directory may be another.
-    pub fn renew(&self) {
-        let last = locked(&self.last);
-        locked(&self.due).clone_from(&last);
-    }
-
-    /// Writes what is due. If that fails, the same file is written next time.
+    /// Writes what is due. If that fails it stays due, for the same file.
     pub fn flush(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
-        let mut turns = locked(&self.turns);
-        let Some((spans, name)) = locked(&self.due).take().zip(turns.first()) else {
-            return Ok(());
-        };
-        write(disk, seal, name, &spans)?;
-        turns.rotate_left(1);
-        Ok(())
+        let (mut turns, mut state) = (locked(&self.turns), locked(&self.state));
+        let Some(name) = turns.first().filter(|_| state.is_due) else { return Ok(()) };
+        let spans = [state.last.as_deref().unwrap_or_default(), &state.found].concat();
+        state.is_due = false;
+        drop(state);
+        let outcome = write(disk, seal, name, &spans).inspect(|()| turns.rotate_left(1));
+        let mut state = locked(&self.state);
+        state.has_failed = outcome.is_err();
+        state.is_due |= outcome.is_err();
+        outcome
     }
 }
 

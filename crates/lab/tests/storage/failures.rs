@@ -823,3 +823,34 @@ fn headers_that_are_unread_are_a_fault_and_stay_until_a_retry_has_read_them() {
     store.sync_aside();
     assert_eq!(store.aside(), Some(vec![old.headers[0], new].into()));
 }
+
+#[test]
+fn traces_that_are_unread_are_a_fault_and_a_write_of_them_that_fails_is_repeated() {
+    let (below, disk, blocks, _) = used();
+    let [old, new] = [0, 1].map(|at| [blocks[at].header; 2]);
+    let store = open(&disk);
+    store.traces();
+    disk.fail(&[Call::Write], "traces.0", 0..usize::MAX);
+    store.set_traces(vec![old]);
+    store.write_traces();
+    disk.recover();
+    assert!(store.has_unread());
+    store.retry();
+    drop(store);
+
+    let store = open(&disk);
+    disk.fail(&[Call::Read], "traces.0", 0..usize::MAX);
+    assert!(store.traces().is_empty() && store.has_unread_traces() && store.health().is_err());
+    store.set_traces(vec![new]);
+    store.write_traces();
+    disk.recover();
+    store.retry();
+    let read = store.take_traces();
+    assert!(
+        matches!(read, Some(Input::Traces { spans, is_unread: false }) if spans.contains(&old))
+    );
+    assert!(store.health().is_ok());
+    drop((store, disk));
+    let found = open(&below).traces();
+    assert!(found.contains(&old) && found.contains(&new));
+}

@@ -1,11 +1,12 @@
-//! The validators' traces outlast a power cut in any write.
+//! The validators' traces outlast a power cut in any write, and a directory that comes late.
 
 use std::sync::Arc;
 
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
-use swell_protocol::Header;
+use swell_protocol::{Header, Input};
+use swell_store::{Directory, Store};
 
-use crate::{Block, open};
+use crate::{Block, chain, key, open};
 
 #[test]
 fn a_power_cut_in_a_write_leaves_the_traces_before_it() {
@@ -31,4 +32,37 @@ fn a_power_cut_in_a_write_leaves_the_traces_before_it() {
         is_whole = has(1 << 60);
     }
     assert!(is_whole);
+}
+
+#[test]
+fn a_directory_that_comes_late_keeps_its_traces_and_its_headers_and_tells_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, volume, early] = ["data", "volume", "early"].map(|name| folder.path().join(name));
+    let start = || {
+        let disk = Arc::new(Directory::new(&path).unwrap());
+        let store = Store::open(disk, &chain(), &key(), Default::default()).unwrap();
+        store.resume_aside();
+        (store.traces(), store)
+    };
+    let [old, new] = [1, 2].map(|slot| Block::new(slot, 1000).header);
+    let (_, store) = start();
+    store.set_traces(vec![[old; 2]]);
+    store.write_traces();
+    store.set_aside(Some(vec![old].into()));
+    store.sync_aside();
+    drop(store);
+    std::fs::rename(&path, &volume).unwrap();
+
+    let (_, store) = start();
+    store.set_traces(vec![[new; 2]]);
+    std::fs::rename(&path, &early).unwrap();
+    std::fs::rename(&volume, &path).unwrap();
+    store.inspect();
+    assert!(
+        matches!(store.take_traces(), Some(Input::Traces { spans, .. }) if spans == [[old; 2]])
+    );
+    assert!(matches!(store.take_aside(), Some(Input::Aside(Some(it))) if it.headers == [old]));
+    drop(store);
+    let (found, _) = start();
+    assert!(found.contains(&[old; 2]) && found.contains(&[new; 2]));
 }

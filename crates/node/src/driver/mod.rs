@@ -163,7 +163,8 @@ impl Driver {
         if self.workers.store().take_renewal() {
             self.list_sets_again();
         }
-        if let Some(input) = self.workers.store().take_aside() {
+        let store = self.workers.store();
+        for input in [store.take_aside(), store.take_traces()].into_iter().flatten() {
             self.handle(input);
         }
         if std::mem::replace(&mut self.is_unread, is_unread) != is_unread {

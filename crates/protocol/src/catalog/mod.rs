@@ -285,7 +285,7 @@ impl Catalog {
             rivals: Default::default(),
             checks: checks::Checks::new(),
             glances: glances::Glances::new(),
-            traces: sync::Traces::new(&config.traces),
+            traces: sync::Traces::new(&config.traces, config.has_unread_traces),
             tip: 0,
             oldest: 0,
         }

@@ -200,6 +200,11 @@ impl Engine for Swarm {
                 self.answers.on_read(headers);
                 self.answers.save(cx, &self.catalog, &self.peers.members);
             }
+            Input::Traces { spans, is_unread } => {
+                if self.catalog.traces.on_read(&spans, is_unread, self.peers.members.slot()) {
+                    self.answers.tell_again();
+                }
+            }
             Input::Lent(block) => self.on_lent(block),
             Input::Falsify { up, down } => self.peers.capacity.falsify(up, down),
             Input::Restored { header, chunks } => {

@@ -274,6 +274,11 @@ impl Answers {
         self.notes.merge_oldest(first, members.held_keys().map(name_of));
     }
 
+    /// This node has learnt of headers that a link may have asked for already.
+    pub fn tell_again(&mut self) {
+        self.told_own.clear();
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.told_own.remove(&peer);
     }
@@ -295,8 +300,11 @@ impl Answers {
         let lacks =
             |key| self.has_dropped(&key, members) || ahead(key).nth(MAX_OWN_AHEAD).is_some();
         let may_hide = || self.may_hide(first_in_question(members), catalog);
-        let is_unsure =
-            own && (self.is_unread || may_hide() || members.key_of(peer).is_some_and(lacks));
+        let is_unsure = own
+            && (self.is_unread
+                || catalog.traces.is_unread
+                || may_hide()
+                || members.key_of(peer).is_some_and(lacks));
         // While it was unsure, or in a slot that was too late, it may have left some out.
         let is_stale = |&(slot, was_unsure)| slot > members.slot() || (was_unsure && !is_unsure);
         let is_due = own && self.told_own.get(&peer).is_none_or(is_stale);

@@ -42,16 +42,31 @@ pub(crate) struct Traces {
     unsaved: BTreeSet<BlockId>,
     save_at: Time,
     hurried: Bucket,
+    /// Whether the disk may have more.
+    pub is_unread: bool,
 }
 
 impl Traces {
     /// `saved` is what the disk has of [`Output::Traces`].
-    pub fn new(saved: &[Span]) -> Self {
+    pub fn new(saved: &[Span], is_unread: bool) -> Self {
         let hurried = Bucket::new(HURRIED.0, HURRIED.1);
-        let mut traces =
-            Self { spans: BTreeMap::new(), unsaved: BTreeSet::new(), save_at: Time::ZERO, hurried };
+        let mut traces = Self {
+            spans: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            save_at: Time::ZERO,
+            hurried,
+            is_unread,
+        };
         saved.iter().for_each(|&span| traces.insert(span, 0));
         traces
+    }
+
+    /// Takes what the disk has given late, and says whether any of it is news.
+    pub fn on_read(&mut self, spans: &[Span], is_unread: bool, current: Slot) -> bool {
+        let before = self.spans.clone();
+        spans.iter().for_each(|&span| self.insert(span, current));
+        self.is_unread = is_unread;
+        self.spans != before
     }
 
     pub fn of(&self, key: &PublicKey) -> &[Span] {
@@ -171,7 +186,7 @@ mod tests {
 
     /// `current` gives the slot in which a header of each is seen.
     fn traced(slots: impl IntoIterator<Item = Slot>, current: impl Fn(Slot) -> Slot) -> Traces {
-        let mut traces = Traces::new(&[]);
+        let mut traces = Traces::new(&[], false);
         for header in slots.into_iter().map(|slot| header_by(PROPOSER, slot, 9, 0)) {
             traces.add(Checked::header(header, &config(ME).chain).unwrap(), current(header.slot));
         }
@@ -190,7 +205,7 @@ mod tests {
         let Some(Message::Optional(SPANS, bytes)) = traces.message(&signer) else { panic!() };
         let read = Vec::from_iter(spans_from_bytes(&bytes));
         assert_eq!(read, traces.of(&signer));
-        let twice = Traces::new(&read.repeat(2));
+        let twice = Traces::new(&read.repeat(2), false);
         assert_eq!(twice.of(&signer), traces.of(&signer));
     }
 

@@ -156,6 +156,51 @@ fn a_wiped_node_does_not_refuse_its_own_retained_block_before_its_peers_have_sho
     assert!(matches!(again(&node, MY_SLOT - 100), Err(PublishError::WrongTime { .. })));
 }
 
+fn with_unread_traces() -> Scripted {
+    let config = Config { slots_follow_clock: false, has_unread_traces: true, ..config(HOLDER) };
+    let mut peer = Scripted::with(config, named(4), MY_SLOT);
+    peer.run(ms(8000));
+    peer
+}
+
+/// The node, with an empty disk, if all its peers have said this.
+fn wiped_among(said: &[Message]) -> Scripted {
+    let mut node = started(Scripted::with(told(), named(4), MY_SLOT - 1), 1..4);
+    node.handle(Input::Slot(MY_SLOT));
+    remind(&mut node, 6, &[1, 2, 3].map(|peer| (peer, MY_SLOT, said)));
+    node
+}
+
+#[test]
+fn a_peer_whose_traces_are_unread_does_not_vouch_and_shows_them_once_they_are_read() {
+    let (mut peer, signed) = (with_unread_traces(), own(MY_SLOT));
+    assert_eq!(take_turn(&mut wiped_among(&reminder(&mut peer)), MY_SLOT), CATCHING_UP);
+    peer.handle(Input::Traces { spans: vec![[signed; 2]], is_unread: false });
+    let mut node = wiped_among(&reminder(&mut peer));
+    let refusal = PublishError::AlreadySigned(MY_SLOT, signed.id().root);
+    assert_eq!([0, 1].map(|it| take_turn(&mut node, MY_SLOT + it)), [Err(refusal), Ok(())]);
+}
+
+/// The node has signed slot `MY_SLOT + 50` in a false future, and only the unread files show that.
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_n_sets9_peers_whose_traces_stay_unread_keep_a_wiped_node_from_a_later_slot() {
+    let mut node = wiped_among(&reminder(&mut with_unread_traces()));
+    assert!(take_turn(&mut node, MY_SLOT + 50).is_err(), "it would sign again");
+}
+
+/// So it is with peers that fetched a block under `702784d` just before the chain stopped.
+#[test]
+#[should_panic(expected = "the chain waits for good")]
+fn known_issue_n_ops12_peers_with_a_fetched_block_and_no_list_let_the_waiting_slot_be_signed() {
+    let mut peer = holder(MY_SLOT, Vec::new());
+    let stand_in = Header::stand_in(&told().chain, &key(HOLDER), MY_SLOT, own(1).commitment);
+    peer.handle(Input::Restored { header: stand_in.into(), chunks: set(0..64) });
+    peer.run(ms(60_000));
+    let turn = take_turn(&mut wiped_among(&reminder(&mut peer)), MY_SLOT);
+    assert_eq!(turn, Ok(()), "the chain waits for good");
+}
+
 fn warning(span: Span) -> [Message; 1] {
     [Message::Optional(SPANS, spans_to_bytes(&[span]).into())]
 }
