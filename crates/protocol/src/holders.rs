@@ -26,6 +26,10 @@ use crate::{Dropped, Header, IndexSet, PeerId, Time};
 const WAVE_GAP: Duration = Duration::from_millis(300);
 /// Its first wave asks one peer in each lane and at least this many. Each further wave doubles it.
 const FIRST_WAVE_PEERS: usize = 8;
+/// Among so many lookups, that for custody asks only so many lane-mates. They nearly always have the block, and the
+/// budget of questions decides how soon an emptied node is ready.
+const BACKLOG: usize = 64;
+const BACKLOG_PEERS: usize = 2;
 /// A peer that did not answer, or whose claim failed, is asked again after this long.
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
 /// However often it has been asked, and whatever it has said, it is asked again after this long while the lookup
@@ -152,6 +156,11 @@ impl HolderLookup {
     /// Whether every link has been asked, and has had a wave's time to answer.
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
+    }
+
+    /// Whether this peer has been asked at all.
+    pub fn has_asked(&self, peer: PeerId) -> bool {
+        self.turns.contains_key(&peer)
     }
 
     /// How often peers have been asked.
@@ -292,6 +301,7 @@ impl Holders {
         if seek.is_short {
             self.give_room(now, header.id().root, seek.is_urgent);
         }
+        let is_backlog = !seek.is_urgent && self.lookups.len() > BACKLOG;
         let lookup =
             self.lookups.entry(header.id().root).or_insert_with(|| HolderLookup::new(now, header));
         lookup.ends_at = now + LINGER;
@@ -325,7 +335,8 @@ impl Holders {
         lookup.is_exhausted |= lookup.waves + lookup.put_off >= MAX_FIRST_WAVES
             || (lookup.waves > 0 && unasked.iter().all(|p| lookup.turns.contains_key(p)));
         let ask = |&peer: &PeerId| peers.links.try_ask(cx, peer, watch(header), seek.is_urgent);
-        let most = first_wave << lookup.waves.min(2);
+        let is_brief = is_backlog && lookup.waves == 0;
+        let most = if is_brief { BACKLOG_PEERS } else { first_wave << lookup.waves.min(2) };
         let asked = Vec::from_iter(unasked.iter().copied().filter(ask).take(most));
         budget.spend(now, asked.len());
         // A peer that was asked as a lead has had the first wave.

@@ -114,7 +114,11 @@ fn is_stuck(record: &Record, fetches: u32, env: &Env) -> Option<bool> {
     } else {
         fetches > 0 || reachable_goal(record, false, env).is_none()
     };
-    (lookup.is_exhausted() || !is_stuck).then_some(is_stuck)
+    // A lookup also counts as exhausted if its links have long had no room for the question.
+    let links = || env.peers.links.live();
+    let has_asked =
+        3 * links().filter(|&peer| lookup.has_asked(peer)).count() >= 2 * links().count();
+    (!is_stuck || (lookup.is_exhausted() && has_asked)).then_some(is_stuck)
 }
 
 /// The block's epoch, if that is over.

@@ -230,6 +230,26 @@ fn a_node_is_not_ready_until_it_has_asked_about_every_span_of_a_long_retention()
 }
 
 #[test]
+fn a_long_backlog_is_fetched_whole_and_with_few_questions() {
+    for size in [2, 9] {
+        let mut network = Network::ready(size);
+        let blocks = Vec::from_iter((SLOT - 100..SLOT - 3).map(|slot| Sample::new(slot, 1)));
+        let saved = |it: &Sample| {
+            let chunks = (0..it.layout().n()).map(|index| (index, it.encoded.chunk(index)));
+            (it.id(), (it.header, chunks.collect()))
+        };
+        for node in 0..size {
+            network.disks[node].extend(blocks.iter().map(saved));
+            network.restart(node);
+        }
+        network.run(ms(8000));
+        wipe(&mut network, 0);
+        let took = await_ready(&mut network, 0);
+        assert!(took < ms(5000) && network.disks[0].len() == blocks.len(), "{took:?}");
+    }
+}
+
+#[test]
 fn a_damaged_chunk_outside_the_lane_is_fetched_again() {
     let (mut network, blocks) = with_blocks(16, 1);
     let (node, block) = (2, &blocks[0]);
