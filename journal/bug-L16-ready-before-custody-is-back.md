@@ -12,6 +12,6 @@ Where the chain names proposers, a restarted node cannot judge old headers. It t
 
 **Tests.** `a_rolling_restart_with_empty_disks_loses_no_block` and the others in `swarm/tests/refill.rs`; on real processes, `crates/swell/tests/cli/disks.rs`.
 
-**What it cost.** A node that lacks custody is ready only when it has fetched its lanes, and 4 s later if some header has no block. Every start takes a question for each 256 retained heights, about nine a second among four validators. Small blocks come at a few dozen a second, so thousands take minutes. It signs and answers as early as before.
+**What it cost.** A node that lacks custody is ready only when it has fetched its lanes, and 4 s later if some header has no block. Every start takes a question for each 256 retained heights, about three a second among four validators. Small blocks come at a few dozen a second, so thousands take minutes. It signs and answers as early as before.
 
 **What is left.** An emptied node gets back only the blocks of the retained *slots*. Those that a fast chain has outrun within its ten minutes are lost by such a round (`known_issue_l16_…`), and so are supplied ones, which the chain still has.

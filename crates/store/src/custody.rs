@@ -116,6 +116,7 @@ impl Custody {
         };
         let name = segment_name(tail.number);
         let batch = Batch::new(*header, chunks.indexes(), tail.bytes);
+        self.index().on_append(tail.number);
         let written = batch.write(&self.seal, &*tail.file, &name, chunks);
         if let Err(error) = written.and_then(|()| tail.file.sync()) {
             self.undo(&tail, &error);

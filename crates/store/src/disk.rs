@@ -287,6 +287,15 @@ mod tests {
     }
 
     #[test]
+    fn a_data_directory_that_was_only_covered_by_that_volume_is_used_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Directory::new(folder.path()).unwrap();
+        disk.create(crate::identity::NAME).unwrap();
+        *locked(&disk.volume) = Some(Volume::away_from(folder.path()));
+        assert!(disk.lock().is_ok());
+    }
+
+    #[test]
     fn a_link_may_be_moved_from_such_a_volume_to_another_place() {
         let folder = tempfile::tempdir().unwrap();
         let [point, other, link] = ["volume", "other", "data"].map(|it| folder.path().join(it));

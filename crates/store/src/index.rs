@@ -86,8 +86,8 @@ struct Segment {
     is_late: bool,
     /// Which file it is, once that has been opened.
     id: Option<FileId>,
-    /// The length that it had then, unless this process appends to it.
-    found_bytes: Option<u64>,
+    /// The length of that file, unless a save is under way or has failed.
+    file_bytes: Option<u64>,
     file: Option<Arc<dyn File>>,
 }
 
@@ -159,7 +159,7 @@ impl Index {
     pub fn open_segment(&mut self, number: u64, bytes: u64, file: &Arc<dyn File>) {
         let kept = self.may_keep_open().then(|| file.clone());
         if let Some(segment) = self.surveyed(number) {
-            (segment.bytes, segment.found_bytes) = (bytes, Some(bytes));
+            (segment.bytes, segment.file_bytes) = (bytes, Some(bytes));
             (segment.id, segment.file) = (file.id(), kept);
         }
     }
@@ -175,7 +175,7 @@ impl Index {
 
     pub fn known(&self) -> Vec<Known> {
         let known = |(&number, segment): (&u64, &Segment)| {
-            let bytes = segment.found_bytes.map_or(segment.bytes..=u64::MAX, |it| it..=it);
+            let bytes = segment.file_bytes.map_or(segment.bytes..=u64::MAX, |it| it..=it);
             Known { number, id: segment.id, bytes }
         };
         self.segments.iter().map(known).collect()
@@ -301,8 +301,14 @@ impl Index {
         self.of_block(block).iter().filter(is_name).map(|entry| entry.batch.header)
     }
 
+    /// A save to this segment begins, so it may grow.
+    pub fn on_append(&mut self, segment: u64) {
+        self.segments.entry(segment).and_modify(|segment| segment.file_bytes = None);
+    }
+
     /// Lists a batch that has been saved to a segment that has been added.
     pub fn add(&mut self, segment: u64, batch: Batch) {
+        self.segments.entry(segment).and_modify(|segment| segment.file_bytes = Some(batch.end()));
         let ((damaged, unreadable, unproven), batch) = (Default::default(), Arc::new(batch));
         self.list(Entry { segment, batch, damaged, unreadable, unproven, is_synced: true });
     }

@@ -18,11 +18,13 @@ impl Volume {
         Some(Self(point.into()))
     }
 
-    /// Fails with [`io::ErrorKind::NotConnected`] while nothing is mounted there, unless `directory` now leads elsewhere.
+    /// Fails with [`io::ErrorKind::NotConnected`] while nothing is mounted there, unless `directory` now leads elsewhere,
+    /// or to one in which a node has run.
     pub fn expect(&self, directory: &Path) -> io::Result<()> {
         let is_mounted =
             is_mount_point(&self.0).unwrap_or_else(|error| error.kind() != io::ErrorKind::NotFound);
-        if is_mounted || fs::canonicalize(directory).is_ok_and(|it| !it.starts_with(&self.0)) {
+        let is_elsewhere = || fs::canonicalize(directory).is_ok_and(|it| !it.starts_with(&self.0));
+        if is_mounted || is_elsewhere() || directory.join(crate::identity::NAME).exists() {
             return Ok(());
         }
         let cause = format!("the data directory's volume is not mounted at {}", self.0.display());

@@ -151,6 +151,18 @@ fn a_directory_that_turns_up_is_read_and_none_of_it_is_overwritten() {
 }
 
 #[test]
+fn so_is_a_backup_that_is_copied_over_a_younger_directory() {
+    let (site, young) = (Site::new(), Block::new(3, 3000));
+    let store = open_at(&site.at("young"), &key()).unwrap();
+    save(&store, &young).unwrap();
+    copy(&site.at("data"), &site.at("young"), false);
+    assert!(store.check() && store.indexes(young.root()).is_empty());
+    save(&store, &young).unwrap();
+    drop(store);
+    assert_eq!(open_at(&site.at("young"), &key()).unwrap().inventory().len(), 3);
+}
+
+#[test]
 fn another_keys_directory_that_takes_its_place_is_left_alone() {
     for has_identity in [true, false] {
         let site = Site::new();

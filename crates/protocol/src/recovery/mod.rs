@@ -194,7 +194,8 @@ impl Recovery {
         let open = |id| env.catalog.unexpired(id).filter(|record| owed::is_open(record, env));
         self.gaps.sift(|id| open(id).is_some());
         let fetches = |id| self.attempts.get(&id).map_or(0, |attempts| attempts.count);
-        let in_view = self.gaps.viewed().filter_map(|id| Some((open(id)?, fetches(id))));
+        let judged = BTreeSet::from_iter(self.gaps.viewed().chain(self.prospects.doubtful()));
+        let in_view = judged.into_iter().filter_map(|id| Some((open(id)?, fetches(id))));
         self.prospects.tend(cx, in_view, |id| self.gaps.contains(id), env);
     }
 
@@ -240,7 +241,12 @@ impl Recovery {
                 // A client's fetch that has failed goes to the end of the line, and moves up as any other.
                 let turn = since.map(|since| since.max(attempts.last_at));
                 let is_remote = env.custody.held_of(id.root).len() < k_of(record);
-                let wasted = if since.is_none() { self.gaps.wasted_on(id) } else { 0 };
+                let wasted = match since {
+                    Some(_) => 0,
+                    None if self.prospects.is_hopeless(id) => u64::MAX,
+                    None if self.prospects.is_stuck(id) && attempts.count == 0 => u64::MAX - 1,
+                    None => self.gaps.wasted_on(id),
+                };
                 wanted.push(((since.is_none(), is_remote, wasted, turn, attempts.count), record));
             }
         }

@@ -46,6 +46,15 @@ impl Prospects {
         self.hopeless.contains(&id)
     }
 
+    pub fn is_stuck(&self, id: BlockId) -> bool {
+        self.stuck.contains_key(&id)
+    }
+
+    /// The gaps that are stuck, and not yet hopeless.
+    pub fn doubtful(&self) -> impl Iterator<Item = BlockId> {
+        self.stuck.keys().copied().filter(|&id| !self.is_hopeless(id))
+    }
+
     pub fn hopeless(&self) -> usize {
         self.hopeless.len()
     }
@@ -55,7 +64,7 @@ impl Prospects {
         self.hopeless.remove(&id);
     }
 
-    /// Housekeeping: judges the gaps that are in view, each with the number of its fetches so far.
+    /// Housekeeping: judges the gaps that are in view or doubtful, each with the number of its fetches so far.
     pub fn tend<'a>(
         &mut self,
         cx: &mut Cx,
@@ -63,11 +72,11 @@ impl Prospects {
         is_gap: impl Fn(BlockId) -> bool,
         env: &Env,
     ) {
-        let has_links = env.peers.links.live().next().is_some();
-        self.stuck.retain(|&id, _| has_links && is_gap(id));
+        let is_in_touch = env.peers.links.live().next().is_some() || is_alone(env);
+        self.stuck.retain(|&id, _| is_in_touch && is_gap(id));
         self.hopeless.retain(|id| self.stuck.contains_key(id));
         let (mut strangers, mut has_hope) = (BTreeMap::new(), false);
-        for (record, fetches) in in_view.filter(|_| has_links) {
+        for (record, fetches) in in_view.filter(|_| is_in_touch) {
             let id = record.header.id();
             match is_stuck(record, fetches, env) {
                 Some(true) => {}
@@ -75,6 +84,8 @@ impl Prospects {
                     self.forget(id);
                     continue;
                 }
+                // It has left the view since, and its lookup has ended with nothing new.
+                None if self.stuck.contains_key(&id) && env.holders.get(id.root).is_none() => {}
                 None => continue,
             }
             let dials = earlier_epoch(id, env).map_or(0, |epoch| {
@@ -114,11 +125,17 @@ fn is_stuck(record: &Record, fetches: u32, env: &Env) -> Option<bool> {
     } else {
         fetches > 0 || reachable_goal(record, false, env).is_none()
     };
+    let links = env.peers.links.live().count();
+    let asked = env.peers.links.live().filter(|&peer| lookup.has_asked(peer)).count();
     // A lookup also counts as exhausted if its links have long had no room for the question.
-    let links = || env.peers.links.live();
-    let has_asked =
-        3 * links().filter(|&peer| lookup.has_asked(peer)).count() >= 2 * links().count();
-    (!is_stuck || (lookup.is_exhausted() && has_asked)).then_some(is_stuck)
+    let has_asked = (lookup.is_exhausted() && 3 * asked >= 2 * links)
+        || (asked == links && lookup.offered().is_empty());
+    (!is_stuck || has_asked).then_some(is_stuck)
+}
+
+fn is_alone(env: &Env) -> bool {
+    let members = &env.peers.members;
+    members.current_epoch().roster().validators().iter().all(|it| it.key == members.key())
 }
 
 /// The block's epoch, if that is over.

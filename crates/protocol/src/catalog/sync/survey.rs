@@ -1,6 +1,6 @@
 //! Learning of every retained block, so that a node knows what custody it lacks.
 //!
-//! An answer to Sync is short, and covers one span of heights. So a few peers are asked about each span, the newest
+//! An answer to Sync is short, and covers one span of heights. So three peers are asked about each span, the newest
 //! first, and again for as long as that brings news. The links share the spans, since each takes few questions.
 
 mod unnamed;
@@ -133,26 +133,29 @@ impl Survey {
         let mut room =
             MAX_OPEN.saturating_sub(open.iter().filter(|it| !it.past.is_empty()).count());
         let mut is_done = true;
-        for (nth, cell) in cells(members).rev().enumerate() {
-            // A small network's few links would take long to say all of a long retention three times.
-            let quorum = if nth < 2 { willing.len() } else { willing.len() / 2 };
-            let told = self.told.get(&cell);
-            let lacking = if sync.is_mesh(members)
-                && self.unnamed.is_pending(slots_of(cell, members))
-            {
-                willing.iter().filter(|peer| told.is_none_or(|told| !told.contains(peer))).count()
-            } else {
-                quorum.clamp(1, INFORMED_ANSWERS).saturating_sub(told.map_or(0, BTreeSet::len))
-            };
+        for cell in cells(members).rev() {
+            let (slots, told) = (slots_of(cell, members), self.told.get(&cell));
+            // A validator that has joined since may not know the set of those slots.
+            let epoch = members.epoch_of(*slots.start());
+            let was_there = |&peer: &PeerId| epoch.is_some_and(|it| it.validator(peer).is_some());
+            let knows_all = !willing.iter().any(was_there);
+            let counts = |peer: &PeerId| knows_all || was_there(peer);
+            let has_told = |peer: &PeerId| told.is_some_and(|told| told.contains(peer));
+            let is_pending = sync.is_mesh(members) && self.unnamed.is_pending(slots);
+            let untold = Vec::from_iter(
+                willing.iter().copied().filter(|it| !has_told(it) && (is_pending || counts(it))),
+            );
+            // Any one peer may have been away, or may lie.
+            let answers = told.map_or(0, |told| told.iter().filter(|it| counts(it)).count());
+            let most =
+                if is_pending { usize::MAX } else { INFORMED_ANSWERS.saturating_sub(answers) };
+            let lacking = untold.len().min(most);
             is_done &= lacking == 0;
             let due = lacking.saturating_sub(coming.iter().filter(|&&it| it == cell).count());
             let is_free = |peer: &PeerId| {
-                !sync.asked.contains_key(peer)
-                    && peers.links.has_spare_room(now, *peer)
-                    && told.is_none_or(|told| !told.contains(peer))
+                !sync.asked.contains_key(peer) && peers.links.has_spare_room(now, *peer)
             };
-            for peer in Vec::from_iter(willing.iter().copied().filter(is_free).take(due.min(room)))
-            {
+            for peer in Vec::from_iter(untold.into_iter().filter(is_free).take(due.min(room))) {
                 let first = *slots_of(cell.saturating_sub(1), members).start();
                 let known = unwanted(first, sync, catalog, members);
                 sync.asked.insert(peer, false);

@@ -216,17 +216,39 @@ fn nor_does_a_peer_that_claims_a_block_and_never_sends_it_keep_it_for_ever() {
 }
 
 #[test]
-fn a_node_is_not_ready_until_it_has_asked_about_every_span_of_a_long_retention() {
+fn a_node_is_not_ready_until_it_has_asked_three_peers_about_every_span_of_a_long_retention() {
     let config = Config { retained_slots: Some(1000), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
     (1..4).for_each(|peer| node.connect(PeerId(peer)));
     while !node.swarm().is_ready() {
         node.run(ms(10));
     }
-    let messages = Vec::from_iter((1..4).flat_map(|peer| node.seen.messages(PeerId(peer))));
-    let firsts = pick!(messages, Message::Sync { first, .. } => *first);
-    let is_asked = |slot| firsts.iter().any(|&first| (first..first + 256).contains(&slot));
-    assert!((SLOT - 1000..=SLOT).all(is_asked));
+    // Any one of them may have been away.
+    for peer in (1..4).map(PeerId) {
+        let firsts = pick!(node.seen.messages(peer), Message::Sync { first, .. } => *first);
+        let is_asked = |slot| firsts.iter().any(|&first| (first..first + 256).contains(&slot));
+        assert!((SLOT - 1000..=SLOT).all(is_asked));
+    }
+}
+
+#[test]
+fn a_lone_validator_does_not_wait_for_what_its_disk_has_lost() {
+    let (mut network, block) = (Network::ready(1), Sample::new(SLOT - 9, 32));
+    network.disks[0].insert(block.id(), (block.header, [(0, block.encoded.chunk(0))].into()));
+    network.restart(0);
+    assert!(await_ready(&mut network, 0) < ms(6000));
+}
+
+#[test]
+fn hundreds_of_blocks_that_nobody_has_are_all_judged_soon() {
+    let config = Config { retained_slots: Some(1000), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
+    for header in (SLOT - 500..SLOT - 100).map(header) {
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+    }
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    node.run(ms(35_000));
+    assert!(node.swarm().is_ready(), "{:?}", node.status().custody);
 }
 
 #[test]
