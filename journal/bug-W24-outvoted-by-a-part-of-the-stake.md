@@ -12,4 +12,4 @@ or most of its lane-mates and of those that it has polled, until one side has ov
 **Tests.** `in_a_large_network_one_rich_neighbour_does_not_outvote_the_stake_that_is_not_linked` and `nor_does_a_lane_that_is_late_too_hide_that_most_have_another_set`, in `swarm/tests/rosters.rs`.
 
 **Cost.** One handshake a second at each node that is linked to a validator with another set, or to a liar. A rich neighbour still outvotes a node until it has heard as much stake that agrees: some 20 s among 1,000.
-A node none of whose links differs does not poll.
+A node none of whose links differs does not poll: `known_issue_w24_…`.

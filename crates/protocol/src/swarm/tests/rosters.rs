@@ -225,3 +225,20 @@ fn nor_does_a_lane_that_is_late_too_hide_that_most_have_another_set() {
     poll(&mut node, 70, word);
     assert!(node.swarm().is_outvoted(), "{:?}", node.status().peer_rosters);
 }
+
+#[test]
+#[should_panic(expected = "it stays ready")]
+fn known_issue_w24_a_node_none_of_whose_links_differs_finds_that_it_is_outvoted() {
+    let (mut node, _) = among_many();
+    let (same, other) = (word_of(Scripted::new(MANY, SLOT)), other_word(MANY));
+    hear_links(&mut node, |_| same.clone());
+    // Its own overlay may dial a contact, which is late too.
+    poll(&mut node, 10, |_| same.clone());
+    node.answers_dials = false;
+    let is_polling = node.watch(ms(10_000)).dials().len() >= 8;
+    node.answers_dials = true;
+    if is_polling {
+        poll(&mut node, 70, |_| other.clone());
+    }
+    assert!(node.swarm().is_outvoted(), "it stays ready");
+}
