@@ -608,7 +608,10 @@ impl Transfer {
 
     pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, chunks: &IndexSet, env: &Env) {
         match &mut self.state {
-            State::Publishing(seeder) => seeder.on_holding(peer, chunks, env),
+            State::Publishing(seeder) => {
+                seeder.recall_lost(cx.now, peer, chunks);
+                seeder.on_holding(peer, chunks, env)
+            }
             State::Fetching(fetcher) => fetcher.on_holding(cx, peer, chunks, &self.held, env),
             _ => self.review_ration(peer, chunks, env),
         }

@@ -21,6 +21,8 @@ struct Entry {
     proofs: BTreeSet<u32>,
     /// How many of its chunks did not arrive.
     lost: u32,
+    /// Which those are. When a link falls silent, all that is in flight counts as lost.
+    missed: IndexSet,
     /// How many of those the proposer's uplink does not explain, since other entries lose far fewer.
     own_losses: f64,
     has_refused: bool,
@@ -148,8 +150,17 @@ impl Entries {
             return false;
         };
         entry.lost += 1;
+        entry.missed.insert(index.into());
         entry.taken_back.remove(index.into());
         !entry.seeds.remove(position).is_taken_back
+    }
+
+    /// The chunks that were taken for lost on their way to an entry, which now says that it has them.
+    pub fn take_found(&mut self, peer: PeerId, held: &IndexSet) -> IndexSet {
+        let Some(entry) = self.entries.get_mut(&peer) else { return IndexSet::EMPTY };
+        let found = entry.missed.intersection(held);
+        entry.missed = entry.missed.difference(&found);
+        found
     }
 
     /// Notes that an entry has dropped all that it was given, and returns the chunks that were its.

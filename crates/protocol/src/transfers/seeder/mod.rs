@@ -480,6 +480,20 @@ impl Seeder {
         }
     }
 
+    /// Seeds whose acknowledgements alone were lost are their entry's again, if they have yet to be sent again.
+    pub fn recall_lost(&mut self, now: Time, peer: PeerId, held: &IndexSet) {
+        for index in self.entries.take_found(peer, held).iter() {
+            let (id, group) = (PieceId::Chunk(index as u16), self.layout.group_of(index) as u16);
+            let lane = self.lane_of(id);
+            if lane.lost.contains(&id) {
+                lane.lost.retain(|&lost| lost != id && lost != PieceId::Proof(group));
+                lane.sent += 1;
+                self.entries.give_chunk(now, peer, index as u16);
+                self.entries.give_proof(peer, group);
+            }
+        }
+    }
+
     /// A peer reports which chunks it holds.
     pub fn on_holding(&mut self, peer: PeerId, held: &IndexSet, env: &Env) {
         let (lanes, layout) = (self.epoch.lanes(), self.layout);

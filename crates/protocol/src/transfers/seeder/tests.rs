@@ -365,6 +365,23 @@ fn a_lost_piece_goes_again_before_any_other_of_its_lane() {
 }
 
 #[test]
+fn a_seed_that_was_taken_for_lost_is_not_sent_again_once_its_entry_reports_it() {
+    let mut rig = Rig::new();
+    rig.send(K / 2);
+    let (entry, other) = (rig.members[0], rig.members[1]);
+    let lost = rig.given_to(entry);
+    lost.iter().for_each(|&index| rig.seeder.on_lost(entry, Chunk(index)));
+    rig.seeder.recall_lost(rig.world.now(), other, &(0..2 * K as u32).into());
+    rig.seeder.recall_lost(
+        rig.world.now(),
+        entry,
+        &lost[1..].iter().map(|&it| u32::from(it)).collect(),
+    );
+    let picks = rig.send(K / 2);
+    assert_eq!(chunks(picks.iter().filter(|pick| pick.purpose == Purpose::Resend)), lost[..1]);
+}
+
+#[test]
 fn a_lane_gets_no_more_of_the_uplink_for_saying_that_its_seeds_were_lost() {
     let mut rig = Rig::new();
     for _ in 0..K {
