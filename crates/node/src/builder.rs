@@ -436,6 +436,7 @@ impl Builder {
         // Blocks beyond the last slot that was told are of false slots, or later than the record.
         let last = *calendar.live(course.slot).end();
         let newest = signed.iter().copied().rfind(|&slot| slot <= last).unwrap_or(0);
+        store.guard().set_reached(course.slot.max(newest));
         // All that were found are of false slots, if the chain is well before them.
         let first_found = signed.first().copied().unwrap_or(0);
         let reached = self.slot.filter(|&slot| jumps.is_jump(slot, first_found)).unwrap_or(newest);
@@ -456,7 +457,8 @@ impl Builder {
         let in_use = sets.open(&store, self.sets, slot, needed);
         self.following.check_addresses(&in_use);
         let upstreams = Vec::from_iter(self.following.upstreams.iter().map(|it| it.key));
-        let mut transport = Transport::new(&config.chain, &config.key, socket);
+        let mut transport =
+            Transport::new(&config.chain, &config.key, self.following.kind(), socket);
         transport.seats = self.following.seats();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
         addresses.upstreams = self.following.upstreams;
@@ -589,7 +591,8 @@ fn open_store(
 ) -> Result<Store, OpenError> {
     // The next slot that is asked for may be as late as a signed one was early.
     let calendar = config.calendar();
-    options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
+    options.doubted_slots = options.doubted_slots.max(2 * (config.leeway() - 1));
+    options.rounds_per_height = config.rounds_per_height;
     options.retained_slots = calendar.span(calendar.retained());
     let disk = match disk {
         Some(disk) => disk,

@@ -21,8 +21,8 @@ use crate::config::{self, ConfigFile, RosterFile};
 use crate::driver::sets::Source;
 use crate::handle::MAX_BLOCKING_JOBS;
 use crate::http::Server;
-use crate::status::Mismatch;
-use crate::{Builder, Node, StartError};
+use crate::status::{Mismatch, RosterPrints};
+use crate::{Builder, Error, Node, StartError};
 
 /// How long a stop waits for this node's own block, and how often it looks. A block that is not
 /// dispersed within a slot has failed anyway, and `docker stop` kills after 10 s.
@@ -173,22 +173,40 @@ async fn drain(node: &Node) {
 /// Gives the node the roster's epochs, but for those that it has left behind. The log has no fingerprint
 /// but of what the node runs with.
 async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
-    let (roster, status) = (RosterFile::load(path)?, node.status().await?);
-    if let Err(mismatch @ (Mismatch::Settings | Mismatch::Differs(_))) =
-        status.roster.compare(&roster)
-    {
+    let (path, prints) = (path.to_owned(), node.status().await?.roster);
+    let roster = Arc::new(apart(move || RosterFile::load(&path)).await??);
+    let oldest = prints.epochs.first().map_or(0, |epoch| epoch.first_slot);
+    let compare = |prints: RosterPrints| {
+        let roster = roster.clone();
+        apart(move || prints.compare(&roster).map(|()| roster.fingerprint()))
+    };
+    if let Err(mismatch @ (Mismatch::Settings | Mismatch::Differs(_))) = compare(prints).await? {
         return Err(mismatch.into());
     }
-    let oldest = status.roster.epochs.first().map_or(0, |epoch| epoch.first_slot);
+    let mut unwritten = None;
     for epoch in roster.epochs.iter().filter(|epoch| epoch.first_slot >= oldest) {
-        node.give_set(epoch.clone().try_into()?, Source::Roster).await?;
+        match node.give_set(epoch.clone().try_into()?, Source::Roster).await {
+            // It is in use, and the node goes on trying to write it.
+            Err(Error::EpochNotKept(cause)) => unwritten = Some(cause),
+            outcome => outcome?,
+        }
     }
-    match node.status().await?.roster.compare(&roster) {
-        Ok(()) => tracing::info!(fingerprint = roster.fingerprint(), "reloaded the roster"),
+    if let Some(cause) = unwritten {
+        tracing::error!(%cause, "the roster's epochs are in use, but not yet on disk; check the disk");
+    }
+    match compare(node.status().await?.roster).await? {
+        Ok(fingerprint) => tracing::info!(fingerprint, "reloaded the roster"),
         Err(extra @ Mismatch::Extra(_)) => tracing::warn!("took the roster's epochs, but {extra}"),
         Err(mismatch) => return Err(mismatch.into()),
     }
     Ok(())
+}
+
+/// Works on a thread of its own. A long roster takes seconds to read, and this thread serves the API.
+async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<T> {
+    let (done, outcome) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().name("swell-reload".into()).spawn(|| done.send(work()).ok())?;
+    outcome.await.map_err(std::io::Error::other)
 }
 
 /// Logs the first readiness, and every long loss of it with its end. It returns if the node stops.

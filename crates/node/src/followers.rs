@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use swell_protocol::{Follower, FollowerId, PeerId, PublicKey};
 
 use crate::ValidatorSet;
+use crate::transport::Kind;
 
 /// Every follower is looked at for each packet that any of them is sent. Serve more in tiers.
 const MAX_FOLLOWERS: usize = 256;
@@ -68,7 +69,7 @@ pub enum BadFollowing {
     /// An upstream cannot be dialled until a validator set has it. A node only warns of that.
     #[error("the roster has no address for the upstream {0}; write it as KEY@HOST:PORT")]
     NoAddress(PublicKey),
-    /// Its upstreams would take it for a validator.
+    /// A set has the follower's own key.
     #[error("this follower's key is a validator's; remove `upstreams`, and restart it as one")]
     InRoster,
     /// There are too many followers.
@@ -108,6 +109,10 @@ impl Following {
         }
     }
 
+    pub fn kind(&self) -> Kind {
+        if self.upstreams.is_empty() { Kind::Validator } else { Kind::Follower }
+    }
+
     pub fn seats(&self) -> Seats {
         let listed = self.followers.iter().copied().map(Some);
         let keys = listed.chain(std::iter::repeat_n(None, self.other_followers)).collect();
@@ -123,7 +128,7 @@ pub(crate) struct Seats {
 }
 
 impl Seats {
-    /// The connection that a key from outside the roster gets, if any. Nobody is pushed out for it.
+    /// The connection that a follower gets, if any. Nobody is pushed out for it.
     pub fn take(&mut self, key: PublicKey, is_taken: impl Fn(PeerId) -> bool) -> Option<PeerId> {
         let connection = |seat: usize| FollowerId(seat as u16).connection();
         let free = || (self.listed..self.keys.len()).find(|&seat| !is_taken(connection(seat)));

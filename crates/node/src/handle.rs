@@ -25,8 +25,8 @@ use tokio::time::timeout_at;
 
 use crate::driver::inbox::Mailer;
 use crate::driver::{
-    BEHIND, DISPUTED, Driver, FAILING_DISK, FETCH_LEASE, OUTVOTED, REFILLING, SLOW_DISK,
-    SharedStock,
+    BEHIND, DISPUTED, Driver, FAILING_DISK, FETCH_LEASE, OTHER_SETTINGS, OUTVOTED, REFILLING,
+    SLOW_DISK, SharedStock,
 };
 use crate::items::{BadItems, Hint};
 #[cfg(feature = "metrics")]
@@ -503,7 +503,8 @@ impl Node {
     pub(crate) async fn cause_of_unreadiness(&self) -> Option<&'static str> {
         let cause = |driver: &mut Driver| {
             let outvoted = driver.swarm().is_outvoted().then_some(OUTVOTED);
-            let outvoted = driver.is_set_disputed().then_some(DISPUTED).or(outvoted);
+            let settings = driver.swarm().is_outvoted_on_settings().then_some(OTHER_SETTINGS);
+            let outvoted = driver.is_set_disputed().then_some(DISPUTED).or(outvoted).or(settings);
             let behind = driver.swarm().is_behind().then_some(BEHIND);
             let failing = driver.swarm().is_disk_failing().then_some(FAILING_DISK);
             let slow = driver.swarm().is_disk_slow().then_some(SLOW_DISK);

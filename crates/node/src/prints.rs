@@ -15,6 +15,9 @@ use swell_store::{Directory, Kept};
 use crate::driver::sets;
 use crate::{EpochFile, RosterFile, ValidatorSet};
 
+/// So many sets on either side of a slot are twice what a node takes ahead, and are quickly read.
+const NEAR_SETS: usize = 2 * crate::MAX_FUTURE_EPOCHS;
+
 /// Fingerprints of all that a node must agree on with its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
@@ -100,7 +103,7 @@ impl RosterPrints {
 }
 
 impl RosterFile {
-    /// Adds the sets that a node has in its data directory, from the one that `slot` is in. Those that
+    /// Adds the sets that a node has in its data directory, as far as they are near `slot`. Those that
     /// cannot be read are left out. It only reads, so the node may be running.
     pub fn merge_kept_sets(
         &mut self,
@@ -113,9 +116,10 @@ impl RosterFile {
         };
         let epochs = swell_store::epochs(Arc::new(disk), &ChainId::named(&self.chain), key);
         let first_slots = epochs.first_slots().unwrap_or_default();
-        let current = first_slots.range(..=slot).next_back().copied().unwrap_or(0);
+        let earlier = first_slots.range(..=slot).rev().take(NEAR_SETS);
+        let later = first_slots.range(slot..).take(NEAR_SETS);
         let mut outcome = Ok(());
-        for &first_slot in first_slots.range(current..) {
+        for &first_slot in earlier.chain(later) {
             let Kept::Intact(kept) = sets::read(&epochs, first_slot) else { continue };
             let conflicts = |own: &EpochFile| {
                 ValidatorSet::try_from(own.clone()).is_ok_and(|own| own.conflicts_with(&kept))

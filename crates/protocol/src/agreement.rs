@@ -10,10 +10,14 @@
 //! fast while over a third of the stake differs, or most of its lane-mates and of those that it has
 //! polled, whom nobody can join by dialling.
 //!
+//! Other settings are weighed in the same way. A node that is outvoted on those may turn down its peers'
+//! blocks, so it calls none missing and is not ready. Its own blocks are as good as ever, and it signs on.
+//!
 //! A follower hears only its upstreams. One honest one is enough, so it is outvoted only by all of them.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -23,7 +27,7 @@ use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{Config, PeerId, RosterStatus, Slot, Time};
+use crate::{Config, Epoch, PeerId, RosterStatus, Slot, Time};
 
 /// The tag of its optional message.
 pub(crate) const ROSTERS: u8 = 128;
@@ -43,10 +47,25 @@ struct Prints {
     settings: u64,
     /// The first slot and the fingerprint of each epoch, from the current one on.
     epochs: Vec<(Slot, u64)>,
+    /// A peer says this only if it matters, and never if it is of an earlier release.
+    details: Option<Details>,
+}
+
+/// It follows the epochs, and is shorter than one of them, so that an earlier release skips it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Details {
+    max_block_bytes: u64,
+    /// A bit for each epoch whose proposers the chain names, which its fingerprint does not show.
+    told: u32,
 }
 
 pub(crate) struct Agreement {
     own: Prints,
+    /// The settings that come before the longest block.
+    timing: [u64; 3],
+    /// Whether a peer has had other settings or named proposers, and whether peers have been told the details.
+    are_details_due: bool,
+    are_details_said: bool,
     /// One for each link, and while it polls one for each validator at most.
     heard: BTreeMap<PeerId, Prints>,
     status: RosterStatus,
@@ -70,16 +89,16 @@ pub(crate) struct Agreement {
 
 impl Agreement {
     pub fn new(config: &Config, members: &Membership) -> Self {
-        let numbers = [
-            config.slot_duration.as_millis() as u64,
-            config.rounds_per_height.get(),
-            config.calendar().retained(),
-            config.max_block_bytes,
-        ];
-        let hash =
-            blake3::derive_key("swell 1 settings", numbers.map(u64::to_be_bytes).as_flattened());
+        let slot_ms = config.slot_duration.as_millis() as u64;
+        let timing = [slot_ms, config.rounds_per_height.get(), config.calendar().retained()];
+        let max_block_bytes = config.max_block_bytes;
+        let details = Some(Details { max_block_bytes, told: told_of(members) });
+        let settings = settings_print(timing, max_block_bytes);
         Self {
-            own: Prints { settings: (&hash[..]).get_u64(), epochs: epochs_of(members) },
+            own: Prints { settings, epochs: epochs_of(members), details },
+            timing,
+            are_details_due: false,
+            are_details_said: false,
             heard: BTreeMap::new(),
             status: RosterStatus::default(),
             is_stale: true,
@@ -101,7 +120,8 @@ impl Agreement {
 
     /// What this node goes by.
     pub fn message(&self) -> Message {
-        self.own.message()
+        let details = self.own.details.filter(|it| it.told != 0 || self.are_details_said);
+        Prints { details, ..self.own.clone() }.message()
     }
 
     pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId) {
@@ -119,6 +139,8 @@ impl Agreement {
     /// Bytes that make no sense are skipped, as a later release's would be.
     pub fn on_rosters(&mut self, peer: PeerId, bytes: Bytes) {
         if let Some(prints) = Prints::read(bytes) {
+            self.are_details_due |= prints.settings != self.own.settings
+                || prints.details.is_some_and(|it| it.told != 0);
             self.heard.insert(peer, prints);
             self.is_stale = true;
         }
@@ -127,10 +149,13 @@ impl Agreement {
     /// Takes the last word of each upstream that a follower is connected to.
     pub fn on_upstreams(&mut self, words: impl Iterator<Item = Bytes>) {
         let mut status = RosterStatus::default();
-        words.filter_map(Prints::read).for_each(|its| _ = self.own.compare(&its, &mut status));
+        let words = Vec::from_iter(words.filter_map(Prints::read));
+        words.iter().for_each(|its| _ = self.own.compare(its, &mut status));
         // Silence is no reason to think that it has come right.
         status.outvoted =
             status.differing == status.heard && (status.heard > 0 || self.status.outvoted);
+        status.outvoted_on_settings = !words.iter().any(|its| self.suits(its))
+            && (status.heard > 0 || self.status.outvoted_on_settings);
         self.status = status;
     }
 
@@ -140,10 +165,18 @@ impl Agreement {
         let has_changed = epochs != self.own.epochs;
         if has_changed {
             self.own.epochs = epochs;
+            self.own.details.iter_mut().for_each(|it| it.told = told_of(&peers.members));
             peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
             // Those who have gone may have had the same news.
             self.forget_unlinked(peers);
             self.is_stale = true;
+        }
+        if self.are_details_due && !self.are_details_said {
+            let before = self.message();
+            self.are_details_said = true;
+            if self.message() != before {
+                peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
+            }
         }
         self.refresh(peers);
         if self.is_in_doubt && !self.is_decided {
@@ -159,6 +192,37 @@ impl Agreement {
         if std::mem::take(&mut self.is_stale) {
             self.review(peers);
         }
+    }
+
+    /// Whether this node's settings let it take every block of a peer. A higher limit does no harm, so
+    /// that can be raised one node at a time.
+    fn suits(&self, its: &Prints) -> bool {
+        let limits = its
+            .details
+            .zip(self.own.details)
+            .map(|it| (it.0.max_block_bytes, it.1.max_block_bytes));
+        match limits {
+            Some((theirs, own)) if theirs < own => {
+                its.settings == settings_print(self.timing, theirs)
+            }
+            _ => its.settings == self.own.settings,
+        }
+    }
+
+    /// Whether a word is a reason to hear more.
+    fn is_at_odds(&self, its: &Prints) -> bool {
+        !self.own.agrees(its) || !self.suits(its)
+    }
+
+    /// The stake that this node's settings suit, with its own, and the stake that they do not.
+    fn weigh_settings(&self, members: &Membership) -> (u128, u128) {
+        let epoch = members.current_epoch();
+        let stake = |peer| u128::from(epoch.stake(peer));
+        let (mut suited, mut others) = (members.me().map_or(0, stake), 0);
+        for (&peer, its) in &self.heard {
+            *if self.suits(its) { &mut suited } else { &mut others } += stake(peer);
+        }
+        (suited, others)
     }
 
     /// The first slot of this node's current epoch, if validators with over two thirds of the stake
@@ -198,8 +262,7 @@ impl Agreement {
         let does_lane_differ = self.do_most_differ(is_mate);
         let is_large = epoch.roster().validators().len() > self.mesh_size;
         let counts = |&peer: &PeerId| is_linked(peer) && epoch.stake(peer) > 0;
-        let does_any_differ =
-            self.heard.iter().any(|(it, its)| counts(it) && !self.own.agrees(its));
+        let does_any_differ = self.heard.iter().any(|(it, its)| counts(it) && self.is_at_odds(its));
         self.is_polling = does_lane_differ || (is_large && does_any_differ);
         // If the lane has changed sides, so may those who have gone.
         let has_changed =
@@ -220,16 +283,18 @@ impl Agreement {
         }
         status.differing_stake = differing as f64 / epoch.total_stake() as f64;
         status.outvoted = 3 * differing > epoch.total_stake() && differing > agreeing;
-        self.is_decided = 2 * differing.max(agreeing) > epoch.total_stake();
+        let (suited, others) = self.weigh_settings(&peers.members);
+        status.outvoted_on_settings = 3 * others > epoch.total_stake() && others > suited;
+        self.is_decided = 2 * differing.max(agreeing).min(suited.max(others)) > epoch.total_stake();
         self.is_in_doubt = self.is_polling
-            && (3 * differing > epoch.total_stake()
+            && (3 * differing.max(others) > epoch.total_stake()
                 || self.do_most_differ(|peer| is_mate(peer) || self.polled.contains_key(&peer)));
         self.status = status;
     }
 
     fn do_most_differ(&self, is_counted: impl Fn(PeerId) -> bool) -> bool {
         let words = self.heard.iter().filter(|(peer, _)| is_counted(**peer));
-        words.map(|(_, its)| if self.own.agrees(its) { -1 } else { 1 }).sum::<i32>() > 0
+        words.map(|(_, its)| if self.is_at_odds(its) { 1 } else { -1 }).sum::<i32>() > 0
     }
 
     fn forget_unlinked(&mut self, peers: &Peers) {
@@ -251,7 +316,9 @@ impl Agreement {
                     && peers.links.may_dial(now, peer)
                     && self.polled.get(&peer).is_none_or(|&at| now - at >= FRESH)
             });
-        let is_suspect = |peer| self.status.outvoted && self.differs(peer) == Some(true);
+        let is_outvoted = self.status.outvoted || self.status.outvoted_on_settings;
+        let is_suspect =
+            |peer| is_outvoted && self.heard.get(&peer).is_some_and(|its| self.is_at_odds(its));
         let order = |&peer: &PeerId| {
             let lot = peer.index().wrapping_sub(self.next_dial);
             (!is_suspect(peer), self.polled.get(&peer).copied(), Reverse(epoch.stake(peer)), lot)
@@ -284,10 +351,23 @@ impl Agreement {
     }
 }
 
-fn epochs_of(members: &Membership) -> Vec<(Slot, u64)> {
+fn settings_print([slot_ms, rounds, retained]: [u64; 3], max_block_bytes: u64) -> u64 {
+    let numbers = [slot_ms, rounds, retained, max_block_bytes].map(u64::to_be_bytes);
+    (&blake3::derive_key("swell 1 settings", numbers.as_flattened())[..]).get_u64()
+}
+
+/// The epochs that a message lists.
+fn listed(members: &Membership) -> impl Iterator<Item = &Arc<Epoch>> {
     let current = members.current_epoch().first_slot();
-    let epochs = members.epochs().iter().filter(|epoch| epoch.first_slot() >= current);
-    epochs.take(MAX_EPOCHS).map(|epoch| (epoch.first_slot(), epoch.fingerprint())).collect()
+    members.epochs().iter().filter(move |epoch| epoch.first_slot() >= current).take(MAX_EPOCHS)
+}
+
+fn epochs_of(members: &Membership) -> Vec<(Slot, u64)> {
+    listed(members).map(|epoch| (epoch.first_slot(), epoch.fingerprint())).collect()
+}
+
+fn told_of(members: &Membership) -> u32 {
+    listed(members).enumerate().map(|(at, epoch)| u32::from(epoch.is_told()) << at).sum()
 }
 
 impl Prints {
@@ -303,7 +383,11 @@ impl Prints {
     /// matter that one of them gets there a moment sooner.
     fn agrees(&self, other: &Self) -> bool {
         let slot = self.epochs[0].0.max(other.epochs[0].0);
-        let then = |of: &Self| of.epochs.iter().rfind(|epoch| epoch.0 <= slot).copied();
+        let then = |of: &Self| {
+            let at = of.epochs.iter().rposition(|epoch| epoch.0 <= slot)?;
+            let details = of.details.filter(|_| self.details.and(other.details).is_some());
+            Some((of.epochs[at], details.map(|it| it.told >> at & 1)))
+        };
         then(self) == then(other)
     }
 
@@ -325,13 +409,20 @@ impl Prints {
             bytes.put_u64(first_slot);
             bytes.put_u64(print);
         }
+        if let Some(Details { max_block_bytes, told }) = self.details {
+            bytes.put_u64(max_block_bytes);
+            bytes.put_u32(told);
+        }
         Message::Optional(ROSTERS, bytes.into())
     }
 
     fn read(mut bytes: Bytes) -> Option<Self> {
-        let mut next = || bytes.try_get_u64().ok();
-        let settings = next()?;
-        let epochs = Vec::from_iter(std::iter::from_fn(|| next().zip(next())).take(MAX_EPOCHS));
-        (!epochs.is_empty()).then_some(Self { settings, epochs })
+        let (settings, mut epochs) = (bytes.try_get_u64().ok()?, Vec::new());
+        while bytes.len() >= 16 && epochs.len() < MAX_EPOCHS {
+            epochs.push((bytes.get_u64(), bytes.get_u64()));
+        }
+        let details = (bytes.len() == 12)
+            .then(|| Details { max_block_bytes: bytes.get_u64(), told: bytes.get_u32() });
+        (!epochs.is_empty()).then_some(Self { settings, epochs, details })
     }
 }

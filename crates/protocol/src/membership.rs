@@ -478,7 +478,9 @@ impl Membership {
 
     /// Whether this node has a slot in which it could have published within the last `span`.
     pub fn could_have_published(&self, span: Duration) -> bool {
-        let mut slots = self.first_slot_within(span)..self.calendar.after(self.slot, self.leeway());
+        // With rounds there are very many, and only within an epoch does the search end early.
+        let first = self.first_slot_within(span).max(self.epochs[0].first_slot());
+        let mut slots = first..self.calendar.after(self.slot, self.leeway());
         slots.any(|slot| self.was_proposer(slot, self.key) || self.is_untold(slot))
     }
 

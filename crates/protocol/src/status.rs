@@ -109,6 +109,9 @@ pub struct RosterStatus {
     pub other_next_epoch: usize,
     /// Those with another length of slot, number of rounds, retention or longest block.
     pub other_settings: usize,
+    /// Whether those outvote this node in the same way, leaving out any that only have a lower limit on blocks.
+    #[serde(default)]
+    pub outvoted_on_settings: bool,
 }
 
 /// The items that went ahead for one slot.

@@ -4,8 +4,8 @@
 //! that means nothing to the store, and then its tag. A set that is given again while its file cannot
 //! be read goes to a spare one.
 //!
-//! Deleted sets leave a mark: an empty file, whose name has the first slots of the first and the last
-//! of them. A name cannot be torn, and takes no read but that of the directory.
+//! What must be known of a set that has no file is in a *mark*: an empty file, whose name says it all. A
+//! name cannot be torn, and takes no read but that of the directory.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,6 +21,8 @@ use crate::locked;
 const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
 
 const MARK_SUFFIX: &str = ".deleted";
+const GIVEN_SUFFIX: &str = ".given";
+const UNMARKED_SUFFIX: &str = ".unmarked";
 
 /// Twice the longest description that a node takes. A longer file is damaged.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -34,6 +36,26 @@ pub enum Kept<T = Vec<u8>> {
     Damaged,
     /// The disk refused, for this reason. It may well be intact.
     Unread(String),
+}
+
+/// What the marks say.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Marks {
+    /// The first slots of the first and the last set that were deleted, if any was.
+    pub deleted: Option<[Slot; 2]>,
+    /// Sets begin here that cannot be withdrawn. One whose file has gone is lost.
+    pub given: BTreeSet<Slot>,
+    /// An early release may have deleted sets before this slot, and left no mark.
+    pub unmarked: Slot,
+}
+
+impl Marks {
+    /// Adds what those say.
+    pub fn add(&mut self, other: Self) {
+        self.deleted = span(self.deleted.into_iter().chain(other.deleted).flatten());
+        self.given.extend(other.given);
+        self.unmarked = self.unmarked.max(other.unmarked);
+    }
 }
 
 /// The validator sets on disk. It shares no lock and no file with custody.
@@ -86,19 +108,33 @@ impl Epochs {
         locked(&self.synced).retain(|&slot| matches!(self.read_either(slot), Kept::Intact(_)));
     }
 
-    /// The first slots of the first and the last set that were deleted, if any was.
-    pub fn deleted(&self) -> io::Result<Option<[Slot; 2]>> {
+    /// What the marks say.
+    pub fn marks(&self) -> io::Result<Marks> {
         let _writing = locked(&self.synced);
-        Ok(span(self.disk.list()?.iter().filter_map(|name| marked_by(name)).flatten()))
+        let names = self.disk.list()?;
+        let ending = |suffix| names.iter().filter_map(move |name| slot_before(name, suffix));
+        Ok(Marks {
+            deleted: span(names.iter().filter_map(|name| marked_by(name)).flatten()),
+            given: ending(GIVEN_SUFFIX).collect(),
+            unmarked: ending(UNMARKED_SUFFIX).max().unwrap_or(0),
+        })
     }
 
-    /// Sees that the marks cover these first slots, durably.
-    pub fn mark(&self, [first, last]: [Slot; 2]) -> io::Result<()> {
-        if self.deleted()?.is_some_and(|[least, most]| least <= first && last <= most) {
-            return Ok(());
+    /// Sees that the marks say this too, durably.
+    pub fn mark(&self, marks: &Marks) -> io::Result<()> {
+        let had = self.marks()?;
+        let given = marks.given.difference(&had.given);
+        let mut names = Vec::from_iter(given.map(|slot| format!("{slot}{GIVEN_SUFFIX}")));
+        if let Some([first, last]) = marks.deleted
+            && had.deleted.is_none_or(|[least, most]| first < least || most < last)
+        {
+            names.push(format!("{first}-{last}{MARK_SUFFIX}"));
         }
-        self.disk.create(&format!("{first}-{last}{MARK_SUFFIX}"))?;
-        self.disk.sync_names()
+        if marks.unmarked > had.unmarked {
+            names.push(format!("{}{UNMARKED_SUFFIX}", marks.unmarked));
+        }
+        names.iter().try_for_each(|name| self.disk.create(name).map(drop))?;
+        if names.is_empty() { Ok(()) } else { self.disk.sync_names() }
     }
 
     /// Syncs the set that begins at `first_slot`, and deletes those that began before `oldest`.
@@ -121,7 +157,9 @@ impl Epochs {
     /// Deletes the sets that began before `oldest`, and all earlier marks, once one mark for them all
     /// is durable.
     fn delete(&self, listed: &[String], oldest: Slot) -> io::Result<()> {
-        let old = |name: &String| slot_of(name).filter(|&slot| slot < oldest);
+        let old = |name: &String| {
+            slot_of(name).or(slot_before(name, GIVEN_SUFFIX)).filter(|&slot| slot < oldest)
+        };
         let marked = listed.iter().filter_map(|name| marked_by(name)).flatten();
         let Some([first, last]) =
             span(listed.iter().filter_map(old)).and_then(|slots| span(marked.chain(slots)))
@@ -202,7 +240,11 @@ fn names(first_slot: Slot) -> [String; 2] {
 }
 
 fn slot_of(name: &str) -> Option<Slot> {
-    SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))?.parse().ok()
+    SUFFIXES.iter().find_map(|suffix| slot_before(name, suffix))
+}
+
+fn slot_before(name: &str, suffix: &str) -> Option<Slot> {
+    name.strip_suffix(suffix)?.parse().ok()
 }
 
 fn marked_by(name: &str) -> Option<[Slot; 2]> {

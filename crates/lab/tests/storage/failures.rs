@@ -195,7 +195,9 @@ impl Promises {
                 self.sets.extend(kept.is_ok().then_some(slot));
             }
             // A gap is marked, and a set is deleted when it has expired.
-            store.epochs().mark([1, 2]).ok();
+            let marks =
+                swell_store::Marks { deleted: Some([1, 2]), given: [2].into(), unmarked: 1 };
+            store.epochs().mark(&marks).ok();
             store.epochs().keep(0, b"expired", 1).ok();
             store.epochs().keep(3, b"the next", 1).ok();
             store.remember(LinkRates { up: 1e6, down: 1e6 });
@@ -587,7 +589,8 @@ fn with_a_deleted_set() -> MemoryDisk {
 /// Every set is there or marked, and the next deletion leaves one mark.
 fn assert_deletions_are_marked(below: &MemoryDisk) {
     let store = open(below);
-    let (sets, deleted) = (store.epochs().after(0).unwrap(), store.epochs().deleted().unwrap());
+    let (sets, deleted) =
+        (store.epochs().after(0).unwrap(), store.epochs().marks().unwrap().deleted);
     let [first, last] = deleted.expect("the mark is gone");
     assert!(first == 10 && last < 40, "{deleted:?}");
     for slot in [20, 30, 40] {

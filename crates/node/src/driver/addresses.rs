@@ -297,6 +297,7 @@ mod tests {
     use super::*;
     use crate::UdpSocket;
     use crate::driver::inbox;
+    use crate::transport::Kind;
 
     #[test]
     fn a_hung_resolver_does_not_hold_a_dial() {
@@ -314,7 +315,8 @@ mod tests {
         let mut addresses = AddressBook::new(set, mailer);
         let socket = UdpSocket::adopt(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
         let key = SecretKey::from_bytes([2; 32]);
-        let mut transport = Transport::new(&ChainId::named("test"), &key, Box::new(socket));
+        let mut transport =
+            Transport::new(&ChainId::named("test"), &key, Kind::Validator, Box::new(socket));
         for _ in 0..2 {
             let before = Instant::now();
             addresses.dial(0, PeerId(0), &mut transport);
@@ -346,7 +348,8 @@ mod tests {
         let _hung = RESOLVER.write();
         let socket = UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let key = SecretKey::from_bytes([200; 32]);
-        let mut transport = Transport::new(&ChainId::named("test"), &key, Box::new(socket));
+        let mut transport =
+            Transport::new(&ChainId::named("test"), &key, Kind::Validator, Box::new(socket));
         (0..=100).for_each(|peer| addresses.dial(0, PeerId(peer), &mut transport));
         let start = Instant::now();
         while inbox.next().is_none() {

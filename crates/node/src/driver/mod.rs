@@ -44,7 +44,9 @@ pub use jumps::Jumps;
 pub use outliving::Outliving;
 pub use prepare::Preparation;
 use sets::Sets;
-pub use snapshot::{BEHIND, DISPUTED, FAILING_DISK, OUTVOTED, REFILLING, SLOW_DISK};
+pub use snapshot::{
+    BEHIND, DISPUTED, FAILING_DISK, OTHER_SETTINGS, OUTVOTED, REFILLING, SLOW_DISK,
+};
 pub use workers::{QueueDrops, Workers};
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come

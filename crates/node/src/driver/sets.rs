@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use swell_protocol::{Calendar, PublicKey, Slot};
-use swell_store::{Kept, Store};
+use swell_store::{Kept, Marks, Store};
 
 pub use self::files::{Found, Listing, Save, read};
 use super::AddressBook;
@@ -90,8 +90,7 @@ pub struct Sets {
     refusal: Option<String>,
     /// Why the sequence may not be whole.
     unlisted: Option<String>,
-    /// The first slots of the first and the last set that the disk no longer has.
-    deleted: Option<[Slot; 2]>,
+    marks: Marks,
     /// What the record of the told slots has for [`Store::unmarked`].
     unmarked: Option<Slot>,
 }
@@ -108,7 +107,7 @@ impl Sets {
             unsaved: own.iter().map(|set| (set.first_slot, Some(set.clone().into()))).collect(),
             refusal: None,
             unlisted: Some(String::new()),
-            deleted: None,
+            marks: Marks::default(),
             unmarked,
         }
     }
@@ -123,7 +122,7 @@ impl Sets {
         held: impl Iterator<Item = Slot>,
     ) -> Vec<ValidatorSet> {
         let mut sets = BTreeMap::from_iter(own.into_iter().map(|set| (set.first_slot, set)));
-        self.on_listed(Listing::read(store, &self.built, self.unmarked));
+        self.on_listed(Listing::read(store, self.built[0], self.unmarked));
         let near = self.near(slot, 1);
         let mut needed = BTreeSet::from_iter(held.filter_map(|slot| self.begun_by(slot)));
         needed.extend(near.iter().chain(&self.built));
@@ -148,7 +147,9 @@ impl Sets {
             }
         }
         needed.into_iter().for_each(|slot| _ = load(slot));
-        if let Ok(save) = self.save([], 0) {
+        // The directory may have been copied a moment ago, so those that are about to be used are synced.
+        let used = near.iter().filter_map(|slot| sets.get(slot)).map(|set| Arc::new(set.clone()));
+        if let Ok(save) = self.save(used, 0) {
             self.on_saved(&save, &save.write(store));
         }
         let others = sets.keys().filter(|slot| self.built.binary_search(slot).is_err()).count();
@@ -159,16 +160,11 @@ impl Sets {
     }
 
     fn on_listed(&mut self, listing: Listing) {
-        for slot in listing.first_slots {
+        for slot in listing.first_slots.into_iter().chain(listing.marks.given.clone()) {
             self.sequence.entry(slot).or_insert(State::Sound);
         }
-        listing.deleted.into_iter().for_each(|slots| self.add_deleted(slots));
+        self.marks.add(listing.marks);
         self.unlisted = listing.trouble;
-    }
-
-    fn add_deleted(&mut self, [first, last]: [Slot; 2]) {
-        let [least, most] = self.deleted.unwrap_or([first, last]);
-        self.deleted = Some([first.min(least), last.max(most)]);
     }
 
     /// The first slot of the set that `slot` is in.
@@ -232,6 +228,8 @@ impl Sets {
                     Kept::Unread(cause) => (State::Unread(cause), None),
                     _ => (State::Lost, None),
                 };
+                // Whoever deletes a file that does not read is not withdrawing its set.
+                self.marks.given.extend(set.is_none().then_some(slot));
                 if *state != State::Disputed {
                     *state = now;
                 }
@@ -241,21 +239,29 @@ impl Sets {
         self.terms.check(&set).is_ok().then_some(set)
     }
 
-    /// Whether a set that is not in use and has no place in the sequence may be given one during `now`.
-    fn check_order(&self, first_slot: Slot, source: Source, now: Slot) -> Result<(), Error> {
+    /// Whether a set that has no place in the sequence may be given one during `now`. It goes last, unless
+    /// it `may_be_left_out`.
+    fn check_order(&self, first_slot: Slot, may_be_left_out: bool, now: Slot) -> Result<(), Error> {
         let is_coming = |slot: &Slot| self.filed.contains(slot) && *slot > now;
         let mut later = self.sequence.range(first_slot..).rev().map(|(&slot, _)| slot);
-        let last = later.find(|slot| source == Source::Chain && !is_coming(slot));
+        let last = later.find(|slot| !may_be_left_out && !is_coming(slot));
         let is_first = self.begun_by(first_slot).is_none().then(|| self.built[0]);
         last.or(is_first).map_or(Ok(()), |slot| Err(Error::EpochOrder(slot)))
     }
 
     /// Notes a set that has been taken into use, or given again.
-    fn on_given(&mut self, set: Arc<ValidatorSet>) {
-        let state = self.sequence.entry(set.first_slot).or_insert(State::Sound);
+    fn on_given(&mut self, set: Arc<ValidatorSet>, source: Source) {
+        // The operator may withdraw a set of the roster's, by deleting its file too.
+        let slot = set.first_slot;
+        if source == Source::Roster {
+            self.filed.insert(slot);
+        } else if !self.filed.contains(&slot) {
+            self.marks.given.insert(slot);
+        }
+        let state = self.sequence.entry(slot).or_insert(State::Sound);
         if *state != State::Disputed {
             *state = State::Sound;
-            self.unsaved.insert(set.first_slot, Some(set));
+            self.unsaved.insert(slot, Some(set));
         }
         self.unsaved
             .values_mut()
@@ -278,7 +284,7 @@ impl Sets {
         let first_kept =
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
-        Ok(Save { sets, unsaved, deleted: self.deleted, first_kept })
+        Ok(Save { sets, unsaved, marks: self.marks.clone(), first_kept })
     }
 
     fn check_listed(&self) -> Result<(), Error> {
@@ -290,19 +296,26 @@ impl Sets {
         self.refusal = outcome.as_ref().err().map(|error| error.to_string());
         if outcome.is_ok() {
             self.unsaved.retain(|slot, _| !save.unsaved.contains(slot));
-            let gone = Vec::from_iter(self.sequence.extract_if(..save.first_kept, |_, _| true));
-            gone.into_iter().for_each(|(slot, _)| self.add_deleted([slot, slot]));
+            for (slot, _) in self.sequence.extract_if(..save.first_kept, |_, _| true) {
+                self.marks.given.remove(&slot);
+                self.marks.add(Marks { deleted: Some([slot; 2]), ..Marks::default() });
+            }
         }
     }
 
     /// The first slots of the first and the last deleted set, if `slot` may belong to one of those.
     fn deleted(&self, in_use: Slot, slot: Slot) -> Option<[Slot; 2]> {
-        self.deleted.filter(|&[first, last]| {
+        // Any slot within such a span may have begun a set, but the builder's follow each other.
+        let after = self.built[self.built.len() - 1];
+        let marked = self.marks.deleted.filter(|&[first, last]| {
             let has_begun = |first_slot| in_use < first_slot && first_slot <= slot;
-            // Any slot between the two may have begun a set. The builder's follow each other.
-            let after = self.built[self.built.len() - 1];
             let is_among = (first.max(after)..last.min(slot)).contains(&in_use);
             has_begun(first) || has_begun(last) || is_among
+        });
+        let end = self.marks.unmarked;
+        let after = *self.built.iter().rfind(|&&it| it <= end).unwrap_or(&end);
+        marked.or_else(|| {
+            (after <= in_use && in_use < slot && slot < end).then(|| [after + 1, end - 1])
         })
     }
 
@@ -346,7 +359,7 @@ impl Sets {
             // It may have been a validator then.
             State::Lost if self.terms.follower.is_some() && slot < self.built[0] => None,
             State::Lost => Some(format!(
-                "the validator set of slot {slot} is damaged or unfit, and this node signs nothing \
+                "the validator set of slot {slot} is lost, damaged or unfit, and this node signs nothing \
                  in its slots; give it again"
             )),
             State::Disputed => Some(Mismatch::Conflict(slot).to_string()),

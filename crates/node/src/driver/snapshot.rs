@@ -16,6 +16,10 @@ pub const FAILING_DISK: &str = "the disk is full or failing, so this node keeps 
 pub const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
     of the stake, or of all its upstreams; fetch the network's roster and reload, or have the chain give its validator set";
 
+/// What they say of a node whose settings are not its peers'.
+pub const OTHER_SETTINGS: &str = "most of this node's peers have another slot_ms, rounds_per_height, \
+    retained_slots or max_block_bytes; fetch the network's roster, and restart";
+
 /// What they say of a node that was given two sets for its slot.
 pub const DISPUTED: &str = "this node's roster conflicts with a validator set that it took before; \
     see swell status";

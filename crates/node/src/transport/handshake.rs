@@ -19,7 +19,9 @@ use super::allowance::Allowance;
 use super::budget::Priority;
 use super::gate::Admission;
 use super::session::Stage;
-use super::{NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STRANGER, Transport, WARNINGS, quic};
+use super::{
+    Kind, NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STRANGER, Transport, WARNINGS, quic,
+};
 use crate::clock::Now;
 
 /// So many dials start together, and then none for so long: 400 a second, or 4 Mbps.
@@ -130,7 +132,11 @@ impl Transport {
                 key.and_then(|key| {
                     let validator = self.epochs.iter().find_map(|epoch| epoch.find(&key));
                     let is_taken = |seat| self.by_peer.contains_key(&seat);
-                    validator.or_else(|| self.seats.take(key, is_taken))
+                    match quic::kind(&session.connection) {
+                        Some(Kind::Validator) => validator,
+                        Some(Kind::Follower) => self.seats.take(key, is_taken),
+                        None => validator.or_else(|| self.seats.take(key, is_taken)),
+                    }
                 }),
                 "refused a key that is not in the roster; if it is a validator's, update the \
                  roster, and if it is to follow this node, add it to `followers`",

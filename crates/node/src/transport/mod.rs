@@ -43,7 +43,7 @@ use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Event};
-use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
+use swell_protocol::wire::{MAX_PACKET_BYTES, Packet, VERSIONS};
 use swell_protocol::{ChainId, Epoch, Input, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
@@ -61,6 +61,7 @@ pub use probe::{Probed, probe};
 use quic::QuicClock;
 pub use quic::QuicSettings;
 use session::{Overdrawn, Session, Stage};
+pub use version::Kind;
 use wire::Wire;
 pub use wire::{TransportCounters, TransportDrops};
 
@@ -119,8 +120,9 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(chain: &ChainId, key: &SecretKey, socket: Box<dyn Socket>) -> Self {
-        Self::with_settings(key.public(), QuicSettings::new(chain, key), socket)
+    pub fn new(chain: &ChainId, key: &SecretKey, kind: Kind, socket: Box<dyn Socket>) -> Self {
+        let settings = QuicSettings::speaking(chain, key, VERSIONS, Some(kind));
+        Self::with_settings(key.public(), settings, socket)
     }
 
     fn with_settings(key: PublicKey, settings: QuicSettings, socket: Box<dyn Socket>) -> Self {
@@ -168,12 +170,15 @@ impl Transport {
         self.gate.set_listed(addresses);
     }
 
-    /// Ends the connections of followers whose keys have joined the roster. Such a node sees a link that
-    /// works, and may have no address. It dials again, and is then let in as a validator.
+    /// Ends the connections of followers whose keys have joined the roster, unless they have said that
+    /// they follow. A joiner of an earlier release sees a link that works, and may have no address. It
+    /// dials again, and is then let in as a validator.
     fn unseat_validators(&mut self, now: Now) {
         let is_validator = |key| self.epochs.iter().any(|epoch| epoch.find(&key).is_some());
+        let is_unsaid = |session: &Session| quic::kind(&session.connection).is_none();
         let joined = (self.by_peer.iter())
-            .filter(|(peer, _)| self.seats.key_of(**peer).is_some_and(is_validator));
+            .filter(|(peer, _)| self.seats.key_of(**peer).is_some_and(is_validator))
+            .filter(|(_, handle)| self.sessions[handle.0].as_deref().is_some_and(is_unsaid));
         for handle in Vec::from_iter(joined.map(|(_, &handle)| handle)) {
             self.lose(now, handle, DONE);
         }

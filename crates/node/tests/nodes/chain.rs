@@ -579,6 +579,9 @@ async fn with_deleted_sets() -> Cluster {
     for first_slot in [0, 1005, 1015, 1025] {
         std::fs::remove_file(cluster.data_dir(0).join(format!("{first_slot}.epoch"))).unwrap();
     }
+    for first_slot in [1005, 1015, 1025, 1100, 1650, 1800] {
+        std::fs::remove_file(cluster.data_dir(0).join(format!("{first_slot}.given"))).unwrap();
+    }
     std::fs::write(cluster.data_dir(0).join("1005-1025.deleted"), "").unwrap();
     note_no_unmarked_sets(&cluster);
     cluster
@@ -929,4 +932,50 @@ async fn a_block_that_was_deleted_is_still_expired_after_a_restart() {
     ready(&nodes).await;
     let soon = Duration::from_millis(50);
     eventually(async || matches!(nodes[0].get(root, soon).await, Ok(Outcome::Expired))).await;
+}
+
+#[tokio::test]
+async fn a_lost_guard_costs_some_rounds_and_halts_no_height() {
+    let cluster = Cluster::new(1);
+    let start = || [with_rounds(&cluster, 0).start().unwrap()];
+    let signs = async |nodes: &[Node], height: u64, round: u64| {
+        let slot = height * ROUNDS + round;
+        begin(nodes, slot, 0).await;
+        nodes[0].publish(slot, slot.to_le_bytes().to_vec()).await.is_ok()
+    };
+    let nodes = start();
+    begin(&nodes, 6 * ROUNDS + 20, 0).await;
+    nodes[0].shutdown().await;
+    std::fs::remove_file(cluster.data_dir(0).join("guard")).unwrap();
+
+    // The chain goes through its rounds again, and may have had a block signed in any that it had reached.
+    let mut nodes = start();
+    for round in [0, 20, 28, 29] {
+        assert_eq!(signs(&nodes, 6, round).await, round == 29, "in round {round}");
+    }
+    for height in 7..=15 {
+        assert_eq!(signs(&nodes, height, 0).await, height == 15, "at height {height}");
+        assert!(signs(&nodes, height, 1).await);
+        if height == 8 {
+            nodes[0].shutdown().await;
+            nodes = start();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restart_in_the_first_heights_does_not_walk_the_rounds_before_them() {
+    const ROUNDS: u64 = 1 << 24;
+    let cluster = Cluster::new(1);
+    for _ in 0..2 {
+        let set = ValidatorSet { first_slot: 100_000 * ROUNDS, ..told(&cluster) };
+        let builder = cluster.builder_in(0, set).rounds_per_height(ROUNDS.try_into().unwrap());
+        // There are billions of slot numbers in its last seconds.
+        let builder = builder.slot_duration(Duration::from_millis(1));
+        let (started, start) = tokio::sync::oneshot::channel();
+        std::thread::spawn(|| started.send(builder.start().unwrap()).ok());
+        let node = tokio::time::timeout(PATIENCE, start).await.unwrap().unwrap();
+        tokio::time::timeout(PATIENCE, ready(std::slice::from_ref(&node))).await.unwrap();
+        node.shutdown().await;
+    }
 }

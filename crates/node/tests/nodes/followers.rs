@@ -124,3 +124,50 @@ async fn a_follower_starts_without_an_upstreams_address_and_finds_it_in_a_later_
     let is_linked = async || follower.status().await.unwrap().swarm.upstreams[0].rtt_ms.is_some();
     eventually(is_linked).await;
 }
+
+#[tokio::test]
+async fn a_joiner_is_not_given_a_followers_seat() {
+    let cluster = Cluster::new(STAKED + 1);
+    let start = |index| node(&cluster, index, &[]).other_followers(8).start().unwrap();
+    let mut nodes = Vec::from_iter((0..STAKED).map(start));
+    ready(&nodes).await;
+    let next = Cluster::set(100, &cluster.validators);
+    let joiner = node(&cluster, STAKED, &[]).then(next.clone()).start().unwrap();
+    let is_refused = async |node: &swell_node::Node| {
+        let status = node.status().await.unwrap();
+        assert_eq!(status.swarm.followers, 0);
+        status.counters.transport.dropped.stranger > 1
+    };
+    eventually(async || {
+        is_refused(&nodes[0]).await | is_refused(&nodes[1]).await | is_refused(&nodes[2]).await
+    })
+    .await;
+    assert!(!joiner.status().await.unwrap().swarm.ready);
+    for node in &nodes {
+        node.set_validators(next.clone()).await.unwrap();
+    }
+    nodes.push(joiner);
+    ready(&nodes).await;
+}
+
+#[tokio::test]
+async fn a_follower_whose_key_is_in_a_coming_set_is_still_served() {
+    let cluster = Cluster::new(STAKED + 1);
+    let next = Cluster::set(100, &cluster.validators);
+    let start =
+        |index| node(&cluster, index, &[]).followers([key(STAKED).public()]).start().unwrap();
+    let mut nodes = Vec::from_iter((0..STAKED).map(start));
+    nodes.push(node(&cluster, STAKED, &[1, 2]).start().unwrap());
+    ready(&nodes).await;
+    for node in &nodes[..STAKED] {
+        node.set_validators(next.clone()).await.unwrap();
+    }
+    for slot in [0, 4] {
+        advance(&nodes, slot).await;
+        let bytes = block(slot as u8, 200_000);
+        let root = nodes[0].publish(slot, bytes.clone()).await.unwrap().root();
+        assert_everywhere(&nodes, root, &bytes).await;
+        nodes.pop().unwrap().shutdown().await;
+        nodes.push(node(&cluster, STAKED, &[1, 2]).start().unwrap());
+    }
+}

@@ -103,6 +103,73 @@ async fn a_set_that_fills_a_gap_brings_its_validators() {
 }
 
 #[tokio::test]
+async fn a_set_whose_file_was_deleted_is_a_gap_until_it_is_given_again() {
+    for lost in [10, 40] {
+        let cluster = Cluster::new(2);
+        let set = |first_slot| Cluster::set(first_slot, &cluster.validators[1..]);
+        let node = start(&cluster, &[]);
+        node.set_validators(Cluster::set(5, &cluster.validators[..1])).await.unwrap();
+        for first_slot in [10, 40] {
+            node.set_validators(set(first_slot)).await.unwrap();
+        }
+        node.shutdown().await;
+        std::fs::remove_file(cluster.data_dir(0).join(format!("{lost}.epoch"))).unwrap();
+        let node = start(&cluster, &[]);
+        node.advance_slot(lost).await.unwrap();
+        assert!(node.status().await.unwrap().store.fault.is_some());
+        assert!(node.publish(lost, block(1, 1000)).await.is_err(), "it signs another's turn");
+        node.set_validators(set(lost)).await.unwrap();
+        assert_eq!(known(&node).await, [0, 5, 10, 40]);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_outvoted_takes_a_set_that_it_was_never_given() {
+    let cluster = Cluster::new(4);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let nodes = cluster.start().await;
+    for (node, first_slots) in nodes.iter().zip([&[40][..], &[10, 40], &[10, 40], &[10, 40]]) {
+        for &first_slot in first_slots {
+            node.set_validators(set(first_slot)).await.unwrap();
+        }
+    }
+    assert!(matches!(nodes[0].set_validators(set(10)).await, Err(Error::EpochOrder(40))));
+    advance(&nodes, 12).await;
+    eventually(async || nodes[0].status().await.unwrap().swarm.peer_rosters.outvoted).await;
+    nodes[0].set_validators(set(10)).await.unwrap();
+    ready(&nodes).await;
+}
+
+#[tokio::test]
+async fn a_start_as_a_follower_erases_no_set() {
+    let cluster = Cluster::new(2);
+    let builder = || cluster.builder_for(0, &cluster.validators[1..]);
+    let node = builder().start().unwrap();
+    node.set_validators(Cluster::set(10, &cluster.validators)).await.unwrap();
+    node.shutdown().await;
+    let node = builder().follow(key(1).public().to_string().parse()).start().unwrap();
+    node.set_validators(Cluster::set(40, &cluster.validators[1..])).await.unwrap();
+    node.shutdown().await;
+    assert_eq!(known(&builder().start().unwrap()).await, [0, 10, 40]);
+}
+
+#[tokio::test]
+async fn doubt_of_an_early_releases_sets_does_not_outlast_one_that_is_withdrawn() {
+    let cluster = Cluster::new(1);
+    let node = start(&cluster, &[&Cluster::set(10, &cluster.validators)]);
+    node.advance_slot(12).await.unwrap();
+    node.publish(12, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    for names in [&["0.epoch", "slots"][..], &["10.epoch"]] {
+        names.iter().for_each(|name| std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap());
+        start(&cluster, &[]).shutdown().await;
+    }
+    let node = start(&cluster, &[]);
+    node.advance_slot(13).await.unwrap();
+    node.publish(13, block(2, 1000)).await.unwrap();
+}
+
+#[tokio::test]
 async fn the_disk_has_the_last_4096_sets_and_a_start_reads_few_of_them() {
     let cluster = Cluster::new(1);
     let set = |first_slot| Cluster::set(first_slot, &cluster.validators);

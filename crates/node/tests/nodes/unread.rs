@@ -332,7 +332,7 @@ async fn sets_that_an_earlier_build_deleted_are_a_gap_though_the_first_start_can
         node.advance_slot(300).await.unwrap();
         node.publish(300, block(1, 1000)).await.unwrap();
         node.shutdown().await;
-        for name in ["0.epoch", "10.epoch", "slots"] {
+        for name in ["0.epoch", "10.epoch", "10.given", "slots"] {
             std::fs::remove_file(cluster.data_dir(0).join(name)).unwrap();
         }
         let (mut node, refusal) = start(&cluster, Some(("list", "")));
@@ -422,6 +422,14 @@ async fn without_its_record_a_node_that_has_undone_a_jump_doubts_no_set() {
     node.advance_slot(142).await.unwrap();
     let doubts = fault(&node).await.is_some_and(|it| it.contains("were deleted"));
     assert!(!doubts, "it doubts sets that it never had");
+}
+
+#[tokio::test]
+async fn a_start_syncs_the_sets_that_it_is_about_to_use() {
+    let cluster = with_three_sets().await;
+    let _node = start(&cluster, Some(("sync", "10.epoch")));
+    // What cannot be synced goes to the spare file.
+    assert!(cluster.data_dir(0).join("10.spare.epoch").exists());
 }
 
 #[tokio::test]

@@ -65,7 +65,7 @@ impl Swarm {
             true => self.sure_slot.is_some_and(|slot| slot <= *members.live_slots().end()),
             false => self.sync.has_heard_enough(members),
         };
-        has_heard && !members.is_out_of_step()
+        has_heard && !members.is_out_of_step() && !self.is_outvoted_on_settings()
     }
 
     /// Whether validators with over a third of the stake are beyond its live slots, or all the
@@ -246,6 +246,11 @@ impl Swarm {
     /// Whether so many validators go by another validator set that some of them must be honest.
     pub fn is_outvoted(&self) -> bool {
         self.agreement.status().outvoted
+    }
+
+    /// The same for the roster's settings. It may then turn down blocks that all others take.
+    pub fn is_outvoted_on_settings(&self) -> bool {
+        self.agreement.status().outvoted_on_settings
     }
 
     /// Whether saves have been under way for several seconds without a pause.

@@ -220,6 +220,18 @@ fn check_entry<'a>(
     let Some((entry, when)) = current.or_else(|| {
         coming.find_map(|e| Some((find(&e.validators)?, format!(" from slot {}", e.first_slot))))
     }) else {
+        if let Some(last) = roster.epochs.iter().rposition(|it| find(&it.validators).is_some()) {
+            let found = format!(
+                "{key:.12} is in no set from slot {} on",
+                roster.epochs[last + 1].first_slot
+            );
+            findings.warn(
+                "key",
+                found,
+                "keep it running for the retention after that slot, to serve its custody",
+            );
+            return None;
+        }
         let fix = "have its entry.toml added (swell roster change --add), and fetch the new roster; \
                    or, if the chain gives the sets, wait until it has given one with this key";
         findings.fail("key", format!("{key} is not in the roster"), fix);
@@ -250,7 +262,7 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
         if swarm.ready {
             findings.ok("node", format!("running and ready, with {links} links"));
         } else {
-            let fix = if swarm.peer_rosters.outvoted {
+            let fix = if swarm.peer_rosters.outvoted || swarm.peer_rosters.outvoted_on_settings {
                 "see its roster, above"
             } else if swarm.custody.refilling && swarm.custody.to_fetch > 0 {
                 "it is fetching its custody; wait, and empty no other node's disk meanwhile"

@@ -169,8 +169,19 @@ pub fn check_rosters(findings: &mut Findings, status: &Status) {
     }
     if let count @ 1.. = rosters.other_settings {
         let settings = "slot_ms, rounds_per_height, retained_slots or max_block_bytes";
-        let fix = if 2 * count > heard { "fetch the network's roster, and restart" } else { FEW };
-        findings.warn("roster", format!("{count} of {heard} peers have another {settings}"), fix);
+        let is_outvoted = rosters.outvoted_on_settings;
+        let fix = if is_outvoted || 2 * count > heard {
+            "fetch the network's roster, and restart"
+        } else {
+            FEW
+        };
+        let level = if is_outvoted { super::Level::Fail } else { super::Level::Warn };
+        findings.trouble(
+            level,
+            "roster",
+            format!("{count} of {heard} peers have another {settings}"),
+            fix,
+        );
     }
 }
 

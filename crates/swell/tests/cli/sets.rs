@@ -38,6 +38,11 @@ fn give(network: &Network, epoch: &EpochFile) -> u16 {
     status_of(post(network, "/v1/epochs", &serde_json::to_vec(epoch).unwrap()))
 }
 
+fn make_pipe(path: &std::path::Path) {
+    let made = std::process::Command::new("mkfifo").args(["-m", "600"]).arg(path).status();
+    assert!(made.unwrap().success());
+}
+
 fn known(network: &Network) -> Vec<u64> {
     network.status(0).roster.epochs.iter().map(|epoch| epoch.first_slot).collect()
 }
@@ -107,6 +112,32 @@ fn the_doctor_goes_by_the_sets_that_the_chain_has_given() {
 }
 
 #[test]
+fn the_doctor_does_not_fail_a_validator_that_leaves() {
+    let network = Network::init(2, "--told-slots");
+    let key = roster(&network).epochs[0].validators[0].key;
+    network.succeeds(&format!("roster change net/roster.toml --remove {key} --at-slot 900"));
+    let _other = Running::spawn(&mut network.command("run @1"));
+    eventually("its start", || network.output("status @1").stdout.len() > 100);
+    assert!(network.succeeds("doctor @0").contains("in no set from slot 900 on"));
+}
+
+#[test]
+fn a_reload_takes_every_epoch_though_the_disk_takes_none() {
+    let network = Network::init(1, "--told-slots");
+    let node = network.start(0..1).remove(0);
+    let file = |name: &str| network.path("net/validator-0/data").join(name);
+    let names = ["10.epoch", "10.spare.epoch"];
+    names.iter().for_each(|name| fs::create_dir(file(name)).unwrap());
+    for slot in [10, 20] {
+        network.succeeds(&format!("roster change net/roster.toml --at-slot {slot}"));
+    }
+    node.signal(Signal::HUP);
+    eventually("the reload", || known(&network) == [0, 10, 20]);
+    names.iter().for_each(|name| fs::remove_dir(file(name)).unwrap());
+    eventually("the writes", || file("20.epoch").exists());
+}
+
+#[test]
 fn changes_of_the_roster_at_once_all_count() {
     let network = Network::init(9, "");
     let remove = |validator: &swell_node::Validator| {
@@ -123,14 +154,7 @@ fn a_reload_while_a_start_reads_its_files_does_not_kill_the_node() {
     let network = Network::init(1, "");
     let (config, pipe) = (network.path("net/validator-0/config.toml"), network.path("pipe"));
     let real = ConfigFile::load(&config).unwrap().key_file;
-    assert!(
-        std::process::Command::new("mkfifo")
-            .args(["-m", "600"])
-            .arg(&pipe)
-            .status()
-            .unwrap()
-            .success()
-    );
+    make_pipe(&pipe);
     let node = Running::spawn(&mut network.command("run --key-file pipe @0"));
     // It opens once the node has begun to read.
     let mut key = fs::OpenOptions::new().write(true).open(&pipe).unwrap();
@@ -139,6 +163,20 @@ fn a_reload_while_a_start_reads_its_files_does_not_kill_the_node() {
     key.write_all(&fs::read(real).unwrap()).unwrap();
     drop(key);
     network.succeeds("status --wait-ready 60 @0");
+    node.terminate();
+}
+
+#[test]
+fn the_api_answers_while_a_reload_reads_the_roster() {
+    let network = Network::init(1, "--told-slots");
+    let (node, path) = (network.start(0..1).remove(0), network.path("net/roster.toml"));
+    fs::remove_file(&path).unwrap();
+    make_pipe(&path);
+    node.signal(Signal::HUP);
+    let _reading = fs::OpenOptions::new().write(true).open(&path).unwrap();
+    let answer = post(&network, "/v1/slots/3", b"");
+    answer.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    assert_eq!(status_of(answer), 204);
     node.terminate();
 }
 

@@ -85,13 +85,14 @@ impl Driver {
             // It fills a gap.
             None if self.sets.sequence.contains_key(&slot) => self.addresses.check_keys(&set)?,
             None => {
-                self.sets.check_order(slot, source, now)?;
+                // A node that was restored may have been given later sets, and then learn of its gap.
+                let may_be_left_out = source == Source::Roster || self.swarm().is_outvoted();
+                self.sets.check_order(slot, may_be_left_out, now)?;
                 self.addresses.check_room(now, &set)?;
             }
         }
         let is_new = !self.sets.sequence.contains_key(&slot);
-        self.sets.on_given(set.clone());
-        self.sets.filed.extend((source == Source::Roster).then_some(slot));
+        self.sets.on_given(set.clone(), source);
         // A chain may give its whole history again, and that is of no use in memory.
         if used.is_none() && (is_new || self.sets.near(now, AHEAD).contains(&slot)) {
             let epoch = self.addresses.give(set);
@@ -113,13 +114,13 @@ impl Driver {
     /// Has the disk read the sets that are wanted, and write those that it lacks or has lost.
     pub(in crate::driver) fn tend_sets(&mut self) {
         let sets = &self.sets;
-        let listing = sets.unlisted.as_ref().map(|_| (sets.built.clone(), sets.unmarked));
+        let listing = sets.unlisted.as_ref().map(|_| (sets.built[0], sets.unmarked));
         let mut wanted = sets.wanted(&self.addresses, self.swarm().slot(), AHEAD);
         wanted.extend(sets.unchecked());
         let save = self.save_of_sets().ok();
         let is_urgent = !self.sets_to_read_for(self.swarm().slot()).is_empty();
         self.workers.tend_sets(is_urgent, move |store, mailer| {
-            let listing = listing.map(|(built, unmarked)| Listing::read(store, &built, unmarked));
+            let listing = listing.map(|(built, unmarked)| Listing::read(store, built, unmarked));
             let found =
                 Vec::from_iter(wanted.into_iter().map(|slot| (slot, read(store.epochs(), slot))));
             if listing.is_some() || !found.is_empty() {

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use swell_protocol::Slot;
-use swell_store::{Epochs, Kept, Store};
+use swell_store::{Epochs, Kept, Marks, Store};
 
 use crate::{EpochFile, ValidatorSet};
 
@@ -24,33 +24,31 @@ pub fn read(epochs: &Epochs, first_slot: Slot) -> Found {
     }
 }
 
-/// Where the disk's sets begin, and where those began that it has deleted.
+/// Where the disk's sets begin, and what it knows of those that it lacks.
 #[derive(Default)]
 pub struct Listing {
     pub first_slots: Vec<Slot>,
-    pub deleted: Vec<[Slot; 2]>,
+    pub marks: Marks,
     /// Why that may not be all.
     pub trouble: Option<String>,
 }
 
 impl Listing {
-    /// The builder's sets begin at `built`. `unmarked` is what is on record for [`Store::unmarked`].
-    pub fn read(store: &Store, built: &[Slot], unmarked: Option<Slot>) -> Self {
+    /// The builder's first set begins at `built`. `unmarked` is what is on record for [`Store::unmarked`].
+    pub fn read(store: &Store, built: Slot, unmarked: Option<Slot>) -> Self {
         let mut listing = Self::default();
         listing.trouble = listing.fill(store, built, unmarked).err().map(|error| error.to_string());
         listing
     }
 
-    fn fill(&mut self, store: &Store, built: &[Slot], unmarked: Option<Slot>) -> io::Result<()> {
+    fn fill(&mut self, store: &Store, built: Slot, unmarked: Option<Slot>) -> io::Result<()> {
         self.first_slots = store.epochs().first_slots()?.into_iter().collect();
-        self.deleted.extend(store.epochs().deleted()?);
+        self.marks = store.epochs().marks()?;
         // A directory that has the builder's first set has lost none that follows it without a mark.
-        let first = self.first_slots.first().filter(|&&first| first > built[0]);
+        let first = self.first_slots.first().filter(|&&first| first > built);
         let unmarked = unmarked.or_else(|| first.map_or(Some(0), |&first| store.unmarked(first)));
         let unmarked = unmarked.ok_or_else(|| io::Error::other("the guard is unread"))?;
-        let before = built.iter().rfind(|&&slot| slot <= unmarked);
-        let between = before.filter(|&&slot| unmarked - slot > 1).map(|it| [it + 1, unmarked - 1]);
-        self.deleted.extend(between);
+        self.marks.add(Marks { unmarked, ..Marks::default() });
         Ok(())
     }
 }
@@ -61,7 +59,7 @@ pub struct Save {
     pub sets: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
     /// Those of them whose files are looked at even if this process has written them before.
     pub unsaved: Vec<Slot>,
-    pub deleted: Option<[Slot; 2]>,
+    pub marks: Marks,
     /// The sets that begin before this slot may go.
     pub first_kept: Slot,
 }
@@ -70,7 +68,7 @@ impl Save {
     /// Goes oldest first and stops at an error, so that no set is on the disk without those before it.
     pub fn write(&self, store: &Store) -> io::Result<()> {
         let epochs = store.epochs();
-        self.deleted.map_or(Ok(()), |slots| epochs.mark(slots))?;
+        epochs.mark(&self.marks)?;
         let lacking = epochs.lacking(self.sets.keys().copied())?;
         let is_due = |slot| lacking.contains(slot) || self.unsaved.contains(slot);
         for (&slot, set) in self.sets.iter().filter(|(slot, _)| is_due(slot)) {

@@ -161,7 +161,7 @@ impl Network {
 
     /// Replaces a node by a build that speaks these wire versions.
     pub fn upgrade(&mut self, node: usize, versions: RangeInclusive<u8>) {
-        let settings = QuicSettings::speaking(&ChainId::named("test"), &key(node), versions);
+        let settings = QuicSettings::speaking(&ChainId::named("test"), &key(node), versions, None);
         self.nodes[node].0 = self.start_with(node, node, settings);
     }
 

@@ -242,3 +242,48 @@ fn known_issue_w24_a_node_none_of_whose_links_differs_finds_that_it_is_outvoted(
     }
     assert!(node.swarm().is_outvoted(), "it stays ready");
 }
+
+/// What a node says anew once it has heard this.
+fn answer_of(node: &mut Scripted, word: Message) -> Message {
+    said(&node.during(ms(600), |node| node.say(PROPOSER, word)), PROPOSER).unwrap()
+}
+
+#[test]
+fn a_node_is_outvoted_on_settings_unless_only_its_limit_is_higher() {
+    let own = config(ME).max_block_bytes;
+    for (max_block_bytes, retained_slots, is_outvoted) in [
+        (own + 1, None, true),
+        (own - 1, None, false),
+        (own, Some(777), true),
+        (own - 1, Some(777), true),
+    ] {
+        let other = Config { max_block_bytes, retained_slots, ..config(ME) };
+        let mut other = Scripted::with(other, epoch(validators(0..15)), SLOT).settled();
+        let word = answer_of(&mut other, word_of(Scripted::new(15, SLOT)));
+        let mut node = Scripted::ready(15, SLOT);
+        assert_eq!(hear(&mut node, 1..6, &word).other_settings, 5);
+        assert!(node.swarm().is_ready(), "a third may be liars");
+        let status = hear(&mut node, [6], &word);
+        assert_eq!((status.outvoted_on_settings, status.outvoted), (is_outvoted, false));
+        assert_eq!([node.swarm().is_ready(), node.swarm().is_caught_up()], [!is_outvoted; 2]);
+    }
+}
+
+#[test]
+fn named_proposers_are_another_set_than_turns_by_stake_where_both_ends_can_say_so() {
+    let node_with = |is_told| {
+        let roster = Roster::new(validators(0..4)).unwrap();
+        let schedule: Arc<dyn crate::Schedule> = match is_told {
+            true => Arc::new(crate::Told),
+            false => Arc::new(crate::StakeWeighted::new(&roster, [0; 32])),
+        };
+        Scripted::with(config(ME), Epoch::first(0, roster, [0; 32], schedule).into(), SLOT)
+    };
+    let (mut node, word) = (node_with(false).settled(), word_of(node_with(true)));
+    let answer = answer_of(&mut node, word.clone());
+    assert!(hear(&mut node_with(true).settled(), 1..4, &answer).outvoted);
+    assert!(hear(&mut node, 1..4, &word).outvoted);
+    let Message::Optional(_, bytes) = word else { unreachable!() };
+    let earlier_release = Message::Optional(ROSTERS, bytes.slice(..8 + 16));
+    assert_eq!(hear(&mut node, 1..4, &earlier_release).differing, 0);
+}
