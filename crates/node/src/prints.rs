@@ -116,6 +116,7 @@ impl RosterFile {
         };
         let epochs = swell_store::epochs(Arc::new(disk), &ChainId::named(&self.chain), key);
         let first_slots = epochs.first_slots().unwrap_or_default();
+        let marks = epochs.marks().unwrap_or_default();
         let earlier = first_slots.range(..=slot).rev().take(NEAR_SETS);
         let later = first_slots.range(slot..).take(NEAR_SETS);
         let mut outcome = Ok(());
@@ -125,7 +126,7 @@ impl RosterFile {
                 ValidatorSet::try_from(own.clone()).is_ok_and(|own| own.conflicts_with(&kept))
             };
             match self.epochs.binary_search_by_key(&first_slot, |epoch| epoch.first_slot) {
-                Ok(at) if conflicts(&self.epochs[at]) => {
+                Ok(at) if marks.binds(first_slot) && conflicts(&self.epochs[at]) => {
                     outcome = outcome.and(Err(Mismatch::Conflict(first_slot)))
                 }
                 Ok(_) => {}

@@ -23,6 +23,7 @@ const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
 const MARK_SUFFIX: &str = ".deleted";
 const GIVEN_SUFFIX: &str = ".given";
 const UNMARKED_SUFFIX: &str = ".unmarked";
+const MERGED: &str = "sets.merged";
 
 /// Twice the longest description that a node takes. A longer file is damaged.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -47,6 +48,9 @@ pub struct Marks {
     pub given: BTreeSet<Slot>,
     /// An early release may have deleted sets before this slot, and left no mark.
     pub unmarked: Slot,
+    /// Whether the files have been merged with a roster. Earlier releases let that overrule them, so until
+    /// then one may be stale.
+    pub are_merged: bool,
 }
 
 impl Marks {
@@ -55,6 +59,12 @@ impl Marks {
         self.deleted = span(self.deleted.into_iter().chain(other.deleted).flatten());
         self.given.extend(other.given);
         self.unmarked = self.unmarked.max(other.unmarked);
+        self.are_merged |= other.are_merged;
+    }
+
+    /// Whether the file of the set that begins here stands against a roster that has another.
+    pub fn binds(&self, first_slot: Slot) -> bool {
+        self.are_merged || self.given.contains(&first_slot)
     }
 }
 
@@ -117,6 +127,7 @@ impl Epochs {
             deleted: span(names.iter().filter_map(|name| marked_by(name)).flatten()),
             given: ending(GIVEN_SUFFIX).collect(),
             unmarked: ending(UNMARKED_SUFFIX).max().unwrap_or(0),
+            are_merged: names.iter().any(|name| name == MERGED),
         })
     }
 
@@ -133,6 +144,7 @@ impl Epochs {
         if marks.unmarked > had.unmarked {
             names.push(format!("{}{UNMARKED_SUFFIX}", marks.unmarked));
         }
+        names.extend((marks.are_merged && !had.are_merged).then(|| MERGED.into()));
         names.iter().try_for_each(|name| self.disk.create(name).map(drop))?;
         if names.is_empty() { Ok(()) } else { self.disk.sync_names() }
     }

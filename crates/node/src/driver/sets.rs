@@ -202,12 +202,14 @@ impl Sets {
         let (state, own) =
             (self.sequence.get_mut(&slot)?, self.unsaved.get(&slot).cloned().flatten());
         let set = match (found, own) {
+            // The marks say whether the disk's set stands.
+            (_, Some(_)) if self.unlisted.is_some() => return None,
             (Kept::Unread(cause), Some(_)) if matches!(state, State::Unread(_)) => {
                 *state = State::Unread(cause);
                 return None;
             }
             (Kept::Intact(kept), Some(own)) if matches!(state, State::Unread(_)) => {
-                let is_disputed = own.conflicts_with(&kept);
+                let is_disputed = own.conflicts_with(&kept) && self.marks.binds(slot);
                 *state = if is_disputed { State::Disputed } else { State::Sound };
                 if is_disputed || own.matches(&kept) {
                     self.unsaved.remove(&slot);
@@ -284,7 +286,8 @@ impl Sets {
         let first_kept =
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
-        Ok(Save { sets, unsaved, marks: self.marks.clone(), first_kept })
+        let merges = !self.marks.are_merged && self.unchecked().next().is_none();
+        Ok(Save { sets, unsaved, merges, marks: self.marks.clone(), first_kept })
     }
 
     fn check_listed(&self) -> Result<(), Error> {
@@ -295,6 +298,7 @@ impl Sets {
     pub fn on_saved(&mut self, save: &Save, outcome: &std::io::Result<()>) {
         self.refusal = outcome.as_ref().err().map(|error| error.to_string());
         if outcome.is_ok() {
+            self.marks.are_merged |= save.merges;
             self.unsaved.retain(|slot, _| !save.unsaved.contains(slot));
             for (slot, _) in self.sequence.extract_if(..save.first_kept, |_, _| true) {
                 self.marks.given.remove(&slot);

@@ -60,6 +60,21 @@ async fn of_two_sets_for_one_slot_the_first_stays_and_the_node_signs_by_neither(
 }
 
 #[tokio::test]
+async fn a_set_that_an_earlier_release_let_the_roster_overrule_does_not_come_back() {
+    let cluster = Cluster::new(1);
+    let withdrawn = Cluster::set(10, &cluster.validators);
+    let corrected = ValidatorSet { seed: [9; 32], ..withdrawn.clone() };
+    start(&cluster, &[&withdrawn]).shutdown().await;
+    std::fs::remove_file(cluster.data_dir(0).join("sets.merged")).unwrap();
+    for (set, signs) in [(&corrected, true), (&corrected, true), (&withdrawn, false)] {
+        let node = start(&cluster, &[set]);
+        node.advance_slot(10).await.unwrap();
+        assert_eq!(node.publish(10, block(1, 1000)).await.is_ok(), signs);
+        node.shutdown().await;
+    }
+}
+
+#[tokio::test]
 async fn an_address_may_be_put_right_and_so_may_the_set_of_slot_0() {
     let cluster = Cluster::new(2);
     let mut moved = cluster.validators[..1].to_vec();

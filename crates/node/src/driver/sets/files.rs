@@ -60,6 +60,8 @@ pub struct Save {
     /// Those of them whose files are looked at even if this process has written them before.
     pub unsaved: Vec<Slot>,
     pub marks: Marks,
+    /// Whether that completes the first merging of the directory with the builder's sets.
+    pub merges: bool,
     /// The sets that begin before this slot may go.
     pub first_kept: Slot,
 }
@@ -76,6 +78,10 @@ impl Save {
             let json = written.map(|written| serde_json::to_vec(&written)).transpose()?;
             epochs.keep(slot, json.as_deref().unwrap_or(COMPUTED), self.first_kept)?;
         }
-        Ok(())
+        if self.merges {
+            epochs.mark(&Marks { are_merged: true, ..Marks::default() })
+        } else {
+            Ok(())
+        }
     }
 }
