@@ -74,6 +74,22 @@ async fn a_set_that_an_earlier_release_let_the_roster_overrule_does_not_come_bac
     }
 }
 
+/// `702784d` reads the sets as far as the first that is damaged, as `Epochs::list` does.
+#[tokio::test]
+#[should_panic(expected = "a set is hidden")]
+async fn known_issue_n_ops5_a_damaged_set_hides_later_ones_from_an_early_release() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    start(&cluster, &[&set(10)]).shutdown().await;
+    std::fs::write(cluster.data_dir(0).join("10.epoch"), "").unwrap();
+    let node = start(&cluster, &[]);
+    node.set_validators(set(20)).await.unwrap();
+    node.shutdown().await;
+    let disk = std::sync::Arc::new(swell_store::Directory::new(cluster.data_dir(0)).unwrap());
+    let epochs = swell_store::epochs(disk, &swell_protocol::ChainId::named("test"), &key(0));
+    assert_eq!(epochs.list().unwrap().len(), 2, "a set is hidden");
+}
+
 #[tokio::test]
 async fn an_address_may_be_put_right_and_so_may_the_set_of_slot_0() {
     let cluster = Cluster::new(2);
