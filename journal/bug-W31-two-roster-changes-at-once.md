@@ -6,7 +6,7 @@
 
 **Cause.** The command read and replaced the file with no lock.
 
-**Fix.** `roster new` and `roster change` lock the file's folder first, following a link. The second then changes what the first has written.
+**Fix.** `roster change` locks the file first, and again if that has been replaced meanwhile. The second then changes what the first has written.
 
 **Test.** `changes_of_the_roster_at_once_all_count` in `crates/swell/tests/cli/sets.rs`.
 

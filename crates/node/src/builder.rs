@@ -24,8 +24,7 @@ use crate::handle::{BlockingJobs, Shared, StoreRef};
 use crate::items::{self, Stock};
 use crate::prints::Settings;
 use crate::transport::Transport;
-use crate::{BadFollowing, Upstream};
-use crate::{Clock, MAX_SLOT, Node, Socket, UdpSocket, ValidatorSet};
+use crate::{BadFollowing, Clock, MAX_SLOT, Node, Socket, UdpSocket, Upstream, ValidatorSet};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
@@ -563,14 +562,13 @@ fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {
 }
 
 fn list_epochs(
-    sets: Vec<ValidatorSet>,
+    mut sets: Vec<ValidatorSet>,
     slot: Slot,
     calendar: Calendar,
     mailer: inbox::Mailer,
 ) -> AddressBook {
-    let mut sets = sets.into_iter();
-    let mut addresses = AddressBook::new(sets.next().expect("a builder has a set"), mailer);
-    sets.for_each(|set| _ = addresses.insert(Arc::new(set)));
+    let mut addresses = AddressBook::new(sets.remove(0), mailer);
+    sets.into_iter().for_each(|set| _ = addresses.insert(Arc::new(set)));
     addresses.expire(calendar.before(slot, calendar.retained()));
     addresses
 }

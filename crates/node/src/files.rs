@@ -35,12 +35,17 @@ pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-/// Locks the folder of a file, which need not exist. A lock on the file would go when that is replaced.
-pub fn lock(path: &Path) -> io::Result<File> {
-    let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-    let folder = File::open(path.parent().unwrap_or(&path))?;
-    folder.lock()?;
-    Ok(folder)
+/// Locks a file, if there is one. Whoever had the lock may have replaced it, and the new one is then locked.
+pub fn lock(path: &Path) -> io::Result<Option<File>> {
+    while path.is_file() {
+        let file = File::open(path)?;
+        file.lock()?;
+        let (locked, named) = (file.metadata()?, fs::metadata(path)?);
+        if (locked.dev(), locked.ino()) == (named.dev(), named.ino()) {
+            return Ok(Some(file));
+        }
+    }
+    Ok(None)
 }
 
 /// Syncs a file that somebody else has written, and its name.

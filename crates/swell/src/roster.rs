@@ -89,9 +89,7 @@ impl Chain {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let (Args::New { roster: path, .. } | Args::Change { roster: path, .. }) = &args;
-    // Of two changes at once, the second must be made to what the first has written.
-    let _lock = swell_node::config::lock_file(path)?;
+    let _lock;
     let (path, roster) = match args {
         Args::New { roster: path, entries, chain } => {
             ensure!(!path.exists(), "{} exists; use swell roster change", path.display());
@@ -101,6 +99,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             (path, chain.roster(validators)?)
         }
         Args::Change { roster: path, add, remove, at_slot } => {
+            // Of two changes at once, the second must be made to what the first has written.
+            _lock = swell_node::config::lock_file(&path)?;
             let mut roster = RosterFile::load(&path)?;
             let current = &roster.epochs[roster.epochs.len() - 1].validators;
             let validators = changed(current, &add, &remove)?;

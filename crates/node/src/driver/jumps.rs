@@ -60,6 +60,11 @@ impl Jumps {
         Some(self.course.unmarked).filter(|&slot| slot != UNKNOWN)
     }
 
+    /// The last slot that this or an earlier process was told, as far as that is on record.
+    pub fn last_told(&self) -> Slot {
+        self.course.slot
+    }
+
     /// What the next process needs. With a clock it needs nothing.
     pub fn course(&mut self, now: Time) -> Option<Course> {
         self.count(now);

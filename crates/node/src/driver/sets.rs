@@ -20,7 +20,7 @@ use swell_store::{Kept, Marks, Store};
 pub use self::files::{Found, Listing, Save, read};
 use super::AddressBook;
 use crate::prints::Mismatch;
-use crate::{BadFollowing, Error, MAX_FUTURE_EPOCHS, ValidatorSet};
+use crate::{BadFollowing, Error, MAX_FUTURE_EPOCHS, Turns, ValidatorSet};
 
 /// A set leaves the disk only once so many follow it, which is far more than a running node holds.
 /// Without a limit, a chain with a set in every slot would make the directory slow to list.
@@ -29,6 +29,8 @@ const MAX_KEPT: usize = 4096;
 /// A start reads so many sets on either side of those that it needs, while they have few seats in all.
 const MAX_SPARE: usize = 256;
 const MAX_SPARE_SEATS: usize = 25_000;
+/// So many listed turns take about a seat's memory.
+const TURNS_PER_SEAT: usize = 32;
 
 /// A running node reads so many coming sets: as many as it takes, and one for when the next begins.
 const AHEAD: usize = MAX_FUTURE_EPOCHS + 1;
@@ -135,7 +137,7 @@ impl Sets {
             {
                 sets.insert(slot, set);
             }
-            sets.get(&slot).map_or(0, |set| set.roster.validators().len())
+            sets.get(&slot).map_or(0, weight)
         };
         for spare in [earlier, later] {
             let mut seats = 0;
@@ -241,12 +243,12 @@ impl Sets {
         self.terms.check(&set).is_ok().then_some(set)
     }
 
-    /// Whether a set that has no place in the sequence may be given one during `now`. It goes last, unless
-    /// it `may_be_left_out`.
-    fn check_order(&self, first_slot: Slot, may_be_left_out: bool, now: Slot) -> Result<(), Error> {
-        let is_coming = |slot: &Slot| self.filed.contains(slot) && *slot > now;
+    /// Whether a set that has no place in the sequence may be given one. It follows all but those that
+    /// only the roster file has, unless it `may_be_left_out`.
+    fn check_order(&self, first_slot: Slot, may_be_left_out: bool) -> Result<(), Error> {
+        let binds = |slot: &Slot| !self.filed.contains(slot) || self.marks.given.contains(slot);
         let mut later = self.sequence.range(first_slot..).rev().map(|(&slot, _)| slot);
-        let last = later.find(|slot| !may_be_left_out && !is_coming(slot));
+        let last = later.find(|slot| !may_be_left_out && binds(slot));
         let is_first = self.begun_by(first_slot).is_none().then(|| self.built[0]);
         last.or(is_first).map_or(Ok(()), |slot| Err(Error::EpochOrder(slot)))
     }
@@ -385,4 +387,10 @@ impl Sets {
         let unlisted = self.unlisted.as_deref().map(unread);
         unlisted.or_else(|| self.unexpired(now).find_map(of_set)).or_else(deleted).or_else(unsaved)
     }
+}
+
+/// The seats of a set, with its listed turns counted as such.
+fn weight(set: &ValidatorSet) -> usize {
+    let turns = if let Turns::Listed(turns) = &set.turns { turns.len() } else { 0 };
+    set.roster.validators().len() + turns / TURNS_PER_SEAT
 }

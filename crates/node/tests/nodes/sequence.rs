@@ -201,6 +201,26 @@ async fn doubt_of_an_early_releases_sets_does_not_outlast_one_that_is_withdrawn(
 }
 
 #[tokio::test]
+async fn a_start_that_guesses_its_slot_neither_loads_nor_counts_long_expired_sets() {
+    for (count, turns, most) in [(40, 1, 41), (8, 400_000, 5)] {
+        let cluster = Cluster::new(1);
+        let set = |first_slot| {
+            Cluster::set(first_slot, &cluster.validators)
+                .taking(swell_node::Turns::Listed(vec![0; turns]))
+        };
+        let node = cluster.builder(0).start().unwrap();
+        for first_slot in (1..=count).map(|nth| nth * 1000) {
+            node.set_validators(set(first_slot)).await.unwrap();
+            node.advance_slot(first_slot).await.unwrap();
+        }
+        node.shutdown().await;
+        let node = cluster.builder(0).start().unwrap();
+        assert!(known(&node).await.len() <= most);
+        node.set_validators(set(100_000)).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn the_disk_has_the_last_4096_sets_and_a_start_reads_few_of_them() {
     let cluster = Cluster::new(1);
     let set = |first_slot| Cluster::set(first_slot, &cluster.validators);

@@ -179,7 +179,7 @@ fn a_follower_is_told_again_what_its_upstream_goes_by_when_that_changes() {
     let next = first.next(SLOT + 9, roster, [1; 32], std::sync::Arc::new(crate::Told));
     rig.swarm.handle(START, Input::Epoch(next.into()));
     rig.say(Message::Keep(true), ms(500));
-    assert_eq!(pick!(rig.heard, Message::Optional(ROSTERS, it) => it.len()), [24, 40]);
+    assert_eq!(pick!(rig.heard, Message::Optional(ROSTERS, it) => it.len()), [24, 52]);
 }
 
 #[test]

@@ -69,6 +69,26 @@ fn the_rosters_sets_and_the_chains_are_merged_in_any_order() {
 }
 
 #[test]
+fn the_chain_can_give_a_set_before_one_of_the_rosters_that_has_begun() {
+    let network = Network::init(1, "--told-slots");
+    network.succeeds("roster change net/roster.toml --at-slot 20");
+    let _node = network.start(0..1);
+    assert_eq!(status_of(post(&network, "/v1/slots/25", b"")), 204);
+    let set = EpochFile { first_slot: 10, ..roster(&network).epochs.remove(0) };
+    assert_eq!((give(&network, &set), known(&network)), (204, vec![0, 10, 20]));
+}
+
+#[test]
+fn a_roster_in_a_running_nodes_data_directory_can_be_changed() {
+    let network = Network::init(1, "");
+    let (_node, path) = (network.start(0..1), "net/validator-0/data/roster.toml");
+    fs::copy(network.path("net/roster.toml"), network.path(path)).unwrap();
+    let _change =
+        Running::spawn(&mut network.command(&format!("roster change {path} --at-slot 900")));
+    eventually("the change", || RosterFile::load(&network.path(path)).unwrap().epochs.len() == 2);
+}
+
+#[test]
 fn a_reload_says_which_changes_it_has_not_taken() {
     let network = Network::init(1, "--told-slots --retained-slots 100");
     let log = network.path("log");

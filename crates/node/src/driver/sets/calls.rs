@@ -5,7 +5,7 @@ use std::sync::Arc;
 use swell_protocol::{Epoch, Input, Slot};
 use swell_store::Kept;
 
-use super::{AHEAD, Found, Listing, Save, Source, State, read};
+use super::{AHEAD, Found, Listing, MAX_SPARE_SEATS, Save, Source, State, read, weight};
 use crate::driver::Driver;
 use crate::{Error, ValidatorSet};
 
@@ -30,9 +30,12 @@ impl Driver {
 
     /// What to tell the operator, if anything is wrong with the sets.
     pub fn fault_of_sets(&self) -> Option<String> {
-        // A start that guesses its slot may be far behind, until the chain speaks.
-        let is_guess = !self.is_slot_told && self.timetable.is_none();
-        self.sets.fault(&self.addresses, self.swarm().slot(), is_guess)
+        self.sets.fault(&self.addresses, self.swarm().slot(), self.is_slot_a_guess())
+    }
+
+    /// A start that guesses its slot may be far behind, until the chain speaks.
+    fn is_slot_a_guess(&self) -> bool {
+        !self.is_slot_told && self.timetable.is_none()
     }
 
     /// The sets that should be read before `slot` begins. Those that the disk has refused are not waited for.
@@ -87,8 +90,9 @@ impl Driver {
             None => {
                 // A node that was restored may have been given later sets, and then learn of its gap.
                 let may_be_left_out = source == Source::Roster || self.swarm().is_outvoted();
-                self.sets.check_order(slot, may_be_left_out, now)?;
-                self.addresses.check_room(now, &set)?;
+                self.sets.check_order(slot, may_be_left_out)?;
+                let told = if self.is_slot_a_guess() { self.jumps.last_told() } else { 0 };
+                self.addresses.check_room(now.max(told), &set)?;
             }
         }
         let is_new = !self.sets.sequence.contains_key(&slot);
@@ -115,7 +119,10 @@ impl Driver {
     pub(in crate::driver) fn tend_sets(&mut self) {
         let sets = &self.sets;
         let listing = sets.unlisted.as_ref().map(|_| (sets.built[0], sets.unmarked));
-        let mut wanted = sets.wanted(&self.addresses, self.swarm().slot(), AHEAD);
+        // What follows a guess may have expired long ago.
+        let seats: usize = self.addresses.unexpired().map(|set| weight(&set)).sum();
+        let ahead = if self.is_slot_a_guess() && seats >= MAX_SPARE_SEATS { 1 } else { AHEAD };
+        let mut wanted = sets.wanted(&self.addresses, self.swarm().slot(), ahead);
         wanted.extend(sets.unchecked());
         let save = self.save_of_sets().ok();
         let is_urgent = !self.sets_to_read_for(self.swarm().slot()).is_empty();
