@@ -249,6 +249,11 @@ impl Agreement {
         self.heard.get(&peer)?.later_set(members)
     }
 
+    /// Where each peer says that its current epoch begins.
+    pub fn current_epochs(&self) -> impl Iterator<Item = Slot> {
+        self.heard.values().map(|its| its.epochs[0].0)
+    }
+
     /// Whether the peer goes by another set, if it has said.
     pub fn differs(&self, peer: PeerId) -> Option<bool> {
         self.heard.get(&peer).map(|its| !self.own.agrees(its))

@@ -253,6 +253,11 @@ impl Swarm {
         self.agreement.status().outvoted_on_settings
     }
 
+    /// Where each validator that it has heard says that its current epoch begins.
+    pub fn epochs_of_peers(&self) -> impl Iterator<Item = Slot> {
+        self.agreement.current_epochs()
+    }
+
     /// Whether saves have been under way for several seconds without a pause.
     pub fn is_disk_slow(&self) -> bool {
         self.custody.is_slow(self.cx.now)

@@ -88,8 +88,7 @@ impl Driver {
             // It fills a gap.
             None if self.sets.sequence.contains_key(&slot) => self.addresses.check_keys(&set)?,
             None => {
-                // A node that was restored may have been given later sets, and then learn of its gap.
-                let may_be_left_out = source == Source::Roster || self.swarm().is_outvoted();
+                let may_be_left_out = source == Source::Roster || self.has_gap_from(slot);
                 self.sets.check_order(slot, may_be_left_out)?;
                 let told = if self.is_slot_a_guess() { self.jumps.last_told() } else { 0 };
                 self.addresses.check_room(now.max(told), &set)?;
@@ -103,6 +102,14 @@ impl Driver {
             self.use_epoch(epoch);
         }
         self.save_of_sets()
+    }
+
+    /// Whether it is outvoted by a set that it was never given, and that begins at this slot or later. A
+    /// node that was restored may have been given later ones first.
+    fn has_gap_from(&self, slot: Slot) -> bool {
+        let is_unknown =
+            |first_slot| first_slot >= slot && !self.sets.sequence.contains_key(&first_slot);
+        self.swarm().is_outvoted() && self.swarm().epochs_of_peers().any(is_unknown)
     }
 
     fn save_of_sets(&self) -> Result<Save, Error> {
