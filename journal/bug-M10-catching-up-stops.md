@@ -10,6 +10,6 @@ that slot expired. On a chain that waits it never does. Loans had the same limit
 **Fix.** Stand-ins do not count there, and a header that the limit refuses gives a stand-in like any other. Only a client can cause one, and those that never get
 a chunk are dropped with the other bare records.
 
-**Test.** `no_count_of_blocks_that_were_fetched_before_stops_the_next`, in `swarm/tests/backlogs.rs`. On real nodes 4,300 blocks of 4,300 came.
+**Test.** `no_count_of_blocks_that_were_fetched_before_stops_the_next`, in `swarm/tests/backlogs.rs`. On real nodes (`bench/catch-up.py`) 10,000 blocks came in 632 s with a restart halfway, both while the chain waited and while it went on.
 
 **Cost.** While the slot stands still, the disk grows with all that the node's own clients fetch.

@@ -52,6 +52,10 @@ impl Control {
         self.outgoing.len()
     }
 
+    pub fn has_queued(&self, message: &Message) -> bool {
+        self.outgoing.iter().any(|(queued, _)| queued == message)
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
     }

@@ -132,6 +132,11 @@ impl Link {
         self.control.backlog()
     }
 
+    /// Whether just this message is among them.
+    pub fn has_queued(&self, message: &Message) -> bool {
+        self.control.has_queued(message)
+    }
+
     /// What their sets take in memory.
     pub fn backlog_bytes(&self) -> usize {
         self.control.queued_bytes()

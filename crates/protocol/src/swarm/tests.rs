@@ -9,6 +9,7 @@ mod batches;
 mod blobs;
 mod bounds;
 mod chains;
+mod congestion;
 mod connections;
 mod debts;
 mod epochs;
