@@ -125,7 +125,9 @@ impl Places {
         let (mut count, mut bytes) = (rivals().count(), rivals().map(|it| it.bytes).sum::<u64>());
         let mut leaving = Vec::new();
         for occupant in rivals() {
-            if count < self.max_count && bytes + gathered <= self.max_bytes {
+            // There are always two places, so that the fetch which has most is never the one to go.
+            let is_last = count == 1 && occupant.is_read == Some(false);
+            if is_last || (count < self.max_count && bytes + gathered <= self.max_bytes) {
                 break;
             } else if !self.gives_way(occupant, applicant, env) {
                 return None;

@@ -112,6 +112,18 @@ fn a_fetch_makes_way_only_when_the_room_is_stuck_and_then_the_one_that_has_least
 }
 
 #[test]
+fn the_only_fetch_keeps_its_place_though_whole_chunks_take_more_than_the_largest_block() {
+    let mut rig = Rig::new();
+    rig.transfers.memory.max_bytes = 3 * WHOLE - 600;
+    let [slow, next] = [OLD, OLD + 1].map(|slot| Sample::new(slot, 32));
+    rig.fetch(slow.header, Goal::Block);
+    rig.give(PeerId(2), &slow, set(0..2), Hop::Relay);
+    rig.world.wait(2 * FETCH_TURN);
+    rig.world.claim(&next.header, &[(PeerId(3), set(0..32))]);
+    assert_eq!(leaving_for(&mut rig, next.header, 0), Some(vec![]));
+}
+
+#[test]
 fn a_fetched_block_makes_way_as_soon_as_it_is_on_disk() {
     let mut rig = Rig::new();
     rig.transfers.memory.max_bytes = 2 * WHOLE;
