@@ -102,6 +102,8 @@ pub(crate) struct Sync {
     started_at: Time,
     slots_follow_clock: bool,
     is_key_new: bool,
+    /// Whether its key is not new, and its directory is.
+    may_have_lost_disk: bool,
     /// The first slot that it saw, the last, and whether another has begun since the first.
     first_slot: Slot,
     slot: Slot,
@@ -155,6 +157,7 @@ impl Sync {
             started_at: now,
             slots_follow_clock: config.slots_follow_clock,
             is_key_new: config.is_key_new && !config.has_run,
+            may_have_lost_disk: !config.is_key_new && !config.has_run,
             first_slot: slot,
             slot,
             has_slot_begun: false,

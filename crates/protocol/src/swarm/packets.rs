@@ -282,7 +282,9 @@ impl Swarm {
                         self.peers.links.release(cx.now, peer);
                     }
                     self.review_step();
-                    self.refill.survey().into_iter().for_each(|it| it.on_answer(peer, has_blocks));
+                    if let Some(survey) = self.refill.survey() {
+                        survey.on_answer(peer, has_blocks, &self.peers.members);
+                    }
                     self.review_refill();
                 }
             }

@@ -45,7 +45,7 @@ impl Swarm {
 
     pub(super) fn review_refill(&mut self) {
         if self.peers.members.is_out_of_step() {
-            self.refill = Refill::new();
+            self.survey_from(*self.peers.members.live_slots().start());
         }
         if !self.is_refilling() || !self.is_caught_up() {
             return;
@@ -65,6 +65,7 @@ impl Swarm {
     /// A peer has listed a header. If its round has no name, enough peers' word may stand in for that.
     pub(super) fn on_listed(&mut self, peer: PeerId, header: Header) {
         let members = &self.peers.members;
+        self.refill.survey().into_iter().for_each(|survey| survey.on_sent(peer, header.slot));
         if let Some(survey) = self.refill.survey()
             && self.catalog.get(header.id()).is_none()
             && survey.on_listed(peer, &header, &self.config.chain, members)
@@ -77,15 +78,25 @@ impl Swarm {
     /// The slot has moved on from this one. If it has leapt, what peers have told was of other slots.
     pub(super) fn refill_after(&mut self, was: Slot) {
         let has_leapt = !self.calendar().live(was).contains(&self.slot());
-        if has_leapt && (self.is_refilling() || self.slot() < was) {
+        if has_leapt && self.slot() < was {
             self.refill = Refill::new();
+        } else if has_leapt && self.refill.survey().is_some() {
+            self.survey_from(was);
+        }
+    }
+
+    /// There may be blocks from this slot on that the node has not heard of.
+    fn survey_from(&mut self, slot: Slot) {
+        match self.refill.survey() {
+            Some(survey) => survey.forget_from(slot, &self.peers.members),
+            None => self.refill = Refill::Surveying(Survey::from_slot(slot)),
         }
     }
 
     /// The headers of this slot can now be judged. If it is over, there may be blocks that were not known.
     pub(super) fn refill_from(&mut self, slot: Slot) {
         if slot < *self.peers.members.live_slots().start() {
-            self.refill = Refill::new();
+            self.survey_from(slot);
         }
     }
 

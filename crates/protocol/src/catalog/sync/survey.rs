@@ -10,12 +10,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use self::unnamed::{Unnamed, is_unnamed, open_heights};
+use super::answers::MAX_OTHERS;
 use super::{ANY_ANSWERS, INFORMED_ANSWERS, SPAN, Sync, count_others};
 use super::{known_from, with_lacked_rounds};
 use crate::catalog::Catalog;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
+use crate::signal::Signal;
 use crate::wire::Message;
 use crate::{ChainId, Header, IndexSet, PeerId, Slot, Time};
 
@@ -25,6 +27,11 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const CELL: u64 = SPAN / 2;
 /// So many questions are open at once, which is how many have their answers' signatures checked freely.
 const MAX_OPEN: usize = 4;
+/// A validator that is alone in its set waits so long for those of earlier sets, and dials so many at once.
+const LEAVERS_TIME: Duration = Duration::from_secs(5);
+const LEAVERS_DIALLED: usize = 4;
+/// No answer lists more slots than this.
+const MAX_LISTED: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Survey {
@@ -35,6 +42,11 @@ pub(crate) struct Survey {
     /// There is one for each validator at most.
     questions: BTreeMap<PeerId, Question>,
     unnamed: Unnamed,
+    /// The heights whose earlier rounds each peer has listed. An answer has room for few, so it is not asked again.
+    walked: BTreeMap<PeerId, BTreeSet<u64>>,
+    /// Earlier slots are known already.
+    floor: Slot,
+    began_at: Option<Time>,
 }
 
 struct Question {
@@ -43,9 +55,55 @@ struct Question {
     cells: Vec<u64>,
     /// The slots that it asks about, and that were over.
     past: std::ops::Range<Slot>,
+    /// Those of them that its answer has listed, and whether that has this node's own headers too.
+    listed: BTreeSet<Slot>,
+    has_own: bool,
+}
+
+impl Default for Question {
+    fn default() -> Self {
+        Self {
+            at: Time::ZERO,
+            cells: Vec::new(),
+            past: 0..0,
+            listed: BTreeSet::new(),
+            has_own: false,
+        }
+    }
 }
 
 impl Survey {
+    /// A survey of the slots from this one on.
+    pub fn from_slot(floor: Slot) -> Self {
+        Self { floor, ..Self::default() }
+    }
+
+    /// What has been told of the slots from this one on no longer counts.
+    pub fn forget_from(&mut self, slot: Slot, members: &Membership) {
+        let height = members.calendar().height(slot);
+        self.floor = self.floor.min(slot);
+        self.told.split_off(&(height / CELL));
+        self.walked.values_mut().for_each(|heights| _ = heights.split_off(&height));
+        self.questions.values_mut().for_each(|it| it.cells.retain(|&cell| cell < height / CELL));
+    }
+
+    /// The heights, counted from that of `first`, that this peer need not be asked about.
+    fn unwanted_of(
+        &self,
+        peer: PeerId,
+        first: Slot,
+        sync: &Sync,
+        catalog: &Catalog,
+        members: &Membership,
+    ) -> IndexSet {
+        let (mut known, height) =
+            (unwanted(first, sync, catalog, members), members.calendar().height(first));
+        let walked =
+            self.walked.get(&peer).into_iter().flat_map(|it| it.range(height..height + SPAN));
+        walked.for_each(|walked| _ = known.insert((walked - height) as u32));
+        known
+    }
+
     /// A Sync has gone to this peer, whichever part has asked it.
     pub fn on_question(
         &mut self,
@@ -56,14 +114,16 @@ impl Survey {
         members: &Membership,
     ) {
         let asked = members.calendar().until(first, SPAN - 1);
-        let is_open = known.is_subset(&unwanted(first, sync, catalog, members));
+        let is_open = known.is_subset(&self.unwanted_of(peer, first, sync, catalog, members));
         let is_covered = |&cell: &u64| {
             let slots = slots_of(cell, members);
             is_open && asked.contains(slots.start()) && asked.contains(slots.end())
         };
-        let cells = cells(members).filter(is_covered).collect();
+        let cells = self.cells(members).filter(is_covered).collect();
         let past = first..members.slot().min(asked.end().saturating_add(1));
-        self.questions.insert(peer, Question { at: now, cells, past });
+        let has_own = sync.asked.get(&peer) == Some(&true);
+        self.questions
+            .insert(peer, Question { at: now, cells, past, listed: BTreeSet::new(), has_own });
     }
 
     /// A header is new. If it is of a past slot, the answer that brought it may have left others out.
@@ -93,8 +153,27 @@ impl Survey {
         is_taken
     }
 
-    pub fn on_answer(&mut self, peer: PeerId, has_blocks: bool) {
-        let cells = self.questions.remove(&peer).map_or(Vec::new(), |question| question.cells);
+    /// A peer has sent a header of this slot, known or not.
+    pub fn on_sent(&mut self, peer: PeerId, slot: Slot) {
+        let has_room = |it: &&mut Question| it.past.contains(&slot) && it.listed.len() < MAX_LISTED;
+        self.questions.get_mut(&peer).filter(has_room).map(|question| question.listed.insert(slot));
+    }
+
+    pub fn on_answer(&mut self, peer: PeerId, has_blocks: bool, members: &Membership) {
+        let Question { mut cells, listed, has_own, .. } =
+            self.questions.remove(&peer).unwrap_or_default();
+        let heights = Vec::from_iter(listed.iter().map(|&slot| members.calendar().height(slot)));
+        let earlier =
+            Vec::from_iter(heights.windows(2).filter(|it| it[0] == it[1]).map(|it| it[0]));
+        // An answer that is full of earlier rounds has left others out, by lot.
+        if earlier.len() >= MAX_OTHERS / 2 {
+            let walked = self.walked.entry(peer).or_default();
+            let before = walked.len();
+            walked.extend(earlier.into_iter().filter(|_| !has_own));
+            if has_own || walked.len() > before {
+                cells.clear();
+            }
+        }
         if has_blocks {
             self.blank.remove(&peer);
             cells.into_iter().for_each(|cell| _ = self.told.entry(cell).or_default().insert(peer));
@@ -106,34 +185,33 @@ impl Survey {
     /// Asks the next questions, and says whether none is left.
     pub fn tend(&mut self, cx: &mut Cx, sync: &mut Sync, catalog: &Catalog, peers: &Peers) -> bool {
         let (members, now) = (&peers.members, cx.now);
-        if count_others(members.current_epoch(), members) == 0
-            || (self.blank.len() >= ANY_ANSWERS && self.told.is_empty())
-        {
+        let began_at = *self.began_at.get_or_insert(now);
+        let is_alone = count_others(members.current_epoch(), members) == 0;
+        if self.blank.len() >= ANY_ANSWERS && self.told.is_empty() {
             return true;
         }
         // A question may be older than this survey, or have gone with its link.
         self.questions.retain(|peer, _| sync.asked.contains_key(peer));
         for &peer in sync.asked.keys() {
-            self.questions.entry(peer).or_insert(Question {
-                at: now,
-                cells: Vec::new(),
-                past: 0..0,
-            });
+            self.questions.entry(peer).or_insert(Question { at: now, ..Question::default() });
         }
         let is_late =
             |peer: &PeerId| self.questions.get(peer).is_some_and(|it| now - it.at > PATIENCE);
         let willing = peers.links.live().filter(|it| !self.blank.contains(it) && !is_late(it));
         let willing = Vec::from_iter(willing);
         if willing.is_empty() {
-            let is_told = cells(members).all(|cell| self.told.contains_key(&cell));
-            return is_told || (!self.blank.is_empty() && self.told.is_empty());
+            let is_told = self.cells(members).all(|cell| self.told.contains_key(&cell));
+            if is_alone && !is_told {
+                return now - began_at >= LEAVERS_TIME || !dial_leavers(cx, peers);
+            }
+            return is_told || (self.told.is_empty() && self.is_chain_blank(sync, members));
         }
         let open = Vec::from_iter(willing.iter().filter_map(|peer| self.questions.get(peer)));
         let mut coming = Vec::from_iter(open.iter().flat_map(|it| it.cells.iter().copied()));
         let mut room =
             MAX_OPEN.saturating_sub(open.iter().filter(|it| !it.past.is_empty()).count());
         let mut is_done = true;
-        for cell in cells(members).rev() {
+        for cell in self.cells(members).rev() {
             let (slots, told) = (slots_of(cell, members), self.told.get(&cell));
             // A validator that has joined since may not know the set of those slots.
             let epoch = members.epoch_of(*slots.start());
@@ -157,7 +235,7 @@ impl Survey {
             };
             for peer in Vec::from_iter(untold.into_iter().filter(is_free).take(due.min(room))) {
                 let first = *slots_of(cell.saturating_sub(1), members).start();
-                let known = unwanted(first, sync, catalog, members);
+                let known = self.unwanted_of(peer, first, sync, catalog, members);
                 sync.asked.insert(peer, false);
                 cx.send(peer, Message::Sync { first, known, own: false });
                 coming.extend(cell.checked_sub(1));
@@ -166,12 +244,39 @@ impl Survey {
         }
         is_done
     }
+
+    /// Whether the peers that know of no block are enough to show that there is none. A few nodes that have lost their
+    /// disks must not make each other ready.
+    fn is_chain_blank(&self, sync: &Sync, members: &Membership) -> bool {
+        let epoch = members.current_epoch();
+        let blank = self.blank.iter().copied().chain(members.me());
+        let stake: u128 = blank.map(|peer| u128::from(epoch.stake(peer))).sum();
+        let are_many = 3 * (self.blank.len() + 1) > epoch.roster().validators().len();
+        let are_enough = !sync.may_have_lost_disk || are_many || 3 * stake > epoch.total_stake();
+        are_enough && !self.blank.is_empty()
+    }
+
+    /// The cells that have retained slots to ask about.
+    fn cells(&self, members: &Membership) -> RangeInclusive<u64> {
+        let cell = |slot| members.calendar().height(slot) / CELL;
+        cell(members.oldest_slot().max(self.floor.min(members.slot())))..=cell(members.slot())
+    }
 }
 
-/// The cells that have retained slots.
-fn cells(members: &Membership) -> RangeInclusive<u64> {
-    let cell = |slot| members.calendar().height(slot) / CELL;
-    cell(members.oldest_slot())..=cell(members.slot())
+/// Dials some validators of the earlier sets that have retained slots, and says whether there are any.
+fn dial_leavers(cx: &mut Cx, peers: &Peers) -> bool {
+    let (members, now) = (&peers.members, cx.now);
+    let first = members.epoch_of(members.oldest_slot()).map_or(0, |it| it.first_slot());
+    let earlier = first..members.current_epoch().first_slot();
+    let mut has_any = false;
+    for epoch in members.epochs().iter().filter(|it| earlier.contains(&it.first_slot())) {
+        has_any |= count_others(epoch, members) > 0;
+        let all = (0..epoch.lanes().count()).flat_map(|lane| epoch.lanes().members(lane));
+        for &peer in all.filter(|&&peer| peers.can_dial(now, epoch, peer)).take(LEAVERS_DIALLED) {
+            cx.raise(Signal::Scout(peer, LEAVERS_TIME));
+        }
+    }
+    has_any
 }
 
 /// Those slots of a cell.

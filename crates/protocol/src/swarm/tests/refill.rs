@@ -232,6 +232,60 @@ fn a_node_is_not_ready_until_it_has_asked_three_peers_about_every_span_of_a_long
 }
 
 #[test]
+fn a_chain_that_skips_slots_does_not_have_that_begin_again() {
+    let config = Config { retained_slots: Some(4000), slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), 5000);
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    for step in 1..20 {
+        node.handle(Input::Slot(5000 + 5 * step));
+        node.run(ms(1000));
+    }
+    assert!(node.swarm().is_ready());
+}
+
+#[test]
+fn two_emptied_nodes_that_are_cut_off_do_not_make_each_other_ready() {
+    let mut node = Scripted::new(7, SLOT);
+    node.answers_sync = false;
+    node.connect(PROPOSER);
+    for _ in 0..100 {
+        node.run(ms(100));
+        node.say(PROPOSER, Message::Synced { slot: SLOT, has_blocks: false });
+    }
+    assert!(node.swarm().is_refilling());
+}
+
+#[test]
+fn the_last_validator_of_a_set_asks_those_that_have_left() {
+    let (mut network, blocks) = with_blocks(4, 3);
+    network.add_epoch(network.slot + 1, 0..1, 0);
+    rest(&mut network);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(blocks.iter().all(|it| on_disk(&network, 0, it).len() >= 32));
+}
+
+#[test]
+fn earlier_rounds_are_all_listed_though_an_answer_has_room_for_few() {
+    let mut network = Network::with(4, told_epoch());
+    let slots = (1..=99).flat_map(|back| [1, 2].map(|round| HEIGHT - back * ROUNDS + round));
+    let blocks = Vec::from_iter(slots.map(|slot| Sample::new(slot, 1)));
+    for block in &blocks {
+        let chunks = (0..block.layout().n()).map(|index| (index, block.encoded.chunk(index)));
+        let saved = (block.header, chunks.collect::<std::collections::BTreeMap<_, _>>());
+        (1..4).for_each(|node| _ = network.disks[node].insert(block.id(), saved.clone()));
+    }
+    network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+    for block in &blocks {
+        for slot in [block.header.slot - 1, block.header.slot] {
+            network.handle(0, Input::Proposer(slot, block.header.proposer));
+        }
+    }
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), blocks.len());
+}
+
+#[test]
 fn a_lone_validator_does_not_wait_for_what_its_disk_has_lost() {
     let (mut network, block) = (Network::ready(1), Sample::new(SLOT - 9, 32));
     network.disks[0].insert(block.id(), (block.header, [(0, block.encoded.chunk(0))].into()));
