@@ -22,6 +22,8 @@ pub(crate) struct Footing {
     pub frontier: Slot,
     /// Whether peers have lately shown that the chain is no further.
     pub is_backed: bool,
+    /// Whether the frontier is the peers' alone. It then moves only as they answer, a leeway at a time.
+    pub is_behind: bool,
 }
 
 pub(super) struct Heights {
@@ -36,7 +38,7 @@ pub(super) struct Heights {
 
 impl Heights {
     pub fn new(now: Time, slot: Slot, calendar: Calendar, pace: Duration) -> Self {
-        let last = Footing { frontier: slot, is_backed: false };
+        let last = Footing { frontier: slot, is_backed: false, is_behind: false };
         Self { calendar, pace, last, count: 0, counted_until: now }
     }
 
@@ -58,7 +60,8 @@ impl Heights {
             return;
         }
         let step = calendar.distance(last.frontier, footing.frontier.max(last.frontier));
-        self.counted_until = self.counted_until.max(now.before(self.pace * MAX_STEP));
+        let most = if last.is_behind { calendar.leeway as u32 } else { MAX_STEP };
+        self.counted_until = self.counted_until.max(now.before(self.pace * most));
         let due = (now - self.counted_until).div_duration_f64(self.pace) as u32;
         let counted = step.min(due.into());
         self.count += counted;

@@ -211,10 +211,12 @@ impl Retention {
     pub fn renew(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         catalog.keep(id);
         let Some(record) = catalog.records.get_mut(&id) else { return };
+        // Behind its peers, it has yet to hear of the last heights from before now.
+        let uncounted = if self.footing().is_behind { 2 * self.calendar.leeway } else { 0 };
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
         record.lease = Some(Lease {
             ends_at: now + self.span,
-            ends_at_height: self.heights.count() + self.lease_heights,
+            ends_at_height: self.heights.count() + self.lease_heights + uncounted,
             is_guessed: is_guessed || was_guessed || record.is_stand_in,
             is_restored: record.lease.is_some_and(|lease| lease.is_restored),
         });

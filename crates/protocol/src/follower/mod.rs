@@ -27,6 +27,7 @@ use crate::agreement::ROSTERS;
 use crate::catalog::{Refusal, UNSURE};
 use crate::serving::MAX_FEEDS;
 use crate::signal::{Alias, Signal};
+use crate::swarm::EXPIRED;
 use crate::transfers::{Checked, Verified};
 use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
 use crate::{BlockId, Config, Dropped, Engine, Epoch, Event, Header, Input, Offence, Output};
@@ -216,6 +217,11 @@ impl Follower {
                 Message::Optional(ROSTERS, bytes) => self.upstreams[from].on_rosters(bytes),
                 Message::Optional(UNSURE, bytes) => {
                     self.upstreams[from].on_unsure(bytes[..] != [0])
+                }
+                Message::Optional(EXPIRED, bytes) => {
+                    if let Ok(root) = bytes[..].try_into() {
+                        self.swarm.on_called_expired(now, Root::from_bytes(root));
+                    }
                 }
                 Message::Synced { slot, .. } => self.upstreams[from].on_slot(slot),
                 _ => {}

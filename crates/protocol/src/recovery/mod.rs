@@ -83,11 +83,6 @@ impl Recovery {
         self.requests.since(root).is_some()
     }
 
-    /// Since when a client has waited for this root.
-    pub fn since(&self, root: Root) -> Option<Time> {
-        self.requests.since(root)
-    }
-
     /// Since when every link has been asked for this root, which a client waits for.
     pub fn swept_at(&self, root: Root) -> Option<Time> {
         self.requests.swept_at(root)

@@ -7,6 +7,7 @@
 //!   peers have just been asked for the root, and none knows of a later slot. The same bytes may be published again at any time.
 //! - *Missing*: the node has caught up, nothing of its own holds the block up, and it has never had it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -14,14 +15,14 @@ use swell_codec::Root;
 use super::Swarm;
 use super::refill::Refill;
 use crate::catalog::Record;
-use crate::{Absence, BlockId, Event, Slot};
+use crate::{Absence, BlockId, Epoch, Event, Slot, Time};
 
 /// Peers that were asked for a root have had the time to answer after this long, and two round trips.
 const ANSWER_TIME: Duration = Duration::from_millis(150);
 /// They are asked again at least this often, so one that has not been heard for longer is cut off.
 const FRESH_FOR: Duration = Duration::from_secs(5);
-/// A follower's upstreams ask their own peers, and one that is cut off takes a while to show.
-const UPSTREAM_TIME: Duration = Duration::from_millis(1500);
+/// The tag of the optional message by which an upstream tells a follower that it would call a root expired.
+pub(crate) const EXPIRED: u8 = 145;
 
 impl Swarm {
     /// What to tell a client that has waited for a block in vain. `slot` is the block's if that is
@@ -54,6 +55,14 @@ impl Swarm {
             && !slot.is_some_and(|slot| self.retention.has_had_time(self.cx.now, slot))
         {
             self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
+        }
+    }
+
+    /// An upstream has said so of a root.
+    pub(crate) fn on_called_expired(&mut self, now: Time, root: Root) {
+        self.called_expired.retain(|_, at| now - *at < FRESH_FOR);
+        if self.recovery.is_requested(root) {
+            self.called_expired.insert(root, now);
         }
     }
 
@@ -112,7 +121,7 @@ impl Swarm {
         };
         !self.is_coming(root)
             && (slot.is_some_and(has_had_time)
-                || (self.is_sought(root) && !self.catalog.with_root(root).any(is_open)))
+                || (self.is_sought(root, slot) && !self.catalog.with_root(root).any(is_open)))
     }
 
     /// Whether what has come and what is on offer are enough for a verdict. Less may be passed to and fro
@@ -125,12 +134,11 @@ impl Swarm {
     }
 
     /// Whether so many have been asked for a root, and have had their say, that one of them has signed
-    /// any certificate of it.
-    fn is_sought(&self, root: Root) -> bool {
+    /// any certificate of it. A follower has only the word of an upstream that has done so.
+    fn is_sought(&self, root: Root, slot: Option<Slot>) -> bool {
         let (now, links) = (self.cx.now, &self.peers.links);
         if self.is_follower() {
-            let has_waited = self.recovery.since(root).is_some_and(|at| now - at >= UPSTREAM_TIME);
-            return has_waited && self.upstreams.iter().any(|it| it.rtt_ms.is_some());
+            return self.called_expired.get(&root).is_some_and(|&at| now - at < FRESH_FOR);
         }
         let has_spoken = |peer| {
             links.get(peer).zip(self.recovery.swept_at(root)).is_some_and(|(link, at)| {
@@ -138,6 +146,9 @@ impl Swarm {
                     && link.rtt().is_some_and(|rtt| now - at >= ANSWER_TIME + 2 * rtt)
             })
         };
-        self.sync.weigh_links(has_spoken, &self.peers).are_most
+        let members = &self.peers.members;
+        let are_most = |epoch: &Arc<Epoch>| self.sync.are_most(epoch, has_spoken, &self.peers);
+        let mut begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= self.slot());
+        begun.all(are_most) && slot.is_none_or(|slot| members.epoch_of(slot).is_some_and(are_most))
     }
 }

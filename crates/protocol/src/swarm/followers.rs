@@ -125,6 +125,12 @@ impl Swarm {
         // The record of a loan that has just ended would pass for a header, and need no room.
         self.end_loans();
         let known = self.catalog.with_root(root).next().map(|record| record.header.id());
+        // It may have been published again, and only this node's peers can say.
+        let is_deleted = self.catalog.has_deleted(root);
+        if is_deleted && self.absence(root, None, self.slot()) == crate::Absence::Expired {
+            self.serving
+                .send(id, Message::Optional(super::EXPIRED, root.as_bytes().to_vec().into()));
+        }
         if self.lacks(root)
             && let Some(until) = self.serving.may_search(self.cx.now, id, root)
         {
@@ -134,7 +140,7 @@ impl Swarm {
             let is_open = |other: &Root| *other != root && self.recovery.is_requested(*other);
             let others = self.serving.searched().filter(is_open).count() as u64;
             let has_room = self.catalog.has_room_for_search(others, &self.peers.members);
-            if known.is_some() || (self.is_follower() && has_room) {
+            if known.is_some() || (has_room && (self.is_follower() || is_deleted)) {
                 self.recovery.on_request(&mut self.cx, root, until);
             }
             // All followers together have one link's turn.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use swell_codec::{Encoded, Root, Verdict};
 use tracing::debug;
 
+pub(crate) use self::absence::EXPIRED;
 use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
@@ -80,6 +81,8 @@ pub struct Swarm {
     upstream_slot: Option<Slot>,
     /// The same for those of them that had caught up.
     sure_slot: Option<Slot>,
+    /// When an upstream last called each root expired that a client waits for.
+    called_expired: std::collections::BTreeMap<Root, Time>,
     reminder: Reminder,
     tick_at: Time,
     housekeeping_at: Time,
@@ -283,6 +286,7 @@ impl Swarm {
             upstreams: Vec::new(),
             upstream_slot: None,
             sure_slot: None,
+            called_expired: Default::default(),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             housekeeping_at: now,
@@ -610,7 +614,11 @@ impl Swarm {
                 }
                 false => self.sync.is_frontier_backed(now, &self.peers),
             };
-        self.retention.observe(now, Footing { frontier, is_backed }, &self.catalog);
+        self.retention.observe(
+            now,
+            Footing { frontier, is_backed, is_behind: self.is_behind() },
+            &self.catalog,
+        );
     }
 
     fn shut_twins(&mut self, root: Root) {

@@ -361,3 +361,47 @@ fn a_node_that_has_yet_to_join_counts_no_height() {
     go_on(&mut node, 160, SLOT_MS);
     assert!(node.swarm().is_promised(header.id()));
 }
+
+#[test]
+fn with_short_slots_a_node_that_lags_still_counts_heights() {
+    assert!(!is_kept_by_a_node_that_lags(1000));
+}
+
+#[test]
+#[should_panic(expected = "it stays for over three retentions")]
+fn known_issue_n_keep7_with_short_slots_a_node_that_lags_deletes_in_time() {
+    assert!(!is_kept_by_a_node_that_lags(300), "it stays for over three retentions");
+}
+
+/// With slots of 20 ms, so many after the block was supplied.
+fn is_kept_by_a_node_that_lags(heights: u64) -> bool {
+    let (slots_follow_clock, retained_slots) = (false, Some(100));
+    let config = Config { slots_follow_clock, retained_slots, slot_duration: ms(20), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let block = Sample::new(3, 32);
+    fall_behind(&mut node, 200);
+    supply(&mut node, &block);
+    for _ in 0..heights {
+        node.peers_slot += 1;
+        go_on(&mut node, 1, 20);
+    }
+    is_served(&mut node, &block)
+}
+
+#[test]
+fn the_silence_of_a_new_set_does_not_make_a_block_of_the_old_one_expired() {
+    let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+    node.add_epoch(SLOT + 1, 2, PROPOSER);
+    go_on(&mut node, 700, 1);
+    node.unreachable = PEERS[1..].to_vec();
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 3000), Absence::CatchingUp);
+}
+
+#[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_keep8_a_node_with_no_peers_left_calls_a_block_that_it_has_deleted_expired() {
+    let (mut node, block) = after_deletion();
+    PEERS.into_iter().for_each(|peer| node.disconnect(peer));
+    let answer = after_get(&mut node, &block, None, 30_000);
+    assert!(answer == Absence::Expired, "it says to ask again");
+}

@@ -1,0 +1,13 @@
+# N-keep8: a validator that has left never says expired (open)
+
+**Who found it.** A tester, in the mend of W12.
+
+**How it showed.** A leaver that ran beyond its retention said `catching_up` for good, to a get that named no slot, of a block that it once had.
+
+**The cause.** *Expired* needs its peers' word that the bytes were not published again, and they no longer let it in.
+
+**The fix.** None. On its own word it would bring W12 back. A get that names the slot is answered.
+
+**Tests.** In `swarm/tests/debts.rs`: `known_issue_n_keep8_…`, which is expected to fail.
+
+**What it cost.** A client must give the slot there.
