@@ -166,6 +166,19 @@ impl Epochs {
         Ok(())
     }
 
+    /// Like [`keep`](Self::keep), for a set that has been read from here. A file that the disk refuses
+    /// is left for another time, and gets no spare, which an operator would not know of.
+    pub fn refresh(&self, first_slot: Slot, description: &[u8]) -> io::Result<()> {
+        let mut synced = locked(&self.synced);
+        let (listed, [spare, usual]) = (self.disk.list()?, names(first_slot));
+        let name = if listed.contains(&spare) { spare } else { usual };
+        if self.write(&name, description, listed.contains(&name))?.is_ok() {
+            self.disk.sync_names()?;
+            synced.insert(first_slot);
+        }
+        Ok(())
+    }
+
     /// Deletes the sets that began before `oldest`, and all earlier marks, once one mark for them all
     /// is durable.
     fn delete(&self, listed: &[String], oldest: Slot) -> io::Result<()> {

@@ -289,7 +289,7 @@ impl Sets {
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
         let merges = !self.marks.are_merged && self.unchecked().next().is_none();
-        Ok(Save { sets, unsaved, merges, marks: self.marks.clone(), first_kept })
+        Ok(Save { sets, unsaved, merges, is_awaited: false, marks: self.marks.clone(), first_kept })
     }
 
     fn check_listed(&self) -> Result<(), Error> {

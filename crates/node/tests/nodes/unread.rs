@@ -70,6 +70,9 @@ impl File for Refusing<Box<dyn File>> {
         self.0.truncate(bytes)
     }
     fn sync(&self) -> io::Result<()> {
+        if self.allow("note a sync").is_err() {
+            *self.2.lock().unwrap() = None;
+        }
         self.allow("sync until a read")?;
         self.allow("sync").and_then(|()| self.0.sync())
     }
@@ -427,9 +430,18 @@ async fn without_its_record_a_node_that_has_undone_a_jump_doubts_no_set() {
 #[tokio::test]
 async fn a_start_syncs_the_sets_that_it_is_about_to_use() {
     let cluster = with_three_sets().await;
-    let _node = start(&cluster, Some(("sync", "10.epoch")));
-    // What cannot be synced goes to the spare file.
-    assert!(cluster.data_dir(0).join("10.spare.epoch").exists());
+    let (_node, refusal) = start(&cluster, Some(("note a sync", "10.epoch")));
+    assert_eq!(*refusal.lock().unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_set_whose_file_cannot_be_synced_gets_a_spare_only_when_a_call_needs_that() {
+    let cluster = with_three_sets().await;
+    let (node, _) = start(&cluster, Some(("sync", "10.epoch")));
+    let has_spare = || cluster.data_dir(0).join("10.spare.epoch").exists();
+    assert!(!has_spare());
+    give(&node, &cluster, 40).await.unwrap();
+    assert!(has_spare());
 }
 
 #[tokio::test]

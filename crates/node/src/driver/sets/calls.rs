@@ -101,7 +101,7 @@ impl Driver {
             let epoch = self.addresses.give(set);
             self.use_epoch(epoch);
         }
-        self.save_of_sets()
+        Ok(Save { is_awaited: true, ..self.save_of_sets()? })
     }
 
     /// Whether it is outvoted by a set that it was never given, and that begins at this slot or later. A

@@ -62,6 +62,8 @@ pub struct Save {
     pub marks: Marks,
     /// Whether that completes the first merging of the directory with the builder's sets.
     pub merges: bool,
+    /// Whether a call waits for it, which needs every set synced, in a spare file if need be.
+    pub is_awaited: bool,
     /// The sets that begin before this slot may go.
     pub first_kept: Slot,
 }
@@ -76,7 +78,12 @@ impl Save {
         for (&slot, set) in self.sets.iter().filter(|(slot, _)| is_due(slot)) {
             let written = set.as_ref().and_then(|set| set.written());
             let json = written.map(|written| serde_json::to_vec(&written)).transpose()?;
-            epochs.keep(slot, json.as_deref().unwrap_or(COMPUTED), self.first_kept)?;
+            let description = json.as_deref().unwrap_or(COMPUTED);
+            if self.is_awaited || self.unsaved.contains(&slot) {
+                epochs.keep(slot, description, self.first_kept)?;
+            } else {
+                epochs.refresh(slot, description)?;
+            }
         }
         if self.merges {
             epochs.mark(&Marks { are_merged: true, ..Marks::default() })
