@@ -63,7 +63,14 @@ impl Store {
                 (Some(Fault::Failed(foreign.to_string())), Err(foreign))
             }
         };
-        locked(&self.health).unopened = fault;
+        let mut health = locked(&self.health);
+        // A write that was refused for that reason has left it as its own, and no other may come.
+        if let Some(past) = std::mem::replace(&mut health.unopened, fault)
+            && health.unopened.is_none()
+        {
+            health.fault.take_if(|it| *it == past);
+            health.unreserved.take_if(|it| *it == past);
+        }
         outcome
     }
 

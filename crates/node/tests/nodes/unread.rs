@@ -445,6 +445,15 @@ async fn a_set_whose_file_cannot_be_synced_gets_a_spare_only_when_a_call_needs_t
 }
 
 #[tokio::test]
+async fn a_write_that_met_an_unlisted_directory_leaves_no_fault_once_that_is_listed() {
+    let cluster = with_three_sets().await;
+    let (node, refusal) = start(&cluster, Some(("list", "")));
+    node.supply(block(1, 1000)).await.unwrap_err();
+    *refusal.lock().unwrap() = None;
+    eventually(async || fault(&node).await.is_none()).await;
+}
+
+#[tokio::test]
 async fn a_set_of_the_builder_is_written_as_soon_as_the_disk_takes_it() {
     let cluster = Cluster::new(1);
     let refusal = Arc::new(Mutex::new(Some(("write", "10.epoch"))));
