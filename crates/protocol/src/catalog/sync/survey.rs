@@ -27,7 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const CELL: u64 = SPAN / 2;
 /// So many questions are open at once, which is how many have their answers' signatures checked freely.
 const MAX_OPEN: usize = 4;
-/// A validator that is alone in its set waits so long for those of earlier sets, and dials so many at once.
+/// A node with no link to an earlier set waits so long for one of its validators, and dials so many at once.
 const LEAVERS_TIME: Duration = Duration::from_secs(5);
 const LEAVERS_DIALLED: usize = 4;
 /// No answer lists more slots than this.
@@ -217,6 +217,11 @@ impl Survey {
             let epoch = members.epoch_of(*slots.start());
             let was_there = |&peer: &PeerId| epoch.is_some_and(|it| it.validator(peer).is_some());
             let knows_all = !willing.iter().any(was_there);
+            // Links are to the current set, so those that have left must be dialled.
+            if knows_all && now - began_at < LEAVERS_TIME && dial_leavers(cx, peers) {
+                is_done = false;
+                continue;
+            }
             let counts = |peer: &PeerId| knows_all || was_there(peer);
             let has_told = |peer: &PeerId| told.is_some_and(|told| told.contains(peer));
             let is_pending = sync.is_mesh(members) && self.unnamed.is_pending(slots);

@@ -386,6 +386,20 @@ fn validators_that_have_left_are_dialled_for_custody() {
 }
 
 #[test]
+fn so_they_are_for_headers_if_only_joiners_are_linked() {
+    let mut node = Scripted::new(4, SLOT);
+    let roster = crate::Roster::new([validators(0..1), validators(4..8)].concat()).unwrap();
+    let next = node.epoch.next(SLOT + 1, roster, [1; 32], Arc::new(crate::Listed(vec![1])));
+    node.epoch = Arc::new(next);
+    node.handle(Input::Epoch(node.epoch.clone()));
+    node.handle(Input::Slot(SLOT + 20));
+    let seen = node.during(ms(4000), |node| (4..8).for_each(|peer| node.connect(PeerId(peer))));
+    assert!((1..4).all(|peer| seen.dials().contains(&PeerId(peer))) && !node.swarm().is_ready());
+    node.run(ms(5000));
+    assert!(node.swarm().is_ready());
+}
+
+#[test]
 fn a_read_that_fails_on_one_bad_sector_is_made_again_without_it() {
     let (mut node, block) = (Scripted::new(4, SLOT), Sample::new(SLOT - 9, 32));
     let reads = |outputs: &[Output]| pick!(outputs, Output::Load(_, chunks) => chunks.clone());
