@@ -114,6 +114,8 @@ struct Draw {
     heard_at: Time,
     /// When it began, or last cleared the bar.
     shown_at: Time,
+    /// Whether the proposer has fallen silent after its burst, and has gone on since.
+    has_resumed: bool,
 }
 
 impl Bypass {
@@ -138,6 +140,10 @@ impl Bypass {
     pub fn on_chunk(&mut self, now: Time, peer: PeerId) {
         let Some(draw) = self.draw.as_mut().filter(|draw| draw.proposer == peer) else { return };
         self.drawn += 1;
+        if draw.is_paused(now) {
+            (draw.has_resumed, draw.began_at, draw.count, draw.shown_at) =
+                (true, Some(now), 0, now);
+        }
         draw.count += 1;
         draw.heard_at = now;
         if !draw.is_slow {
@@ -154,6 +160,12 @@ impl Bypass {
 }
 
 impl Draw {
+    /// A proposer may serve a burst, and refuse the rest until it has heard that no holder will do. That says
+    /// nothing about the link, so it is waited for once, and the burst is not wasted.
+    fn is_paused(&self, now: Time) -> bool {
+        self.burst.is_none() && !self.has_resumed && now - self.heard_at >= SILENCE
+    }
+
     fn time_burst(&mut self, now: Time) {
         let Some(burst) = self.burst else { return };
         self.began_at.get_or_insert(now);
@@ -188,7 +200,7 @@ impl Draw {
                 (self.grant, self.shown_at) = ((gain * rate).min(most), now);
             }
         }
-        now - self.shown_at < SILENCE + 2 * rtt
+        now - self.shown_at < if self.is_paused(now) { MAX_WAIT } else { SILENCE + 2 * rtt }
     }
 
     fn rate(&self) -> f64 {
@@ -280,6 +292,7 @@ impl Fetcher {
                     count: 0,
                     heard_at: now,
                     shown_at: now,
+                    has_resumed: false,
                 });
             }
         }
