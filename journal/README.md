@@ -204,7 +204,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-custody30: a restart did not undo a jump if only the false slot's block could be read](bug-N-custody30-a-false-block-beside-unread-ones.md)
 - [N-custody31: nine false jumps were final](bug-N-custody31-many-jumps.md)
 - [N-custody32: a jump was final if the only signed blocks were of false slots](bug-N-custody32-only-false-blocks.md)
-- [N-custody33: a node that kept restarting deleted no validator set (open)](bug-N-custody33-restarts-keep-every-set.md)
+- [N-custody33: a node that kept restarting deleted no validator set](bug-N-custody33-restarts-keep-every-set.md)
 - [N-custody34: a start in a slot whose set was deleted goes by an earlier set (open)](bug-N-custody34-a-start-before-its-sets.md)
 - [N-custody35: a node that restarted after a long gap was not ready until it was told the slot](bug-N-custody35-not-ready-after-a-gap.md)
 - [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
@@ -227,12 +227,12 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fetch23: scattered parts stay apart if everybody asks (open)](bug-N-fetch23-scattered-parts-stay-apart.md)
 - [N-fetch24: a block waits behind blocks that lack a chunk (open)](bug-N-fetch24-behind-hopeless-blocks.md)
 - [N-jumps1: a chunk that had just been read was called missing](bug-N-jumps1-a-chunk-loses-its-header.md)
-- [N-jumps2: a clock that stays ahead deleted the sets of the true slots (open)](bug-N-jumps2-a-false-clock-deletes-sets.md)
+- [N-jumps2: a clock that stays ahead deleted the sets of the true slots](bug-N-jumps2-a-false-clock-deletes-sets.md)
 - [N-jumps10: a node that began in a false slot dropped the proposers that it was told](bug-N-jumps10-a-name-before-the-right-slot.md)
 - [N-jumps11: a start that could not list its directory took no set for deleted (open)](bug-N-jumps11-an-unlisted-directory-leaves-no-gap.md)
 - [N-jumps12: a record that could not be written shortened the time to undo the next jump (open)](bug-N-jumps12-a-record-of-an-undone-jump.md)
-- [N-jumps13: a new node that is given a false slot deletes the sets of the true ones (open)](bug-N-jumps13-a-new-directory-in-a-false-slot.md)
-- [N-jumps20: a node by the clock that keeps restarting deletes no validator set (open)](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
+- [N-jumps13: a new node that is given a false slot deletes the sets of the true ones](bug-N-jumps13-a-new-directory-in-a-false-slot.md)
+- [N-jumps20: a node by the clock that keeps restarting deletes no validator set](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
 - [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
 - [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
 - [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)
@@ -299,3 +299,129 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
 - [N-trace4: the holders' queues pass for the asker's downlink (open)](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
 - [N-trace5: slow honest askers take the proposer past its cap (open)](bug-N-trace5-slow-askers-pass-the-cap.md)
+
+*Found at `1192605`, and since*
+
+- [L12: a block that is supplied to a node that is behind goes with its old slot](bug-L12-a-supply-while-behind-goes-early.md)
+- [L13: a replay runs down the leases](bug-L13-a-replay-runs-down-leases.md)
+- [L14: a restart dropped a confirmed set once the roster had a later epoch](bug-L14-a-later-epoch-hides-a-confirmed-set.md)
+- [L15: an epoch that was taken at a start was never written](bug-L15-an-epoch-taken-at-a-start.md)
+- [L16: a rolling restart with empty directories lost certified blocks (open)](bug-L16-ready-before-custody-is-back.md)
+- [L17: a directory that was replaced under a running node was still acknowledged](bug-L17-a-replaced-directory-is-acknowledged.md)
+- [L18: a supply was confirmed after the directory had gone](bug-L18-a-supply-into-a-directory-that-has-gone.md)
+- [L19: a wiped node never got back blocks of slots with two roots](bug-L19-a-wiped-node-misses-a-second-root.md)
+- [L20: a liar's old header has a fresh block deleted](bug-L20-an-old-header-shortens-a-fresh-block.md)
+- [L21: a reload reported a retention that the node did not run with](bug-L21-a-reload-claims-a-retention.md)
+- [L22: lost custody was not fetched again unless it was the lane](bug-L22-only-the-lane-was-repaired.md)
+- [L23: the CometBFT example loses payloads while its two archives are down](bug-L23-two-archives-are-too-few.md)
+- [W11: a verdict goes back to missing when an older copy expires](bug-W11-a-verdict-goes-with-an-older-copy.md)
+- [W12: bytes that were published again are called expired](bug-W12-bytes-published-again-are-called-expired.md)
+- [W13: expired is said within the retention](bug-W13-expired-within-the-retention.md)
+- [W14: one fetch made a node call live blocks expired](bug-W14-a-served-block-was-taken-for-a-word.md)
+- [W15: receipts are given for a header that is not on the disk](bug-W15-a-replaced-header-is-not-saved.md)
+- [W16: a wiped node signed again what it had signed under a wrong clock](bug-W16-a-warning-named-no-slots.md)
+- [W17: a liar made an honest holder forget who had signed a block](bug-W17-a-holder-dropped-a-header-in-silence.md)
+- [W18: one liar outweighed an honest peer that was ahead](bug-W18-its-own-stake-vouched-for-its-slot.md)
+- [W19: a node that every peer contradicted was ready](bug-W19-contradicted-and-ready.md)
+- [W20: a node with a slow clock forgot that it was behind as each slot began](bug-W20-a-word-did-not-age.md)
+- [W21: the two ends of a link differed on its kind](bug-W21-the-ends-of-a-link-differed-on-its-kind.md)
+- [W22: a follower of a node that was behind said missing](bug-W22-an-upstream-did-not-say-it-was-behind.md)
+- [W23: a node whose peers all had other settings was ready, and said missing](bug-W23-other-settings-and-ready.md)
+- [W24: above 128 validators, only the linked stake decided who was outvoted (open)](bug-W24-outvoted-by-a-part-of-the-stake.md)
+- [W25: the event, /header and /evidence say missing where a get would not](bug-W25-missing-where-a-get-would-not-say-it.md)
+- [W26: a stand-in's slot and signer are given as the block's](bug-W26-a-stand-ins-slot-is-given-as-the-blocks.md)
+- [W27: `swell verify` passes a file that claims another block](bug-W27-verify-passes-false-claims.md)
+- [W28: an equivocation across a cut was never reported](bug-W28-a-second-header-never-came.md)
+- [W29: a slow reader loses events and is not told](bug-W29-a-slow-reader-is-not-told.md)
+- [W30: a node that lacked its set signed items out of turn](bug-W30-items-passed-no-gate.md)
+- [W31: of two `roster change` at once, one was lost](bug-W31-two-roster-changes-at-once.md)
+- [W32: `doctor` passed settings that stop a start, and failed a sound validator](bug-W32-the-doctor-has-checks-of-its-own.md)
+- [W33: the refusal of a long body never reaches the client](bug-W33-a-refusal-is-lost.md)
+- [C18: one validator made honest ones ban each other](bug-C18-a-signature-was-passed-on-unchecked.md)
+- [C19: empty blocks piled up in memory, and one get froze the node](bug-C19-empty-blocks-pile-up.md)
+- [C20: callers that are not polled hold up the node](bug-C20-callers-that-are-not-polled.md)
+- [C21: the CometBFT example halts after a crash at a vote](bug-C21-a-crash-at-a-vote.md)
+- [C22: a volume that came back was not used again](bug-C22-a-volume-that-comes-back.md)
+- [C23: a follower did not start once an upstream had left, or with an empty directory](bug-C23-a-follower-without-an-address.md)
+- [C24: on a slow disk a node does not stop](bug-C24-a-stop-on-a-slow-disk.md)
+- [C25: an early SIGHUP killed the node, and SIGTERM dropped a block that was being encoded](bug-C25-early-signals-and-a-block-being-encoded.md)
+- [C26: with rounds, guards that were lost everywhere halted the chain](bug-C26-lost-guards-halt-a-chain-with-rounds.md)
+- [C27: the first supply was refused after catching up and a restart](bug-C27-the-first-supply-is-refused.md)
+- [C28: one small item cost a restarted proposer its turn](bug-C28-an-item-cost-a-turn.md)
+- [M10: catching up stopped for good after 4,196 blocks](bug-M10-catching-up-stops.md)
+- [M11: fetches pushed each other out of memory](bug-M11-fetches-push-each-other-out.md)
+- [M12: a peer was never asked again](bug-M12-a-peer-is-never-asked-again.md)
+- [M13: the newest roots took every search](bug-M13-the-newest-roots-take-every-search.md)
+- [M14: a fetch was dropped with its slot](bug-M14-a-fetch-is-dropped-with-its-slot.md)
+- [M15: a block whose header would not be accepted today could not be fetched](bug-M15-a-refused-header-hides-its-block.md)
+- [M16: while the same bytes kept coming, a missed slot got no certificate](bug-M16-repeated-bytes-starve-a-slot.md)
+- [M17: a holder behind NAT is not found (open)](bug-M17-holders-behind-nat.md)
+- [M18: parts at strangers are never put together, and a capped node cannot dial a holder (open)](bug-M18-strangers-and-scarce-dials.md)
+- [M19: one bad sector cost a whole block](bug-M19-one-bad-sector-costs-a-block.md)
+- [M20: receipts from behind NAT do not reach the proposer](bug-M20-receipts-from-behind-nat.md)
+- [M21: a restarted proposer could never publish its block again](bug-M21-no-witness-of-an-old-set.md)
+- [M22: followers do not get their blocks](bug-M22-followers-do-not-get-their-blocks.md)
+- [N-api1: the CometBFT example halts when its archives replay](bug-N-api1-archives-that-replay.md)
+- [N-api2: an outvoted follower says *missing* when its links drop](bug-N-api2-a-follower-forgets-that-it-is-outvoted.md)
+- [N-api3: a follower that is far behind never says expired](bug-N-api3-a-follower-never-says-expired.md)
+- [N-api4: `swell get` takes any server's bytes for the block](bug-N-api4-another-programs-answer.md)
+- [N-api5: a timeout of over ten minutes is cut in silence](bug-N-api5-long-timeouts-are-cut.md)
+- [N-api6: a process with no token holds up `/metrics`](bug-N-api6-strangers-hold-up-scrapes.md)
+- [N-api7: the Go client gives the same event for an invalid block as for a good one](bug-N-api7-the-go-client-drops-a-verdict.md)
+- [N-api8: lent blocks never reach a follower on a slow link](bug-N-api8-loans-that-never-finish.md)
+- [N-api9: a follower gives up a block that only waits behind a live one](bug-N-api9-a-queued-block-is-given-up.md)
+- [N-core1: no certificate for an older block that nobody has heard of](bug-N-core1-receipts-of-a-block-that-nobody-knows.md)
+- [N-core2: a restart turns expired into missing](bug-N-core2-a-restart-turns-expired-into-missing.md)
+- [N-core3: with slots under 30 ms, custody is not listed for its ten minutes](bug-N-core3-short-slots-are-not-listed.md)
+- [N-core4: a healed cut stalls new blocks (open)](bug-N-core4-a-healed-cut-stalls-new-blocks.md)
+- [N-core5: a wiped proposer refused its own block for good, and a moment later took it](bug-N-core5-wrong-time-before-it-knew.md)
+- [N-disk1: one peer that had been away ended the survey](bug-N-disk1-one-peer-ends-the-survey.md)
+- [N-disk2: a backup that was copied over a young directory was not noticed](bug-N-disk2-a-backup-over-a-young-directory.md)
+- [N-disk3: a directory that had been covered by a mount was never used again](bug-N-disk3-a-directory-that-was-covered.md)
+- [N-disk4: a lone validator was never ready after damage](bug-N-disk4-a-lone-validator-is-never-ready.md)
+- [N-disk5: hundreds of blocks that nobody had kept a node unready for minutes](bug-N-disk5-hopeless-gaps-take-every-question.md)
+- [N-disk6: a running follower does not fetch again what its disk has lost](bug-N-disk6-a-follower-does-not-repair-its-disk.md)
+- [N-disk7: a volume that was mounted late lost the headers that it had](bug-N-disk7-a-late-volume-lost-its-headers.md)
+- [N-disk8: the survey missed earlier rounds](bug-N-disk8-the-survey-misses-earlier-rounds.md)
+- [N-disk9: a chain that skipped slots kept a restarted node unready](bug-N-disk9-a-leap-begins-the-survey-again.md)
+- [N-disk10: two wiped nodes made each other ready](bug-N-disk10-two-wiped-nodes.md)
+- [N-disk11: a set that had shrunk to one skipped the survey](bug-N-disk11-a-set-of-one.md)
+- [N-disk12: joiners that knew nothing of the old set ended the survey](bug-N-disk12-only-joiners-are-asked.md)
+- [N-keep1: a half-sent block never expires while clients ask for it](bug-N-keep1-a-half-sent-block-never-expires.md)
+- [N-keep2: a replay still runs down the leases of a follower or a joiner](bug-N-keep2-a-replay-at-a-follower-or-joiner.md)
+- [N-keep3: a block of a false slot stops every lease](bug-N-keep3-a-false-slot-stops-the-leases.md)
+- [N-keep4: a follower calls a fresh block expired](bug-N-keep4-a-follower-calls-a-fresh-block-expired.md)
+- [N-keep5: a new set's silence makes a block of the old one expired](bug-N-keep5-a-new-sets-silence-is-taken-for-expiry.md)
+- [N-keep6: a slow fetch of a full block was thrown out by every other](bug-N-keep6-one-place-for-full-blocks.md)
+- [N-keep7: a node whose chain lags hardly counts any heights (narrowed) (open)](bug-N-keep7-a-lagging-node-hardly-counts.md)
+- [N-keep8: a validator that has left never says expired (open)](bug-N-keep8-a-leaver-never-says-expired.md)
+- [N-lobby1: the lobby can wait for itself for ever](bug-N-lobby1-a-lobby-that-waits-for-itself.md)
+- [N-ops1: a set whose file was deleted left no gap](bug-N-ops1-a-deleted-set-left-no-gap.md)
+- [N-ops2: a volume that was mounted after the start had a segment overwritten](bug-N-ops2-a-late-volume-is-overwritten.md)
+- [N-ops3: a reload on a full disk took no epoch](bug-N-ops3-a-reload-on-a-full-disk.md)
+- [N-ops4: a start as a follower emptied a confirmed set](bug-N-ops4-an-intact-set-was-emptied.md)
+- [N-ops5: after going back to `702784d`, a damaged set hides all later ones (open)](bug-N-ops5-a-damaged-set-and-going-back.md)
+- [N-ops6: `doctor` failed a validator that was leaving](bug-N-ops6-the-doctor-fails-a-leaver.md)
+- [N-ops7: a restart in a chain's first heights walked every round before them](bug-N-ops7-a-restart-walks-the-rounds.md)
+- [N-ops8: withdrawing an epoch stopped an upgraded node from signing](bug-N-ops8-doubt-outlasted-a-withdrawn-epoch.md)
+- [N-ops9: a set with named proposers had the fingerprint of one with turns by stake](bug-N-ops9-named-proposers-had-no-fingerprint.md)
+- [N-ops10: the API stood still while a long roster was reloaded](bug-N-ops10-a-reload-holds-up-the-api.md)
+- [N-ops11: a start did not sync the validator sets](bug-N-ops11-a-start-did-not-sync-its-sets.md)
+- [N-ops12: after an upgrade nobody signed the slot that the chain waited for (open)](bug-N-ops12-no-list-was-taken-for-a-lost-one.md)
+- [N-ops13: after going back a release, peers vouched for a slot that was signed](bug-N-ops13-a-stale-list-passed-for-whole.md)
+- [N-ops14: peers that had lost a header vouched once they had caught up](bug-N-ops14-a-lost-header-was-dated-by-a-guess.md)
+- [N-out1: `swell get --out` exits with 0 before its file is safe](bug-N-out1-files-that-are-not-synced.md)
+- [N-seed5: seeds that had arrived are sent again before any new one](bug-N-seed5-seeds-that-had-arrived-go-again.md)
+- [N-sets1: an upgrade took a stale set's file for a conflict](bug-N-sets1-an-upgrade-met-a-stale-set.md)
+- [N-sets2: two wrong clocks cost every turn up to the nearer](bug-N-sets2-two-leaps-were-joined.md)
+- [N-sets3: validators that had yet to join made the current set behind](bug-N-sets3-joiners-halted-the-set-before.md)
+- [N-sets4: `roster change` hung if the roster was in a running node's data directory](bug-N-sets4-roster-change-waits-for-the-node.md)
+- [N-sets5: a set was refused for good once a later epoch of the roster had begun](bug-N-sets5-a-set-before-a-begun-epoch.md)
+- [N-sets6: a roster's future epoch let a node certify by stale stakes](bug-N-sets6-a-lacked-set-between-two-others.md)
+- [N-sets7: a restarted node took long expired sets for future ones](bug-N-sets7-expired-sets-counted-as-future.md)
+- [N-sets8: a start loaded long expired schedules](bug-N-sets8-a-start-loads-expired-schedules.md)
+- [N-sets9: peers vouched over traces that they had failed to read or write (open)](bug-N-sets9-unread-traces-were-taken-for-none.md)
+- [N-sets10: a spare file kept an epoch that had been withdrawn](bug-N-sets10-a-spare-file-kept-a-withdrawn-epoch.md)
+- [N-sets11: a failed listing stayed in the status after the disk had recovered](bug-N-sets11-a-failed-listing-stayed-a-fault.md)
+- [N-store40: a new segment took the number and the age of a deleted one (open)](bug-N-store40-a-number-is-used-twice.md)
+- [N-trace6: a proposer's refusal after a burst is taken for a slow link](bug-N-trace6-a-refusal-after-a-burst.md)
