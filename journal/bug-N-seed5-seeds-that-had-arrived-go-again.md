@@ -6,7 +6,7 @@
 
 **The cause.** When a link falls silent, all that is in flight counts as lost. An entry's report changed nothing about that.
 
-**The fix.** Lost seeds that still wait to go again are their entry's once it reports them. A liar gains nothing by that, since it could have acknowledged them.
+**The fix.** Lost seeds that still wait to go again are their entry's once it reports them, if its link has been silent. A liar gains nothing by that, since it could have acknowledged them.
 
 **Tests.** `a_seed_that_was_taken_for_lost_is_not_sent_again_once_its_entry_reports_it`, and that seed.
 

@@ -51,9 +51,9 @@ func TestSixteenValidatorsFinaliseWhileOneIsAwayForTwoMinutes(t *testing.T) {
 
 func TestAValidatorThatIsAwayForLongerThanSwellRetainsIsSuppliedFromArchives(t *testing.T) {
 	t.Parallel()
-	// The absent one has one turn in eight, and each costs a round.
+	// The absent one has one turn in eight, and each costs a round. A supplied payload outlasts the retention by some heights.
 	p := plan{validators: 8, usesSwell: true, tuning: frugal, payloadBytes: 50_000,
-		pause: 200 * time.Millisecond, retained: 100, measured: 1, awayHeights: 115}
+		pause: 200 * time.Millisecond, retained: 100, measured: 1, awayHeights: 150}
 	if r := mustRun(t, p); r.supplied < 10 {
 		t.Fatalf("%+v", r)
 	}

@@ -23,6 +23,7 @@ struct Entry {
     lost: u32,
     /// Which those are. When a link falls silent, all that is in flight counts as lost.
     missed: IndexSet,
+    has_been_silent: bool,
     /// How many of those the proposer's uplink does not explain, since other entries lose far fewer.
     own_losses: f64,
     has_refused: bool,
@@ -155,9 +156,10 @@ impl Entries {
         !entry.seeds.remove(position).is_taken_back
     }
 
-    /// The chunks that were taken for lost on their way to an entry, which now says that it has them.
+    /// The chunks that were taken for lost on their way to a silent entry, which now says that it has them.
     pub fn take_found(&mut self, peer: PeerId, held: &IndexSet) -> IndexSet {
-        let Some(entry) = self.entries.get_mut(&peer) else { return IndexSet::EMPTY };
+        let entry = self.entries.get_mut(&peer).filter(|entry| entry.has_been_silent);
+        let Some(entry) = entry else { return IndexSet::EMPTY };
         let found = entry.missed.intersection(held);
         entry.missed = entry.missed.difference(&found);
         found
@@ -184,6 +186,12 @@ impl Entries {
         for (&peer, entry) in &mut self.entries {
             let by_chance = (CHANCE.0 * usual + CHANCE.1) * known(peer, entry) + FEW;
             entry.own_losses = (f64::from(entry.lost) - by_chance).max(0.0);
+        }
+    }
+
+    pub fn note_silence(&mut self, links: &Links) {
+        for (&peer, entry) in &mut self.entries {
+            entry.has_been_silent |= !links.is_live(peer);
         }
     }
 

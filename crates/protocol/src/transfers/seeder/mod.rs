@@ -523,6 +523,7 @@ impl Seeder {
         let monitors = |lane| contacts.sample(self.started_at, lane).filter(counts).count() as u32;
         self.monitors.set_counts((0..self.lanes.len()).map(monitors).collect());
         self.is_stopped = self.is_ending && self.monitors.have_enough(self.layout.k());
+        self.entries.note_silence(&env.peers.links);
         self.entries.review_losses(&env.peers.links);
         self.review_seeds(cx, contacts);
         for lane in (0..self.lanes.len()).filter(|_| self.has_work()) {

@@ -371,6 +371,8 @@ fn a_seed_that_was_taken_for_lost_is_not_sent_again_once_its_entry_reports_it() 
     let (entry, other) = (rig.members[0], rig.members[1]);
     let lost = rig.given_to(entry);
     lost.iter().for_each(|&index| rig.seeder.on_lost(entry, Chunk(index)));
+    // Its link has been silent, as far as this world knows.
+    rig.seeder.entries.note_silence(&World::new(16).peers.links);
     rig.seeder.recall_lost(rig.world.now(), other, &(0..2 * K as u32).into());
     rig.seeder.recall_lost(
         rig.world.now(),
