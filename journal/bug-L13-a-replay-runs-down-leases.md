@@ -15,4 +15,4 @@ added, since a node can be that far behind and not know. `ages` takes the same c
 **Tests.** In `swarm/tests/debts.rs`: `a_replay_does_not_run_down_a_lease`, and the four that follow it.
 
 **What it cost.** Disk. Stand-ins do not age by heights while a node is cut off or replays, and with slots of 100 ms they stay for 131 heights and not 104.
-Blocks of a false slot less than 100 retentions ahead hold the count back until a live block comes.
+Blocks of a false slot less than 100 retentions ahead hold the count back until that slot comes, or [for a retention of new blocks](bug-N-keep3-a-false-slot-stops-the-leases.md) if they were only supplied.

@@ -7,9 +7,9 @@ was ever deleted.
 
 **The cause.** A block beyond the frontier was taken to show that all validators were replaying, so no height was counted until its slot came.
 
-**The fix.** A new block of a live slot ends that doubt, since nobody publishes in a replay. Without new blocks only stand-ins wait, and those have a bounded
-room.
+**The fix.** New blocks in as many live slots as are retained end that doubt, if it rests on stand-ins alone. Without new blocks only stand-ins wait, and those
+have a bounded room. At first any one new block ended it, which [lost data](bug-N-again4-one-header-made-a-replay-count.md).
 
-**Tests.** `a_block_of_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes`, in `swarm/tests/debts.rs`.
+**Tests.** `a_supply_in_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes`, in `swarm/tests/debts.rs`.
 
-**What it cost.** If all validators replay together, a header that is new to the node, of the slot that it is replaying, also ends the doubt.
+**What is left.** A block that was signed in a false slot looks just like the newest of a chain that replays, and still stops the leases. Test: `known_issue_n_keep3_…`.

@@ -13,7 +13,7 @@ use crate::{Calendar, Slot, Time};
 /// A longer jump may only mean that this node has caught up.
 const MAX_STEP: u32 = 2;
 /// All validators may replay together, and then only a block on the disk shows how far the chain had come.
-/// It is taken for that of a false slot once a new block is published, or if it is so many retentions ahead.
+/// One that is more than so many retentions ahead is taken for that of a false slot.
 const LONGEST_REPLAY: u64 = 100;
 
 /// What is known of the chain at some moment.

@@ -168,8 +168,10 @@ pub(crate) struct Catalog {
     pub checks: checks::Checks,
     pub glances: glances::Glances,
     pub traces: sync::Traces,
-    /// The latest slot that has had a record, since a live block last showed where the chain is.
+    /// The latest slot that has had a record, unless that was a stand-in of a false slot.
     tip: Slot,
+    /// How many live slots far before the tip have had a new block.
+    blocks_before_tip: u64,
     /// Earlier slots have expired.
     oldest: Slot,
 }
@@ -287,6 +289,7 @@ impl Catalog {
             glances: glances::Glances::new(),
             traces: sync::Traces::new(&config.traces, config.has_unread_traces),
             tip: 0,
+            blocks_before_tip: 0,
             oldest: 0,
         }
     }
@@ -471,6 +474,21 @@ impl Catalog {
         record
     }
 
+    /// A slot has had its first block. A few can be signed in a replay, but a whole retention of them shows
+    /// that later stand-ins are of false slots. Nothing outweighs a header that its proposer signed.
+    fn doubt_tip(&mut self, slot: Slot, members: &Membership) {
+        let live = members.live_slots();
+        if self.tip <= *live.end() {
+            self.blocks_before_tip = 0;
+        } else if live.contains(&slot) {
+            self.blocks_before_tip += 1;
+        }
+        if self.blocks_before_tip >= members.calendar().retained() {
+            let signed = self.records.values().rfind(|record| !record.is_stand_in);
+            (self.tip, self.blocks_before_tip) = (signed.map_or(slot, |it| it.header.slot), 0);
+        }
+    }
+
     fn insert(
         &mut self,
         cx: &mut Cx,
@@ -485,8 +503,8 @@ impl Catalog {
         let record = self.record(cx.now, header, is_scheduled);
         record.is_one_too_many = is_one_too_many;
         let alias = record.alias;
-        if is_scheduled && peers.members.live_slots().contains(&header.slot) {
-            self.tip = header.slot;
+        if is_scheduled && rivals.is_empty() {
+            self.doubt_tip(header.slot, &peers.members);
         }
         debug!(block = ?header.id(), is_scheduled, "a header is admitted");
         explain::open(cx, header.id(), Origin::Unasked, peers);

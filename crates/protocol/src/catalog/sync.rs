@@ -610,9 +610,10 @@ impl Sync {
         let most = members.epochs().iter().map(|epoch| count_others(epoch, members)).max();
         self.has_enough_answers |= (self.informed >= INFORMED_ANSWERS && !self.is_synced)
             || self.witnesses.words.len() >= most.unwrap_or(0).min(ANY_ANSWERS);
-        // One that is alone in its set hears those of later sets first, since its clock may be slow.
-        let most_needed =
-            if others == 0 && self.slots_follow_clock { most.unwrap_or(0) } else { others };
+        // One that is alone in its set hears those of later sets first, since its clock may be slow, or
+        // its chain may replay slots that only they remember. A new key has signed none.
+        let hears_later = others == 0 && (self.slots_follow_clock || !self.is_key_new);
+        let most_needed = if hears_later { most.unwrap_or(0) } else { others };
         self.is_synced |= self.has_enough_answers
             || self.answered.len() >= most_needed
             || (now > until && !self.answered.is_empty())

@@ -468,7 +468,7 @@ impl Follower {
         }
         let slot = self.upstreams.iter().filter_map(Upstream::slot).min();
         if slot.is_some() {
-            self.swarm.set_sure_slot(self.upstreams.iter().filter_map(Upstream::sure_slot).min());
+            self.swarm.set_sure_slots(self.upstreams.iter().map(Upstream::sure_slot));
         }
         self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), slot);
         self.forget_unasked();

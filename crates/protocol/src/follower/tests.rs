@@ -22,7 +22,12 @@ impl Rig {
     }
 
     fn with(config: Config) -> Self {
-        let keys = [11, 12, 13].map(|number| key(PeerId(number)).public());
+        Self::of(config, [11, 12, 13])
+    }
+
+    /// The upstreams have these keys. Those below 40 are validators.
+    fn of(config: Config, upstreams: [u32; 3]) -> Self {
+        let keys = upstreams.map(|number| key(PeerId(number)).public());
         let epoch = epoch(validators(0..40));
         let follower = Follower::new(config, &keys, epoch, SLOT, START);
         let links = (0..3).map(|_| Link::new(START, PACKET_BYTES)).collect();
@@ -509,6 +514,50 @@ fn a_follower_has_not_caught_up_while_no_upstream_in_its_slot_has() {
     assert_eq!([0, 1, 2].map(|from| is_ready_after(from, 1, SLOT)), [true, true, false]);
     assert!(!is_ready_after(1, 0, SLOT + 50));
     assert!(is_ready_after(2, 0, SLOT));
+}
+
+/// It follows a validator, which is in this slot, and two followers. One of those follows it in turn,
+/// and so is as sure as it is told to be.
+fn in_a_ring(validators_slot: Option<Slot>) -> Rig {
+    let config = Config { slots_follow_clock: false, ..config(PeerId(99)) };
+    let (mut rig, own) = (Rig::of(config, [11, 97, 98]), crate::FollowerId(0).connection());
+    rig.links
+        .iter_mut()
+        .for_each(|it| _ = it.send(Message::Synced { slot: SLOT, has_blocks: true }));
+    rig.handle(Input::Disconnected(PeerId(2)));
+    rig.run(ms(1000));
+    match validators_slot {
+        Some(slot) => _ = rig.links[0].send(Message::Synced { slot, has_blocks: true }),
+        None => rig.handle(Input::Disconnected(PeerId(0))),
+    }
+    rig.run(ms(1000));
+    assert!(rig.follower.swarm().is_caught_up(), "one honest upstream is enough");
+    rig.follower
+        .handle(rig.now, Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
+    rig.now += ms(2);
+    let sent = Vec::from_iter(std::iter::from_fn(|| rig.follower.poll_transmit(rig.now)));
+    for (_, packet) in sent.into_iter().filter(|(to, _)| *to == own) {
+        let words = packet
+            .messages
+            .into_iter()
+            .map(|it| it.1)
+            .filter(|it| matches!(it, Message::Optional(UNSURE, _)));
+        words.for_each(|word| _ = rig.links[1].send(word));
+    }
+    rig.run(ms(1000));
+    rig
+}
+
+#[test]
+fn followers_in_a_ring_do_not_keep_each_other_caught_up_against_their_validators() {
+    assert!(in_a_ring(Some(SLOT)).follower.swarm().is_caught_up());
+    assert!(!in_a_ring(Some(SLOT + 400)).follower.swarm().is_caught_up());
+}
+
+#[test]
+#[should_panic(expected = "nobody backs it")]
+fn known_issue_n_again6_followers_in_a_ring_that_hear_no_validator_have_not_caught_up() {
+    assert!(!in_a_ring(None).follower.swarm().is_caught_up(), "nobody backs it");
 }
 
 #[test]

@@ -254,7 +254,9 @@ impl Swarm {
     }
 
     pub(super) fn tend_followers(&mut self) {
-        let is_sure = self.is_caught_up();
+        // Followers may follow each other, so their word is not passed on against that of validators.
+        let last_live = *self.peers.members.live_slots().end();
+        let is_sure = self.is_caught_up() && self.validators_slot.is_none_or(|it| it <= last_live);
         if std::mem::replace(&mut self.serving.is_said_to_be_sure, is_sure) != is_sure {
             self.serving.send_to_all(unsure(!is_sure));
         }
@@ -288,9 +290,12 @@ impl Swarm {
         self.review_step();
     }
 
-    /// Takes the earliest slot of the upstreams that have caught up. Only one of those can show that this node has.
-    pub(crate) fn set_sure_slot(&mut self, slot: Option<Slot>) {
-        self.sure_slot = slot;
+    /// Takes the slot of each upstream that has caught up. Only one of those can show that this node has.
+    pub(crate) fn set_sure_slots(&mut self, slots: impl Iterator<Item = Option<Slot>> + Clone) {
+        let of_validators = (self.upstreams.iter().zip(slots.clone()))
+            .filter(|(upstream, _)| self.peers.members.is_validator(&upstream.key));
+        self.validators_slot = of_validators.filter_map(|(_, slot)| slot).min();
+        self.sure_slot = slots.flatten().min();
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

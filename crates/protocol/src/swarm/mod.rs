@@ -81,6 +81,8 @@ pub struct Swarm {
     upstream_slot: Option<Slot>,
     /// The same for those of them that had caught up.
     sure_slot: Option<Slot>,
+    /// And for the validators among those.
+    validators_slot: Option<Slot>,
     /// When an upstream last called each root expired that a client waits for.
     called_expired: std::collections::BTreeMap<Root, Time>,
     reminder: Reminder,
@@ -286,6 +288,7 @@ impl Swarm {
             upstreams: Vec::new(),
             upstream_slot: None,
             sure_slot: None,
+            validators_slot: None,
             called_expired: Default::default(),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,

@@ -311,6 +311,26 @@ fn joiners_that_are_in_their_own_set_already_do_not_halt_the_one_before() {
 }
 
 #[test]
+fn a_founder_whose_slots_are_told_hears_the_later_set_before_it_signs() {
+    for is_heard in [true, false] {
+        let mut node = Scripted::with(told(), epoch(validators(0..1)), MY_SLOT);
+        node.add_epoch(FAR, 4, PROPOSER);
+        let mut node = started(node, 1..4);
+        node.run(ms(1500));
+        assert_eq!(may_sign(&node, MY_SLOT), CATCHING_UP);
+        if is_heard {
+            node.say(HOLDER, Message::Headers(vec![own(MY_SLOT)]));
+            for peer in (1..4).map(PeerId) {
+                node.say(peer, Message::Synced { slot: FAR, has_blocks: true });
+            }
+        }
+        node.run(ms(2000));
+        let refusal = PublishError::AlreadySigned(MY_SLOT, own(MY_SLOT).id().root);
+        assert_eq!(may_sign(&node, MY_SLOT), if is_heard { Err(refusal) } else { Ok(()) });
+    }
+}
+
+#[test]
 fn a_restarted_node_may_publish_its_block_again_though_the_rest_of_that_set_has_left() {
     let signed = header(MY_SLOT);
     let first = epoch([validators(0..1), validators(10..13)].concat());
