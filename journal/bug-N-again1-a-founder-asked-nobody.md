@@ -13,3 +13,6 @@ again at slot 2, and it signed a second root there, though all three peers were 
 
 **What it cost.** Such a node signs nothing for 3 s after a restart, if the others do not answer. If they answer later than that, or it is given their set
 only afterwards, it is [W2](bug-W2-signing-twice-after-a-lost-disk.md).
+
+**What is left.** While it replays the slots in which it was alone it is ready, and says *missing*. With told slots a later set cannot show that it is behind,
+since joiners name that set's slots [before it begins](bug-N-sets3-joiners-halted-the-set-before.md). Test: `known_issue_n_again1_…`.

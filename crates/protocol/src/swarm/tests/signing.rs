@@ -331,6 +331,16 @@ fn a_founder_whose_slots_are_told_hears_the_later_set_before_it_signs() {
 }
 
 #[test]
+#[should_panic(expected = "it is ready")]
+fn known_issue_n_again1_a_founder_that_replays_learns_from_the_later_set_that_it_is_behind() {
+    let mut node = Scripted::with(told(), epoch(validators(0..1)), MY_SLOT);
+    node.add_epoch(MY_SLOT + 10, 4, PROPOSER);
+    let mut node = started(node, 1..4);
+    answer(&mut node, 5, |_| Some(FAR));
+    assert!(!node.swarm().is_ready(), "it is ready");
+}
+
+#[test]
 fn a_restarted_node_may_publish_its_block_again_though_the_rest_of_that_set_has_left() {
     let signed = header(MY_SLOT);
     let first = epoch([validators(0..1), validators(10..13)].concat());
