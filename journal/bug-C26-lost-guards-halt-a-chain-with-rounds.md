@@ -4,11 +4,13 @@
 
 **How it showed.** Three validators of four restarted without `guard`. Each refused every round of the next eight heights, and no height could pass unless one of them signed.
 
-**Cause.** The doubt was counted in heights, and took them whole.
+**Cause.** The doubt is counted in heights, and takes them whole.
 
-**Fix.** It takes the next eight rounds, and the first round of each of the next eight heights, as a node with an empty disk withholds them. A later round is asked for only once the chain has reached its height,
-so the rounds are counted from the last slot that the file `slots` or custody shows, if that is later.
+**Tried, and undone.** The doubt took the next eight rounds, counted from the last slot that the file `slots` or custody showed, and the first round of each of the next eight heights. A reviewer found two ways to sign twice:
 
-**Test.** `a_lost_guard_costs_some_rounds_and_halts_no_height` in `crates/node/tests/nodes/chain.rs`.
+1. `publish` takes any named round of a coming live height. A node that had signed round 1 of the next height, and lost its guard and that custody, was allowed that slot again.
+2. If `slots` was stale or lost too, and the chain began its rounds again, rounds above 8 were open.
 
-**Cost.** If `slots` is lost too, and the chain goes back by a height, a later round that the node had signed is guarded only by its custody and its peers. An earlier release does not know of the first rounds.
+Refusing later rounds of coming heights would close the first, but not for what an earlier release has signed, and not the second. A halt is less bad than a second signature, so the bug is open.
+
+**Tests.** `known_issue_c26_…` in `crates/node/tests/nodes/chain.rs`, which is expected to fail. `a_lost_guard_doubts_every_round_that_may_have_been_signed` has both ways to sign twice.

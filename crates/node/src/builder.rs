@@ -435,7 +435,6 @@ impl Builder {
         // Blocks beyond the last slot that was told are of false slots, or later than the record.
         let last = *calendar.live(course.slot).end();
         let newest = signed.iter().copied().rfind(|&slot| slot <= last).unwrap_or(0);
-        store.guard().set_reached(course.slot.max(newest));
         // All that were found are of false slots, if the chain is well before them.
         let first_found = signed.first().copied().unwrap_or(0);
         let reached = self.slot.filter(|&slot| jumps.is_jump(slot, first_found)).unwrap_or(newest);
@@ -589,8 +588,7 @@ fn open_store(
 ) -> Result<Store, OpenError> {
     // The next slot that is asked for may be as late as a signed one was early.
     let calendar = config.calendar();
-    options.doubted_slots = options.doubted_slots.max(2 * (config.leeway() - 1));
-    options.rounds_per_height = config.rounds_per_height;
+    options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
     options.retained_slots = calendar.span(calendar.retained());
     let disk = match disk {
         Some(disk) => disk,

@@ -13,16 +13,12 @@
 //! A pair that has lost both copies may have been the newer, which puts the next turn in doubt. If one
 //! of them could not be read, the guard is *unread*: it signs and writes nothing until it has been read.
 //!
-//! With rounds a height passes only if somebody signs, so doubt never takes a coming height whole. Until
-//! a chain has reached a height, it can have asked only for its first round.
-//!
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use swell_codec::Root;
@@ -30,7 +26,7 @@ use swell_protocol::Slot;
 
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::{Fault, Options, locked};
+use crate::{Fault, locked};
 
 pub(crate) const NAME: &str = "guard";
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -76,9 +72,6 @@ pub struct Guard {
     seal: Seal,
     /// See [`Options::doubted_slots`](crate::Options::doubted_slots).
     doubted_slots: u64,
-    rounds: u64,
-    /// The last slot that the chain is known to have reached before this process.
-    reached: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -88,8 +81,6 @@ struct State {
     floor: Option<Slot>,
     /// So are these.
     spans: Vec<Range<Slot>>,
-    /// So is each height's first round, before this slot. On disk it is the start of a span that ends at 0.
-    first_rounds: Slot,
     slots: BTreeMap<Slot, Claim>,
     /// Whether the last reservation may have been lost.
     is_in_doubt: bool,
@@ -114,25 +105,8 @@ enum Claim {
 
 impl Guard {
     /// It refuses everything until it has been [opened](Self::open).
-    pub(crate) fn new(seal: Seal, options: &Options) -> Self {
-        let (doubted_slots, rounds) = (options.doubted_slots, options.rounds_per_height.get());
-        let (file, reached, state) = Default::default();
-        Self { file, seal, doubted_slots, rounds, reached, state }
-    }
-
-    /// Takes the last slot that an earlier process is known to have reached. If the guard is lost, that
-    /// may have been signed for, though the chain now asks for an earlier one.
-    pub fn set_reached(&self, slot: Slot) {
-        self.reached.store(slot, Ordering::SeqCst);
-    }
-
-    /// The floor, and the end of the first rounds, that refuse all that may have been signed before a
-    /// chain asked for `slot`.
-    fn doubt(&self, slot: Slot) -> (Slot, Slot) {
-        let after = |slot: Slot, slots: u64| slot.saturating_add(slots).saturating_add(1);
-        let end = after(slot, self.doubted_slots.saturating_mul(self.rounds));
-        let latest = slot.max(self.reached.load(Ordering::SeqCst));
-        (after(latest, self.doubted_slots).min(end), if self.rounds > 1 { end } else { 0 })
+    pub(crate) fn new(seal: Seal, doubted_slots: u64) -> Self {
+        Self { file: Mutex::default(), seal, doubted_slots, state: Mutex::default() }
     }
 
     /// Reads the file, unless that has been done. `used` says that a node has run here, so that a
@@ -189,8 +163,7 @@ impl Guard {
         let mut state = locked(&self.state);
         let file = &*self.file()?;
         let Some(floor) = state.floor.filter(|_| !state.is_in_doubt) else {
-            let (floor, first_rounds) = self.doubt(slot);
-            state.first_rounds = state.first_rounds.max(first_rounds);
+            let floor = slot.saturating_add(self.doubted_slots).saturating_add(1);
             let floor = floor.max(state.floor.unwrap_or(0));
             (state.floor, state.is_in_doubt) = (Some(floor), false);
             let (spans, slots) = (state.spans.clone(), state.slots.keys().copied().collect());
@@ -201,7 +174,6 @@ impl Guard {
         match state.slots.get(&slot) {
             Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
             None if (floor..SPANS_FOLLOW).contains(&slot)
-                && (slot >= state.first_rounds || !slot.is_multiple_of(self.rounds))
                 && !state.spans.iter().any(|span| span.contains(&slot)) => {}
             _ => return Err(GuardError::MayHaveSigned(slot)),
         }
@@ -282,7 +254,6 @@ impl Guard {
         let Some(floor) = ours.map(|ours| ours.max(found.floor.unwrap_or(0))) else {
             return Ok(());
         };
-        state.first_rounds = state.first_rounds.max(found.first_rounds);
         for (slot, claim) in found.slots {
             state.slots.entry(slot).or_insert(claim);
         }
@@ -324,9 +295,7 @@ impl Guard {
         spans: &[Range<Slot>],
         slots: &BTreeSet<Slot>,
     ) -> io::Result<()> {
-        let first_rounds =
-            (state.first_rounds > floor).then_some(Range { start: state.first_rounds, end: 0 });
-        let ends = spans.iter().chain(&first_rounds).flat_map(|span| [&span.start, &span.end]);
+        let ends = spans.iter().flat_map(|span| [&span.start, &span.end]);
         let numbers = [&floor].into_iter().chain(slots).chain([&SPANS_FOLLOW]).chain(ends);
         let payload: Vec<u8> = numbers.flat_map(|n| n.to_le_bytes()).collect();
         let write = |state: &mut State, copies: usize| {
@@ -407,12 +376,7 @@ impl State {
         self.slots.extend(slots.map(|slot| (slot, Claim::Unknown)));
         let rest = Vec::from_iter(numbers);
         let (spans, serial) = rest.as_chunks();
-        for &[start, end] in spans {
-            match end {
-                0 => self.first_rounds = self.first_rounds.max(start),
-                _ => self.spans.push(start..end),
-            }
-        }
+        self.spans.extend(spans.iter().map(|&[start, end]| start..end));
         self.serial = self.serial.max(*serial.first()?);
         serial.first().copied()
     }

@@ -37,7 +37,6 @@ mod traces;
 mod volume;
 
 use std::io;
-use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -67,19 +66,13 @@ pub struct Options {
     /// If the signing guard is lost, the next slot asked for and so many after it are refused. They
     /// must span all that the node may publish for at one moment.
     pub doubted_slots: u64,
-    /// With rounds, that goes for so many rounds, and for the first rounds of so many heights.
-    pub rounds_per_height: NonZeroU64,
     /// How many slot numbers the retention spans. It only sizes the files.
     pub retained_slots: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self {
-            doubted_slots: 8,
-            rounds_per_height: NonZeroU64::MIN,
-            retained_slots: swell_protocol::RETAINED_SLOTS,
-        }
+        Self { doubted_slots: 8, retained_slots: swell_protocol::RETAINED_SLOTS }
     }
 }
 
@@ -302,7 +295,7 @@ impl Store {
         let (disk, seal) = (Arc::new(Gate::new(disk)), Seal::new(chain, key));
         let store = Self {
             custody: Custody::new(disk.clone(), seal.clone(), options.retained_slots),
-            guard: Guard::new(seal.clone(), &options),
+            guard: Guard::new(seal.clone(), options.doubted_slots),
             epochs: Epochs::new(disk.clone(), seal.clone()),
             ages: Mutex::default(),
             aside: Default::default(),

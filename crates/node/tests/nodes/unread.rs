@@ -320,10 +320,17 @@ async fn sets_that_are_unread_at_the_start_come_into_use_once_they_are_read() {
             Error::EpochOrder(30) => assert_eq!(refused.0, "read"),
             error => assert!(error.is_transient() && refused.0 == "list"),
         }
+        // A set that is unread is on disk, and so does not hold back a later one.
+        let mut sets = vec![0, 10, 20, 30];
+        match give(&node, &cluster, 40).await {
+            Ok(()) if refused.0 == "read" => sets.push(40),
+            outcome => assert!(outcome.unwrap_err().is_transient() && refused.0 == "list"),
+        }
         assert!(fault(&node).await.is_some());
         *refusal.lock().unwrap() = None;
-        eventually(async || known(&node).await == [0, 10, 20, 30]).await;
+        eventually(async || known(&node).await == sets).await;
         eventually(async || fault(&node).await.is_none()).await;
+        assert_eq!(known_after_restart(node, &cluster).await, sets);
     }
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use super::epochs::DEFAULT_LEASE;
 use super::scripted::{Scripted, at_any_time};
 use super::*;
-use crate::{ProposerError, Roster, Told};
+use crate::{Absence, ProposerError, Roster, Told};
 
 pub(super) const ROUNDS: Slot = 1000;
 /// Round 0 of height 500.
@@ -195,6 +195,9 @@ fn is_kept_and_then_expires(mut node: Scripted, lease: Option<Duration>) {
     let told =
         [None, Some(HEIGHT), Some(HEIGHT + 6 * ROUNDS)].map(|s| swarm.has_expired(unseen, s));
     assert_eq!(told, [false, true, false]);
+    for (root, slot) in [(root, None), (root, Some(HEIGHT + 2)), (unseen, Some(HEIGHT))] {
+        assert_eq!(node.answer_to_get(root, slot), Absence::Expired, "{slot:?}");
+    }
 }
 
 #[test]
@@ -207,6 +210,14 @@ fn a_block_has_still_expired_when_a_peer_turns_out_to_have_it() {
     node.say(PEER, Message::Headers(vec![stand_in(PEER, SLOT + 105, &block)]));
     assert!(node.swarm().commitment(root).is_some());
     assert_eq!([None, Some(SLOT)].map(|slot| node.swarm().has_expired(root, slot)), [true; 2]);
+    // A client is given the block for as long as its lease lasts.
+    assert_eq!(node.answer_to_get(root, None), Absence::Held);
+    node.run(DEFAULT_LEASE);
+    node.handle(Input::Fetch(root, node.now + ms(1000)));
+    node.say(PEER, Message::Headers(vec![stand_in(PEER, SLOT + 105, &block)]));
+    assert!(node.swarm().commitment(root).is_some());
+    let told = [None, Some(SLOT)].map(|slot| node.answer_to_get(root, slot));
+    assert_eq!(told, [Absence::Expired; 2]);
 }
 
 #[test]
@@ -220,6 +231,8 @@ fn a_node_that_is_far_behind_learns_from_its_peers_that_a_slot_has_expired() {
     }
     let told = [SLOT, SLOT + 150].map(|slot| node.swarm().has_expired(root(1), Some(slot)));
     assert_eq!(told, [true, false]);
+    let told = [SLOT, SLOT + 150].map(|slot| node.answer_to_get(root(1), Some(slot)));
+    assert_eq!(told, [Absence::Expired, Absence::CatchingUp]);
 }
 
 #[test]

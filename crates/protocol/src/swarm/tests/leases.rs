@@ -137,7 +137,8 @@ fn a_block_under_a_stand_in_outlasts_a_jump_a_replay_and_a_halt_and_then_goes() 
     go_on(&mut node, 98, SLOT_MS);
     assert!(is_served(&mut node, &block));
     go_on(&mut node, 6, SLOT_MS);
-    assert!(!is_served(&mut node, &block) && node.swarm().has_expired(block.id().root, None));
+    assert!(!is_served(&mut node, &block));
+    assert_eq!(node.answer_to_get(block.id().root, None), crate::Absence::Expired);
 }
 
 #[test]
@@ -243,7 +244,9 @@ fn the_disk_is_told_of_all_the_time_that_passes_and_of_no_more() {
     assert!(age.heights == 10 && (passed - ms(1500)..=passed).contains(&age.time), "{age:?}");
     node.handle(Input::Slot(SLOT + 90));
     node.run(ms(2500));
-    assert_eq!(sum(&node).heights, 12, "a jump counts for two");
+    let (age, passed) = (sum(&node), node.now - START);
+    assert_eq!(age.heights, 12, "a jump counts for two");
+    assert!((passed - ms(1500)..=passed).contains(&age.time), "{age:?}");
 }
 
 #[test]

@@ -125,6 +125,16 @@ impl Swarm {
     }
 }
 
+impl Scripted {
+    /// What a client is told whose get has waited in vain for two seconds.
+    pub fn answer_to_get(&mut self, root: swell_codec::Root, slot: Option<Slot>) -> crate::Absence {
+        self.handle(Input::Fetch(root, self.now + ms(2000)));
+        self.handle(Input::Asked(root, slot));
+        self.run(ms(2000));
+        self.swarm.absence(root, slot, self.swarm.slot())
+    }
+}
+
 /// Starting.
 impl Scripted {
     /// A node that has just started, with no links.
