@@ -470,6 +470,7 @@ impl Follower {
         if slot.is_some() {
             self.swarm.set_sure_slots(self.upstreams.iter().map(Upstream::sure_slot));
         }
+        self.swarm.set_last_slots(self.upstreams.iter().map(Upstream::last_slot));
         self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), slot);
         self.forget_unasked();
     }

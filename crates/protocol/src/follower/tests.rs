@@ -727,3 +727,41 @@ fn a_root_that_it_has_deleted_is_expired_only_on_an_upstreams_word() {
     rig.run(ms(10));
     assert_eq!(absence(&rig), crate::Absence::Expired);
 }
+
+#[test]
+fn the_slot_of_the_only_upstream_in_touch_makes_nothing_expired() {
+    let mut rig = Rig::new();
+    (0..3).for_each(|it| _ = rig.links[it].send(Message::Synced { slot: SLOT, has_blocks: true }));
+    rig.run(ms(600));
+    (0..2).for_each(|it| rig.handle(Input::Disconnected(PeerId(it))));
+    rig.links[2].send(Message::Synced { slot: SLOT + 5000, has_blocks: true });
+    rig.run(ms(600));
+    assert!(rig.follower.swarm().is_behind());
+    assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), crate::Absence::CatchingUp);
+}
+
+#[test]
+fn the_slot_of_its_only_upstream_makes_nothing_expired() {
+    let mut rig = Rig::new();
+    let keys = [key(PeerId(11)).public()];
+    rig.follower =
+        Follower::new(config(PeerId(99)), &keys, epoch(validators(0..40)), SLOT, rig.now);
+    rig.links.truncate(1);
+    rig.connect(0);
+    rig.links[0].send(Message::Synced { slot: SLOT + 5000, has_blocks: true });
+    rig.run(ms(600));
+    assert!(rig.follower.swarm().is_behind());
+    assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), crate::Absence::CatchingUp);
+}
+
+#[test]
+fn no_wait_makes_the_blocks_of_a_fast_chain_expired() {
+    let config = Config { slots_follow_clock: false, retained_slots: None, ..config(PeerId(99)) };
+    let (mut rig, tip) = (Rig::with(config), SLOT + 5000);
+    rig.handle(Input::Slot(tip));
+    (0..3).for_each(|it| _ = rig.links[it].send(Message::Synced { slot: tip, has_blocks: true }));
+    rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));
+    rig.run(ms(3000));
+    assert!(rig.follower.swarm().is_caught_up());
+    assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), tip), crate::Absence::CatchingUp);
+}

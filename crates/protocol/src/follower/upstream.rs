@@ -161,6 +161,11 @@ impl Upstream {
         self.slot = slot;
     }
 
+    /// What it last said of its slot, on any connection, or else 0.
+    pub fn last_slot(&self) -> Slot {
+        self.slot
+    }
+
     /// Its slot at least, once it has answered on this connection.
     pub fn slot(&self) -> Option<Slot> {
         let has_answered = |it: &&Connection| it.session.link.rtt().is_some();

@@ -83,9 +83,9 @@ impl Recovery {
         self.requests.since(root).is_some()
     }
 
-    /// Since when every link has been asked for this root, which a client waits for.
-    pub fn swept_at(&self, root: Root) -> Option<Time> {
-        self.requests.swept_at(root)
+    /// Since when a whole round of the links, and this one, have been asked for a root that a client waits for.
+    pub fn asked_at(&self, root: Root, peer: PeerId, link: &crate::links::Link) -> Option<Time> {
+        self.requests.asked_at(root, peer, link)
     }
 
     pub fn requested(&self) -> impl Iterator<Item = Root> {
@@ -141,7 +141,7 @@ impl Recovery {
     }
 
     /// A new link may lead to the part of the network that has the headers that clients wait for.
-    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId, catalog: &Catalog) {
+    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId, catalog: &Catalog) {
         self.requests.ask_newcomer(cx, peer, |root| catalog.with_root(root).next().is_none());
     }
 

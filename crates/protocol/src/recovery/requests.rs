@@ -13,6 +13,7 @@ use swell_codec::Root;
 
 use super::wanted::ROOTS_PER_PASS;
 use crate::cx::Cx;
+use crate::links::Link;
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::transfers::Env;
@@ -60,6 +61,29 @@ enum Haste {
     Hurried,
 }
 
+struct Question {
+    at: Time,
+    has_arrived: bool,
+}
+
+impl Question {
+    fn new(at: Time) -> Self {
+        Self { at, has_arrived: false }
+    }
+
+    /// Housekeeping. One that is held up on its way counts from the next pass at the earliest.
+    fn review(&mut self, now: Time, root: Root, link: &Link) {
+        self.has_arrived = self.is_delivered(root, link);
+        if !self.has_arrived && link.rtt().is_some_and(|rtt| now - self.at > 2 * rtt) {
+            self.at = now + FIRST_FIND;
+        }
+    }
+
+    fn is_delivered(&self, root: Root, link: &Link) -> bool {
+        self.has_arrived || !link.has_queued(&Message::Find(root))
+    }
+}
+
 struct Request {
     since: Time,
     until: Time,
@@ -69,6 +93,8 @@ struct Request {
     asked: IndexSet,
     is_swept: bool,
     swept_at: Option<Time>,
+    /// The first that each link was asked since it was last out of touch.
+    questions: BTreeMap<PeerId, Question>,
     /// The peers that are known to look for it too.
     seekers: IndexSet,
     /// Those that have sent a header of it that is over the limit on blocks.
@@ -84,7 +110,10 @@ impl Request {
     fn next_links(&mut self, cx: &mut Cx, count: usize, peers: &Peers) -> Vec<PeerId> {
         let unasked = || peers.links.live().filter(|peer| !self.asked.contains(peer.0));
         let (left, chosen) = (unasked().count(), unasked().choose_multiple(&mut cx.rng, count));
-        chosen.iter().for_each(|peer| _ = self.asked.insert(peer.0));
+        for &peer in &chosen {
+            self.asked.insert(peer.0);
+            self.questions.entry(peer).or_insert(Question::new(cx.now));
+        }
         if left <= count {
             self.is_swept |= !self.asked.is_empty();
             self.swept_at = self.swept_at.or(self.is_swept.then_some(cx.now));
@@ -137,9 +166,11 @@ impl Requests {
         self.roots.get(&root).map(|request| request.since)
     }
 
-    /// When the last link was first asked for it.
-    pub fn swept_at(&self, root: Root) -> Option<Time> {
-        self.roots.get(&root)?.swept_at
+    /// Since when both a whole round of the links and this one have been asked for it.
+    pub fn asked_at(&self, root: Root, peer: PeerId, link: &Link) -> Option<Time> {
+        let request = self.roots.get(&root)?;
+        let question = request.questions.get(&peer).filter(|it| it.is_delivered(root, link))?;
+        Some(request.swept_at?.max(question.at))
     }
 
     /// Whether this root is left to its holders' neighbours to find, since most contacts look for it too.
@@ -174,6 +205,7 @@ impl Requests {
                 asked: IndexSet::EMPTY,
                 is_swept: false,
                 swept_at: None,
+                questions: BTreeMap::new(),
                 seekers: IndexSet::EMPTY,
                 witnesses: IndexSet::EMPTY,
                 is_forlorn: false,
@@ -227,6 +259,12 @@ impl Requests {
             return;
         }
         self.pass_at = now + FIRST_FIND;
+        for (&root, request) in &mut self.roots {
+            request.questions.retain(|&peer, question| {
+                peers.links.get(peer).inspect(|link| question.review(now, root, link));
+                peers.links.is_live(peer)
+            });
+        }
         let mut stuck: Vec<_> =
             self.roots.iter_mut().filter(|(root, _)| !coming.contains(root)).collect();
         let has_waited = |request: &&Request| request.finds >= FINDS_BEFORE_DIALLING;
@@ -273,7 +311,8 @@ impl Requests {
     ///
     /// Its chain hears of only the last few, and any liar can sign a header for a root that only a chain has. So
     /// forlorn roots, known or not, draw lots for the last places: those that the others leave, or else one.
-    pub fn ask_newcomer(&self, cx: &mut Cx, peer: PeerId, is_unknown: impl Fn(Root) -> bool) {
+    pub fn ask_newcomer(&mut self, cx: &mut Cx, peer: PeerId, is_unknown: impl Fn(Root) -> bool) {
+        self.roots.values_mut().for_each(|request| _ = request.questions.remove(&peer));
         let mut overdue: Vec<_> =
             self.roots.iter().filter(|(_, r)| cx.now - r.since >= FIRST_FIND).collect();
         overdue.sort_by_key(|(_, request)| Reverse(request.since));
@@ -283,7 +322,11 @@ impl Requests {
         let forlorn = overdue.iter().filter(|it| it.1.is_forlorn).map(|it| *it.0);
         let drawn = draw_lots(cx, forlorn.partition(|&root| is_unknown(root)), places);
         let others = old.iter().chain(&new).map(|it: &&(&Root, _)| *it.0);
-        for root in others.filter(|root| !drawn.contains(root)).chain(drawn.iter().copied()) {
+        let others = Vec::from_iter(others.filter(|root| !drawn.contains(root)));
+        for root in others.into_iter().chain(drawn) {
+            self.roots
+                .entry(root)
+                .and_modify(|request| _ = request.questions.insert(peer, Question::new(cx.now)));
             cx.send(peer, Message::Find(root));
         }
     }

@@ -104,10 +104,10 @@ impl Swarm {
         slot < self.calendar().oldest_for_clients(reached) || self.is_past_for_peers(slot)
     }
 
-    /// Whether a slot is past retention for an honest peer, or for all of a follower's upstreams.
+    /// Whether a slot is past retention for an honest peer, or for all of a follower's several upstreams.
     fn is_past_for_peers(&self, slot: Slot) -> bool {
         self.sync.has_expired(slot, &self.peers.members)
-            || self.upstream_slot.is_some_and(|it| slot < self.calendar().oldest_for_clients(it))
+            || self.agreed_slot.is_some_and(|it| slot < self.calendar().oldest_for_clients(it))
     }
 
     /// Whether there is evidence that a root which [is old](Self::is_old) as far as is known really is so.
@@ -141,7 +141,8 @@ impl Swarm {
             return self.called_expired.get(&root).is_some_and(|&at| now - at < FRESH_FOR);
         }
         let has_spoken = |peer| {
-            links.get(peer).zip(self.recovery.swept_at(root)).is_some_and(|(link, at)| {
+            let Some(link) = links.get(peer) else { return false };
+            self.recovery.asked_at(root, peer, link).is_some_and(|at| {
                 link.heard_at() > at.max(now.before(FRESH_FOR))
                     && link.rtt().is_some_and(|rtt| now - at >= ANSWER_TIME + 2 * rtt)
             })

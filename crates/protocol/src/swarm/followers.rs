@@ -298,6 +298,11 @@ impl Swarm {
         self.sure_slot = slots.flatten().min();
     }
 
+    /// Takes what each upstream last said of its slot. Any one may have been told a false slot.
+    pub(crate) fn set_last_slots(&mut self, slots: impl ExactSizeIterator<Item = Slot>) {
+        self.agreed_slot = if slots.len() > 1 { slots.min() } else { None };
+    }
+
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {
         &mut self.upstreams
     }

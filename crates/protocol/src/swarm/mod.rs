@@ -83,6 +83,8 @@ pub struct Swarm {
     sure_slot: Option<Slot>,
     /// And for the validators among those.
     validators_slot: Option<Slot>,
+    /// A slot that all its upstreams have said they have reached, be they in touch or not, if there are several.
+    agreed_slot: Option<Slot>,
     /// When an upstream last called each root expired that a client waits for.
     called_expired: std::collections::BTreeMap<Root, Time>,
     reminder: Reminder,
@@ -289,6 +291,7 @@ impl Swarm {
             upstream_slot: None,
             sure_slot: None,
             validators_slot: None,
+            agreed_slot: None,
             called_expired: Default::default(),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,

@@ -437,3 +437,32 @@ fn known_issue_n_keep8_a_node_with_no_peers_left_calls_a_block_that_it_has_delet
     let answer = after_get(&mut node, &block, None, 30_000);
     assert!(answer == Absence::Expired, "it says to ask again");
 }
+
+#[test]
+fn peers_that_come_back_from_a_cut_count_only_once_they_have_been_asked() {
+    let (mut node, block) = after_deletion();
+    node.unreachable = PEERS[1..].to_vec();
+    node.run(ms(4000));
+    assert_eq!(after_get(&mut node, &block, None, 4500), Absence::CatchingUp);
+    node.unreachable.clear();
+    let mut asked = Vec::new();
+    for _ in 0..100 {
+        let seen = node.during(ms(100), |node| _ = after_get(node, &block, None, 0));
+        asked.extend(seen.told(|it| matches!(it, Message::Find(_))));
+        if absence(&node, &block, None) == Absence::Expired {
+            return assert!(asked.iter().any(|it| PEERS[1..].contains(it)), "it has asked none");
+        }
+    }
+    panic!("it never says expired");
+}
+
+#[test]
+fn a_peer_that_never_got_the_question_does_not_count() {
+    let (mut node, block) = after_deletion();
+    node.unreachable = PEERS.to_vec();
+    after_get(&mut node, &block, None, 220);
+    node.unreachable.clear();
+    PEERS.into_iter().for_each(|peer| node.say(peer, Message::Find(block.id().root)));
+    assert_eq!(absence(&node, &block, None), Absence::CatchingUp);
+    assert_eq!(after_get(&mut node, &block, None, 3000), Absence::Expired);
+}
