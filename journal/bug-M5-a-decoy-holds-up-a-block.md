@@ -30,6 +30,18 @@ To let a block give way only once left 4 of 24 broken, since the blocks of a bac
 An old block of the backlog passed its deadline on 4, 3 and 3 of them. With slots of 2 s all three builds broke both promises on each of four seeds, and the worst live block took 3.6 s, against 2.8 at `702784d`:
 there is next to no pause, so the quarter is taken from live blocks. Test: `known-issues/M5-catching-up-with-short-pauses`.
 
+That scenario is now somewhat worse than at `1192605`, and its own seed, 10, now breaks P2a too. One simulated run of each, with 276 pairs:
+
+| seed | 0 | 1 | 2 | 3 | 4 | 5 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| worst live block at `1192605`, s | 2.24 | 2.23 | 2.47 | 2.23 | 2.32 | 2.63 | 2.19 |
+| now | 2.32 | 2.33 | 2.52 | 2.49 | 2.08 | 2.31 | 2.18 |
+| late pairs at `1192605` | 6 | 2 | 12 | 7 | 4 | 10 | 2 |
+| now | 6 | 7 | 15 | 9 | 5 | 10 | 4 |
+
+The worst live block is about the same: later on four seeds, and earlier on three. But 56 pairs were late against 43, and no seed had fewer. P2a broke on all seven seeds against five,
+and P2c on three (2, 4 and 10) against one (10). Catching up took longer on six, by up to 2.2 s. The cause has not been looked for.
+
 Measured again with slots of 2 s and 26 blocks, it is worse than that. On seeds 101 to 104 and 107 the worst live block took 7.2, 12.9, 12.5, 7.5 and 3.1 s, against 2.5, 3.0, 2.7, 2.9 and 2.7 at `702784d`.
 Of 272 pairs 87 to 114 were late, against 55 to 90. On seeds 101 and 102 the worst was at a node that was catching up, which on 102 had four later blocks first. Test: `known-issues/M5-live-blocks-with-no-pauses`.
 

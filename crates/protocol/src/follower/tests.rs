@@ -740,8 +740,8 @@ fn the_slot_of_the_only_upstream_in_touch_makes_nothing_expired() {
     assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), crate::Absence::CatchingUp);
 }
 
-#[test]
-fn the_slot_of_its_only_upstream_makes_nothing_expired() {
+/// What it says of a block of its own slot, when its only upstream is 5,000 slots further.
+fn absence_far_behind_one_upstream() -> crate::Absence {
     let mut rig = Rig::new();
     let keys = [key(PeerId(11)).public()];
     rig.follower =
@@ -751,7 +751,20 @@ fn the_slot_of_its_only_upstream_makes_nothing_expired() {
     rig.links[0].send(Message::Synced { slot: SLOT + 5000, has_blocks: true });
     rig.run(ms(600));
     assert!(rig.follower.swarm().is_behind());
-    assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), crate::Absence::CatchingUp);
+    rig.follower.swarm().absence(root(1), Some(SLOT), SLOT)
+}
+
+#[test]
+fn the_slot_of_its_only_upstream_makes_nothing_expired() {
+    assert_eq!(absence_far_behind_one_upstream(), crate::Absence::CatchingUp);
+}
+
+/// The upstream's slot is true here, which the follower cannot tell from the case above.
+#[test]
+#[should_panic(expected = "the block is long gone")]
+fn known_issue_n_api3_one_that_is_far_behind_its_only_upstream_says_expired() {
+    let absence = absence_far_behind_one_upstream();
+    assert_eq!(absence, crate::Absence::Expired, "the block is long gone");
 }
 
 #[test]

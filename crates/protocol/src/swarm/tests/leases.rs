@@ -141,6 +141,20 @@ fn a_block_under_a_stand_in_outlasts_a_jump_a_replay_and_a_halt_and_then_goes() 
     assert_eq!(node.answer_to_get(block.id().root, None), crate::Absence::Expired);
 }
 
+/// The 100 retained heights, a leeway of 15, and one more.
+#[test]
+fn with_told_slots_of_200_ms_a_supplied_block_lasts_for_116_heights() {
+    let (retained_slots, slot_duration) = (Some(100), ms(200));
+    let config = Config { slots_follow_clock: false, retained_slots, slot_duration, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let block = Sample::new(3, 32);
+    assert!(supply(&mut node, &block));
+    go_on(&mut node, 115, 200);
+    assert!(is_served(&mut node, &block));
+    go_on(&mut node, 7, 200);
+    assert!(!is_served(&mut node, &block), "it is kept for too long");
+}
+
 #[test]
 fn a_stand_in_under_which_nothing_was_saved_does_not_make_its_root_expired() {
     let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(3, 32));

@@ -366,21 +366,23 @@ fn a_lost_piece_goes_again_before_any_other_of_its_lane() {
 
 #[test]
 fn a_seed_that_was_taken_for_lost_is_not_sent_again_once_its_entry_reports_it() {
-    let mut rig = Rig::new();
-    rig.send(K / 2);
-    let (entry, other) = (rig.members[0], rig.members[1]);
-    let lost = rig.given_to(entry);
-    lost.iter().for_each(|&index| rig.seeder.on_lost(entry, Chunk(index)));
-    // Its link has been silent, as far as this world knows.
-    rig.seeder.entries.note_silence(&World::new(16).peers.links);
-    rig.seeder.recall_lost(rig.world.now(), other, &(0..2 * K as u32).into());
-    rig.seeder.recall_lost(
-        rig.world.now(),
-        entry,
-        &lost[1..].iter().map(|&it| u32::from(it)).collect(),
-    );
-    let picks = rig.send(K / 2);
-    assert_eq!(chunks(picks.iter().filter(|pick| pick.purpose == Purpose::Resend)), lost[..1]);
+    for has_been_silent in [true, false] {
+        let mut rig = Rig::new();
+        rig.send(K / 2);
+        let (entry, other) = (rig.members[0], rig.members[1]);
+        let lost = rig.given_to(entry);
+        assert!(lost.len() > 1);
+        lost.iter().for_each(|&index| rig.seeder.on_lost(entry, Chunk(index)));
+        // A new world has no live links.
+        let world = if has_been_silent { &World::new(16) } else { &rig.world };
+        rig.seeder.entries.note_silence(&world.peers.links);
+        rig.seeder.recall_lost(rig.world.now(), other, &(0..2 * K as u32).into());
+        let held = lost[1..].iter().map(|&it| u32::from(it)).collect();
+        rig.seeder.recall_lost(rig.world.now(), entry, &held);
+        let picks = rig.send(K / 2);
+        let resent = chunks(picks.iter().filter(|pick| pick.purpose == Purpose::Resend));
+        assert_eq!(resent, if has_been_silent { &lost[..1] } else { &lost[..] });
+    }
 }
 
 #[test]
