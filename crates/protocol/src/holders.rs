@@ -17,7 +17,7 @@ use crate::bucket::Bucket;
 use crate::catalog::Catalog;
 use crate::cx::Cx;
 use crate::peers::Peers;
-use crate::signal::{Seek, Signal};
+use crate::signal::Seek;
 use crate::transfers::OVERDUE;
 use crate::wire::Message;
 use crate::{Dropped, Header, IndexSet, PeerId, Time};
@@ -305,11 +305,6 @@ impl Holders {
         let lookup =
             self.lookups.entry(header.id().root).or_insert_with(|| HolderLookup::new(now, header));
         lookup.ends_at = now + LINGER;
-        // A claim goes with its link, and a stranger's link is short. The rest may be at one that is dialled much later.
-        if seek.is_urgent && seek.is_short && lookup.is_exhausted && now >= lookup.wave_at {
-            let parts = lookup.claims.iter().filter(|(_, chunks)| !chunks.is_empty());
-            parts.for_each(|(&peer, _)| cx.raise(Signal::Keep(peer, LINGER)));
-        }
         let mut budget =
             if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
         if !seek.is_short || now < lookup.wave_at {

@@ -309,14 +309,3 @@ fn a_peer_that_had_too_little_and_then_sends_the_header_is_asked_in_the_next_wav
     }
     assert_eq!(seek_after(&mut world, WAVE_GAP), [PeerId(1)]);
 }
-
-#[test]
-fn a_link_that_offers_a_part_is_kept_while_the_rest_is_sought() {
-    let mut world = World::linked(4);
-    (0..3).for_each(|_| _ = seek_after(&mut world, WAVE_GAP));
-    claim(&mut world, 2, set(0..5));
-    claim(&mut world, 3, IndexSet::EMPTY);
-    world.wait(WAVE_GAP);
-    world.holders.seek(&mut world.cx, &header(SLOT), URGENT, &mut world.peers);
-    assert_eq!(pick!(world.effects().signals, Signal::Keep(peer, _) => peer.0), [2]);
-}

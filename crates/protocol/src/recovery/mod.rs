@@ -42,6 +42,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The wait doubles so often at most: to 2 s while a client waits, and to a minute for custody.
 const CLIENT_DOUBLINGS: u32 = 2;
 const CUSTODY_DOUBLINGS: u32 = 7;
+/// A link that offers a part is kept for this long after the last plan.
+const PART_LINGER: Duration = Duration::from_secs(2);
 /// A root may have been signed for thousands of slots. Beyond its gaps and what is in memory, a plan
 /// or an answer looks at so many, the newest.
 const TWINS_IN_VIEW: usize = 16;
@@ -286,6 +288,9 @@ impl Recovery {
         // After a failure the claims are in doubt, so the lookup goes on.
         let is_short = may_go && (goal.is_none() || has_few || attempts.count > 0);
         cx.raise(Signal::Seek(id, Seek { is_urgent, is_short }));
+        if goal.is_none() && self.is_overdue(cx.now, id.root) && !self.requests.is_shared(id.root) {
+            keep_parts(cx, id.root, env);
+        }
         let doublings = if is_urgent { CLIENT_DOUBLINGS } else { CUSTODY_DOUBLINGS };
         let is_due = attempts.count.checked_sub(1).is_none_or(|failures| {
             cx.now - attempts.last_at >= FIRST_RETRY * (1 << failures.min(doublings))
@@ -362,6 +367,18 @@ fn take_turns(cx: &mut Cx, requested: impl Iterator<Item = BlockId>, env: &Env) 
     let place = |id: BlockId| Some((env.holders.get(id.root)?.place_in_line()?, id));
     for (_, id) in BTreeSet::from_iter(requested.filter_map(place)) {
         cx.raise(Signal::Seek(id, Seek { is_urgent: true, is_short: true }));
+    }
+}
+
+/// A claim goes with its link, and a stranger's link is short. The rest may be at one that is dialled much later.
+/// Only a lone asker keeps such links, or all would pile up at the few that hold something.
+fn keep_parts(cx: &mut Cx, root: Root, env: &Env) {
+    let mut covered = crate::IndexSet::EMPTY;
+    for (peer, chunks) in env.holders.get(root).into_iter().flat_map(|lookup| lookup.claims()) {
+        if !chunks.is_subset(&covered) {
+            covered.add_all(chunks);
+            cx.raise(Signal::Keep(peer, PART_LINGER));
+        }
     }
 }
 
