@@ -6,10 +6,10 @@
 
 **The cause.** A claim goes with its link, and a stranger's link lasted 2 s, so the claims never stood at one time. A capped node has two dials under way at most. The overlay took both, for the same first dead peers again and again.
 
-**The fix.** While a client's lookup is short, it keeps the links that offer a part. Peers that seem down are dialled in turn, those that were tried longest ago first.
+**The fix.** Once a client has waited 3 s, and few others look for the block, the links that offer a new part are kept. Peers that seem down are dialled in turn, those that were tried longest ago first.
 
 **What is still open.** The overlay still takes both dials before a search can, and each dead peer holds one for 2 s. In the second case the block now came after 25 s, where 12 are promised. A dial that is kept for the search has not been tried.
 
 **Tests.** `a_link_that_offers_a_part_is_kept_while_the_rest_is_sought` and `the_peer_that_was_tried_longest_ago_is_dialled_first`. Expected to fail: `known_issue_m18_…`.
 
-**What it cost.** Up to 64 more links while a client waits for a block that is not to be had.
+**What it cost.** A few more links while a client waits for a block that is not to be had. Keeping them for every asker was tried, and gave the holders of a dead proposer's first chunks too many.

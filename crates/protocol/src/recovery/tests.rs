@@ -312,3 +312,14 @@ fn nothing_is_fetched_for_custody_while_the_disk_refuses_saves() {
         assert_eq!(fetches(&rig.plan()).len(), count);
     }
 }
+
+#[test]
+fn a_link_that_offers_a_part_is_kept_while_the_rest_is_sought() {
+    let mut rig = Rig::new();
+    rig.request(header(OLD));
+    rig.offer(header(OLD), set(0..5));
+    let kept = |rig: &mut Rig| pick!(rig.plan().signals, Signal::Keep(peer, _) => *peer);
+    assert_eq!(kept(&mut rig), []);
+    rig.world.wait(OVERDUE);
+    assert_eq!(kept(&mut rig), [HOLDER]);
+}
