@@ -194,9 +194,13 @@ impl Custody {
         reading
     }
 
-    pub fn prune(&self, before: Option<Slot>) {
+    /// `first` is done once the files to delete are chosen, if there are any.
+    pub fn prune(&self, before: Option<Slot>, first: impl FnOnce()) {
         let mut writer = locked(&self.writer);
         let expired = self.index().prune(before);
+        if !expired.is_empty() {
+            first();
+        }
         for number in expired {
             writer.close(|tail| tail == number);
             match self.disk.remove(&segment_name(number)) {

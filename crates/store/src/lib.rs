@@ -634,14 +634,19 @@ impl Store {
     /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
         if self.disk.may_write() {
-            self.custody.prune(Some(before));
+            self.custody.prune(Some(before), || ());
         }
     }
 
     /// Drops all that has expired by the time that no save is under way.
     pub fn prune_expired(&self) {
+        self.prune_expired_after(|| ());
+    }
+
+    /// The same, and does `first` before any file goes. Nothing that expires after that goes this time.
+    pub fn prune_expired_after(&self, first: impl FnOnce()) {
         if self.disk.may_write() {
-            self.custody.prune(None);
+            self.custody.prune(None, first);
         }
     }
 

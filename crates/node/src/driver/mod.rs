@@ -323,9 +323,14 @@ impl Host for Driver {
             }
             Output::Prune(before) => self.addresses.prune(before),
             Output::Delete { before, spared } => {
+                self.secure_traces(before);
                 self.workers.delete(before, spared, self.jumps.kept(self.now.time))
             }
-            Output::Discard(blocks) => self.workers.discard(blocks),
+            Output::Discard(blocks) => {
+                let last = blocks.iter().map(|block| block.slot).max();
+                self.secure_traces(last.map_or(0, |slot| slot.saturating_add(1)));
+                self.workers.discard(blocks)
+            }
             Output::Deleted(roots) => self.workers.note_deleted(roots),
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),
@@ -356,6 +361,13 @@ impl Host for Driver {
 impl Driver {
     pub fn swarm(&self) -> &Swarm {
         self.engine.swarm()
+    }
+
+    /// Custody that is about to go may be all that the disk has of a header. The store writes these first.
+    fn secure_traces(&self, before: Slot) {
+        if let Some(spans) = self.swarm().unsaved_traces(before) {
+            self.workers.store().set_traces(spans);
+        }
     }
 
     pub fn is_ready(&self) -> bool {

@@ -383,7 +383,8 @@ impl Workers {
         self.store.keep_files(kept);
         self.store.expire_except(before, spared.into_iter().chain(self.supplying));
         let store = self.store.clone();
-        self.dropped.custody += u64::from(!self.custody.spawn(move || store.prune_expired()));
+        let prune = move || store.prune_expired_after(|| store.write_traces());
+        self.dropped.custody += u64::from(!self.custody.spawn(prune));
     }
 }
 

@@ -195,6 +195,28 @@ fn settings_that_cannot_work_together_are_refused() {
 }
 
 #[tokio::test]
+async fn a_header_is_in_the_traces_on_disk_before_its_custody_is_deleted() {
+    // The timer that also saves the traces may come in between, but hardly each time.
+    for _ in 0..3 {
+        let cluster = Cluster::new(1);
+        let node = cluster.builder(0).retained_slots(100).start().unwrap();
+        let root = node.publish(0, block(1, 1000)).await.unwrap().root();
+        eventually(async || !node.custody(root).unwrap().is_empty()).await;
+        for slot in (20..260).step_by(20) {
+            node.advance_slot(slot).await.unwrap();
+        }
+        let files = || std::fs::read_dir(cluster.data_dir(0)).unwrap().map(|it| it.unwrap().path());
+        eventually(async || files().all(|it| it.extension().is_none_or(|it| it != "custody")))
+            .await;
+        node.shutdown().await;
+        let disk = std::sync::Arc::new(swell_store::Directory::new(cluster.data_dir(0)).unwrap());
+        let store =
+            swell_store::Store::open(disk, &ChainId::named("test"), &key(0), Default::default());
+        assert!(store.unwrap().traces().iter().any(|span| span[0].id().root == root));
+    }
+}
+
+#[tokio::test]
 async fn a_restart_undoes_one_slot_that_was_told_far_ahead() {
     let cluster = Cluster::new(1);
     let start = || cluster.builder(0).retained_slots(100).start().unwrap();

@@ -561,6 +561,19 @@ fn known_issue_n_again6_followers_in_a_ring_that_hear_no_validator_have_not_caug
 }
 
 #[test]
+#[should_panic(expected = "it calls retained headers missing")]
+fn known_issue_n_again9_a_new_follower_knows_no_headers_until_they_are_listed() {
+    let mut rig = Rig::new();
+    rig.links[0].send(Message::Synced { slot: SLOT, has_blocks: true });
+    while pick!(rig.heard, (_, Message::Sync { .. }) => ()).is_empty() {
+        rig.run(ms(2));
+        assert!(rig.now < START + ms(5000));
+    }
+    rig.run(2 * HOUSEKEEPING);
+    assert!(!rig.follower.swarm().knows_headers(), "it calls retained headers missing");
+}
+
+#[test]
 fn it_asks_for_the_headers_that_it_has_missed_and_then_for_their_blocks() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT - 10, 32));
     rig.run(ms(3000));

@@ -100,6 +100,12 @@ impl Swarm {
         footing.is_backed && !self.is_behind()
     }
 
+    /// The traces that the disk must have before it deletes custody of slots before this one, if
+    /// [`Output::Traces`](crate::Output::Traces) has yet to give them.
+    pub fn unsaved_traces(&self, before: crate::Slot) -> Option<Vec<crate::Span>> {
+        self.catalog.traces.unsaved_before(before)
+    }
+
     /// Whether what the disk holds of this block may be listed as custody.
     pub fn is_promised(&self, block: BlockId) -> bool {
         let (now, members) = (self.cx.now, &self.peers.members);

@@ -40,6 +40,8 @@ pub(crate) struct Traces {
     spans: BTreeMap<PublicKey, Vec<Span>>,
     /// The blocks that have changed them since the disk was given them.
     unsaved: BTreeSet<BlockId>,
+    /// The earliest slot of a header that has come since, and that the disk's spans may not cover.
+    first_unsaved: Option<Slot>,
     save_at: Time,
     hurried: Bucket,
     /// Whether the disk may have more.
@@ -53,6 +55,7 @@ impl Traces {
         let mut traces = Self {
             spans: BTreeMap::new(),
             unsaved: BTreeSet::new(),
+            first_unsaved: None,
             save_at: Time::ZERO,
             hurried,
             is_unread,
@@ -83,6 +86,19 @@ impl Traces {
             self.insert([*header; 2], current);
             self.unsaved.insert(header.id());
         }
+        // What covers it may be a gap that an unsaved header has closed.
+        if !self.unsaved.is_empty() {
+            self.first_unsaved = Some(header.slot.min(self.first_unsaved.unwrap_or(Slot::MAX)));
+        }
+    }
+
+    /// All of them, if those on the disk may lack a header of a slot before this one.
+    pub fn unsaved_before(&self, slot: Slot) -> Option<Vec<Span>> {
+        self.first_unsaved.is_some_and(|first| first < slot).then(|| self.all())
+    }
+
+    fn all(&self) -> Vec<Span> {
+        self.spans.values().flatten().copied().collect()
     }
 
     fn insert(&mut self, [mut first, mut last]: Span, current: Slot) {
@@ -119,8 +135,9 @@ impl Traces {
     fn save(&mut self, cx: &mut Cx, members: &Membership) {
         self.prune(members);
         self.unsaved.clear();
+        self.first_unsaved = None;
         self.save_at = cx.now + SAVE_GAP * self.weight();
-        cx.output(Output::Traces(self.spans.values().flatten().copied().collect()));
+        cx.output(Output::Traces(self.all()));
     }
 
     /// Makes room among the strangers. Those whose last header is oldest go first.

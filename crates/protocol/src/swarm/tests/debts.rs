@@ -466,3 +466,28 @@ fn a_peer_that_never_got_the_question_does_not_count() {
     assert_eq!(absence(&node, &block, None), Absence::CatchingUp);
     assert_eq!(after_get(&mut node, &block, None, 3000), Absence::Expired);
 }
+
+#[test]
+#[should_panic(expected = "its followers count their heights")]
+fn known_issue_n_again7_a_validator_that_is_cut_off_tells_its_followers_that_it_is_unsure() {
+    let mut node = told();
+    node.unreachable = PEERS.to_vec();
+    node.run(ms(6000));
+    assert!(!node.swarm().is_at_frontier());
+    assert!(!node.swarm().serving.is_said_to_be_sure, "its followers count their heights");
+}
+
+#[test]
+#[should_panic(expected = "one link of one is most")]
+fn known_issue_n_again7_a_joiner_that_reaches_one_validator_of_four_counts_no_height() {
+    let config = Config { slots_follow_clock: false, ..config(PeerId(9)) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
+    PEERS.into_iter().for_each(|peer| node.connect(peer));
+    node.run(ms(8000));
+    node.unreachable = PEERS[1..].to_vec();
+    PEERS[1..].iter().for_each(|&peer| node.disconnect(peer));
+    for _ in 0..20 {
+        go_on(&mut node, 1, SLOT_MS);
+        assert!(!node.swarm().is_at_frontier(), "one link of one is most");
+    }
+}

@@ -416,3 +416,22 @@ fn a_read_that_fails_on_one_bad_sector_is_made_again_without_it() {
     let seen = node.during(ms(100), |node| node.handle(Input::Loaded(block.id(), Ok(pieces))));
     assert!(seen.outputs.iter().any(|output| matches!(output, Output::Answer(..))));
 }
+
+#[test]
+#[should_panic(expected = "it is ready without the block")]
+fn known_issue_n_again8_a_wiped_node_gets_back_a_block_over_a_lowered_limit() {
+    let block = Sample::new(SLOT - 10, 64);
+    let is_sought = |max_block_bytes| {
+        let config = Config { max_block_bytes, ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
+        for peer in (1..4).map(PeerId) {
+            node.connect(peer);
+            node.say(peer, Message::Headers(vec![block.header]));
+        }
+        node.run(ms(8000));
+        node.swarm().catalog.with_root(block.id().root).next().is_some() || !node.swarm().is_ready()
+    };
+    let bytes = block.layout().block_bytes();
+    assert!(is_sought(bytes));
+    assert!(is_sought(bytes - 1), "it is ready without the block");
+}
