@@ -46,6 +46,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 
 **How we know**
 
+- [Scenarios near their limits](scenarios-near-their-limits.md), and what was done when their seeds failed.
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
 - [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
@@ -345,7 +346,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [C23: a follower did not start once an upstream had left, or with an empty directory](bug-C23-a-follower-without-an-address.md)
 - [C24: on a slow disk a node does not stop](bug-C24-a-stop-on-a-slow-disk.md)
 - [C25: an early SIGHUP killed the node, and SIGTERM dropped a block that was being encoded](bug-C25-early-signals-and-a-block-being-encoded.md)
-- [C26: with rounds, guards that were lost everywhere halted the chain](bug-C26-lost-guards-halt-a-chain-with-rounds.md)
+- [C26: with rounds, guards that were lost everywhere halted the chain (open)](bug-C26-lost-guards-halt-a-chain-with-rounds.md)
 - [C27: the first supply was refused after catching up and a restart](bug-C27-the-first-supply-is-refused.md)
 - [C28: one small item cost a restarted proposer its turn](bug-C28-an-item-cost-a-turn.md)
 - [M10: catching up stopped for good after 4,196 blocks](bug-M10-catching-up-stops.md)
@@ -361,9 +362,19 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [M20: receipts from behind NAT do not reach the proposer](bug-M20-receipts-from-behind-nat.md)
 - [M21: a restarted proposer could never publish its block again](bug-M21-no-witness-of-an-old-set.md)
 - [M22: followers do not get their blocks](bug-M22-followers-do-not-get-their-blocks.md)
+- [N-again1: a founder that had lost its disk asked nobody what it had signed (open)](bug-N-again1-a-founder-asked-nobody.md)
+- [N-again2: one upstream's false slot makes a follower call the current block expired](bug-N-again2-one-upstreams-false-slot-expires-a-block.md)
+- [N-again3: a follower that is asked for many blocks at once calls most of them expired](bug-N-again3-many-gets-at-a-follower-are-called-expired.md)
+- [N-again4: one header made a replay of all validators count](bug-N-again4-one-header-made-a-replay-count.md)
+- [N-again5: when a short cut heals, a validator calls a fresh block expired](bug-N-again5-a-healed-cut-makes-fresh-blocks-expired.md)
+- [N-again6: two followers kept each other caught up (open)](bug-N-again6-followers-vouched-for-each-other.md)
+- [N-again7: on a site that is cut off, a replay runs down a joiner's or a follower's leases (open)](bug-N-again7-a-cut-off-site-runs-down-leases.md)
+- [N-again8: a wiped node does not get back blocks over a lowered limit (open)](bug-N-again8-a-refill-skips-blocks-over-a-lowered-limit.md)
+- [N-again9: a new follower calls retained headers missing (open)](bug-N-again9-a-new-follower-calls-headers-missing.md)
+- [N-again10: custody was deleted before its header's trace was written](bug-N-again10-custody-went-before-its-trace.md)
 - [N-api1: the CometBFT example halts when its archives replay](bug-N-api1-archives-that-replay.md)
 - [N-api2: an outvoted follower says *missing* when its links drop](bug-N-api2-a-follower-forgets-that-it-is-outvoted.md)
-- [N-api3: a follower that is far behind never says expired](bug-N-api3-a-follower-never-says-expired.md)
+- [N-api3: a follower that is far behind never says expired (open)](bug-N-api3-a-follower-never-says-expired.md)
 - [N-api4: `swell get` takes any server's bytes for the block](bug-N-api4-another-programs-answer.md)
 - [N-api5: a timeout of over ten minutes is cut in silence](bug-N-api5-long-timeouts-are-cut.md)
 - [N-api6: a process with no token holds up `/metrics`](bug-N-api6-strangers-hold-up-scrapes.md)
@@ -389,7 +400,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-disk12: joiners that knew nothing of the old set ended the survey](bug-N-disk12-only-joiners-are-asked.md)
 - [N-keep1: a half-sent block never expires while clients ask for it](bug-N-keep1-a-half-sent-block-never-expires.md)
 - [N-keep2: a replay still runs down the leases of a follower or a joiner](bug-N-keep2-a-replay-at-a-follower-or-joiner.md)
-- [N-keep3: a block of a false slot stops every lease](bug-N-keep3-a-false-slot-stops-the-leases.md)
+- [N-keep3: a block of a false slot stops every lease (open)](bug-N-keep3-a-false-slot-stops-the-leases.md)
 - [N-keep4: a follower calls a fresh block expired](bug-N-keep4-a-follower-calls-a-fresh-block-expired.md)
 - [N-keep5: a new set's silence makes a block of the old one expired](bug-N-keep5-a-new-sets-silence-is-taken-for-expiry.md)
 - [N-keep6: a slow fetch of a full block was thrown out by every other](bug-N-keep6-one-place-for-full-blocks.md)

@@ -27,3 +27,19 @@ A new network with told slots and its own keys needs two thirds up to begin. A n
 Two fixes of fetching have opened smaller bugs, and stay because the old ones were worse. The fix of N-trace4 let slow askers draw far more from a proposer (N-trace5), of which a part is left. Giving way to live blocks let decoys hold an old one for 13.6 s (M5), which is now mended.
 Counting the cap by root makes followers of a repeated block wait (N-conf3), and a liar's timed block delays the next for longer than it did at a node that is catching up (N-fetch21). Fetching scattered parts lets blocks that lack a chunk delay a sound one (N-fetch24).
 Undoing false jumps costs a node that catches up by a jump up to three retentions of disk, for a retention's time (N-custody15). Peers may fill half of the room for supplied blocks, so the chain is sure of two for each retained slot (C7).
+
+## Since 1192605
+
+The same command, with 12 seeds in every row: 1192605 beside 739d7f1.
+
+| scenario | p99 before, ms | after | difference | worst block, before and after |
+|---|--:|--:|--:|--:|
+| `scaled` | 1,592 | 1,593 | 1 ± 1 | 1,622 and 1,620 |
+| `scaled-storm` | 1,705 | 1,706 | 2 ± 12 | 1,748 and 1,764 |
+| `brief-storm` | 1,973 | 1,971 | -2 ± 5 | 1,990 and 1,994 |
+| `attack-third-100` | 2,255 | 2,256 | 1 ± 38 | 2,446 and 2,452 |
+
+No block was late or lost. One block of `tidewater-storm`, with 1,000 validators, took 1.744 s before and 1.742 s after. Catching up beside live blocks with short pauses is somewhat worse (M5).
+
+The other costs are in each bug's file. Every supply is written and synced, so a live block that is supplied is on the disk twice. A start waits for its peers' word on every retained height,
+a third of a second for each 256, and is not ready until it has its custody back. A node that lacks the evidence for *expired* says "ask again" (N-keep8, N-api3). Validator sets stay on the disk, the last 4,096.

@@ -1,0 +1,12 @@
+# Scenarios near their limits
+
+Any change to the protocol changes every later draw. After the fixes that followed `1192605`, six checks on fixed seeds failed that had passed.
+Four led to mends: [N-seed5](bug-N-seed5-seeds-that-had-arrived-go-again.md) and then its narrowing, [N-trace6](bug-N-trace6-a-refusal-after-a-burst.md), and a narrower fix of [M18](bug-M18-strangers-and-scarce-dials.md). Two were not mended:
+
+| scenario | what failed | other seeds that fail at `1192605`, and now | what was done |
+|---|---|---|---|
+| `links/slow-links-among-eight`, seed 6 | one pair took 2.64 s, and 2.55 are promised | 46 and 47 of 60 | The test was wrong: it passed only where N-audit9, which is open, happens not to show. It now has the first such seed |
+| `attacks/found-proofless-entries`, seed 1003 | one pair took 2.91 s, and 2.8 are promised | 0 and 0 of 28 | It is a case of T6, which is open. The cause was not traced. The attack runs on seed 0 |
+
+Both old seeds stay, unchanged, as expected failures in `scenarios/known-issues`. No limit was changed.
+A test of a rate over many seeds would say more than either, and would not turn on one draw.
