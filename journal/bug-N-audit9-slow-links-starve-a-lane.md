@@ -17,7 +17,7 @@
 That table counts the blocks that took over 3.63 s. Of 600 more, 15 did at `702784d`, 9 with the first fix, and none with both.
 Among 16, where neither acts, 9 seeds had no late block. The real processes have not been run again.
 
-**Tests.** `links/slow-links-among-eight`, `one_of_few_paths_is_never_held_…` and `with_two_lanes_copies_take_turns_…`.
+**Tests.** `slow_links_among_eight_…`, `one_of_few_paths_is_never_held_…` and `with_two_lanes_copies_take_turns_…`.
 
 **What is left.** The three with faster links are owed 2.55 s when one of them proposes, by the mean uplink. Some block missed that on 41 of those 60 seeds, with up to 2.96 s. At `702784d` it was 35 seeds, and 2.97 s.
 Neither fix touches that, and it has not been traced: `known-issues/N-audit9-a-faster-receiver-among-slow-links`.

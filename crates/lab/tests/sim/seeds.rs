@@ -120,3 +120,21 @@ fn a_dumped_seed_is_the_same_scenario() {
         assert_eq!(Scenario::parse(&dumped).unwrap(), scenario(seed), "seed {seed}");
     }
 }
+
+/// N-audit9 is open, and makes a few pairs late on most seeds. So no single seed can guard the rest.
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn slow_links_among_eight_make_no_more_pairs_late_than_they_did() {
+    const LATE_PAIRS_AT_1192605: u64 = 136;
+    let path = "../../scenarios/known-issues/N-audit9-slow-links-among-eight.toml";
+    let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(path)).unwrap();
+    let late_pairs = |seed| {
+        let plan = Plan::resolve(&scenario, Overrides { seed: Some(seed), blocks: None });
+        let verdicts = check(&Simulation::new(plan.unwrap()).run());
+        let late = verdicts.get("P2a").unwrap().violations;
+        assert_eq!(verdicts.violations(), late, "seed {seed}:\n{verdicts}");
+        late
+    };
+    let late: u64 = (0..60u64).into_par_iter().map(late_pairs).sum();
+    assert!(late <= LATE_PAIRS_AT_1192605, "{late} pairs were late");
+}
