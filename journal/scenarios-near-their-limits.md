@@ -5,8 +5,7 @@ Four led to mends: [N-seed5](bug-N-seed5-seeds-that-had-arrived-go-again.md) and
 
 | scenario | what failed | other seeds that fail at `1192605`, and now | what was done |
 |---|---|---|---|
-| `links/slow-links-among-eight`, seed 6 | one pair took 2.64 s, and 2.55 are promised | 46 and 47 of 60 | The test was wrong: it passed only where N-audit9, which is open, happens not to show. It now has the first such seed |
-| `attacks/found-proofless-entries`, seed 1003 | one pair took 2.91 s, and 2.8 are promised | 0 and 0 of 28 | It is a case of T6, which is open. The cause was not traced. The attack runs on seed 0 |
+| `links/slow-links-among-eight`, seed 6 | one pair took 2.64 s, and 2.55 are promised | 46 and 47 of 60 | The test was wrong: it passed only where N-audit9, which is open, happens not to show. Its seed is now an expected failure. In its place, `slow_links_among_eight_…` bounds the late pairs of sixty seeds by what `1192605` had, and holds every other check |
+| `attacks/found-proofless-entries`, seed 1003 | one pair took 2.91 s, and 2.8 are promised | 0 and 0 of 28 | The test is right. It fails since a part of [N-core4](bug-N-core4-a-healed-cut-stalls-new-blocks.md) was mended, and is an expected failure until that is settled |
 
-Both old seeds stay, unchanged, as expected failures in `scenarios/known-issues`. No limit was changed.
-A test of a rate over many seeds would say more than either, and would not turn on one draw.
+No limit was changed.
