@@ -491,3 +491,22 @@ fn known_issue_n_again7_a_joiner_that_reaches_one_validator_of_four_counts_no_he
         assert!(!node.swarm().is_at_frontier(), "one link of one is most");
     }
 }
+
+#[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_last3_a_joiner_that_has_just_started_calls_a_slot_before_its_sets_expired() {
+    let answer = |first_slot| {
+        let roster = crate::Roster::new(validators(0..4)).unwrap();
+        let epoch = crate::Epoch::first(
+            first_slot,
+            roster,
+            [1; 32],
+            std::sync::Arc::new(crate::Listed(vec![1])),
+        );
+        let config = Config { slots_follow_clock: false, ..config(ME) };
+        let mut node = Scripted::with(config, epoch.into(), 5000).settled();
+        after_get(&mut node, &Sample::new(3, 32), Some(3), 30_000)
+    };
+    assert_eq!(answer(0), Absence::Expired);
+    assert!(answer(4000) == Absence::Expired, "it says to ask again");
+}

@@ -435,3 +435,38 @@ fn known_issue_n_again8_a_wiped_node_gets_back_a_block_over_a_lowered_limit() {
     assert!(is_sought(bytes));
     assert!(is_sought(bytes - 1), "it is ready without the block");
 }
+
+#[test]
+#[should_panic(expected = "only leavers were asked")]
+fn known_issue_n_last1_each_set_is_asked_about_a_cell_in_which_the_set_changes() {
+    for now in [2000, 2100] {
+        let config = Config { retained_slots: Some(4000), ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..7)), now);
+        let roster = crate::Roster::new([validators(0..1), validators(4..7)].concat()).unwrap();
+        let next = node.epoch.next(20, roster, [1; 32], Arc::new(crate::Listed(vec![1])));
+        node.handle(Input::Epoch(Arc::new(next)));
+        (1..7).for_each(|peer| node.connect(PeerId(peer)));
+        node.run(ms(20_000));
+        assert!(node.swarm().is_ready());
+        for peer in (4..7).map(PeerId) {
+            let firsts = pick!(node.seen.messages(peer), Message::Sync { first, .. } => *first);
+            assert!(firsts.iter().any(|&first| first <= 20), "only leavers were asked");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for a block")]
+fn known_issue_n_last4_a_survey_ends_though_the_last_block_expires_meanwhile() {
+    let config = Config { retained_slots: Some(4000), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), 5000);
+    node.answers_sync = false;
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    for step in 0..100 {
+        node.run(ms(200));
+        for peer in (1..4).map(PeerId) {
+            node.say(peer, Message::Synced { slot: 5000, has_blocks: step < 5 });
+        }
+    }
+    assert!(!node.swarm().is_refilling(), "it waits for a block");
+}
