@@ -7,6 +7,7 @@ certified blocks of the new set. They were over 256 heights old, and in the same
 
 **The cause.** `Survey::tend` went by the set of a cell's first slot, so three leavers could settle the whole cell.
 
-**It is open.** No mend has been tried.
+**The fix.** Three validators of each set that has slots in a cell must answer for it. That costs up to three more questions for each change of set.
+A validator of the right set whose own chain has stopped still counts as one of the three.
 
-**Test.** `known_issue_n_last1_…`, in `swarm/tests/refill.rs`.
+**Test.** `each_set_is_asked_about_a_cell_in_which_the_set_changes`, in `swarm/tests/refill.rs`.

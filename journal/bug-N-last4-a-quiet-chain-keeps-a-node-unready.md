@@ -7,6 +7,6 @@
 **The cause.** The first answers had blocks, and settled some cells. Then all peers were blank, so none was asked again. But blank peers ended
 a survey only if no cell was settled.
 
-**It is open.** No mend has been tried.
+**The fix.** When nobody is left to ask, blank peers also end the survey if every peer that settled a cell is blank by now. It costs nothing.
 
-**Test.** `known_issue_n_last4_…`, in `swarm/tests/refill.rs`.
+**Test.** `a_survey_ends_though_the_last_block_expires_meanwhile`, in `swarm/tests/refill.rs`.

@@ -7,6 +7,7 @@ mod unnamed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use self::unnamed::{Unnamed, is_unnamed, open_heights};
@@ -19,7 +20,7 @@ use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{ChainId, Header, IndexSet, PeerId, Slot, Time};
+use crate::{ChainId, Epoch, Header, IndexSet, PeerId, Slot, Time};
 
 /// A peer that leaves a question open for this long is not waited for.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -204,17 +205,19 @@ impl Survey {
             if is_alone && !is_told {
                 return now - began_at >= LEAVERS_TIME || !dial_leavers(cx, peers);
             }
-            return is_told || (self.told.is_empty() && self.is_chain_blank(sync, members));
+            // The blocks that were told of may all have expired since.
+            let are_all_blank = self.told.values().flatten().all(|it| self.blank.contains(it));
+            return is_told || (are_all_blank && self.is_chain_blank(sync, members));
         }
         let open = Vec::from_iter(willing.iter().filter_map(|peer| self.questions.get(peer)));
         let mut coming = Vec::from_iter(open.iter().flat_map(|it| it.cells.iter().copied()));
         let mut room =
             MAX_OPEN.saturating_sub(open.iter().filter(|it| !it.past.is_empty()).count());
         let mut is_done = true;
-        for cell in self.cells(members).rev() {
+        let with_sets = |cell| sets_of(cell, members).map(move |epoch| (cell, epoch));
+        for (cell, epoch) in self.cells(members).rev().flat_map(with_sets) {
             let (slots, told) = (slots_of(cell, members), self.told.get(&cell));
             // A validator that has joined since may not know the set of those slots.
-            let epoch = members.epoch_of(*slots.start());
             let was_there = |&peer: &PeerId| epoch.is_some_and(|it| it.validator(peer).is_some());
             let knows_all = !willing.iter().any(was_there);
             // Links are to the current set, so those that have left must be dialled.
@@ -282,6 +285,14 @@ fn dial_leavers(cx: &mut Cx, peers: &Peers) -> bool {
         }
     }
     has_any
+}
+
+/// The sets of a cell's slots, each of which answers only for its own. The first may not be known.
+fn sets_of(cell: u64, members: &Membership) -> impl Iterator<Item = Option<&Arc<Epoch>>> {
+    let (first, last) = slots_of(cell, members).into_inner();
+    let begins_within = move |it: &&Arc<Epoch>| first < it.first_slot() && it.first_slot() <= last;
+    let later = members.epochs().iter().filter(begins_within);
+    std::iter::once(members.epoch_of(first)).chain(later.map(Some))
 }
 
 /// Those slots of a cell.

@@ -437,8 +437,7 @@ fn known_issue_n_again8_a_wiped_node_gets_back_a_block_over_a_lowered_limit() {
 }
 
 #[test]
-#[should_panic(expected = "only leavers were asked")]
-fn known_issue_n_last1_each_set_is_asked_about_a_cell_in_which_the_set_changes() {
+fn each_set_is_asked_about_a_cell_in_which_the_set_changes() {
     for now in [2000, 2100] {
         let config = Config { retained_slots: Some(4000), ..config(ME) };
         let mut node = Scripted::with(config, epoch(validators(0..7)), now);
@@ -456,8 +455,7 @@ fn known_issue_n_last1_each_set_is_asked_about_a_cell_in_which_the_set_changes()
 }
 
 #[test]
-#[should_panic(expected = "it waits for a block")]
-fn known_issue_n_last4_a_survey_ends_though_the_last_block_expires_meanwhile() {
+fn a_survey_ends_though_the_last_block_expires_meanwhile() {
     let config = Config { retained_slots: Some(4000), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), 5000);
     node.answers_sync = false;
