@@ -406,6 +406,11 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-keep6: a slow fetch of a full block was thrown out by every other](bug-N-keep6-one-place-for-full-blocks.md)
 - [N-keep7: a node whose chain lags hardly counts any heights (narrowed) (open)](bug-N-keep7-a-lagging-node-hardly-counts.md)
 - [N-keep8: a validator that has left never says expired (open)](bug-N-keep8-a-leaver-never-says-expired.md)
+- [N-last1: leavers answered for the slots of the new set](bug-N-last1-leavers-answer-for-the-new-set.md)
+- [N-last2: a wiped node with a long backlog is ready too early](bug-N-last2-ready-while-peers-have-what-it-lacks.md)
+- [N-last3: for ten minutes after a start, a follower or a joiner does not say *expired* (open)](bug-N-last3-a-young-node-never-says-expired.md)
+- [N-last4: a restarted node was not ready if the last block expired during its survey](bug-N-last4-a-quiet-chain-keeps-a-node-unready.md)
+- [N-last5: an upgrade that also raises `max_block_bytes` stops at the first node](bug-N-last5-an-upgrade-that-raises-the-limit.md)
 - [N-lobby1: the lobby can wait for itself for ever](bug-N-lobby1-a-lobby-that-waits-for-itself.md)
 - [N-ops1: a set whose file was deleted left no gap](bug-N-ops1-a-deleted-set-left-no-gap.md)
 - [N-ops2: a volume that was mounted after the start had a segment overwritten](bug-N-ops2-a-late-volume-is-overwritten.md)
