@@ -135,7 +135,11 @@ impl Transfers {
             if let Some(transfer) =
                 self.memory.by_alias(alias).filter(|transfer| transfer.fetcher().is_some())
             {
-                cx.send(peer, Message::NeedProof(transfer.id(), group));
+                // A question that has yet to arrive is not overdue. Repeats would hold it up ever longer.
+                let question = Message::NeedProof(transfer.id(), group);
+                if !env.peers.links.get(peer).is_some_and(|link| link.has_queued(&question)) {
+                    cx.send(peer, question);
+                }
             }
         }
     }

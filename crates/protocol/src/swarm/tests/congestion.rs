@@ -7,6 +7,16 @@ fn backlog(node: &Scripted, peer: PeerId) -> usize {
     node.swarm().peers.links.get(peer).unwrap().backlog()
 }
 
+#[test]
+fn a_proof_is_asked_for_once_while_that_question_has_yet_to_arrive() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    node.announce(PROPOSER, &block);
+    (0..8).for_each(|it| node.send_piece(PROPOSER, block.piece(PieceId::Chunk(it), Hop::Seed)));
+    node.unreachable.push(PROPOSER);
+    node.run(ms(500));
+    assert!((8..16).contains(&backlog(&node, PROPOSER)), "{} wait", backlog(&node, PROPOSER));
+}
+
 /// Each peer fetches 45 old blocks a second, which is within its limits, from a node that has just proposed.
 #[test]
 #[should_panic(expected = "live blocks wait behind them")]
