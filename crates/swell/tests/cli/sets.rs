@@ -137,8 +137,14 @@ fn the_doctor_does_not_fail_a_validator_that_leaves() {
     let key = roster(&network).epochs[0].validators[0].key;
     network.succeeds(&format!("roster change net/roster.toml --remove {key} --at-slot 900"));
     let _other = Running::spawn(&mut network.command("run @1"));
-    eventually("its start", || network.output("status @1").stdout.len() > 100);
-    assert!(network.succeeds("doctor @0").contains("in no set from slot 900 on"));
+    // A node that has just started can afford no answer to a probe for a second or more.
+    let mut said = Vec::new();
+    eventually("a doctor that passes", || {
+        let output = network.output("doctor @0");
+        said = output.stdout;
+        output.status.success()
+    });
+    assert!(String::from_utf8_lossy(&said).contains("in no set from slot 900 on"));
 }
 
 #[test]
