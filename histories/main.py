@@ -13,9 +13,11 @@ import tempfile
 import time
 import traceback
 
+import extras
 import model
 import plan as plans
 import play
+import spells
 
 
 def judge(path, is_timed=True):
@@ -37,7 +39,7 @@ def run_here(folder):
     with tempfile.TemporaryDirectory(prefix="histories-") as homes:
         with open(f"{folder}/record.jsonl", "w") as file:
             try:
-                play.play(plan, f"{homes}/net", file)
+                play.play(spells.Operator, plan, f"{homes}/net", file)
             finally:
                 for home in os.scandir(f"{homes}/net"):
                     if os.path.exists(f"{home.path}/log"):
@@ -60,6 +62,7 @@ def report(name, checker):
     network = checker.network
     shape = f"{network['kind']}, {len(network['habits'])} nodes, slot_ms {network['slot_ms']}"
     lines = [f"{name}: {shape}, pace {network['pace_ms']}, retained {network['retained']}"]
+    lines[0] += "".join(f", {name}" for name in checker.features if name in extras.EXTRAS)
     kinds = collections.defaultdict(list)
     for failure in checker.failures:
         kinds[signature(failure)].append(failure)
@@ -79,7 +82,8 @@ def search(options):
 
     def work(_):
         for seed in seeds:
-            plan = plans.draw(seed, options.long, options.only, options.without, options.nodes)
+            choices = options.only, options.without, options.nodes, options.also
+            plan = plans.draw(seed, options.long, *choices)
             folder = f"{options.out}/{seed}"
             if checker := run(plan, folder, not options.untimed):
                 counts.update(checker.counts, histories=1)
@@ -156,7 +160,9 @@ def tell(path, block, node):
 
 def main():
     def names(text):
-        return [name for name in text.split(",") if name in plans.FEATURES or parser.error(name)]
+        known = plans.FEATURES + extras.EXTRAS
+        words = extras.EXTRAS if text == "extras" else text.split(",")
+        return [name for name in words if name in known or parser.error(name)]
 
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
@@ -169,6 +175,7 @@ def main():
     add("--long", action="store_true", help="the default retention, and histories of 15 minutes")
     add("--nodes", type=int, help="so many processes, and not 4 to 7")
     add("--with", dest="only", type=names, default=[], help=",".join(plans.FEATURES))
+    add("--also", type=names, default=[], help="`extras`, or some: " + ",".join(extras.EXTRAS))
     add("--without", type=names, default=[], help="features to switch off")
     add("--strict", action="store_true", help="label no failure as a known bug")
     add("--out", default="runs/histories", help="where failed histories are kept")
@@ -182,6 +189,10 @@ def main():
     options = parser.parse_args()
     if options.strict:
         model.KNOWN.clear()
+    if "SWELL_OLD" not in os.environ:
+        if "releases" in options.only:
+            parser.error("`releases` needs an earlier program in $SWELL_OLD")
+        options.also = [name for name in options.also if name != "releases"]
     if options.here:
         return run_here(options.here)
     if options.check and options.block:

@@ -4,17 +4,14 @@ It reads a record line by line, and knows only the documents. Where it cannot te
 promise applies, it takes it not to. Ages go by the chain's true height, and no node is told more.
 """
 
-import bisect
 import collections
 import itertools
-import struct
-from dataclasses import dataclass, field
 
-from blake3 import blake3
+from world import Debt, World, indexes_of, k_of, set_of
 
 # Failures that look like these bugs are labelled. Take a label out when its bug is mended.
-KNOWN = {"W1", "W2"}
-# These say that something was late, or rest on how long a step takes. A busy machine can cause them.
+KNOWN = {"W1", "W2", "M17"}
+# These say that something was late, or rest on how long a step takes. A busy machine causes them.
 TIMED = {
     "a block does not come",
     "a block that is owed is not given without peers",
@@ -37,86 +34,10 @@ SEEK_SECONDS = 25
 HANG_SECONDS = 15
 
 
-def layout(length):
-    """k, and the length of a chunk."""
-
-    def fit(count):
-        return 64 * max(1, -(-length // (64 * count)))
-
-    size = max(min(fit(32), 1408), fit(32768))
-    return max(32, -(-length // size)), size
-
-
-def k_of(block):
-    return layout(int(block.split(":")[1]))[0]
-
-
-def runs_of(indexes):
-    groups = itertools.groupby(enumerate(indexes), lambda pair: pair[1] - pair[0])
-    return [[run[0][1], run[-1][1] + 1] for run in (list(group) for _, group in groups)]
-
-
-def indexes_of(runs):
-    return {index for start, end in runs for index in range(start, end)}
-
-
-def set_of(sets, slot):
-    return next((set for set in reversed(sets) if set["slot"] <= slot), sets[0])
-
-
-def proposer_of(set, slot):
-    """By docs/protocol.md. There is none where the chain names proposers."""
-    if set["turns"] == "listed":
-        return set["members"][slot % len(set["members"])]
-    if set["turns"] == "stake":
-        seed = bytes.fromhex(set["seed"]) + struct.pack(">Q", slot)
-        lot = blake3(seed, derive_key_context="swell 1 schedule").digest()
-        sums = list(itertools.accumulate(set["stakes"]))
-        return set["members"][bisect.bisect(sums, int.from_bytes(lot[:16], "big") % sums[-1])]
-
-
-@dataclass
-class Debt:
-    """Chunks that a node owes from `since`, until both its last `height` and `time` are past."""
-
-    why: str
-    since: float
-    height: int
-    time: float
-    chunks: list
-    is_whole: bool
-    run: int | None = None  # a verdict binds only the process that gave it
-    facts: tuple = ()
-
-
-@dataclass
-class Node:
-    run: int = 0
-    disk_since: float = -1
-    told: dict = field(default_factory=dict)  # the last slot told to each process
-    named: dict = field(default_factory=dict)  # (process, slot): when
-    debts: dict = field(default_factory=lambda: collections.defaultdict(dict))
-    verdicts: dict = field(default_factory=dict)  # block: when this process first and last had it
-    sets: dict = field(default_factory=dict)  # first slot: when it was confirmed
-    filed: list = field(default_factory=list)
-    signed: dict = field(default_factory=dict)  # slot: (block, when)
-    pauses: list = field(default_factory=list)
-    announced: dict = field(default_factory=dict)  # block: {slot: when}, in this process
-    unreported: dict = field(default_factory=dict)  # (block, slot): when a get returned it, or None
-    reported: set = field(default_factory=set)  # (block, slot) of each `available` event
-    asked: set = field(default_factory=set)  # the blocks that it was ever asked for, or given
-
-
-class Model:
+class Model(World):
     def __init__(self):
-        self.roots, self.blocks = {}, {}
-        self.attempts = collections.defaultdict(dict)  # block: {(slot, node): when it began}
-        self.published = collections.defaultdict(dict)  # block: {slot: (when, is certified)}
-        self.supplied = {}  # block: when first
-        self.early_events = collections.defaultdict(list)  # of roots that no call has returned yet
-        self.times, self.heights, self.proposers = [], [], {}
+        super().__init__()
         self.failures, self.counts = [], collections.Counter()
-        self.now = self.touched_at = 0
 
     def take(self, record):
         self.now = record["t"]
@@ -131,72 +52,18 @@ class Model:
 
     def fail(self, record, kind, *facts, known=None, is_timed=False):
         facts = [fact for fact in facts if fact]
-        if record.get("node", 0) >= self.network["validators"]:
+        if self.nodes[record["node"]].is_old:
+            return self.counts.update(["failures of the earlier release"])
+        if self.is_follower(record["node"]):
             facts.append("follower")
         height, known = self.height_at(record["t"]), known if known in KNOWN else None
         failure = {"kind": kind, "facts": facts, "known": known, "height": height, "record": record}
         self.failures.append({**failure, "is_timed": is_timed or kind in TIMED})
 
-    # Time and the chain.
-
-    def on_network(self, record, _):
-        self.network = network = record["network"]
-        self.retention, self.rounds = network["retention"], network["rounds"]
-        self.is_clock, self.pace = network["kind"] == "clock", network["pace_ms"] / 1000
-        self.nodes = [Node() for _ in network["habits"]]
-        self.sets = [{"slot": 0, **network["first_set"]}]
-
-    def on_begin(self, record, _):
-        self.times.append(record["t"])
-        self.heights.append(record["slot"] // self.rounds)
-        self.proposers[record["slot"]] = record["proposer"]
-
-    def on_turn(self, record, _):
-        self.proposers[record["slot"]] = record["proposer"]
-
-    def on_set(self, record, _):
-        self.sets.append(record["set"])
-
-    def height_at(self, time):
-        if self.is_clock:
-            return int(time / self.pace)
-        begun = bisect.bisect(self.times, time)
-        return self.heights[begun - 1] if begun else 0
-
-    def is_retained(self, slot, time):
-        return self.height_at(time) < slot // self.rounds + self.retention
-
-    def latest_slot(self, block):
-        return max(self.published[block], default=None)
-
-    def is_member(self, number, time):
-        slot = self.height_at(time) * self.rounds
-        return number in set_of(self.sets, slot)["members"]
-
-    def has_expired(self, first_slot, spare=0):
-        """Whether all the slots of this set have, and `spare` heights more."""
-        ends = [set["slot"] + spare * self.rounds for set in self.sets if set["slot"] > first_slot]
-        return bool(ends) and not self.is_retained(ends[0], self.now)
-
-    def is_behind(self, node, run, time):
-        return not self.is_clock and node.told.get(run, 0) // self.rounds < self.height_at(time)
-
-    def has_most_stake(self, number, set):
-        return 3 * dict(zip(set["members"], set["stakes"])).get(number, 0) >= 2 * sum(set["stakes"])
-
-    def knows_set(self, node, slot, time):
-        """Whether the node had confirmed this slot's set by then, and that has not expired."""
-        set = set_of(self.sets, slot)
-        is_given = node.sets.get(set["slot"], time) < time and slot >= node.filed[0]
-        return is_given and self.is_retained(slot, self.now)
-
-    def was_paused(self, node, start, end):
-        return any(began <= end and start <= ended for began, ended in node.pauses)
-
     # Processes and disks.
 
     def on_start(self, record, node):
-        node.run, node.verdicts = record["run"], {}
+        node.run, node.verdicts, node.is_old = record["run"], {}, record.get("is_old", False)
         node.announced, node.unreported, node.reported = {}, {}, set()
         node.sets.update({slot: record["t"] for slot in node.filed if slot not in node.sets})
         if not record["is_started"]:
@@ -209,30 +76,21 @@ class Model:
     def on_crashed(self, record, _):
         self.fail(record, "a node has crashed", f"code {record['code']}")
 
-    def on_log(self, record, _):
+    def on_log(self, record, node):
         word = next(word for word in ("panicked", "banned", "ERROR") if word in record["line"])
         # A reload complains of a file that leaves out the API's sets, and takes its new one.
-        if "the roster was not reloaded" not in record["line"]:
+        is_true = "the roster was not reloaded" in record["line"]
+        is_true |= word == "ERROR" and bool(node.troubles)
+        if not is_true and "old" not in self.network or word == "panicked":
             self.fail(record, "the log has an alarm", word)
-
-    def on_lose_disk(self, record, node):
-        node.disk_since, node.sets = record["t"], {}
-        node.debts.clear()
-
-    def on_pause(self, record, node):
-        node.pauses.append([record["t"], float("inf")])
-
-    def on_resume(self, record, node):
-        node.pauses[-1][1] = record["t"]
-
-    def on_file(self, record, node):
-        node.filed = record["sets"]
 
     def check_answered(self, record, node):
         allowed = record.get("timeout", 0) / 1000 + SEEK_SECONDS * record.get("wait", 0)
         took = record["t"] - record["t0"] - allowed
         if took > HANG_SECONDS and not self.was_paused(node, record["t0"], record["t"]):
             self.fail(record, "a call hangs", record["op"])
+        if record["status"] == 507 and self.was_troubled(node, record["t0"], record["t"]):
+            return
         if record["status"] in (400, 413, 422, 500, 507) or record.get("is_right") is False:
             self.fail(record, "a wrong answer", record["op"], record.get("error", "wrong bytes"))
 
@@ -269,7 +127,9 @@ class Model:
             if record["epoch"] != set_of(self.sets, slot)["slot"]:
                 self.fail(record, "a confirmed set is lost")
             elif record["fault"] and "too slow" not in record["fault"]:
-                self.fail(record, "a sound disk has a fault", record["fault"][:30])
+                # A fault stands until a save succeeds.
+                if not self.was_troubled(node, min(node.saved_at, record["t0"]), record["t"]):
+                    self.fail(record, "a sound disk has a fault", record["fault"][:30])
 
     # Debts.
 
@@ -284,7 +144,10 @@ class Model:
         is_whole = sum(end - start for start, end in chunks) >= k
         time = base + TEN_MINUTES - 1 if has_time else 0
         debt = Debt(why, since, height + self.retention - 1, time, chunks, is_whole, **details)
-        node.debts[block].setdefault((why, debt.height, str(chunks), debt.run), debt)
+        debt.facts += ("to the earlier release",) * node.is_old
+        node.debts[block].setdefault((why, debt.height, int(time), str(chunks), debt.run), debt)
+        if why != "verdict":
+            node.saved_at = max(node.saved_at, base)
 
     def debts_of(self, number, block, start=None):
         """What was owed from `start` until now."""
@@ -322,6 +185,8 @@ class Model:
 
     def default(self, record, kind, debts):
         """A node has not given what it owes."""
+        if self.nodes[record["node"]].is_old:
+            del self.nodes[record["node"]].debts[record["block"]]
         whys = sorted({debt.why for debt in debts})
         facts = sorted({fact for debt in debts for fact in debt.facts})
         # The save that follows a verdict, and the event of a stand-in's, may have been slow.
@@ -337,7 +202,7 @@ class Model:
             self.on_event(event, self.nodes[event["node"]])
 
     def on_supply(self, record, node):
-        node.asked.add(record["block"])
+        node.asked.setdefault(record["block"], record["t0"])
         if record["status"] == 409 and len(node.asked) < 100:
             self.fail(record, "a supply is refused with room to spare")
         slots = node.announced.get(record["block"], {}) if record["run"] == node.run else {}
@@ -353,7 +218,9 @@ class Model:
             block = record["block"]
             is_its_height = any(slot // self.rounds >= told for slot, _ in self.attempts[block])
             facts = ("behind",) * is_behind + ("of its own height",) * (is_behind and is_its_height)
-            self.owe(record["node"], block, "supply", record["t"], record["t0"], facts=facts)
+            # `1192605` wrote nothing if it had the block, so it has nothing to hand on.
+            if not node.is_old or not self.attempts[block] and node.asked[block] == record["t0"]:
+                self.owe(record["node"], block, "supply", record["t"], record["t0"], facts=facts)
 
     # Publishing.
 
@@ -379,6 +246,7 @@ class Model:
             later = sum(other > slot for other in node.signed)
             is_current = self.is_clock or node.told.get(record["run"], -1) >= slot
             is_on_disk = node.disk_since < signed_at < record["t0"]
+            is_current &= not self.was_skewed(record["t0"])
             if is_on_disk and knows_set and later < 40 and is_current:
                 self.fail(record, "the same bytes are refused", error)
         if record["status"] != 200:
@@ -424,7 +292,7 @@ class Model:
         base = min([record["t"], *pauses]) - 1
         if record["run"] == node.run:
             self.follow_events(record, node, block)
-        if type == "custody" and number >= self.network["validators"]:
+        if type == "custody" and self.is_follower(number):
             self.fail(record, "an event is false", type)
         elif type == "custody" and record["run"] == node.run:
             # With no such publication it is a stand-in's.
@@ -471,13 +339,14 @@ class Model:
     # Reads.
 
     def judged_debts(self, record, node):
-        """What the node owed during a read. A pause may have held up the save of a verdict."""
+        """What the node owed during a read. A fault may have held up the save of a verdict."""
         debts = self.debts_of(record["node"], record["block"], record["t0"])
         return [
             debt
             for debt in debts
             if debt.run is None
             or not self.was_paused(node, debt.since - SAVE_SECONDS, debt.since)
+            and not self.was_troubled(node, debt.since - SAVE_SECONDS, debt.since)
             and debt.run == record["run"]
         ]
 
@@ -495,8 +364,14 @@ class Model:
         self.counts["judged lists"] += bool(debts)
         if short := [debt for debt in debts if not indexes_of(debt.chunks) <= listed]:
             self.default(record, "the list of custody is short", short)
-        is_validator = record["node"] < self.network["validators"]
-        if listed and is_validator and record["t0"] > node.disk_since:
+        if listed and not self.is_follower(record["node"]) and record["t0"] > node.disk_since:
+            # A stand-in has its node's slot, and goes with its lease if the clock was wrong.
+            if (
+                self.is_clock
+                and node.skews
+                and record["slot"] not in self.published[record["block"]]
+            ):
+                return
             height = record["slot"] // self.rounds + self.retention - 1
             is_whole = len(listed) >= k_of(record["block"])
             debt = Debt("list", record["t"], height, 0, record["chunks"], is_whole)
@@ -525,7 +400,7 @@ class Model:
 
     def on_get(self, record, node):
         block, error = record["block"], record.get("error")
-        node.asked.add(block)
+        node.asked.setdefault(block, record["t0"])
         debts = [debt for debt in self.judged_debts(record, node) if debt.is_whole]
         if debts and record["status"]:
             self.counts["judged gets" + " while cut off" * ("is_alone" in record)] += 1
@@ -533,13 +408,23 @@ class Model:
         if record["status"] == 503 and debts:
             since = record.get("since", record["t0"])
             debts = [debt for debt in debts if debt.since < since]
-            if debts and record["t"] > since + 12 and not self.was_paused(node, since, record["t"]):
+            is_excused = self.was_paused(node, since, record["t"])
+            is_excused |= self.was_troubled(node, since, record["t"], ["reads", "dead"])
+            if debts and record["t"] > since + 12 and not is_excused:
                 self.default(record, "a block that is owed is not given without peers", debts)
         elif record.get("is_unlinked") and error in ("missing", "expired"):
             # One that has two thirds of a set's stake needs nobody's word.
             if not any(self.has_most_stake(record["node"], set) for set in self.sets):
                 self.fail(record, "a node answers before it has heard a peer", error)
         elif record["status"] == 200 and is_current:
+            if block not in node.verdicts and not self.attempts[block]:
+                # It can have had a block that nobody has published only since it was asked.
+                since, details = (
+                    record["t"] + SAVE_SECONDS,
+                    {"run": node.run, "facts": ("fetched",)},
+                )
+                if not self.is_followed(record["node"]):
+                    self.owe(record["node"], block, "verdict", since, node.asked[block], **details)
             self.on_verdict(node, block, record["t"])
             for slot, when in node.announced.get(block, {}).items():
                 if when < record["t0"] and node.unreported.get((block, slot), 1) is None:
@@ -556,6 +441,8 @@ class Model:
         slots = [slot for slot, (when, _) in self.published[block].items() if when < record["t0"]]
         if not slots or not self.is_retained(max(slots), record["t"]):
             return
+        if self.was_skewed(record["t0"]):
+            return
         if record["slot"] in (None, max(slots)):
             heights = [slot // self.rounds for slot, _ in self.attempts[block]]
             heights += [self.height_at(self.supplied[block])] if block in self.supplied else []
@@ -571,7 +458,7 @@ class Model:
         # If the bytes were published again since its verdict, it may truly be missing them.
         if first < record["t0"] and all(at < first for at in self.attempts[block].values()):
             self.fail(record, "a verdict goes back to missing")
-        elif record["slot"] is not None:
+        elif record["slot"] is not None and not self.was_skewed(record["t0"]):
             height = self.height_at(record["t0"])
             if not self.is_clock:
                 height = min(height, node.told.get(record["run"], 0) // self.rounds)
@@ -583,28 +470,62 @@ class Model:
     def is_served(self, number, since=None):
         """Those through which a node gets blocks: itself as a validator, or else its upstreams."""
         validators = self.network["validators"]
-        nodes = [number] if number < validators else self.network["upstreams"][number - validators]
+        is_follower = self.is_follower(number)
+        nodes = self.network["upstreams"][number - validators] if is_follower else [number]
         times = (self.now if since is None else since, self.now)
         return [
             node
             for node in nodes
             if all(self.is_member(node, time) for time in times)
-            or node >= validators and self.is_served(node, since)
+            or self.is_follower(node)
+            and self.is_served(node, since)
         ]
 
     def sources(self, number, block, since, holder=None):
         """The nodes from which this one must have been able to get a block all the while."""
         served = self.is_served(number, since)
-        validators, sources = range(self.network["validators"]), []
+        validators = [it for it in range(len(self.nodes)) if not self.is_follower(it)]
+        sources = []
         for other in validators if served and number in validators else served:
             debts = [debt for debt in self.debts_of(other, block, since) if debt.is_whole]
             debts = [debt for debt in debts if debt.why != "verdict"]
-            if self.is_served(other, since):
+            if self.is_served(other, since) and not self.nodes[other].is_old:
                 is_kept = other != number and other in self.network["archives"]
                 sources += [other] if debts or is_kept else []
             elif any(debt.why == "receipt" for debt in debts):
                 sources.append(other)
+        if holder is not None and self.are_hidden(number, holder):
+            return []
         return [source for source in sources if holder in (None, source)]
+
+    def are_hidden(self, *numbers):
+        return {*numbers} <= {*self.network.get("nat", [])}
+
+    def is_followed(self, number):
+        return any(number in upstreams for upstreams in self.network["upstreams"])
+
+    def turns_to_keep(self, number, turns, since):
+        """The certified blocks of a validator's sets that another has owed it all the while."""
+
+        def is_kept(block, slot, by):
+            last = slot // self.rounds + self.retention - 1
+            debts = [it for it in self.debts_of(by, block, since) if it.height >= last]
+            return any(it.is_whole and it.why in ("receipt", "custody", "list") for it in debts)
+
+        def is_owed(block, slot):
+            when, is_certified = self.published.get(block, {}).get(slot, (0, False))
+            if is_certified and when < since and number in set_of(self.sets, slot)["members"]:
+                others = {*self.sources(number, block, since)} - {number}
+                return any(is_kept(block, slot, other) for other in others)
+
+        turns = [turn for turn in turns if self.is_retained(turn["slot"], self.now)]
+        return [turn for turn in turns if is_owed(turn.get("block"), turn["slot"])]
+
+    def on_restored(self, record, _):
+        if self.turns_to_keep(record["node"], [record], record["since"]):
+            self.counts["judged restores"] += 1
+            if not record["chunks"]:
+                self.fail(record, "a node is ready without its custody", f"disk {record['disk']}")
 
     def is_owed_to_all(self, turn):
         """Whether this slot's block was published, is retained, and is on a disk that was kept."""
@@ -649,4 +570,5 @@ class Model:
         if sources and record["status"] != 200 and record["t"] - record["t0"] > SEEK_SECONDS:
             facts = [f"last said {record['error']}", *record.get("facts", ())]
             facts += ["from a leaver"] * (not any(map(self.is_served, sources)))
-            self.fail(record, "a block does not come", *facts)
+            known = self.are_hidden(record["node"], *sources) and "M17"
+            self.fail(record, "a block does not come", *facts, known=known)

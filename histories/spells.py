@@ -1,0 +1,106 @@
+"""The actions that extras.py adds: an operator's procedures, failing disks and wrong clocks."""
+
+import asyncio
+
+from model import SEEK_SECONDS
+from play import Player
+
+
+class Operator(Player):
+    async def do_sprint(self, action, rng):
+        """A chain that tells its slots runs much faster for a while."""
+        self.sprint = (action["at"] + action["heights"], action["pace_ms"] / 1000)
+
+    async def do_trouble(self, action, rng):
+        node = self.nodes[action["node"]]
+        if not node.knobs["trouble"]:
+            self.note("trouble", node, trouble=action["trouble"], percent=action["percent"])
+            node.turn_knobs(trouble=action["trouble"], percent=action["percent"])
+            await self.last(action["seconds"])
+            node.turn_knobs(trouble=None)
+            self.note("trouble_ends", node)
+
+    async def do_skew(self, action, rng):
+        node = self.nodes[action["node"]]
+        if not node.knobs["skew_ms"]:
+            self.note("skew", node, ms=action["ms"])
+            node.turn_knobs(skew_ms=action["ms"])
+            await self.last(action["seconds"])
+            node.turn_knobs(skew_ms=0)
+            self.note("skew_ends", node)
+
+    async def do_backup(self, action, rng):
+        """Copies a running node's files one by one, so that they may not fit together."""
+        node, chain = self.nodes[action["node"]], self.chains[action["node"]]
+        if not chain.is_faulted:
+            chain.is_faulted = True
+            self.note("backup", node, is_running=True)
+            await asyncio.to_thread(node.back_up)
+            chain.is_faulted = False
+
+    async def do_swap(self, action, rng):
+        node, chain = self.nodes[action["node"]], self.chains[action["node"]]
+        if node.is_up and not chain.is_faulted and not node.is_old:
+            chain.is_faulted = True
+            self.note("swap", node, disk=action["disk"])
+            await asyncio.to_thread(node.swap_disk, action["disk"])
+            self.note("swapped", node)
+            chain.is_faulted = False
+
+    async def do_roll(self, action, rng):
+        """Restarts each node once the last is ready. It must then have its custody back."""
+        await self.mend()
+        if not all(await asyncio.gather(*map(self.settle, self.nodes))):
+            return
+        for node in (self.nodes[number] for number in action["nodes"]):
+            began, is_served = self.now(), self.model.is_served(node.number)
+            disk = action["disk"] if is_served else "kept"
+            restart = {"node": node.number, "signal": "TERM", "seconds": 0, "rewind": 0}
+            await self.do_restart({**restart, "disk": disk, "upgrades": True}, None)
+            if not await self.settle(node):
+                return
+            turns = self.model.turns_to_keep(node.number, self.begun, began)
+            for turn in rng.sample(turns, min(40, len(turns))):
+                listed = await self.custody(node, turn["block"])
+                if listed["status"] == 200:
+                    details = {"slot": turn["slot"], "block": turn["block"], "disk": disk}
+                    self.note("restored", node, since=began, chunks=listed["chunks"], **details)
+
+    async def do_catch_up(self, action, rng):
+        """A node's chain gets every block that it has missed, so many at a time."""
+        node, chain = self.nodes[action["node"]], self.chains[action["node"]]
+        chain.stalls += 1
+        await self.mend(but=chain)
+        await self.give_sets(node, chain)
+        first = action["since"] * self.network["rounds"]
+        missed = [index for index, turn in enumerate(self.begun) if turn["slot"] >= first]
+        if action["way"] != "replay":
+            chain.stalls -= 1
+            chain.wake.set()
+        window, facts = asyncio.Semaphore(action["window"]), [f"in a backlog, {action['way']}"]
+        give_up = asyncio.Event()
+
+        async def get(block):
+            if not await self.seek(node, block, facts=facts):
+                if self.model.sources(node.number, block, self.now() - SEEK_SECONDS):
+                    give_up.set()
+            elif action["supplies"]:
+                await self.supply(node, block, "vote")
+            window.release()
+
+        for count, index in enumerate(missed[:: -1 if action["way"] == "backwards" else 1]):
+            if action["restarts"] and count == len(missed) // 2:
+                restart = {"node": node.number, "signal": "KILL", "seconds": 0, "rewind": 0}
+                await self.do_restart({**restart, "disk": "kept"}, None)
+            if action["way"] == "replay" and self.is_told:
+                await self.tell(node, chain, index)
+            if (block := self.begun[index].get("block")) in self.model.roots:
+                await window.acquire()
+                self.spawn(get(block), self.faults)
+            if give_up.is_set():
+                break
+        while self.faults:
+            await asyncio.wait(self.faults)
+        if action["way"] == "replay":
+            chain.stalls -= 1
+            chain.wake.set()
