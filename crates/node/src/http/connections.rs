@@ -27,7 +27,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -58,6 +58,9 @@ pub const STALL: Duration = Duration::from_secs(10);
 
 /// How long a trusted connection may be silent, while it waits for no answer.
 const TRUSTED_IDLE: Duration = Duration::from_secs(11 * 60);
+
+/// How often a client whose request waits is looked for.
+const LOOK: Duration = Duration::from_secs(2);
 
 /// Requests to this API have a few short headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -178,6 +181,19 @@ impl Connection {
             }
             // A write that blocks brings the deadline forward, but never to sooner than this.
             sleep_until(deadline.min(now + STALL)).await;
+        }
+    }
+
+    /// Returns once the client has hung up on a request that waits. hyper sees that by itself only if it
+    /// has no further request in its buffer.
+    async fn abandoned(&self, stream: &Mutex<TcpStream>) {
+        loop {
+            sleep(LOOK).await;
+            let readiness = locked(stream).ready(Interest::READABLE).now_or_never();
+            let is_closed = readiness.is_some_and(|it| it.is_ok_and(|it| it.is_read_closed()));
+            if is_closed && locked(&self.activity).is_waiting {
+                return;
+            }
         }
     }
 
@@ -323,7 +339,7 @@ pub async fn serve(door: Door, router: Router, max_pool: usize, node: Node) {
 
 /// Answers one connection's requests.
 async fn converse(socket: Socket, router: Router, node: Node) {
-    let connection = socket.connection.clone();
+    let (connection, stream) = (socket.connection.clone(), socket.stream.clone());
     let router = TowerToHyperService::new(router);
     let requests = AtomicUsize::new(0);
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
@@ -359,6 +375,7 @@ async fn converse(socket: Socket, router: Router, node: Node) {
             }
             connection.pools.shed.count(reason);
         }
+        () = connection.abandoned(&stream) => {}
         // One more poll lets a waiting request write its refusal, if the socket has room.
         () = connection.evicted() => drop(tokio::task::unconstrained(&mut http).now_or_never()),
         () = node.stopped() => {
@@ -370,7 +387,7 @@ async fn converse(socket: Socket, router: Router, node: Node) {
 
 /// A connection's stream. It reports how writes fare, and leaves its pool when it is dropped.
 struct Socket {
-    stream: TcpStream,
+    stream: Arc<Mutex<TcpStream>>,
     connection: Arc<Connection>,
     send_buffer_bytes: usize,
     /// Once nothing more is written: until when what comes is read and dropped.
@@ -391,6 +408,7 @@ impl Socket {
         let evicted = watch::Sender::new(false);
         let connection = Arc::new(Connection { id, pools: pools.clone(), activity, evicted });
         pools.admit(&pools.strangers, &connection, Shed::Stranger);
+        let stream = Arc::new(Mutex::new(stream));
         Self { stream, connection, send_buffer_bytes: SEND_BUFFER_BYTES, lingering: None }
     }
 }
@@ -405,11 +423,11 @@ impl Drop for Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        Pin::new(&mut *locked(&self.stream)).poll_read(context, buffer)
     }
 }
 
@@ -429,9 +447,9 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         let bytes = self.connection.send_buffer_bytes();
         if std::mem::replace(&mut self.send_buffer_bytes, bytes) != bytes {
-            socket2::SockRef::from(&self.stream).set_send_buffer_size(bytes).ok();
+            socket2::SockRef::from(&*locked(&self.stream)).set_send_buffer_size(bytes).ok();
         }
-        let outcome = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        let outcome = Pin::new(&mut *locked(&self.stream)).poll_write_vectored(context, slices);
         self.connection.note_write(outcome)
     }
 
@@ -440,14 +458,15 @@ impl AsyncWrite for Socket {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *locked(&self.stream)).poll_flush(context)
     }
 
     /// Closing a socket with bytes unread resets it, and a client that is still sending then never
     /// reads its refusal. One buffer is dropped in each poll, so a stranger's body waits for its turns.
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { stream, connection, lingering, .. } = &mut *self;
+        let stream = &mut *locked(stream);
         if lingering.is_none() {
             ready!(Pin::new(&mut *stream).poll_shutdown(context))?;
         }

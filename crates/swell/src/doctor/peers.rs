@@ -10,8 +10,11 @@ use swell_protocol::{ChainId, Validator};
 
 use super::Findings;
 
-/// A dead peer takes 2 s, so a thousand validators with a third dead take about ten.
-const PROBES_AT_ONCE: usize = 64;
+/// A dead peer takes 8 s, so a thousand validators with a third dead take about 25.
+const PROBES_AT_ONCE: usize = 128;
+
+/// A node that has just started or published may afford no answer for 6 s, which is three probes.
+const TRIES: usize = 4;
 
 /// How many peers are named for each kind of trouble.
 const EXAMPLES: usize = 3;
@@ -206,7 +209,9 @@ fn reach(chain: &ChainId, peer: &Validator, has_ipv6: bool) -> Result<Duration, 
         if address.is_ipv6() && !has_ipv6 {
             return Err(Trouble::NeedsIpv6);
         }
-        match probe(chain, address).map_err(|_| Trouble::NoRoute)? {
+        let answer =
+            (0..TRIES).map(|_| probe(chain, address)).find(|it| !matches!(it, Ok(Probed::Silent)));
+        match answer.unwrap_or(Ok(Probed::Silent)).map_err(|_| Trouble::NoRoute)? {
             Probed::Node(key, time) if key == peer.key => Ok(time),
             Probed::Node(..) => Err(Trouble::OtherKey),
             Probed::Foreign => Err(Trouble::Foreign),

@@ -186,6 +186,17 @@ fn a_crowd_that_waits_for_absent_roots_makes_way_and_is_told_why() {
 }
 
 #[test]
+fn a_get_ends_when_its_client_hangs_up_though_another_was_sent_ahead() {
+    let node = Alone::start();
+    let get = format!("GET /v1/blocks/{:064x}?timeout_ms=3600000", 1);
+    let token = format!("Authorization: Bearer {}\r\n", node.token);
+    let mut stream = node.begin(&format!("{get} HTTP/1.1\r\n{token}\r\n{get}"), "");
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    let end = stream.read(&mut [0]).map_err(|error| error.kind());
+    assert!(matches!(end, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{end:?}");
+}
+
+#[test]
 fn the_soft_limit_on_descriptors_is_raised() {
     let limits = Alone::with_limit("-S -n 256").proc_numbers("limits", "Max open files");
     assert!(limits[0] > 256, "{limits:?}");

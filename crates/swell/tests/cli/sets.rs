@@ -132,19 +132,28 @@ fn the_doctor_goes_by_the_sets_that_the_chain_has_given() {
 }
 
 #[test]
+fn the_doctor_does_not_fail_a_peer_that_is_silent_for_as_long_as_its_cap_can_make_it() {
+    let network = Network::init(2, "--told-slots");
+    let other = Running::spawn(&mut network.command("run @1"));
+    eventually("its start", || network.output("status @1").stdout.len() > 100);
+    other.signal(Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(6));
+            other.signal(Signal::CONT);
+        });
+        assert!(network.succeeds("doctor @0").contains("1 of 1 answer"));
+    });
+}
+
+#[test]
 fn the_doctor_does_not_fail_a_validator_that_leaves() {
     let network = Network::init(2, "--told-slots");
     let key = roster(&network).epochs[0].validators[0].key;
     network.succeeds(&format!("roster change net/roster.toml --remove {key} --at-slot 900"));
     let _other = Running::spawn(&mut network.command("run @1"));
-    // A node that has just started can afford no answer to a probe for a second or more.
-    let mut said = Vec::new();
-    eventually("a doctor that passes", || {
-        let output = network.output("doctor @0");
-        said = output.stdout;
-        output.status.success()
-    });
-    assert!(String::from_utf8_lossy(&said).contains("in no set from slot 900 on"));
+    eventually("its start", || network.output("status @1").stdout.len() > 100);
+    assert!(network.succeeds("doctor @0").contains("in no set from slot 900 on"));
 }
 
 #[test]

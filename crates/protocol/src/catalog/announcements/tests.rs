@@ -50,6 +50,15 @@ fn a_peers_alias_stands_for_one_block_until_the_peer_gives_it_another() {
 }
 
 #[test]
+fn a_peer_that_gives_one_block_ever_more_aliases_has_only_its_newest_remembered() {
+    let mut rig = Rig::new();
+    let given = (0..3 * MAX_ALIASES).map(|theirs| theirs as Alias);
+    given.clone().for_each(|theirs| _ = rig.judge(theirs, 1, Ok(1)));
+    let known = given.clone().filter(|&theirs| rig.meaning(theirs) == Meaning::Block(1));
+    assert!(known.eq(given.skip(2 * MAX_ALIASES)));
+}
+
+#[test]
 fn an_early_header_is_refused_once_after_a_short_time_and_held_for_longer() {
     let mut rig = Rig::new();
     let steps = [
