@@ -174,12 +174,15 @@ async fn drain(node: &Node) {
 /// but of what the node runs with.
 async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Error>> {
     let (path, prints) = (path.to_owned(), node.status().await?.roster);
-    let roster = Arc::new(apart(move || RosterFile::load(&path)).await??);
+    let mut roster = apart(move || RosterFile::load(&path)).await??;
+    let limit = std::mem::replace(&mut roster.max_block_bytes, node.max_block_bytes());
+    let roster = Arc::new(roster);
     let oldest = prints.epochs.first().map_or(0, |epoch| epoch.first_slot);
     let compare = |prints: RosterPrints| {
         let roster = roster.clone();
         apart(move || prints.compare(&roster).map(|()| roster.fingerprint()))
     };
+    // Epochs cannot be taken back, so none is taken from what may be another network's roster.
     if let Err(mismatch @ (Mismatch::Settings | Mismatch::Differs(_))) = compare(prints).await? {
         return Err(mismatch.into());
     }
@@ -195,6 +198,9 @@ async fn reload(node: &Node, path: &Path) -> Result<(), Box<dyn std::error::Erro
         tracing::error!(%cause, "the roster's epochs are in use, but not yet on disk; check the disk");
     }
     match compare(node.status().await?.roster).await? {
+        Ok(_) | Err(Mismatch::Extra(_)) if limit != roster.max_block_bytes => {
+            tracing::error!("reloaded only the roster's epochs: {}", Mismatch::Settings)
+        }
         Ok(fingerprint) => tracing::info!(fingerprint, "reloaded the roster"),
         Err(extra @ Mismatch::Extra(_)) => tracing::warn!("took the roster's epochs, but {extra}"),
         Err(mismatch) => return Err(mismatch.into()),

@@ -77,8 +77,8 @@ pub struct Driver {
     pub timetable: Option<Timetable>,
     /// The slot that such a chain is known to have reached. After a start the node may be further on.
     pub chain_slot: Slot,
-    /// Whether the chain has told this process a slot.
-    pub is_slot_told: bool,
+    /// The first slot of this process that the clock or the chain gave, and that was no guess.
+    pub first_slot: Option<Slot>,
     /// The last [`Input::Unread`].
     pub is_unread: bool,
     /// In real time.
@@ -377,8 +377,9 @@ impl Driver {
     /// Takes the chain's word, even if that puts right a slot that was guessed at the start.
     pub fn advance_slot(&mut self, slot: Slot) {
         if slot >= self.chain_slot {
-            let is_news = slot > self.chain_slot || !self.is_slot_told;
-            (self.chain_slot, self.is_slot_told) = (slot, true);
+            let is_news = slot > self.chain_slot || self.first_slot.is_none();
+            self.chain_slot = slot;
+            self.first_slot.get_or_insert(slot);
             if is_news {
                 self.jumps.on_step(self.now.time, self.swarm().slot(), slot);
                 self.note_course();

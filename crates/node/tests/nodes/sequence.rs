@@ -172,6 +172,20 @@ async fn a_node_that_is_outvoted_takes_a_set_that_it_was_never_given() {
 }
 
 #[tokio::test]
+async fn an_emptied_node_takes_a_set_that_was_over_when_it_started_and_no_other_out_of_order() {
+    let cluster = Cluster::new(1);
+    let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let node = start(&cluster, &[]);
+    for (first_slot, told) in [(30, 39), (50, 60)] {
+        node.set_validators(set(first_slot)).await.unwrap();
+        node.advance_slot(told).await.unwrap();
+    }
+    assert!(matches!(node.set_validators(set(35)).await, Err(Error::EpochOrder(50))));
+    node.set_validators(set(10)).await.unwrap();
+    assert_eq!(known(&node).await, [0, 10, 30, 50]);
+}
+
+#[tokio::test]
 async fn a_start_as_a_follower_erases_no_set() {
     let cluster = Cluster::new(2);
     let builder = || cluster.builder_for(0, &cluster.validators[1..]);

@@ -105,6 +105,16 @@ fn a_reload_says_which_changes_it_has_not_taken() {
 }
 
 #[test]
+fn a_reload_takes_new_epochs_beside_a_raised_limit_on_blocks() {
+    let network = Network::init(1, "--told-slots");
+    let node = network.start(0..1).remove(0);
+    network.edit_roster(|roster| roster.max_block_bytes += 1000);
+    network.succeeds("roster change net/roster.toml --at-slot 10");
+    node.signal(Signal::HUP);
+    eventually("the reload", || known(&network) == [0, 10]);
+}
+
+#[test]
 fn the_doctor_fails_what_a_start_refuses() {
     let network = Network::init(1, "");
     let monitor = format!("--monitor 0.0.0.0:{}", network.port);

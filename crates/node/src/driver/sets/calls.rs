@@ -35,7 +35,7 @@ impl Driver {
 
     /// A start that guesses its slot may be far behind, until the chain speaks.
     fn is_slot_a_guess(&self) -> bool {
-        !self.is_slot_told && self.timetable.is_none()
+        self.first_slot.is_none()
     }
 
     /// The sets that should be read before `slot` begins. Those that the disk has refused are not waited for.
@@ -88,7 +88,9 @@ impl Driver {
             // It fills a gap.
             None if self.sets.sequence.contains_key(&slot) => self.addresses.check_keys(&set)?,
             None => {
-                let may_be_left_out = source == Source::Roster || self.has_gap_from(slot);
+                let may_be_left_out = source == Source::Roster
+                    || self.has_gap_from(slot)
+                    || self.was_over_at_start(slot);
                 self.sets.check_order(slot, may_be_left_out)?;
                 let told = if self.is_slot_a_guess() { self.jumps.last_told() } else { 0 };
                 self.addresses.check_room(now.max(told), &set)?;
@@ -110,6 +112,12 @@ impl Driver {
         let is_unknown =
             |first_slot| first_slot >= slot && !self.sets.sequence.contains_key(&first_slot);
         self.swarm().is_outvoted() && self.swarm().epochs_of_peers().any(is_unknown)
+    }
+
+    /// Whether a set that begins here was over before this process knew its slot. Its chain may have given
+    /// an emptied node only the set in force.
+    fn was_over_at_start(&self, slot: Slot) -> bool {
+        self.first_slot.and_then(|first| self.sets.begun_by(first)).is_some_and(|it| slot < it)
     }
 
     fn save_of_sets(&self) -> Result<Save, Error> {
