@@ -3,6 +3,9 @@
 //! Each direction has a [`Budget`]. On loopback a block moves in a fraction of a second, so when a
 //! budget is used up, the connections that have held their part for seconds are closed. If there are
 //! none, the node really is busy, and the new request is refused.
+//!
+//! A body that has all come waits for the node, and not for its client. A supply queues for the disk
+//! behind such bodies, so it closes none of them. Other requests must not wait for the disk, and do.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -49,6 +52,8 @@ type Key = u64;
 struct Charge {
     bytes: usize,
     holders: Vec<(Arc<Connection>, Instant)>,
+    /// Whether it is a body that has all come.
+    is_whole: bool,
 }
 
 /// One connection's use of one buffer, until this is dropped.
@@ -57,6 +62,14 @@ pub struct Hold {
     key: Key,
     connection: Arc<Connection>,
     since: Instant,
+    turn: Turn,
+}
+
+/// Whether a request may take the memory of bodies that wait for the node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Turn {
+    First,
+    Last,
 }
 
 impl Budget {
@@ -65,15 +78,15 @@ impl Budget {
         Arc::new(Self { limit, reason, shed: node.0.shed.clone(), buffers: Mutex::default() })
     }
 
-    fn hold(self: &Arc<Self>, key: Key, connection: Arc<Connection>) -> Hold {
+    fn hold(self: &Arc<Self>, key: Key, connection: Arc<Connection>, turn: Turn) -> Hold {
         let since = Instant::now();
         locked(&self.buffers).entry(key).or_default().holders.push((connection.clone(), since));
-        Hold { budget: self.clone(), key, connection, since }
+        Hold { budget: self.clone(), key, connection, since, turn }
     }
 
     /// Charges for `bytes` until the connection has written them all.
     pub fn send(self: &Arc<Self>, bytes: Bytes, to: Arc<Connection>) -> Result<Bytes, Failure> {
-        let hold = self.hold(bytes.as_ptr().addr() as Key, to);
+        let hold = self.hold(bytes.as_ptr().addr() as Key, to, Turn::First);
         hold.grow_to(bytes.len())?;
         Ok(Bytes::from_owner(Held { bytes, _hold: hold }))
     }
@@ -84,11 +97,12 @@ impl Budget {
         body: Body,
         from: Arc<Connection>,
         max: u64,
+        turn: Turn,
         too_large: impl Fn(u64) -> Failure,
     ) -> Result<(Bytes, Hold), Failure> {
         let check = |bytes| if bytes > max { Err(too_large(bytes)) } else { Ok(bytes as usize) };
         let declared = body.size_hint().exact().map(check).transpose()?;
-        let hold = self.hold(from.id(), from);
+        let hold = self.hold(from.id(), from, turn);
         let mut parts = body.into_data_stream();
         let mut next_part = async || {
             let part = timeout(STALL, parts.next()).await.map_err(|_| {
@@ -105,7 +119,7 @@ impl Budget {
             if let Some(length) = declared.filter(|length| start.len() >= length / EARNEST_PART) {
                 break length;
             }
-            let Some(part) = next_part().await? else { return Ok((start.into(), hold)) };
+            let Some(part) = next_part().await? else { return Ok((start.into(), hold.whole())) };
             hold.grow_to(check((start.len() + part.len()) as u64)?)?;
             start.extend_from_slice(&part);
         };
@@ -122,11 +136,16 @@ impl Budget {
             drop(part);
             next = next_part().await?;
         }
-        Ok((whole.freeze().slice(..filled), hold))
+        Ok((whole.freeze().slice(..filled), hold.whole()))
     }
 }
 
 impl Hold {
+    fn whole(self) -> Self {
+        locked(&self.budget.buffers).entry(self.key).and_modify(|charge| charge.is_whole = true);
+        self
+    }
+
     /// Makes room for the buffer to be this long.
     fn grow_to(&self, bytes: usize) -> Result<(), Failure> {
         let Budget { limit, reason, shed, buffers } = &*self.budget;
@@ -140,7 +159,8 @@ impl Hold {
                 return Ok(());
             }
             shed.count(*reason);
-            let held = others().filter(|(_, charge)| charge.bytes > 0);
+            let held = others()
+                .filter(|(_, it)| it.bytes > 0 && (self.turn == Turn::First || !it.is_whole));
             let last_taken =
                 held.filter_map(|(key, charge)| Some((charge.holders.last()?.1, *key)));
             let stalest = last_taken.min().filter(|(since, _)| since.elapsed() > FAIR_HOLD);

@@ -22,7 +22,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Shared;
 use super::connections::Connection;
 use super::failure::Failure;
-use super::memory::Hold;
+use super::memory::{Hold, Turn};
 use super::model::{Custody, Problem, Proposer, ProvenChunk, Published, Supplied};
 use crate::items::Batch;
 use crate::shed::Shed;
@@ -107,7 +107,7 @@ pub async fn publish(
     let (Path(slot), Query(query)) = (slot?, query?);
     let max = node.max_block_bytes();
     let too_large = |bytes| Error::from(PublishError::TooLarge { bytes, max }).into();
-    let (block, hold) = uploads.receive(body, client, max, too_large).await?;
+    let (block, hold) = uploads.receive(body, client, max, Turn::First, too_large).await?;
     let publication = node.publish(slot, block).await?;
     drop(hold);
     let (root, layout) = (publication.root(), publication.commitment.layout());
@@ -195,7 +195,7 @@ async fn receive_items(
         let advice = format!("send {max} bytes of items at most in one request");
         Failure::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", advice)
     };
-    let (body, hold) = uploads.receive(body, client, max, too_large).await?;
+    let (body, hold) = uploads.receive(body, client, max, Turn::First, too_large).await?;
     Ok((Batch::parse(body).map_err(Error::from)?, hold))
 }
 
@@ -264,7 +264,7 @@ pub async fn supply(
 ) -> Reply<Json<Supplied>> {
     let max = node.max_block_bytes();
     let too_large = |bytes| Error::from(PublishError::TooLarge { bytes, max }).into();
-    let (block, _hold) = uploads.receive(body, client, max, too_large).await?;
+    let (block, _hold) = uploads.receive(body, client, max, Turn::Last, too_large).await?;
     Ok(Json(Supplied { root: node.supply(block).await? }))
 }
 
@@ -301,7 +301,8 @@ async fn receive_json<T: DeserializeOwned>(
 ) -> Reply<(T, Hold)> {
     let (head, body) = request.into_parts();
     let too_large = |_| Failure::bad_request(format!("send {MAX_JSON_BYTES} bytes at most"));
-    let (json, hold) = shared.uploads.receive(body, client, MAX_JSON_BYTES, too_large).await?;
+    let (json, hold) =
+        shared.uploads.receive(body, client, MAX_JSON_BYTES, Turn::First, too_large).await?;
     let Json(value) = Json::from_request(Request::from_parts(head, json.into()), &()).await?;
     Ok((value, hold))
 }

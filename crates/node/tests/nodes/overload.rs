@@ -5,9 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
+use crate::common::{
+    Cluster, MAX_BLOCK_BYTES, PATIENCE, advance, assert_everywhere, block, eventually, ready,
+};
 use bytes::Bytes;
 use futures_util::FutureExt;
+use swell_node::http::Server;
 use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
@@ -188,6 +191,38 @@ async fn gets_of_absent_roots_do_not_crowd_out_a_block_on_the_disk() {
         }
         assert!(node.get(*root, PATIENCE).await.unwrap() == Outcome::Available(bytes.clone()));
     }
+}
+
+#[tokio::test]
+async fn supplies_that_wait_for_the_disk_are_not_closed_for_a_later_one() {
+    let Holder { node, controls, .. } = &holder().await;
+    let server = Server::bind("127.0.0.1:0".parse().unwrap(), "a-token-for-tests").unwrap();
+    let url = format!("http://{}/v1/blocks", server.local_addr().unwrap());
+    tokio::spawn(server.serve(node.clone()));
+    let supply = |seed| {
+        let (url, bytes) = (url.clone(), block(seed, MAX_BLOCK_BYTES as usize));
+        tokio::task::spawn_blocking(move || {
+            let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+            let request = agent.build().new_agent().post(url);
+            let answer =
+                request.header("Authorization", "Bearer a-token-for-tests").send(&bytes[..]);
+            answer.ok().map(|answer| answer.status().as_u16())
+        })
+    };
+    controls.syncs_hang.store(true, SeqCst);
+    // Eleven of them fill the 32 MiB, so one is refused.
+    let mut waiting = Vec::from_iter((10..22).map(supply));
+    eventually(async || waiting.iter().any(|it| it.is_finished())).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    waiting.retain(|it| !it.is_finished());
+    let later = supply(30);
+    eventually(async || later.is_finished() || waiting.iter().any(|it| it.is_finished())).await;
+    controls.syncs_hang.store(false, SeqCst);
+    assert_eq!(waiting.len(), 11);
+    for answer in waiting {
+        assert_eq!(answer.await.unwrap(), Some(200));
+    }
+    assert_eq!(later.await.unwrap(), Some(429));
 }
 
 #[tokio::test]
