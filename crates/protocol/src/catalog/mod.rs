@@ -41,6 +41,7 @@ pub(crate) use self::room::NO_ALIAS;
 pub use self::roots::REMEMBERED_ROOTS;
 pub(crate) use self::sync::{Answers, MAX_SPANS, SPANS, Survey, Sync, UNSURE};
 pub use self::sync::{Aside, Span, spans_from_bytes, spans_to_bytes};
+pub(crate) use self::sync::{BACKED_FOR, TIP, shows_replay};
 use crate::blob::Label;
 use crate::cx::Cx;
 use crate::explain::{self, Origin, Step};
@@ -57,6 +58,9 @@ const UNASKED_ROOTS: usize = 2;
 /// No more than this many proposers' headers are taken only because a client asked, beyond one for each
 /// retained slot. Further roots are fetched under stand-ins.
 const MAX_FOR_CLIENTS: usize = 4096;
+/// A chain that makes new blocks for so many retentions is not replaying its way to a slot that has only
+/// stand-ins, however many validators were told that one.
+const NO_REPLAY: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
@@ -168,7 +172,7 @@ pub(crate) struct Catalog {
     pub checks: checks::Checks,
     pub glances: glances::Glances,
     pub traces: sync::Traces,
-    /// The latest slot that has had a record, unless that was a stand-in of a false slot.
+    /// The latest slot that has had a record, unless that was found to be a false one.
     tip: Slot,
     /// How many live slots far before the tip have had a new block.
     blocks_before_tip: u64,
@@ -474,8 +478,7 @@ impl Catalog {
         record
     }
 
-    /// A slot has had its first block. A few can be signed in a replay, but a whole retention of them shows
-    /// that later stand-ins are of false slots. Nothing outweighs a header that its proposer signed.
+    /// A slot has had its first block. A few can be signed in a replay, but hardly a whole retention of them.
     fn doubt_tip(&mut self, slot: Slot, members: &Membership) {
         let live = members.live_slots();
         if self.tip <= *live.end() {
@@ -483,10 +486,23 @@ impl Catalog {
         } else if live.contains(&slot) {
             self.blocks_before_tip += 1;
         }
-        if self.blocks_before_tip >= members.calendar().retained() {
+        if self.blocks_before_tip == NO_REPLAY * members.calendar().retained() {
             let signed = self.records.values().rfind(|record| !record.is_stand_in);
-            (self.tip, self.blocks_before_tip) = (signed.map_or(slot, |it| it.header.slot), 0);
+            self.tip = signed.map_or(slot, |it| it.header.slot);
         }
+    }
+
+    pub fn tip(&self) -> Slot {
+        self.tip
+    }
+
+    pub fn is_tip_in_doubt(&self, calendar: crate::Calendar) -> bool {
+        self.blocks_before_tip >= calendar.retained()
+    }
+
+    /// The records beyond this slot are of false ones.
+    pub fn lower_tip(&mut self, slot: Slot) {
+        (self.tip, self.blocks_before_tip) = (self.tip.min(slot), 0);
     }
 
     fn insert(

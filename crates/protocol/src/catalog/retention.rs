@@ -180,8 +180,8 @@ impl Retention {
     }
 
     /// Takes what is now known of the chain.
-    pub fn observe(&mut self, now: Time, footing: Footing, catalog: &Catalog) {
-        self.heights.observe(now, footing, catalog.tip);
+    pub fn observe(&mut self, now: Time, footing: Footing) {
+        self.heights.observe(now, footing);
         if let Some(span) = self.promised {
             self.reached.take(now, footing.frontier, span);
         }
@@ -212,7 +212,7 @@ impl Retention {
         catalog.keep(id);
         let Some(record) = catalog.records.get_mut(&id) else { return };
         // Behind its peers, it has yet to hear of the last heights from before now.
-        let uncounted = if self.footing().is_behind { 2 * self.calendar.leeway } else { 0 };
+        let uncounted = if self.footing().is_hearsay() { 2 * self.calendar.leeway } else { 0 };
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
         record.lease = Some(Lease {
             ends_at: now + self.span,

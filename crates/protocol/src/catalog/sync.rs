@@ -24,6 +24,7 @@ use rand::seq::IteratorRandom;
 
 pub use self::answers::Aside;
 pub(crate) use self::answers::{Answers, UNSURE};
+pub(crate) use self::footing::{BACKED_FOR, TIP, shows_replay};
 use self::jury::Jury;
 pub(crate) use self::survey::Survey;
 pub(crate) use self::traces::{MAX_SPANS, SPANS, Traces};
@@ -113,6 +114,8 @@ pub(crate) struct Sync {
     asked: BTreeMap<PeerId, bool>,
     /// Those of them that have said that they cannot tell it all.
     unsure: BTreeSet<PeerId>,
+    /// And the slots of the newest blocks of those that have told them.
+    tips: BTreeMap<PeerId, Slot>,
     /// The peers that have answered since the start, until there are enough.
     answered: BTreeSet<PeerId>,
     /// How many of those knew of a block.
@@ -163,6 +166,7 @@ impl Sync {
             has_slot_begun: false,
             asked: BTreeMap::new(),
             unsure: BTreeSet::new(),
+            tips: BTreeMap::new(),
             answered: BTreeSet::new(),
             informed: 0,
             first_answer_at: Time::NEVER,
@@ -283,6 +287,7 @@ impl Sync {
         if self.slots_follow_clock && self.is_behind(peers) {
             self.follow_ups[1] = self.follow_ups[1].max(1);
         }
+        self.tend_footing(cx, peers);
         self.ask_for_words(cx, &contacts, needs_proof, peers);
         if needs_proof {
             self.dial_more(cx, peers);
@@ -513,6 +518,7 @@ impl Sync {
         let word = Word {
             at: now,
             slot,
+            tip: self.tips.remove(&peer),
             gained: 0,
             is_void: false,
             first_slot: earlier.map_or(slot, |word| word.first_slot),
@@ -674,6 +680,7 @@ impl Sync {
             self.unanswered.insert(peer.0);
         }
         self.unsure.remove(&peer);
+        self.tips.remove(&peer);
     }
 
     pub fn check_invariants(&self, peers: &Peers) {

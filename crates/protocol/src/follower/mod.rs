@@ -27,7 +27,7 @@ use crate::agreement::ROSTERS;
 use crate::catalog::{Refusal, UNSURE};
 use crate::serving::MAX_FEEDS;
 use crate::signal::{Alias, Signal};
-use crate::swarm::EXPIRED;
+use crate::swarm::{EXPIRED, STANDING};
 use crate::transfers::{Checked, Verified};
 use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
 use crate::{BlockId, Config, Dropped, Engine, Epoch, Event, Header, Input, Offence, Output};
@@ -218,6 +218,7 @@ impl Follower {
                 Message::Optional(UNSURE, bytes) => {
                     self.upstreams[from].on_unsure(bytes[..] != [0])
                 }
+                Message::Optional(STANDING, bytes) => self.upstreams[from].on_standing(&bytes),
                 Message::Optional(EXPIRED, bytes) => {
                     if let Ok(root) = bytes[..].try_into() {
                         self.swarm.on_called_expired(now, Root::from_bytes(root));
@@ -466,12 +467,8 @@ impl Follower {
             sought.iter().for_each(|&root| upstream.find(root));
             upstream.report(&mut self.swarm.upstreams_mut()[at]);
         }
-        let slot = self.upstreams.iter().filter_map(Upstream::slot).min();
-        if slot.is_some() {
-            self.swarm.set_sure_slots(self.upstreams.iter().map(Upstream::sure_slot));
-        }
-        self.swarm.set_last_slots(self.upstreams.iter().map(Upstream::last_slot));
-        self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), slot);
+        let words = self.upstreams.iter().map(|it| it.hearsay(now)).collect();
+        self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), words);
         self.forget_unasked();
     }
 }

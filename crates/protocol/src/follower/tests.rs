@@ -2,6 +2,7 @@ use super::*;
 use crate::capacity::Intake;
 use crate::fixture::*;
 use crate::links::Link;
+use crate::swarm::Standing;
 use crate::wire::Hop;
 
 /// The alias of [`Sample::piece`].
@@ -541,7 +542,7 @@ fn in_a_ring(validators_slot: Option<Slot>) -> Rig {
             .messages
             .into_iter()
             .map(|it| it.1)
-            .filter(|it| matches!(it, Message::Optional(UNSURE, _)));
+            .filter(|it| matches!(it, Message::Optional(UNSURE | STANDING, _)));
         words.for_each(|word| _ = rig.links[1].send(word));
     }
     rig.run(ms(1000));
@@ -555,8 +556,7 @@ fn followers_in_a_ring_do_not_keep_each_other_caught_up_against_their_validators
 }
 
 #[test]
-#[should_panic(expected = "nobody backs it")]
-fn known_issue_n_again6_followers_in_a_ring_that_hear_no_validator_have_not_caught_up() {
+fn followers_in_a_ring_that_hear_no_validator_have_not_caught_up() {
     assert!(!in_a_ring(None).follower.swarm().is_caught_up(), "nobody backs it");
 }
 
@@ -753,31 +753,55 @@ fn the_slot_of_the_only_upstream_in_touch_makes_nothing_expired() {
     assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), crate::Absence::CatchingUp);
 }
 
-/// What it says of a block of its own slot, when its only upstream is 5,000 slots further.
-fn absence_far_behind_one_upstream() -> crate::Absence {
+fn with_one_upstream() -> Rig {
     let mut rig = Rig::new();
     let keys = [key(PeerId(11)).public()];
     rig.follower =
         Follower::new(config(PeerId(99)), &keys, epoch(validators(0..40)), SLOT, rig.now);
     rig.links.truncate(1);
     rig.connect(0);
-    rig.links[0].send(Message::Synced { slot: SLOT + 5000, has_blocks: true });
-    rig.run(ms(600));
-    assert!(rig.follower.swarm().is_behind());
-    rig.follower.swarm().absence(root(1), Some(SLOT), SLOT)
+    rig
 }
 
 #[test]
 fn the_slot_of_its_only_upstream_makes_nothing_expired() {
-    assert_eq!(absence_far_behind_one_upstream(), crate::Absence::CatchingUp);
+    let mut rig = with_one_upstream();
+    rig.links[0].send(Message::Synced { slot: SLOT + 5000, has_blocks: true });
+    rig.run(ms(600));
+    assert!(rig.follower.swarm().is_behind());
+    assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), crate::Absence::CatchingUp);
 }
 
-/// The upstream's slot is true here, which the follower cannot tell from the case above.
+/// All its upstreams are in `slot`, and say this of the chain.
+fn hear(rig: &mut Rig, slot: Slot, standing: Standing) {
+    for link in &mut rig.links {
+        link.send(standing.message());
+        link.send(Message::Synced { slot, has_blocks: true });
+    }
+    rig.run(ms(600));
+}
+
 #[test]
-#[should_panic(expected = "the block is long gone")]
-fn known_issue_n_api3_one_that_is_far_behind_its_only_upstream_says_expired() {
-    let absence = absence_far_behind_one_upstream();
-    assert_eq!(absence, crate::Absence::Expired, "the block is long gone");
+fn one_that_is_far_behind_says_expired_by_the_slot_that_its_upstreams_have_had_proven() {
+    use crate::Absence::{CatchingUp, Expired};
+    for (proven, absence) in [(SLOT + 5000, Expired), (SLOT, CatchingUp)] {
+        for mut rig in [with_one_upstream(), Rig::new()] {
+            hear(&mut rig, SLOT + 5000, Standing { proven, ..Standing::default() });
+            assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), absence);
+        }
+    }
+}
+
+#[test]
+fn heights_count_only_on_a_validators_backing_that_has_not_come_through_this_follower() {
+    let own = *key(PeerId(99)).public().0.first_chunk().unwrap();
+    for (backed, via, counts) in
+        [(None, [1; 8], false), (Some(SLOT), own, false), (Some(SLOT), [1; 8], true)]
+    {
+        let mut rig = Rig::with(Config { slots_follow_clock: false, ..config(PeerId(99)) });
+        hear(&mut rig, SLOT, Standing { backed, proven: SLOT, via: vec![via] });
+        assert_eq!(rig.follower.swarm().is_at_frontier(), counts);
+    }
 }
 
 #[test]

@@ -8,9 +8,11 @@ use swell_codec::Root;
 
 use super::grant::Grant;
 use crate::capacity::{Intake, Sample};
+use crate::catalog::BACKED_FOR;
 use crate::cx::Cx;
 use crate::serving::Session;
 use crate::signal::Alias;
+use crate::swarm::{Hearsay, Standing};
 use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
 use crate::{BlockId, Dropped, Event, Header, Offence, Output, PeerId, Purpose};
 use crate::{Slot, Time, UpstreamStatus};
@@ -51,6 +53,9 @@ struct Connection {
     rosters: Bytes,
     /// Whether it has said that it has not caught up.
     is_unsure: bool,
+    /// Whether it has told its standing, and its slot, which comes after that.
+    has_standing: bool,
+    has_greeted: bool,
 }
 
 pub(super) struct Upstream {
@@ -64,6 +69,7 @@ pub(super) struct Upstream {
     useful_at: Time,
     /// Its last word on its slot, on any connection. An upstream of an earlier release gives none.
     slot: Slot,
+    standing: Option<Standing>,
 }
 
 /// Opening and closing.
@@ -80,6 +86,7 @@ impl Upstream {
             useful_bytes: 0,
             useful_at,
             slot: 0,
+            standing: None,
         }
     }
 
@@ -98,9 +105,19 @@ impl Upstream {
         }
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
-        let (asks, early, is_clogged, word, rosters, is_unsure) = Default::default();
-        self.connection =
-            Some(Connection { session, asks, early, is_clogged, word, rosters, is_unsure });
+        let (asks, early, is_clogged, word, rosters) = Default::default();
+        let (is_unsure, has_standing, has_greeted) = Default::default();
+        self.connection = Some(Connection {
+            session,
+            asks,
+            early,
+            is_clogged,
+            word,
+            rosters,
+            is_unsure,
+            has_standing,
+            has_greeted,
+        });
     }
 
     pub fn on_disconnected(&mut self, now: Time) {
@@ -159,26 +176,33 @@ impl Upstream {
 
     pub fn on_slot(&mut self, slot: Slot) {
         self.slot = slot;
+        if let Some(it) = &mut self.connection {
+            // It may have gone back to an earlier release.
+            self.standing.take_if(|_| !it.has_standing);
+            it.has_greeted = true;
+        }
     }
 
-    /// What it last said of its slot, on any connection, or else 0.
-    pub fn last_slot(&self) -> Slot {
-        self.slot
-    }
-
-    /// Its slot at least, once it has answered on this connection.
-    pub fn slot(&self) -> Option<Slot> {
-        let has_answered = |it: &&Connection| it.session.link.rtt().is_some();
-        self.connection.as_ref().filter(has_answered).map(|_| self.slot)
+    pub fn on_standing(&mut self, bytes: &[u8]) {
+        self.standing = Some(Standing::read(bytes).unwrap_or_default());
+        self.connection.iter_mut().for_each(|it| it.has_standing = true);
     }
 
     pub fn on_unsure(&mut self, is_unsure: bool) {
         self.connection.iter_mut().for_each(|it| it.is_unsure = is_unsure);
     }
 
-    /// The same, if it has caught up.
-    pub fn sure_slot(&self) -> Option<Slot> {
-        self.slot().filter(|_| self.connection.as_ref().is_some_and(|it| !it.is_unsure))
+    /// What it has said of the chain.
+    pub fn hearsay(&self, now: Time) -> Hearsay {
+        let connection = self.connection.as_ref().filter(|it| it.session.link.rtt().is_some());
+        Hearsay {
+            slot: self.slot,
+            standing: self.standing.clone(),
+            is_connected: connection.is_some(),
+            is_fresh: connection
+                .is_some_and(|it| it.has_greeted && now - it.session.link.heard_at() < BACKED_FOR),
+            is_unsure: connection.is_some_and(|it| it.is_unsure),
+        }
     }
 
     pub fn rosters(&self) -> Option<Bytes> {

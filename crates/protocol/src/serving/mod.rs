@@ -181,8 +181,6 @@ pub(crate) struct Serving {
     searches: Vec<(Root, Time)>,
     /// The height that followers were last told of, and when they may be told of another.
     told_height: (u64, Time),
-    /// Whether they have been told that this node has caught up.
-    pub is_said_to_be_sure: bool,
 }
 
 /// What followers say.

@@ -2,6 +2,7 @@ use super::*;
 use crate::agreement::ROSTERS;
 use crate::catalog::UNSURE;
 use crate::fixture::*;
+use crate::swarm::STANDING;
 use crate::wire::PieceId;
 use crate::{Engine, Input, PublishError, Swarm};
 
@@ -129,11 +130,11 @@ fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
     rig.say(Message::Synced { slot: MY_SLOT, has_blocks: true }, ms(10_000));
     rig.heard.retain(|it| !matches!(it, Message::Synced { slot: MY_SLOT, has_blocks: false }));
     let tags = pick!(rig.heard, Message::Optional(tag, _) => *tag);
-    assert_eq!((tags, rig.heard.len()), (vec![ROSTERS, UNSURE], 2));
+    assert_eq!((tags, rig.heard.len()), (vec![ROSTERS, STANDING, UNSURE, STANDING], 4));
     assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
 }
 
-/// What a follower hears, beside rosters and that it has not caught up, while its upstream goes through 20 slots in 10 s and then stays.
+/// What a follower hears, beside rosters and where the chain stands, while its upstream goes through 20 slots in 10 s and then stays.
 fn told_of_slots() -> Vec<Message> {
     let mut rig = Rig::new(2, SLOT);
     for slot in SLOT + 1..=SLOT + 20 {
@@ -143,7 +144,7 @@ fn told_of_slots() -> Vec<Message> {
     rig.say(Message::Keep(true), ms(10_000));
     rig.heard
         .into_iter()
-        .filter(|it| !matches!(it, Message::Optional(ROSTERS | UNSURE, _)))
+        .filter(|it| !matches!(it, Message::Optional(ROSTERS | STANDING | UNSURE, _)))
         .collect()
 }
 

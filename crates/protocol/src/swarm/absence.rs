@@ -104,10 +104,10 @@ impl Swarm {
         slot < self.calendar().oldest_for_clients(reached) || self.is_past_for_peers(slot)
     }
 
-    /// Whether a slot is past retention for an honest peer, or for all of a follower's several upstreams.
+    /// Whether a slot is past retention for an honest peer, or according to all of a follower's upstreams.
     fn is_past_for_peers(&self, slot: Slot) -> bool {
         self.sync.has_expired(slot, &self.peers.members)
-            || self.agreed_slot.is_some_and(|it| slot < self.calendar().oldest_for_clients(it))
+            || slot < self.calendar().oldest_for_clients(self.heard.proven)
     }
 
     /// Whether there is evidence that a root which [is old](Self::is_old) as far as is known really is so.

@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use swell_codec::{Root, Verdict};
 
-use super::Swarm;
-use crate::catalog::{Record, Refusal, UNSURE};
+use super::{Hearsay, Swarm};
+use crate::catalog::{Record, Refusal};
 use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::explain::{self, Origin};
@@ -24,11 +24,6 @@ use crate::{Slot, Time, UpstreamStatus};
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
 /// there are 61, and with rounds there could be more than its link's queue holds.
 const MAX_GREETING: usize = 64;
-
-/// What tells a follower whether its upstream has yet to catch up.
-fn unsure(is_unsure: bool) -> Message {
-    Message::Optional(UNSURE, vec![u8::from(is_unsure)].into())
-}
 
 /// An answer to a follower's Sync ends with the height at which it has so many headers, or at the second number.
 const MAX_LISTED: (usize, usize) = (4 * Message::MAX_BATCH, 16 * Message::MAX_BATCH);
@@ -50,9 +45,7 @@ impl Swarm {
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(self.cx.now, id, packet_bytes);
                 self.serving.send(id, self.agreement.message());
-                if !self.serving.is_said_to_be_sure {
-                    self.serving.send(id, unsure(true));
-                }
+                self.greet(id);
                 self.serving.send(id, self.word_on_slot());
                 let live = self.catalog.in_slots(self.peers.members.live_slots());
                 let live = live.filter(|record| self.is_live(record)).map(|r| r.header.id());
@@ -254,12 +247,7 @@ impl Swarm {
     }
 
     pub(super) fn tend_followers(&mut self) {
-        // Followers may follow each other, so their word is not passed on against that of validators.
-        let last_live = *self.peers.members.live_slots().end();
-        let is_sure = self.is_caught_up() && self.validators_slot.is_none_or(|it| it <= last_live);
-        if std::mem::replace(&mut self.serving.is_said_to_be_sure, is_sure) != is_sure {
-            self.serving.send_to_all(unsure(!is_sure));
-        }
+        self.tell_standing();
         if self.serving.is_slot_news(self.cx.now, self.calendar().height(self.slot())) {
             self.serving.send_to_all(self.word_on_slot());
         }
@@ -282,25 +270,11 @@ impl Swarm {
         self.peers.capacity.guess(Some(rate), None);
     }
 
-    /// Takes what the upstreams say of their sets and slots. One honest one is enough, so the earliest
-    /// slot counts.
-    pub(crate) fn compare(&mut self, rosters: impl Iterator<Item = Bytes>, slot: Option<Slot>) {
+    /// Takes what the upstreams say of their sets, and of the chain.
+    pub(crate) fn compare(&mut self, rosters: impl Iterator<Item = Bytes>, words: Vec<Hearsay>) {
         self.agreement.on_upstreams(rosters);
-        self.upstream_slot = slot.or(self.upstream_slot);
+        self.hear(words);
         self.review_step();
-    }
-
-    /// Takes the slot of each upstream that has caught up. Only one of those can show that this node has.
-    pub(crate) fn set_sure_slots(&mut self, slots: impl Iterator<Item = Option<Slot>> + Clone) {
-        let of_validators = (self.upstreams.iter().zip(slots.clone()))
-            .filter(|(upstream, _)| self.peers.members.is_validator(&upstream.key));
-        self.validators_slot = of_validators.filter_map(|(_, slot)| slot).min();
-        self.sure_slot = slots.flatten().min();
-    }
-
-    /// Takes what each upstream last said of its slot. Any one may have been told a false slot.
-    pub(crate) fn set_last_slots(&mut self, slots: impl ExactSizeIterator<Item = Slot>) {
-        self.agreed_slot = if slots.len() > 1 { slots.min() } else { None };
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

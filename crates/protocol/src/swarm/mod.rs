@@ -7,6 +7,7 @@
 
 mod absence;
 mod report;
+mod standing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +16,13 @@ use swell_codec::{Encoded, Root, Verdict};
 use tracing::debug;
 
 pub(crate) use self::absence::EXPIRED;
+pub(crate) use self::standing::{Hearsay, STANDING, Standing};
 use crate::agreement::Agreement;
 use crate::ahead::Ahead;
 use crate::capacity::{Capacity, Contact, View};
 use crate::catalog::{
-    Announcements, Answers, Catalog, Checked, Deletion, Evidence, Footing, NO_ALIAS, Outcome,
-    Record, Retention, Sync,
+    Announcements, Answers, Catalog, Checked, Deletion, Evidence, NO_ALIAS, Outcome, Record,
+    Retention, Sync,
 };
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -77,14 +79,8 @@ pub struct Swarm {
     serving: Serving,
     /// What a follower's engine has said of its upstreams. A validator has none.
     upstreams: Vec<UpstreamStatus>,
-    /// The earliest slot that those said they were in, when it was last in touch with any.
-    upstream_slot: Option<Slot>,
-    /// The same for those of them that had caught up.
-    sure_slot: Option<Slot>,
-    /// And for the validators among those.
-    validators_slot: Option<Slot>,
-    /// A slot that all its upstreams have said they have reached, be they in touch or not, if there are several.
-    agreed_slot: Option<Slot>,
+    heard: standing::Upstreams,
+    told: standing::Told,
     /// When an upstream last called each root expired that a client waits for.
     called_expired: std::collections::BTreeMap<Root, Time>,
     reminder: Reminder,
@@ -288,10 +284,8 @@ impl Swarm {
                 .with_ceiling(config.max_up),
             serving: Serving::default(),
             upstreams: Vec::new(),
-            upstream_slot: None,
-            sure_slot: None,
-            validators_slot: None,
-            agreed_slot: None,
+            heard: Default::default(),
+            told: Default::default(),
             called_expired: Default::default(),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
@@ -606,25 +600,6 @@ impl Swarm {
         self.peers.members.set_confirmed_epoch(confirmed.flatten());
         self.peers.members.set_later_sets(self.agreement.later_sets(&self.peers.members));
         self.review_footing();
-    }
-
-    /// Tells the leases how far the chain is known to have come. A clock is its own witness.
-    fn review_footing(&mut self) {
-        let now = self.cx.now;
-        let theirs = self.sure_slot.max(self.upstream_slot).unwrap_or(0);
-        let frontier = self.sync.frontier(&self.peers.members).max(theirs);
-        let is_backed = self.config.slots_follow_clock
-            || match self.is_follower() {
-                true => {
-                    self.sure_slot.is_some() && self.upstreams.iter().any(|it| it.rtt_ms.is_some())
-                }
-                false => self.sync.is_frontier_backed(now, &self.peers),
-            };
-        self.retention.observe(
-            now,
-            Footing { frontier, is_backed, is_behind: self.is_behind() },
-            &self.catalog,
-        );
     }
 
     fn shut_twins(&mut self, root: Root) {

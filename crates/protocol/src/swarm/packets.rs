@@ -7,7 +7,7 @@ use tracing::debug;
 use super::{Swarm, TICK};
 use crate::agreement::ROSTERS;
 use crate::blob::Label;
-use crate::catalog::{Meaning, RIVALS, SPANS, UNSURE};
+use crate::catalog::{Meaning, RIVALS, SPANS, TIP, UNSURE};
 use crate::egress::{REACHED, Reach, WHOM, can_refer, can_serve};
 use crate::recovery::{Watchers, servable};
 use crate::signal::{Demand, Signal};
@@ -262,6 +262,10 @@ impl Swarm {
                 }
             }
             Message::Sync { first, known, own } => {
+                if !self.config.slots_follow_clock {
+                    let tip = self.catalog.tip().to_le_bytes();
+                    cx.send(peer, Message::Optional(TIP, tip.to_vec().into()));
+                }
                 self.answers.on_sync(cx, peer, (first, &known, own), &self.catalog, peers);
                 self.sync.ask_back(cx, peer, (first, &known), &self.catalog, &peers.members);
             }
@@ -346,6 +350,7 @@ impl Swarm {
                 }
             }
             Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),
+            Message::Optional(TIP, bytes) => self.sync.on_tip(peer, &bytes),
             Message::Optional(SPANS, bytes) => self.on_spans(peer, &bytes),
             Message::Optional(RIVALS, bytes) => self.catalog.on_rivals(cx, peer, &bytes),
             Message::Optional(WHOM, bytes) => self.on_whom(peer, &bytes),

@@ -62,7 +62,7 @@ impl Swarm {
     pub fn is_caught_up(&self) -> bool {
         let members = &self.peers.members;
         let has_heard = match self.is_follower() {
-            true => self.sure_slot.is_some_and(|slot| slot <= *members.live_slots().end()),
+            true => self.heard.sure_slot.is_some_and(|slot| slot <= *members.live_slots().end()),
             false => self.sync.has_heard_enough(members),
         };
         has_heard && !members.is_out_of_step() && !self.is_outvoted_on_settings()
@@ -72,7 +72,7 @@ impl Swarm {
     /// upstreams that it is in touch with.
     pub fn is_behind(&self) -> bool {
         let last_live = *self.peers.members.live_slots().end();
-        self.sync.is_behind(&self.peers) || self.upstream_slot.is_some_and(|slot| slot > last_live)
+        self.sync.is_behind(&self.peers) || self.heard.slot.is_some_and(|slot| slot > last_live)
     }
 
     /// The header under which the driver may save a block that the chain hands over. There is none if

@@ -1,21 +1,36 @@
 //! How far the chain is known to have come, as opposed to the slot that this node has been told.
+//!
+//! The frontier is *backed* while validators with two thirds of the stake are in touch, and have said that neither
+//! their slot nor their newest block is beyond it. No chain goes on without some of those, so this is no replay.
+//! Silence backs nothing, and a node outside the set needs the same word as one within it.
 
 use std::time::Duration;
 
-use super::Sync;
+use rand::seq::IteratorRandom;
+
+use super::witnesses::Word;
+use super::{DIALS, HEARING, SYNC_GAP, Sync};
+use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
-use crate::{Epoch, PeerId, Slot, Time};
+use crate::signal::Signal;
+use crate::{Calendar, Epoch, PeerId, Slot, Time};
 
-/// A peer's word on the slot backs the node's own for this long: two questions, and the leeway.
-const BACKED_FOR: Duration = Duration::from_secs(3);
+/// The tag of the optional message that gives the slot of the sender's newest block, before its Synced.
+pub(crate) const TIP: u8 = 146;
+/// A word on the frontier backs it for this long: two questions, and the leeway.
+pub(crate) const BACKED_FOR: Duration = Duration::from_secs(3);
+/// A block that is more than so many retentions ahead is taken for that of a false slot.
+const LONGEST_REPLAY: u64 = 100;
+/// In a large network a node's links are a sample. Fewer than so many may be all that is left on one side of a cut.
+const SAMPLE: usize = 48;
+/// So many peers are asked for their word at each housekeeping, while that is what the leases wait for.
+const POLLED: usize = 4;
 
-/// What some of a node's links amount to.
-pub(crate) struct Backing {
-    /// The validators that are not among them, other than this node, hold a third of the stake at most.
-    pub are_most: bool,
-    /// Liars could not be all of them.
-    pub has_honest: bool,
+/// Whether a block of the slot `tip` shows that the chain has been beyond this frontier.
+pub(crate) fn shows_replay(tip: Slot, frontier: Slot, calendar: Calendar) -> bool {
+    tip > *calendar.live(frontier).end()
+        && calendar.distance(tip, frontier) / LONGEST_REPLAY < calendar.retained()
 }
 
 impl Sync {
@@ -24,53 +39,130 @@ impl Sync {
         members.slot().max(self.proven_slot.unwrap_or(0))
     }
 
-    /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier). A
-    /// node whose last validator set has expired, or that is alone in its own, has nobody to ask.
-    pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
-        let members = &peers.members;
-        let last = *members.calendar().live(self.frontier(members)).end();
-        let word = |peer| self.witnesses.words.get(&peer);
-        // A node that is behind hears of each later slot from one peer first, and that backs the last.
-        let is_behind = self.is_behind(peers);
-        let is_recent = |peer| {
-            word(peer).is_some_and(|it| (is_behind || it.slot <= last) && now - it.at < BACKED_FOR)
-        };
-        let has_left = members
-            .me()
-            .is_some_and(|me| members.epochs().iter().all(|epoch| epoch.validator(me).is_none()));
-        let agreeing = self.weigh_links(|peer| word(peer).is_some_and(|it| it.slot <= last), peers);
-        let is_backed = (agreeing.are_most || agreeing.has_honest)
-            && (self.has_heard_enough(members) || is_behind)
-            && peers.links.live().any(is_recent);
-        let is_alone =
-            self.weigh_links(|_| false, peers).are_most && peers.links.live().next().is_none();
-        is_backed || ((has_left || is_alone) && !members.is_out_of_step())
+    /// A slot that the chain has reached whatever this node was told, unless its own word is enough.
+    pub fn proven_slot(&self, peers: &Peers) -> Slot {
+        let is_enough = self.are_enough(|_| false, peers);
+        if is_enough { self.frontier(&peers.members) } else { self.proven_slot.unwrap_or(0) }
     }
 
-    /// Weighs the live links that `count`, in the current epoch. A node outside it has only a sample.
-    fn weigh_links(&self, counts: impl Fn(PeerId) -> bool, peers: &Peers) -> Backing {
+    /// A peer's answer will end with its slot, and its newest block is of this one.
+    pub fn on_tip(&mut self, peer: PeerId, bytes: &[u8]) {
+        if let Some(tip) = bytes.first_chunk().filter(|_| self.asked.contains_key(&peer)) {
+            self.tips.insert(peer, Slot::from_le_bytes(*tip));
+        }
+    }
+
+    /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier). A
+    /// node whose last validator set has expired has nobody to ask.
+    pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
+        let members = &peers.members;
+        if has_left(members) {
+            return !members.is_out_of_step();
+        }
+        let agrees = self.agrees(members);
+        let is_recent = |peer| {
+            self.witnesses.words.get(&peer).is_some_and(|it| agrees(it) && now - it.at < BACKED_FOR)
+        };
+        let is_fresh = match peers.links.live().next() {
+            Some(_) => {
+                peers.links.live().any(is_recent)
+                    && (self.has_heard_enough(members) || self.is_behind(peers))
+            }
+            None => !members.is_out_of_step(),
+        };
+        is_fresh && self.are_enough(agrees, peers)
+    }
+
+    /// Whether enough have said in so many words that they have no later block. Earlier releases do not.
+    pub fn is_later_block_denied(&self, peers: &Peers) -> bool {
+        let agrees = self.agrees(&peers.members);
+        self.are_enough(|word| word.tip.is_some() && agrees(word), peers)
+    }
+
+    fn agrees(&self, members: &Membership) -> impl Fn(&Word) -> bool + Copy {
+        let (calendar, frontier) = (members.calendar(), self.frontier(members));
+        move |word| {
+            word.slot <= *calendar.live(frontier).end()
+                && !word.tip.is_some_and(|tip| shows_replay(tip, frontier, calendar))
+        }
+    }
+
+    /// Whether the live links whose words `count` speak for the current epoch. Of a large one's sample
+    /// a third will do, since many links are too new to have a word.
+    fn are_enough(&self, counts: impl Fn(&Word) -> bool, peers: &Peers) -> bool {
         let epoch = peers.members.current_epoch();
-        let is_member = peers.members.me().is_some_and(|me| epoch.validator(me).is_some());
-        Backing::of(epoch, counts, is_member && self.witnesses.is_mesh(epoch), peers)
+        let counts = |peer| self.witnesses.words.get(&peer).is_some_and(&counts);
+        let (some, all) = weigh_links(epoch, counts, true, peers);
+        3 * some >= 2 * all
+            || (!self.witnesses.is_mesh(epoch) && {
+                let (some, all) = weigh_links(epoch, counts, false, peers);
+                3 * some >= all.max(SAMPLE as u128)
+            })
     }
 
     /// Whether the live links that `count` must have a signer of any certificate of this epoch.
     pub fn are_most(&self, epoch: &Epoch, counts: impl Fn(PeerId) -> bool, peers: &Peers) -> bool {
-        Backing::of(epoch, counts, self.witnesses.is_mesh(epoch), peers).are_most
+        let (some, all) = weigh_links(epoch, counts, self.witnesses.is_mesh(epoch), peers);
+        3 * some >= 2 * all
+    }
+
+    /// Asks again for the words that hold the count of heights back: those that do not agree, and all
+    /// while the frontier moves only as they come.
+    pub(super) fn tend_footing(&mut self, cx: &mut Cx, peers: &Peers) {
+        let (members, now) = (&peers.members, cx.now);
+        if self.slots_follow_clock || !self.is_synced || has_left(members) {
+            return;
+        }
+        self.link_from_outside(cx, peers);
+        let (agrees, calendar) = (self.agrees(members), members.calendar());
+        let lags = calendar.distance(members.slot(), self.frontier(members)) >= members.leeway();
+        let gap = SYNC_GAP.min(members.slot_duration() * members.leeway() as u32 / 3);
+        let is_short = !self.are_enough(agrees, peers);
+        let is_due = |word: Option<&Word>| match word {
+            Some(word) if lags && word.slot > members.slot() => now - word.at >= gap,
+            Some(word) => is_short && !agrees(word) && now - word.at >= SYNC_GAP,
+            None => is_short,
+        };
+        let words = peers.links.live().map(|peer| (peer, self.witnesses.words.get(&peer)));
+        let due = words.filter(|&(peer, word)| is_due(word) && !self.asked.contains_key(&peer));
+        let mut due = Vec::from_iter(due.map(|(peer, word)| (word.map(|it| it.at), peer)));
+        due.sort_unstable();
+        due.into_iter().take(POLLED).for_each(|(_, peer)| _ = self.late.insert(peer.0));
+    }
+
+    /// A joiner or a leaver has too few links to the current set for its word, so it makes more.
+    fn link_from_outside(&self, cx: &mut Cx, peers: &Peers) {
+        let (epoch, now) = (peers.members.current_epoch(), cx.now);
+        if peers.members.me().is_none_or(|me| epoch.validator(me).is_some()) {
+            return;
+        }
+        let all = || epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key));
+        let most = if self.witnesses.is_mesh(epoch) { usize::MAX } else { SAMPLE / 2 };
+        let kept = Vec::from_iter(all().filter(|&peer| peers.links.is_live(peer)).take(most));
+        let others = all().filter(|&peer| peers.can_dial(now, epoch, peer));
+        let dialled = others.choose_multiple(&mut cx.rng, DIALS.min(most - kept.len()));
+        kept.into_iter().chain(dialled).for_each(|peer| cx.raise(Signal::Connect(peer, HEARING)));
     }
 }
 
-impl Backing {
-    /// Unless it is `by_stake`, the links to the epoch's validators are taken for a sample of them.
-    fn of(epoch: &Epoch, counts: impl Fn(PeerId) -> bool, by_stake: bool, peers: &Peers) -> Self {
-        let stake_of = |peer| epoch.validator(peer).map(|it| u128::from(it.stake));
-        let counted = peers.links.live().filter(|&peer| counts(peer)).filter_map(stake_of);
-        let (theirs, own, all) = if by_stake {
-            (counted.sum(), peers.members.me().and_then(stake_of).unwrap_or(0), epoch.total_stake())
-        } else {
-            let linked = peers.links.linked().iter().filter_map(|&peer| stake_of(peer));
-            (counted.count() as u128, 0, linked.count().max(1) as u128)
-        };
-        Self { are_most: 3 * (theirs + own) >= 2 * all, has_honest: 3 * theirs > all }
+fn has_left(members: &Membership) -> bool {
+    members.me().is_some_and(|me| members.epochs().iter().all(|it| it.validator(me).is_none()))
+}
+
+/// The stake of the live links that `count` and of this node, and that of the epoch. Unless it is `by_stake`,
+/// their number and that of all links to the epoch's validators.
+fn weigh_links(
+    epoch: &Epoch,
+    counts: impl Fn(PeerId) -> bool,
+    by_stake: bool,
+    peers: &Peers,
+) -> (u128, u128) {
+    let stake_of = |peer| epoch.validator(peer).map(|it| u128::from(it.stake));
+    let counted = peers.links.live().filter(|&peer| counts(peer)).filter_map(stake_of);
+    if by_stake {
+        (counted.chain(peers.members.me().and_then(stake_of)).sum(), epoch.total_stake())
+    } else {
+        let linked = peers.links.linked().iter().filter_map(|&peer| stake_of(peer));
+        (counted.count() as u128, linked.count().max(1) as u128)
     }
 }

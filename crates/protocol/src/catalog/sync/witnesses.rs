@@ -27,6 +27,8 @@ const MEMORY: Duration = Duration::from_secs(30);
 pub(super) struct Word {
     pub at: Time,
     pub slot: Slot,
+    /// That of its newest block, if slots are told and it is not of an earlier release.
+    pub tip: Option<Slot>,
     /// By the clock, how many slots have begun here since. As many have begun there.
     pub gained: u64,
     /// Whether it is ahead only because this node's clock has stepped back. Its own may have too.

@@ -111,8 +111,9 @@ fn supplied_in(slot: Slot) -> Header {
 }
 
 /// A node whose disk has this header, and that has then been shown new blocks in so many slots.
-fn after_blocks(on_disk: Header, blocks: usize) -> Scripted {
+fn after_blocks(on_disk: Header, peers_tip: Option<Slot>, blocks: usize) -> Scripted {
     let mut node = told();
+    node.peers_tip = peers_tip;
     node.handle(Input::Restored { header: on_disk.into(), chunks: set(0..1) });
     for _ in 0..blocks {
         go_on(&mut node, 1, SLOT_MS);
@@ -123,8 +124,15 @@ fn after_blocks(on_disk: Header, blocks: usize) -> Scripted {
 
 #[test]
 fn blocks_that_are_signed_in_a_replay_of_all_do_not_make_it_count() {
-    for (newest, blocks) in [(header(SLOT + 270), 110), (supplied_in(SLOT + 170), 10)] {
-        let (mut node, block) = (after_blocks(newest, blocks), Sample::new(3, 32));
+    let tip = SLOT + 270;
+    for (newest, peers_tip, blocks) in [
+        (header(tip), None, 110),
+        (supplied_in(SLOT + 170), None, 10),
+        (supplied_in(SLOT + 170), Some(SLOT), 10),
+        (supplied_in(tip), Some(tip), 110),
+        (header(SLOT), Some(tip), 5),
+    ] {
+        let (mut node, block) = (after_blocks(newest, peers_tip, blocks), Sample::new(3, 32));
         supply(&mut node, &block);
         go_on(&mut node, 160, SLOT_MS);
         assert!(is_served(&mut node, &block));
@@ -132,16 +140,17 @@ fn blocks_that_are_signed_in_a_replay_of_all_do_not_make_it_count() {
 }
 
 #[test]
-fn a_supply_in_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes() {
-    let (mut node, block) = (after_blocks(supplied_in(SLOT + 5000), 105), Sample::new(3, 32));
-    supply(&mut node, &block);
-    lasts_a_retention(&mut node, &block);
+fn a_block_of_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes() {
+    for on_disk in [supplied_in(SLOT + 5000), header(SLOT + 5000)] {
+        let (mut node, block) = (after_blocks(on_disk, Some(SLOT), 105), Sample::new(3, 32));
+        supply(&mut node, &block);
+        lasts_a_retention(&mut node, &block);
+    }
 }
 
 #[test]
-#[should_panic(expected = "it is never deleted")]
-fn known_issue_n_keep3_a_block_that_was_signed_in_a_false_slot_does_not_stop_the_leases() {
-    let (mut node, block) = (after_blocks(header(SLOT + 5000), 105), Sample::new(3, 32));
+fn nor_does_a_supply_in_a_false_slot_that_all_were_told() {
+    let (mut node, block) = (after_blocks(supplied_in(SLOT + 5000), None, 405), Sample::new(3, 32));
     supply(&mut node, &block);
     lasts_a_retention(&mut node, &block);
 }
@@ -395,14 +404,8 @@ fn a_node_that_has_yet_to_join_counts_no_height() {
 }
 
 #[test]
-fn with_short_slots_a_node_that_lags_still_counts_heights() {
-    assert!(!is_kept_by_a_node_that_lags(1000));
-}
-
-#[test]
-#[should_panic(expected = "it stays for over three retentions")]
-fn known_issue_n_keep7_with_short_slots_a_node_that_lags_deletes_in_time() {
-    assert!(!is_kept_by_a_node_that_lags(300), "it stays for over three retentions");
+fn with_short_slots_a_node_that_lags_deletes_in_time() {
+    assert!(is_kept_by_a_node_that_lags(100) && !is_kept_by_a_node_that_lags(300));
 }
 
 /// With slots of 20 ms, so many after the block was supplied.
@@ -468,27 +471,32 @@ fn a_peer_that_never_got_the_question_does_not_count() {
 }
 
 #[test]
-#[should_panic(expected = "its followers count their heights")]
-fn known_issue_n_again7_a_validator_that_is_cut_off_tells_its_followers_that_it_is_unsure() {
+fn a_validator_that_is_cut_off_backs_its_followers_no_longer() {
     let mut node = told();
+    assert!(node.swarm().backs_followers());
     node.unreachable = PEERS.to_vec();
     node.run(ms(6000));
     assert!(!node.swarm().is_at_frontier());
-    assert!(!node.swarm().serving.is_said_to_be_sure, "its followers count their heights");
+    assert!(!node.swarm().backs_followers(), "its followers count their heights");
 }
 
 #[test]
-#[should_panic(expected = "one link of one is most")]
-fn known_issue_n_again7_a_joiner_that_reaches_one_validator_of_four_counts_no_height() {
-    let config = Config { slots_follow_clock: false, ..config(PeerId(9)) };
-    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
-    PEERS.into_iter().for_each(|peer| node.connect(peer));
-    node.run(ms(8000));
-    node.unreachable = PEERS[1..].to_vec();
-    PEERS[1..].iter().for_each(|&peer| node.disconnect(peer));
-    for _ in 0..20 {
-        go_on(&mut node, 1, SLOT_MS);
-        assert!(!node.swarm().is_at_frontier(), "one link of one is most");
+fn a_joiner_that_reaches_half_of_the_validators_or_fewer_counts_no_height() {
+    for (size, reached) in [(4, 1), (4, 2), (200, 12)] {
+        let config = Config { slots_follow_clock: false, ..config(PeerId(209)) };
+        let mut node = Scripted::with(config, epoch(validators(0..size)), SLOT);
+        node.add_epoch(SLOT + 1000, 210, PROPOSER);
+        node.answers_dials = true;
+        node.run(ms(12_000));
+        assert!(node.swarm().is_at_frontier(), "it hears too few of {size}");
+        node.answers_dials = false;
+        let linked = node.swarm().peers.links.linked().to_vec();
+        node.unreachable = sorted(linked).split_off(reached);
+        node.unreachable.clone().into_iter().for_each(|peer| node.disconnect(peer));
+        for _ in 0..20 {
+            go_on(&mut node, 1, SLOT_MS);
+            assert!(!node.swarm().is_at_frontier(), "{reached} links are most of {size}");
+        }
     }
 }
 

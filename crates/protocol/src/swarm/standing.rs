@@ -1,0 +1,221 @@
+//! Where the chain stands, as far as this node knows: for its own leases, and for its followers.
+//!
+//! A validator has that from its peers. A follower has only its upstreams' word, and passes on the best
+//! of those, never its own slot. Each word names the followers that it has come through, and is worth
+//! nothing to them. So all of it comes from a validator, even where followers follow each other.
+
+use std::time::Duration;
+
+use super::Swarm;
+use crate::catalog::{Footing, UNSURE, shows_replay};
+use crate::wire::Message;
+use crate::{FollowerId, PublicKey, Slot, Time};
+
+/// The tag of the optional message that has a [`Standing`].
+pub(crate) const STANDING: u8 = 147;
+/// A word that has come through so many followers goes no further.
+const MAX_VIA: usize = 64;
+/// Followers hear no more often than this that the chain has gone on as usual.
+const GAP: Duration = Duration::from_millis(1500);
+
+/// What an upstream tells its followers of the chain.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    /// A validator's frontier, if that is backed.
+    pub backed: Option<Slot>,
+    /// A slot that validators with over a third of the stake have reached.
+    pub proven: Slot,
+    /// The start of the key of each follower that has passed this on.
+    pub via: Vec<[u8; 8]>,
+}
+
+impl Standing {
+    pub fn message(&self) -> Message {
+        let slots = [self.backed.unwrap_or(0), self.proven].map(Slot::to_le_bytes);
+        let parts =
+            [&[self.backed.is_some().into()], slots.as_flattened(), self.via.as_flattened()];
+        Message::Optional(STANDING, parts.concat().into())
+    }
+
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        let (&is_backed, rest) = bytes.split_first()?;
+        let [backed, proven, via @ ..] = rest.as_chunks().0 else { return None };
+        Some(Self {
+            backed: (is_backed != 0).then_some(Slot::from_le_bytes(*backed)),
+            proven: Slot::from_le_bytes(*proven),
+            via: via.iter().copied().take(MAX_VIA).collect(),
+        })
+    }
+
+    fn is_of_use_to(&self, key: PublicKey) -> bool {
+        self.via.len() < MAX_VIA && !self.via.contains(&mark(key))
+    }
+}
+
+fn mark(key: PublicKey) -> [u8; 8] {
+    *key.0.first_chunk().expect("it has 32")
+}
+
+/// All that one upstream has said of the chain.
+#[derive(Clone, Default)]
+pub(crate) struct Hearsay {
+    /// Its last word on its own slot, or else 0, and its last standing. An earlier release gives none.
+    pub slot: Slot,
+    pub standing: Option<Standing>,
+    /// Whether it has answered on a connection that still lasts, and lately too.
+    pub is_connected: bool,
+    pub is_fresh: bool,
+    /// Whether it has said on that connection that it has not caught up.
+    pub is_unsure: bool,
+}
+
+impl Hearsay {
+    fn sure_slot(&self) -> Option<Slot> {
+        (self.is_connected && !self.is_unsure).then_some(self.slot)
+    }
+
+    /// An earlier release can only be taken at its word.
+    fn backed(&self) -> Option<Slot> {
+        let backed = self.standing.as_ref().map_or(self.sure_slot(), |it| it.backed);
+        backed.filter(|_| self.is_fresh)
+    }
+
+    fn via(&self) -> &[[u8; 8]] {
+        self.standing.as_ref().map_or(&[], |it| &it.via)
+    }
+}
+
+/// What follows from a follower's upstreams together. One honest one is enough, so the earliest slot counts.
+#[derive(Default)]
+pub(super) struct Upstreams {
+    /// The slot of those that are connected, when any last was, and of those that have caught up.
+    pub slot: Option<Slot>,
+    pub sure_slot: Option<Slot>,
+    /// A slot that the chain has reached according to each of them, be they in touch or not.
+    pub proven: Slot,
+    is_in_touch: bool,
+    backed: Option<Slot>,
+    /// Whether that comes from one that has looked at the validators' newest blocks.
+    denies_later_block: bool,
+    /// The word that it passes on.
+    relayed: Standing,
+}
+
+/// What a node has last told its followers, and when.
+#[derive(Default)]
+pub(super) struct Told {
+    is_sure: bool,
+    standing: Standing,
+    at: Time,
+}
+
+impl Swarm {
+    /// Takes what each of a follower's upstreams has said.
+    pub(crate) fn hear(&mut self, mut words: Vec<Hearsay>) {
+        let (key, last_live) = (self.key(), *self.peers.members.live_slots().end());
+        // A bare slot may be a false one that its chain has told, so it takes two.
+        let are_several = words.len() > 1;
+        let is_in_touch = words.iter().any(|it| it.is_connected);
+        words.retain(|word| word.standing.as_ref().is_none_or(|it| it.is_of_use_to(key)));
+        let proven = |word: &Hearsay| match &word.standing {
+            Some(standing) => standing.proven,
+            None => word.slot * u64::from(are_several),
+        };
+        let best = words.iter().min_by_key(|it| {
+            let is_in_step = it.sure_slot().is_some_and(|slot| slot <= last_live);
+            (!is_in_step, it.backed().is_none(), !it.is_connected, it.via().len())
+        });
+        let slot = words.iter().filter(|it| it.is_connected).map(|it| it.slot).min();
+        let was = &mut self.heard;
+        if is_in_touch {
+            was.sure_slot = words.iter().filter_map(Hearsay::sure_slot).min();
+        }
+        (was.slot, was.is_in_touch) = (slot.or(was.slot), is_in_touch);
+        was.proven = words.iter().map(proven).min().unwrap_or(0);
+        was.backed = words.iter().filter_map(Hearsay::backed).min();
+        was.denies_later_block =
+            best.is_some_and(|it| it.standing.is_some() && it.backed().is_some());
+        was.relayed = Standing {
+            backed: best.and_then(Hearsay::backed),
+            proven: best.map_or(0, proven),
+            via: [best.map_or(&[][..], Hearsay::via), &[mark(key)]].concat(),
+        };
+    }
+
+    /// Tells the leases how far the chain is known to have come. A clock is its own witness.
+    pub(super) fn review_footing(&mut self) {
+        let (now, calendar, heard) = (self.cx.now, self.calendar(), &self.heard);
+        let theirs = heard.sure_slot.max(heard.slot).max(heard.backed).unwrap_or(0);
+        let frontier = self.sync.frontier(&self.peers.members).max(theirs);
+        let is_backed = self.config.slots_follow_clock || {
+            let is_backed = match self.is_follower() {
+                true => heard.backed.is_some(),
+                false => self.sync.is_frontier_backed(now, &self.peers),
+            };
+            is_backed && !self.has_later_block(frontier)
+        };
+        let lag = calendar.distance(self.slot(), frontier);
+        self.retention.observe(now, Footing { frontier, is_backed, lag });
+    }
+
+    /// Whether this node's own newest block shows that all are replaying. It is taken to be of a false slot
+    /// once a whole retention of earlier slots have had new blocks, and its peers have none like it.
+    fn has_later_block(&mut self, frontier: Slot) -> bool {
+        if self.catalog.is_tip_in_doubt(self.calendar())
+            && (self.heard.denies_later_block || self.sync.is_later_block_denied(&self.peers))
+        {
+            self.catalog.lower_tip(frontier);
+        }
+        shows_replay(self.catalog.tip(), frontier, self.calendar())
+    }
+
+    fn standing(&self) -> Standing {
+        if self.is_follower() {
+            return self.heard.relayed.clone();
+        }
+        let Footing { frontier, is_backed, .. } = self.retention.footing();
+        let proven = self.sync.proven_slot(&self.peers);
+        Standing { backed: is_backed.then_some(frontier), proven, via: Vec::new() }
+    }
+
+    /// A follower that has lost its upstreams has nobody's word to pass on.
+    fn may_reassure(&self) -> bool {
+        self.is_caught_up() && (!self.is_follower() || self.heard.is_in_touch)
+    }
+
+    /// Tells a follower that has just connected what the others have been told.
+    pub(super) fn greet(&mut self, id: FollowerId) {
+        self.serving.send(id, self.told.standing.message());
+        if !self.told.is_sure {
+            self.serving.send(id, unsure(true));
+        }
+    }
+
+    /// Tells all followers what has changed. They must hear whose word it is before they hear that it is sure.
+    pub(super) fn tell_standing(&mut self) {
+        let (now, standing, is_sure) = (self.cx.now, self.standing(), self.may_reassure());
+        let (calendar, told) = (self.calendar(), &mut self.told);
+        let is_usual = standing.via == told.standing.via
+            && match (told.standing.backed, standing.backed) {
+                (Some(was), Some(is)) => calendar.live(was).contains(&is),
+                (was, is) => was == is,
+            };
+        if standing != told.standing && (!is_usual || now - told.at >= GAP) {
+            self.serving.send_to_all(standing.message());
+            (told.standing, told.at) = (standing, now);
+        }
+        if std::mem::replace(&mut told.is_sure, is_sure) != is_sure {
+            self.serving.send_to_all(unsure(!is_sure));
+        }
+    }
+
+    #[cfg(test)]
+    pub(super) fn backs_followers(&self) -> bool {
+        self.told.standing.backed.is_some()
+    }
+}
+
+/// What tells a follower whether its upstream has yet to catch up.
+fn unsure(is_unsure: bool) -> Message {
+    Message::Optional(UNSURE, vec![u8::from(is_unsure)].into())
+}
