@@ -89,6 +89,11 @@ pub(crate) struct HolderLookup {
     asked: BTreeMap<PeerId, Asked>,
     /// The wave in which each was last asked. This outlasts its link, so there is one for each validator at most.
     turns: BTreeMap<PeerId, u32>,
+    /// The links that have shown the header, and those that have said what they hold.
+    leads: IndexSet,
+    answered: IndexSet,
+    /// Those whose claims failed while enough was on offer, and that have not spoken since.
+    doubted: IndexSet,
     /// The peers whose claims had no room.
     unheard: IndexSet,
     /// Whether it has room for every claim, when it may next get that, and how often it has given it up.
@@ -119,6 +124,9 @@ impl HolderLookup {
             grown_at: None,
             asked: BTreeMap::new(),
             turns: BTreeMap::new(),
+            leads: IndexSet::EMPTY,
+            answered: IndexSet::EMPTY,
+            doubted: IndexSet::EMPTY,
             unheard: IndexSet::EMPTY,
             is_roomy: false,
             room_at: Time::NEVER,
@@ -156,6 +164,16 @@ impl HolderLookup {
     /// Whether every link has been asked, and has had a wave's time to answer.
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
+    }
+
+    /// The same, and each that has shown the header has answered, however long that takes.
+    pub fn is_settled(&self) -> bool {
+        self.is_exhausted && self.leads.is_subset(&self.answered)
+    }
+
+    /// Whether enough was on offer from a peer that may only have been slow, or behind a full link.
+    pub fn has_offer_in_doubt(&self) -> bool {
+        !self.doubted.is_empty()
     }
 
     /// Whether this peer has been asked at all.
@@ -379,6 +397,7 @@ impl Holders {
     ) {
         let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
         let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
+        lookup.leads.insert(peer.0);
         let has_claimed = lookup.whole_holders().any(|holder| holder == peer);
         match lookup.asked.get_mut(&peer) {
             Some(asked) if !has_claimed => asked.wait = Some(WAVE_GAP),
@@ -401,6 +420,8 @@ impl Holders {
     ) -> bool {
         let Some(lookup) = self.lookups.get_mut(&root) else { return false };
         let Some(asked) = lookup.asked.get_mut(&peer) else { return false };
+        lookup.answered.insert(peer.0);
+        lookup.doubted.remove(peer.0);
         let has_answered =
             std::mem::replace(asked, Asked { at: cx.now, wait: None }).wait.is_none();
         let chunks = chunks.intersection(&(0..lookup.header.commitment.layout().n()).into());
@@ -428,6 +449,11 @@ impl Holders {
     /// are those whose claims had no room, since the false one may have kept out a true one.
     pub fn on_claim_failed(&mut self, now: Time, root: Root, peer: PeerId) {
         let Some(lookup) = self.lookups.get_mut(&root) else { return };
+        let was_enough =
+            lookup.offered.len() >= lookup.first_k.len() || lookup.has_offer_in_doubt();
+        if was_enough && lookup.claims().any(|(holder, _)| holder == peer) {
+            lookup.doubted.insert(peer.0);
+        }
         lookup.forget(peer);
         lookup.unheard.insert(peer.0);
         lookup.recall_unheard(now + WAVE_GAP);
@@ -441,6 +467,9 @@ impl Holders {
             }
             lookup.forget(peer);
             lookup.asked.remove(&peer);
+            for peers in [&mut lookup.leads, &mut lookup.answered, &mut lookup.doubted] {
+                peers.remove(peer.0);
+            }
         }
     }
 

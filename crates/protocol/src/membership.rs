@@ -346,6 +346,10 @@ impl Membership {
         self.epochs[first..].iter().take(count).any(|epoch| epoch.first_slot() == first_slot)
     }
 
+    pub fn follows_clock(&self) -> bool {
+        self.slots_follow_clock
+    }
+
     /// Whether this peer may connect.
     pub fn admits(&self, peer: PeerId) -> bool {
         Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())

@@ -196,14 +196,13 @@ impl Retention {
         self.promised.map_or(0, |span| span.div_duration_f64(self.slot_duration).ceil() as u64)
     }
 
-    /// Whether the time that is promised, if any, is known to have passed since this slot.
-    pub fn has_had_time(&self, now: Time, slot: Slot) -> bool {
-        let Some(span) = self.promised else { return true };
-        let then = match self.readings {
-            Some(_) => Some(self.calendar.before(self.footing().frontier, self.promised_slots())),
-            None => self.reached.begun(now, span).map(|it| *self.calendar.live(it).start()),
-        };
-        then.is_some_and(|then| slot < then)
+    /// The slots before this one are known to have had the time that is promised, if any is.
+    pub fn aged_slot(&self, now: Time) -> Slot {
+        let Some(span) = self.promised else { return Slot::MAX };
+        match self.readings {
+            Some(_) => self.calendar.before(self.footing().frontier, self.promised_slots()),
+            None => self.reached.begun(now, span).map_or(0, |it| *self.calendar.live(it).start()),
+        }
     }
 
     /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that

@@ -24,7 +24,7 @@ use rand::seq::IteratorRandom;
 
 pub use self::answers::Aside;
 pub(crate) use self::answers::{Answers, UNSURE};
-pub(crate) use self::footing::{BACKED_FOR, TIP, shows_replay};
+pub(crate) use self::footing::{BACKED_FOR, TIP, Tip, shows_replay};
 use self::jury::Jury;
 pub(crate) use self::survey::Survey;
 pub(crate) use self::traces::{MAX_SPANS, SPANS, Traces};
@@ -114,8 +114,8 @@ pub(crate) struct Sync {
     asked: BTreeMap<PeerId, bool>,
     /// Those of them that have said that they cannot tell it all.
     unsure: BTreeSet<PeerId>,
-    /// And the slots of the newest blocks of those that have told them.
-    tips: BTreeMap<PeerId, Slot>,
+    /// And what they have said of the chain so far.
+    tips: BTreeMap<PeerId, Tip>,
     /// The peers that have answered since the start, until there are enough.
     answered: BTreeSet<PeerId>,
     /// How many of those knew of a block.
@@ -631,8 +631,8 @@ impl Sync {
         if self.doubt.is_none() && now > self.settles_at {
             self.doubt = Some(self.doubt_now(members));
         }
-        // The current set has its time to answer first. Until a chain tells it the slot, a joiner is in its set's first.
-        let may_be_in_old_set = self.slots_follow_clock && (self.doubt.is_some() || others == 0);
+        // The current set has its time to answer first.
+        let may_be_in_old_set = (self.slots_follow_clock && self.doubt.is_some()) || others == 0;
         self.proven_slot = self.witnesses.proven_slot(members, may_be_in_old_set, |word| word.slot);
         self.reached_slot = self.witnesses.proven_slot(members, may_be_in_old_set, Word::reached);
         let is_new = self.doubt.is_some() && !self.has_chain_begun;

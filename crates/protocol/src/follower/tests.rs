@@ -799,7 +799,7 @@ fn heights_count_only_on_a_validators_backing_that_has_not_come_through_this_fol
         [(None, [1; 8], false), (Some(SLOT), own, false), (Some(SLOT), [1; 8], true)]
     {
         let mut rig = Rig::with(Config { slots_follow_clock: false, ..config(PeerId(99)) });
-        hear(&mut rig, SLOT, Standing { backed, proven: SLOT, via: vec![via] });
+        hear(&mut rig, SLOT, Standing { backed, proven: SLOT, aged: 0, via: vec![via] });
         assert_eq!(rig.follower.swarm().is_at_frontier(), counts);
     }
 }

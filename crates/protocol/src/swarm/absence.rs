@@ -51,8 +51,7 @@ impl Swarm {
 
     /// A client has begun to wait. If only the peers' word is lacking for *expired*, they are asked at once.
     pub(super) fn seek_evidence(&mut self, root: Root, slot: Option<Slot>) {
-        if self.is_old(root, slot, self.slot())
-            && !slot.is_some_and(|slot| self.retention.has_had_time(self.cx.now, slot))
+        if self.is_old(root, slot, self.slot()) && !slot.is_some_and(|slot| slot < self.aged_slot())
         {
             self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
         }
@@ -112,10 +111,10 @@ impl Swarm {
 
     /// Whether there is evidence that a root which [is old](Self::is_old) as far as is known really is so.
     fn has_no_later_slot(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
-        let has_had_time = |slot| self.retention.has_had_time(self.cx.now, slot);
+        let has_had_time = |slot| slot < self.aged_slot();
         // A peer has shown a header. Its holders have yet to answer, or it may be of a round that was missed.
         let is_open = |record: &Record| {
-            let is_looked_up = self.holders.get(root).is_some_and(|it| it.is_exhausted());
+            let is_looked_up = self.holders.get(root).is_some_and(|it| it.is_settled());
             record.shown_for.is_some_and(|slot| !self.is_past(slot, reached))
                 || (record.is_stand_in && (self.is_follower() || !is_looked_up))
         };
@@ -131,6 +130,7 @@ impl Swarm {
         self.transfers.held(root).inspect(|held| chunks.add_all(held.chunks()));
         self.holders.get(root).inspect(|lookup| chunks.add_all(lookup.offered()));
         self.commitment(root).is_some_and(|it| chunks.len() >= it.layout().k())
+            || self.holders.get(root).is_some_and(|it| it.has_offer_in_doubt())
     }
 
     /// Whether so many have been asked for a root, and have had their say, that one of them has signed

@@ -262,10 +262,8 @@ impl Swarm {
                 }
             }
             Message::Sync { first, known, own } => {
-                if !self.config.slots_follow_clock {
-                    let tip = self.catalog.tip().to_le_bytes();
-                    cx.send(peer, Message::Optional(TIP, tip.to_vec().into()));
-                }
+                self.send_tip(peer);
+                let (cx, peers) = (&mut self.cx, &self.peers);
                 self.answers.on_sync(cx, peer, (first, &known, own), &self.catalog, peers);
                 self.sync.ask_back(cx, peer, (first, &known), &self.catalog, &peers.members);
             }

@@ -7,9 +7,9 @@
 use std::time::Duration;
 
 use super::Swarm;
-use crate::catalog::{Footing, UNSURE, shows_replay};
+use crate::catalog::{Footing, Tip, UNSURE, shows_replay};
 use crate::wire::Message;
-use crate::{FollowerId, PublicKey, Slot, Time};
+use crate::{FollowerId, PeerId, PublicKey, Slot, Time};
 
 /// The tag of the optional message that has a [`Standing`].
 pub(crate) const STANDING: u8 = 147;
@@ -25,13 +25,15 @@ pub(crate) struct Standing {
     pub backed: Option<Slot>,
     /// A slot that validators with over a third of the stake have reached.
     pub proven: Slot,
+    /// The slots before this one have had the time that is promised.
+    pub aged: Slot,
     /// The start of the key of each follower that has passed this on.
     pub via: Vec<[u8; 8]>,
 }
 
 impl Standing {
     pub fn message(&self) -> Message {
-        let slots = [self.backed.unwrap_or(0), self.proven].map(Slot::to_le_bytes);
+        let slots = [self.backed.unwrap_or(0), self.proven, self.aged].map(Slot::to_le_bytes);
         let parts =
             [&[self.backed.is_some().into()], slots.as_flattened(), self.via.as_flattened()];
         Message::Optional(STANDING, parts.concat().into())
@@ -39,10 +41,11 @@ impl Standing {
 
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let (&is_backed, rest) = bytes.split_first()?;
-        let [backed, proven, via @ ..] = rest.as_chunks().0 else { return None };
+        let [backed, proven, aged, via @ ..] = rest.as_chunks().0 else { return None };
         Some(Self {
             backed: (is_backed != 0).then_some(Slot::from_le_bytes(*backed)),
             proven: Slot::from_le_bytes(*proven),
+            aged: Slot::from_le_bytes(*aged),
             via: via.iter().copied().take(MAX_VIA).collect(),
         })
     }
@@ -93,6 +96,7 @@ pub(super) struct Upstreams {
     pub sure_slot: Option<Slot>,
     /// A slot that the chain has reached according to each of them, be they in touch or not.
     pub proven: Slot,
+    aged: Slot,
     is_in_touch: bool,
     backed: Option<Slot>,
     /// Whether that comes from one that has looked at the validators' newest blocks.
@@ -132,12 +136,15 @@ impl Swarm {
         }
         (was.slot, was.is_in_touch) = (slot.or(was.slot), is_in_touch);
         was.proven = words.iter().map(proven).min().unwrap_or(0);
+        let standings = words.iter().filter(|it| it.is_connected).flat_map(|it| &it.standing);
+        was.aged = standings.map(|it| it.aged).min().unwrap_or(was.aged);
         was.backed = words.iter().filter_map(Hearsay::backed).min();
         was.denies_later_block =
             best.is_some_and(|it| it.standing.is_some() && it.backed().is_some());
         was.relayed = Standing {
             backed: best.and_then(Hearsay::backed),
             proven: best.map_or(0, proven),
+            aged: best.and_then(|it| it.standing.as_ref()).map_or(0, |it| it.aged),
             via: [best.map_or(&[][..], Hearsay::via), &[mark(key)]].concat(),
         };
     }
@@ -169,13 +176,29 @@ impl Swarm {
         shows_replay(self.catalog.tip(), frontier, self.calendar())
     }
 
+    /// Begins the answer to a peer's Sync.
+    pub(super) fn send_tip(&mut self, peer: PeerId) {
+        if !self.config.slots_follow_clock {
+            let is_backed =
+                self.retention.footing().is_backed && self.sync.is_backed_by_links(&self.peers);
+            let tip = Tip { newest: self.catalog.tip(), aged: self.aged_slot(), is_backed };
+            self.cx.send(peer, tip.message());
+        }
+    }
+
+    /// The slots before this one have had the time that is promised. A young process has that from others.
+    pub(super) fn aged_slot(&self) -> Slot {
+        let own = self.retention.aged_slot(self.cx.now);
+        own.max(self.sync.aged_slot(&self.peers.members)).max(self.heard.aged)
+    }
+
     fn standing(&self) -> Standing {
         if self.is_follower() {
             return self.heard.relayed.clone();
         }
         let Footing { frontier, is_backed, .. } = self.retention.footing();
-        let proven = self.sync.proven_slot(&self.peers);
-        Standing { backed: is_backed.then_some(frontier), proven, via: Vec::new() }
+        let (proven, aged) = (self.sync.proven_slot(&self.peers), self.aged_slot());
+        Standing { backed: is_backed.then_some(frontier), proven, aged, via: Vec::new() }
     }
 
     /// A follower that has lost its upstreams has nobody's word to pass on.

@@ -14,9 +14,10 @@ use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::signal::Signal;
+use crate::wire::Message;
 use crate::{Calendar, Epoch, PeerId, Slot, Time};
 
-/// The tag of the optional message that gives the slot of the sender's newest block, before its Synced.
+/// The tag of the optional message that has a [`Tip`]. It comes before Synced.
 pub(crate) const TIP: u8 = 146;
 /// A word on the frontier backs it for this long: two questions, and the leeway.
 pub(crate) const BACKED_FOR: Duration = Duration::from_secs(3);
@@ -26,6 +27,30 @@ const LONGEST_REPLAY: u64 = 100;
 const SAMPLE: usize = 48;
 /// So many peers are asked for their word at each housekeeping, while that is what the leases wait for.
 const POLLED: usize = 4;
+
+/// What a validator says of a chain that tells the slots, beside its own slot.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tip {
+    /// The slot of its newest block.
+    pub newest: Slot,
+    /// The slots before this one have had the time that is promised.
+    pub aged: Slot,
+    /// Whether its own links back its frontier.
+    pub is_backed: bool,
+}
+
+impl Tip {
+    pub fn message(self) -> Message {
+        let slots = [self.newest, self.aged].map(Slot::to_le_bytes);
+        Message::Optional(TIP, [slots.as_flattened(), &[self.is_backed.into()]].concat().into())
+    }
+
+    fn read(bytes: &[u8]) -> Option<Self> {
+        let ([newest, aged], rest) = (bytes.as_chunks().0.first_chunk()?, bytes.get(16)?);
+        let [newest, aged] = [*newest, *aged].map(Slot::from_le_bytes);
+        Some(Self { newest, aged, is_backed: *rest != 0 })
+    }
+}
 
 /// Whether a block of the slot `tip` shows that the chain has been beyond this frontier.
 pub(crate) fn shows_replay(tip: Slot, frontier: Slot, calendar: Calendar) -> bool {
@@ -45,45 +70,49 @@ impl Sync {
         if is_enough { self.frontier(&peers.members) } else { self.proven_slot.unwrap_or(0) }
     }
 
-    /// A peer's answer will end with its slot, and its newest block is of this one.
+    /// The slots before this one have had the promised time, according to an honest peer.
+    pub fn aged_slot(&self, members: &Membership) -> Slot {
+        let aged = |word: &Word| word.tip.map_or(0, |tip| tip.aged);
+        self.witnesses.proven_slot(members, false, aged).unwrap_or(0)
+    }
+
     pub fn on_tip(&mut self, peer: PeerId, bytes: &[u8]) {
-        if let Some(tip) = bytes.first_chunk().filter(|_| self.asked.contains_key(&peer)) {
-            self.tips.insert(peer, Slot::from_le_bytes(*tip));
+        if let Some(tip) = Tip::read(bytes).filter(|_| self.asked.contains_key(&peer)) {
+            self.tips.insert(peer, tip);
         }
     }
 
     /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier). A
     /// node whose last validator set has expired has nobody to ask.
     pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
-        let members = &peers.members;
-        if has_left(members) {
-            return !members.is_out_of_step();
+        let (members, agrees) = (&peers.members, self.agrees(&peers.members));
+        if has_left(members) || peers.links.live().next().is_none() {
+            return (has_left(members) || self.is_backed_by_links(peers))
+                && !members.is_out_of_step();
         }
-        let agrees = self.agrees(members);
         let is_recent = |peer| {
             self.witnesses.words.get(&peer).is_some_and(|it| agrees(it) && now - it.at < BACKED_FOR)
         };
-        let is_fresh = match peers.links.live().next() {
-            Some(_) => {
-                peers.links.live().any(is_recent)
-                    && (self.has_heard_enough(members) || self.is_behind(peers))
-            }
-            None => !members.is_out_of_step(),
-        };
-        is_fresh && self.are_enough(agrees, peers)
+        peers.links.live().any(is_recent)
+            && (self.has_heard_enough(members) || self.is_behind(peers))
+            && self.are_enough_with_hidden(agrees, peers)
+    }
+
+    pub fn is_backed_by_links(&self, peers: &Peers) -> bool {
+        self.are_enough(self.agrees(&peers.members), peers)
     }
 
     /// Whether enough have said in so many words that they have no later block. Earlier releases do not.
     pub fn is_later_block_denied(&self, peers: &Peers) -> bool {
         let agrees = self.agrees(&peers.members);
-        self.are_enough(|word| word.tip.is_some() && agrees(word), peers)
+        self.are_enough_with_hidden(|word| word.tip.is_some() && agrees(word), peers)
     }
 
     fn agrees(&self, members: &Membership) -> impl Fn(&Word) -> bool + Copy {
         let (calendar, frontier) = (members.calendar(), self.frontier(members));
         move |word| {
             word.slot <= *calendar.live(frontier).end()
-                && !word.tip.is_some_and(|tip| shows_replay(tip, frontier, calendar))
+                && !word.tip.is_some_and(|tip| shows_replay(tip.newest, frontier, calendar))
         }
     }
 
@@ -98,6 +127,24 @@ impl Sync {
                 let (some, all) = weigh_links(epoch, counts, false, peers);
                 3 * some >= all.max(SAMPLE as u128)
             })
+    }
+
+    /// The same, where a node that is behind NAT or outside the set has no link to those behind NAT. It goes
+    /// by the others, if over a third of their stake is backed by links of its own.
+    fn are_enough_with_hidden(&self, counts: impl Fn(&Word) -> bool + Copy, peers: &Peers) -> bool {
+        let (epoch, me) = (peers.members.current_epoch(), peers.members.me());
+        let by_others = || {
+            let is_backed = |word: &Word| counts(word) && word.tip.is_some_and(|it| it.is_backed);
+            let backed =
+                peers.links.live().filter(|it| self.witnesses.words.get(it).is_some_and(is_backed));
+            let backed: u128 = backed.map(|peer| u128::from(epoch.stake(peer))).sum();
+            let open = epoch.roster().validators().iter().filter(|it| it.address.is_some());
+            let open: u128 = open.map(|it| u128::from(it.stake)).sum();
+            open < epoch.total_stake() && 3 * backed > open
+        };
+        let is_dialled =
+            me.and_then(|me| epoch.validator(me)).is_some_and(|it| it.address.is_some());
+        self.are_enough(counts, peers) || (!is_dialled && by_others())
     }
 
     /// Whether the live links that `count` must have a signer of any certificate of this epoch.
@@ -117,10 +164,11 @@ impl Sync {
         let (agrees, calendar) = (self.agrees(members), members.calendar());
         let lags = calendar.distance(members.slot(), self.frontier(members)) >= members.leeway();
         let gap = SYNC_GAP.min(members.slot_duration() * members.leeway() as u32 / 3);
-        let is_short = !self.are_enough(agrees, peers);
+        let is_short = !self.are_enough_with_hidden(agrees, peers);
+        let is_firm = |word: &Word| agrees(word) && word.tip.is_none_or(|it| it.is_backed);
         let is_due = |word: Option<&Word>| match word {
             Some(word) if lags && word.slot > members.slot() => now - word.at >= gap,
-            Some(word) => is_short && !agrees(word) && now - word.at >= SYNC_GAP,
+            Some(word) => is_short && !is_firm(word) && now - word.at >= SYNC_GAP,
             None => is_short,
         };
         let words = peers.links.live().map(|peer| (peer, self.witnesses.words.get(&peer)));

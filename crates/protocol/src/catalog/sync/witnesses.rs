@@ -27,8 +27,8 @@ const MEMORY: Duration = Duration::from_secs(30);
 pub(super) struct Word {
     pub at: Time,
     pub slot: Slot,
-    /// That of its newest block, if slots are told and it is not of an earlier release.
-    pub tip: Option<Slot>,
+    /// There is none by the clock, or from an earlier release.
+    pub tip: Option<super::Tip>,
     /// By the clock, how many slots have begun here since. As many have begun there.
     pub gained: u64,
     /// Whether it is ahead only because this node's clock has stepped back. Its own may have too.
@@ -148,7 +148,7 @@ impl Witnesses {
         })
     }
 
-    /// The latest slot that so many have reached that one of them is honest. If this node's clock
+    /// The latest slot that so many have reached that one of them is honest. If this node
     /// `may_be_in_old_set`, a later set can also show that.
     pub fn proven_slot(
         &self,
@@ -174,7 +174,9 @@ impl Witnesses {
         let begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= latest);
         let mut later = begun.filter(|epoch| epoch.first_slot() > current.first_slot());
         let epoch = later.rfind(|epoch| {
-            let in_it = self.weigh(epoch, |it| !it.is_void && slot_of(it) >= epoch.first_slot());
+            // Until a chain tells it the slot, a joiner is in its set's first.
+            let first = epoch.first_slot().saturating_add((!members.follows_clock()).into());
+            let in_it = self.weigh(epoch, |it| !it.is_void && slot_of(it) >= first);
             in_it.stake > 0 && 3 * with_own(epoch, in_it) > 2 * epoch.total_stake()
         })?;
         self.proven_by(epoch, members, slot_of).filter(|&slot| slot >= epoch.first_slot())

@@ -3,6 +3,7 @@
 
 use super::leases::{fetch, go_on, is_served, receive, start, supply};
 use super::scripted::*;
+use crate::catalog::Tip;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
 use crate::{Absence, Age, BlockState, Config, Event, Header, Input, Output, PeerId, Slot};
@@ -113,7 +114,7 @@ fn supplied_in(slot: Slot) -> Header {
 /// A node whose disk has this header, and that has then been shown new blocks in so many slots.
 fn after_blocks(on_disk: Header, peers_tip: Option<Slot>, blocks: usize) -> Scripted {
     let mut node = told();
-    node.peers_tip = peers_tip;
+    node.peers_tip = peers_tip.map(|newest| Tip { newest, ..Tip::default() });
     node.handle(Input::Restored { header: on_disk.into(), chunks: set(0..1) });
     for _ in 0..blocks {
         go_on(&mut node, 1, SLOT_MS);
@@ -501,20 +502,50 @@ fn a_joiner_that_reaches_half_of_the_validators_or_fewer_counts_no_height() {
 }
 
 #[test]
-#[should_panic(expected = "it says to ask again")]
-fn known_issue_n_last3_a_joiner_that_has_just_started_calls_a_slot_before_its_sets_expired() {
-    let answer = |first_slot| {
+fn a_joiner_that_has_just_started_learns_from_its_peers_that_a_slot_has_had_its_time() {
+    let answer = |first_slot, aged| {
         let roster = crate::Roster::new(validators(0..4)).unwrap();
-        let epoch = crate::Epoch::first(
-            first_slot,
-            roster,
-            [1; 32],
-            std::sync::Arc::new(crate::Listed(vec![1])),
-        );
+        let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
+        let epoch = crate::Epoch::first(first_slot, roster, [1; 32], schedule);
         let config = Config { slots_follow_clock: false, ..config(ME) };
-        let mut node = Scripted::with(config, epoch.into(), 5000).settled();
-        after_get(&mut node, &Sample::new(3, 32), Some(3), 30_000)
+        let mut node = Scripted::with(config, epoch.into(), 5000);
+        node.peers_tip = Some(Tip { aged, ..Tip::default() });
+        after_get(&mut node.settled(), &Sample::new(3, 32), Some(3), 30_000)
     };
-    assert_eq!(answer(0), Absence::Expired);
-    assert!(answer(4000) == Absence::Expired, "it says to ask again");
+    assert_eq!(answer(0, 0), Absence::Expired);
+    assert_eq!(answer(4000, 4), Absence::Expired);
+    assert_eq!(answer(4000, 3), Absence::CatchingUp, "those who have left may still owe it");
+}
+
+#[test]
+fn a_validator_behind_nat_counts_heights_while_those_with_addresses_are_backed() {
+    for (has_address, is_backed) in [(false, true), (false, false), (true, true)] {
+        let mut list = validators(0..4);
+        list[usize::from(has_address)..3].iter_mut().for_each(|it| it.address = None);
+        let config = Config { slots_follow_clock: false, ..config(ME) };
+        let mut node = Scripted::with(config, epoch(list), SLOT);
+        node.peers_tip = Some(Tip { is_backed, ..Tip::default() });
+        node.connect(PeerId(3));
+        node.run(ms(8000));
+        assert_eq!(node.swarm().is_at_frontier(), is_backed && !has_address);
+    }
+}
+
+#[test]
+fn a_fast_chains_block_is_not_expired_while_a_peer_that_has_shown_it_is_slow() {
+    for has_offered in [false, true] {
+        let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+        go_on(&mut node, 700, 1);
+        node.handle(Input::Fetch(block.id().root, node.now + ms(1000)));
+        node.say(PEER, Message::Headers(vec![block.header]));
+        node.run(ms(50));
+        if has_offered {
+            node.say(PEER, Message::Holding(block.id(), set(0..32)));
+        }
+        for _ in 0..20 {
+            assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::CatchingUp);
+        }
+        node.say(PEER, Message::Holding(block.id(), set(0..0)));
+        assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::Expired);
+    }
 }

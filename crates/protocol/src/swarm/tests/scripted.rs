@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::capacity::Intake;
-use crate::catalog::TIP;
+use crate::catalog::Tip;
 use crate::egress::{REACHED, Reach, WHOM};
 use crate::fixture::*;
 use crate::links::Link;
@@ -41,8 +41,8 @@ pub struct Scripted {
     pub answers_sync: bool,
     /// Peers say that they are in this slot, or in the node's if that is later.
     pub peers_slot: Slot,
-    /// What they say of their newest blocks. Those of an earlier release say nothing.
-    pub peers_tip: Option<Slot>,
+    /// What they say of the chain. Those of an earlier release say nothing.
+    pub peers_tip: Option<Tip>,
     pub is_disk_full: bool,
     /// The peers that hold the node's own blocks, and those that they are linked to.
     pub holders: (Vec<PeerId>, Vec<PeerId>),
@@ -401,7 +401,7 @@ impl Scripted {
         let (_, messages) = link.receive(self.now, stamp, wire_bytes, packet.messages).unwrap();
         for message in messages {
             if let (Message::Sync { .. }, Some(tip)) = (&message, self.peers_tip) {
-                self.say(peer, Message::Optional(TIP, tip.to_le_bytes().to_vec().into()));
+                self.say(peer, tip.message());
             }
             let answer = match message {
                 Message::Sync { .. } if self.answers_sync => Message::Synced {

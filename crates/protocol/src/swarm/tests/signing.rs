@@ -331,8 +331,7 @@ fn a_founder_whose_slots_are_told_hears_the_later_set_before_it_signs() {
 }
 
 #[test]
-#[should_panic(expected = "it is ready")]
-fn known_issue_n_again1_a_founder_that_replays_learns_from_the_later_set_that_it_is_behind() {
+fn a_founder_that_replays_learns_from_the_later_set_that_it_is_behind() {
     let mut node = Scripted::with(told(), epoch(validators(0..1)), MY_SLOT);
     node.add_epoch(MY_SLOT + 10, 4, PROPOSER);
     let mut node = started(node, 1..4);
