@@ -51,7 +51,7 @@ impl Swarm {
 
     /// A client has begun to wait. If only the peers' word is lacking for *expired*, they are asked at once.
     pub(super) fn seek_evidence(&mut self, root: Root, slot: Option<Slot>) {
-        if self.is_old(root, slot, self.slot()) && !slot.is_some_and(|slot| slot < self.aged_slot())
+        if self.is_old(root, slot, self.slot()) && slot.is_none_or(|slot| slot >= self.aged_slot())
         {
             self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
         }
