@@ -200,9 +200,17 @@ impl Membership {
     pub fn disowns(&self, peer: PeerId, epoch: &Epoch, slot: Slot) -> bool {
         let theirs =
             self.later_sets.get(&peer).and_then(|sets| sets.iter().rfind(|it| it.0 <= slot));
-        theirs.is_some_and(|&(first, print)| {
-            first >= epoch.first_slot() && print != epoch.fingerprint()
-        })
+        theirs.is_some_and(|&set| epoch.yields_to(set))
+    }
+
+    /// Whether a peer says that it has a set which this node lacks, and which may give the slot to another key.
+    /// It lists no set that has ended.
+    pub fn may_know_better(&self, peer: PeerId, slot: Slot) -> bool {
+        let is_lacked =
+            |&set: &(Slot, u64)| self.epoch_of(set.0).is_some_and(|it| it.yields_to(set));
+        let current = self.later_sets.get(&peer).and_then(|sets| sets.first());
+        current.is_some_and(|set| set.0 > slot && is_lacked(set))
+            || self.epoch_of(slot).is_some_and(|epoch| self.disowns(peer, epoch, slot))
     }
 
     pub fn add_later_set(&mut self, peer: PeerId, sets: Vec<(Slot, u64)>) {

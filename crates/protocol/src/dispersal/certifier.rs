@@ -3,6 +3,7 @@
 //! Over a third of the stake is enough, since that includes one honest validator. But a block with
 //! a single honest holder spreads slowly, so the proposer waits a little for half of the stake.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use tracing::debug;
 
-use super::{first_k, is_old};
+use super::{Names, SetName, first_k, is_old};
 use crate::cx::Cx;
 use crate::overlay::{Contacts, Overlays};
 use crate::peers::Peers;
@@ -30,6 +31,9 @@ const MAX_DOUBLINGS: u32 = 4;
 const REPEATS: usize = 32;
 /// After this long, a third of the stake will do. That leaves slack within the promised 5 s.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Each attempt dials so many signers whose receipts came with no name, and keeps their links for so long.
+const DIALS: usize = 2;
+const HEARING: Duration = Duration::from_secs(2);
 
 pub(super) struct Certifier {
     header: Header,
@@ -42,8 +46,12 @@ pub(super) struct Certifier {
     is_owed: bool,
     /// One for each validator at most.
     receipts: BTreeMap<PublicKey, Signature>,
-    /// Their signers, but for those whom only a collector with a later set has spoken for.
+    /// Their signers, but for those that may have a later set, by their own word or their collector's.
     signers: IndexSet,
+    /// The latest set that each has named.
+    names: BTreeMap<PeerId, SetName>,
+    /// Those that are left out only because a collector has brought their receipts with no name.
+    unnamed: IndexSet,
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
     collectors: IndexSet,
@@ -69,6 +77,8 @@ impl Certifier {
             is_owed: me.is_some() && epoch.roster().validators().len() > 1,
             receipts: BTreeMap::new(),
             signers: IndexSet::default(),
+            names: BTreeMap::new(),
+            unnamed: IndexSet::default(),
             asked: IndexSet::default(),
             collectors: IndexSet::default(),
             reminded: IndexSet::default(),
@@ -83,9 +93,13 @@ impl Certifier {
     pub fn start_again(&mut self, now: Time, peers: &Peers) {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
         (self.receipts, self.signers) = (old.receipts, old.signers);
-        let epoch = peers.members.epoch_of(self.header.slot);
-        for signer in self.receipts.keys().filter_map(|key| epoch?.find(key)) {
-            self.signers.insert(signer.0);
+        (self.names, self.unnamed) = (old.names, old.unnamed);
+        if let Some(epoch) = peers.members.epoch_of(self.header.slot) {
+            for signer in self.receipts.keys().filter_map(|key| epoch.find(key)) {
+                if !self.unnamed.contains(signer.0) && !self.has_named_later(signer, epoch) {
+                    self.signers.insert(signer.0);
+                }
+            }
         }
         (self.started_at, self.ask_at) = (old.started_at, old.ask_at);
         self.wanted_at = old.wanted_at;
@@ -128,6 +142,37 @@ impl Certifier {
         self.reminded.remove(peer.0);
     }
 
+    /// Checks the names that are new. An honest collector has checked them too.
+    pub fn on_names(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        names: &Names,
+        chain: &ChainId,
+        peers: &Peers,
+    ) {
+        let epoch = peers.members.epoch_of(self.header.slot);
+        let Some(epoch) = epoch.filter(|_| self.certificate.is_none()) else { return };
+        for signed in &names.signatures {
+            let is_news = |it: &PeerId| self.names.get(it).is_none_or(|old| old.0 < names.set.0);
+            let Some(signer) = epoch.find(&signed.0).filter(is_news) else { continue };
+            if !names.is_valid(chain, signed) {
+                return cx.raise(Signal::Offence(peer, Offence::BadReceipt));
+            }
+            self.names.insert(signer, names.set);
+            let was_unnamed = self.unnamed.remove(signer.0);
+            if epoch.yields_to(names.set) {
+                self.signers.remove(signer.0);
+            } else if was_unnamed {
+                self.signers.insert(signer.0);
+            }
+        }
+    }
+
+    fn has_named_later(&self, signer: PeerId, epoch: &Epoch) -> bool {
+        self.names.get(&signer).is_some_and(|&set| epoch.yields_to(set))
+    }
+
     /// Checks the receipts that are new and still of use. An honest collector has checked them too.
     pub fn on_receipts(
         &mut self,
@@ -149,21 +194,27 @@ impl Certifier {
             }
             // A collector with a later set lies, or its lane-mates are likely to have that set too. What
             // it brings waits for the set, and is asked of other collectors as if it had not come.
-            let must_wait =
-                validator != peer && peers.members.disowns(peer, epoch, self.header.slot);
-            if must_wait && self.receipts.contains_key(&signer) {
-                continue;
-            }
-            if !self.receipt(signer, signature).is_valid(chain, &self.header) {
+            let must_wait = validator != peer
+                && (peers.members.disowns(peer, epoch, self.header.slot)
+                    || self.has_named_later(validator, epoch));
+            let is_checked = self.receipts.get(&signer) == Some(&signature);
+            if !is_checked && !self.receipt(signer, signature).is_valid(chain, &self.header) {
                 return cx.raise(Signal::Offence(peer, Offence::BadReceipt));
             }
+            self.receipts.insert(signer, signature);
             if validator == peer {
                 cx.raise(Signal::Signed(self.header.id(), peer));
             }
-            if !must_wait {
+            // One with no address cannot be asked, and may be of an earlier release.
+            let is_unnamed = validator != peer
+                && !self.names.contains_key(&validator)
+                && epoch.validator(validator).is_some_and(|it| it.address.is_some());
+            if !must_wait && is_unnamed {
+                self.unnamed.insert(validator.0);
+            } else if !must_wait {
+                self.unnamed.remove(validator.0);
                 self.signers.insert(validator.0);
             }
-            self.receipts.insert(signer, signature);
         }
     }
 
@@ -178,6 +229,9 @@ impl Certifier {
         let Some(epoch) = epoch.filter(|_| !is_over) else { return };
         let contacts = overlays.of(epoch).contacts();
         let live: Vec<_> = contacts.all_live(&peers.links).collect();
+        if !self.unnamed.is_empty() && !are_most_recent(&live, peers) {
+            self.signers.add_all(&std::mem::take(&mut self.unnamed));
+        }
         let signed = live.iter().filter(|peer| self.signers.contains(peer.0)).count();
         // A third can withhold their receipts, and would have seeds go on after the cap.
         let is_safe = self.certificate.is_some() && self.age(cx.now) >= PATIENCE;
@@ -241,6 +295,9 @@ impl Certifier {
             !signers.contains(peer.0) && !links.is_live(peer) && Some(peer) != peers.members.me()
         };
         let (epoch, lanes) = (contacts.epoch(), 0..contacts.lane_count());
+        if self.attempts > 0 {
+            self.dial_unnamed(cx, epoch, peers);
+        }
         let is_hidden = |peer| epoch.validator(peer).is_some_and(|it| it.address.is_none());
         // Any lane's collector may be the only one that is linked to such a validator.
         let is_all_short = lanes.clone().any(|lane| {
@@ -276,6 +333,16 @@ impl Certifier {
         self.ask_at = cx.now + RETRY;
     }
 
+    /// The last validators to be upgraded may be the richest. Over a link they tell their sets themselves.
+    fn dial_unnamed(&self, cx: &mut Cx, epoch: &Epoch, peers: &Peers) {
+        let (linked, mut open): (Vec<_>, Vec<_>) =
+            self.unnamed.iter().map(PeerId).partition(|&peer| peers.links.is_live(peer));
+        linked.into_iter().for_each(|peer| cx.raise(Signal::Keep(peer, HEARING)));
+        open.retain(|&peer| peers.links.may_dial(cx.now, peer));
+        open.sort_by_key(|&peer| Reverse(epoch.stake(peer)));
+        open.into_iter().take(DIALS).for_each(|peer| cx.raise(Signal::Connect(peer, HEARING)));
+    }
+
     fn request(&mut self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
         if is_old(&self.header, peers) && self.reminded.insert(peer.0) {
             cx.send(peer, Message::Headers(vec![self.header]));
@@ -283,6 +350,13 @@ impl Certifier {
         let (block, lane) = (self.header.id(), self.collectors.contains(peer.0));
         cx.send(peer, Message::WantReceipts { block, lane });
     }
+}
+
+/// Whether two thirds of this node and its contacts name their sets. Until then an upgrade may be under way,
+/// and receipts count without names.
+fn are_most_recent(contacts: &[PeerId], peers: &Peers) -> bool {
+    let recent = contacts.iter().filter(|&&peer| peers.links.is_recent(peer)).count();
+    3 * (recent + 1) >= 2 * (contacts.len() + 1)
 }
 
 fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {

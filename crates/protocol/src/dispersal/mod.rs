@@ -4,17 +4,21 @@
 //! it sends that receipt at once. In a large network most are not, so the proposer asks a few
 //! contacts in each lane to be *collectors*: they ask their lane-mates, and pass the receipts on. Validators
 //! with no address may have no such mate left, so any collector that is linked to them asks them too.
+//! Such receipts come with the [`names`] of their signers' sets.
 //!
 //! This part owns the receipts of this node's own blocks ([`certifier`]), and others' requests for
 //! receipts. It reports [`Event::Dispersed`](crate::Event::Dispersed), and raises
 //! [`Signal::Spread`]. It knows only blocks of the catalog.
 
 mod certifier;
+mod names;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::certifier::Certifier;
+use self::names::SetName;
+pub(crate) use self::names::{NAMES, Names};
 use crate::catalog::Record;
 use crate::custody::Custody;
 use crate::cx::Cx;
@@ -47,6 +51,8 @@ struct Requests {
     since: Time,
     /// This node's own receipt, once a peer has had it signed.
     signed: Option<Message>,
+    /// The same for the name of its set.
+    named: Option<Message>,
     /// The peers that wait for this node's own receipt.
     waiting: IndexSet,
     /// The lane-mates that this node, as a collector, has asked and not heard from.
@@ -58,6 +64,41 @@ struct Requests {
     answered: IndexSet,
     /// Their receipts, until housekeeping passes them on.
     collected: Vec<(PublicKey, Signature)>,
+    /// And the names that came before those.
+    names: BTreeMap<PublicKey, (SetName, Signature)>,
+}
+
+impl Requests {
+    /// The proposer hears of this node's set over their link, and anybody else may be a collector.
+    fn name_set(&mut self, cx: &mut Cx, peer: PeerId, config: &Config, peers: &Peers) {
+        let id = self.header.id();
+        if peers.links.is_recent(peer)
+            && proposer_of(&self.header, peers) != Some(peer)
+            && let Some(epoch) = peers.members.epoch_of(id.slot)
+        {
+            let named = self.named.get_or_insert_with(|| Names::sign(config, id, epoch).message());
+            cx.send(peer, named.clone());
+        }
+    }
+
+    fn pass_on(&mut self, cx: &mut Cx, peers: &Peers) {
+        let (block, collected) = (self.header.id(), std::mem::take(&mut self.collected));
+        let mut by_set: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (signer, _) in &collected {
+            if let Some((set, signature)) = self.names.remove(signer) {
+                by_set.entry(set).or_default().push((*signer, signature));
+            }
+        }
+        let Some(proposer) = proposer_of(&self.header, peers) else { return };
+        for (set, all) in by_set.into_iter().filter(|_| peers.links.is_recent(proposer)) {
+            for batch in all.chunks(Message::MAX_BATCH) {
+                cx.send(proposer, Names { block, set, signatures: batch.to_vec() }.message());
+            }
+        }
+        for batch in collected.chunks(Message::MAX_BATCH) {
+            cx.send(proposer, Message::Receipts(block, batch.to_vec()));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -120,13 +161,17 @@ impl Dispersal {
         for (_, certifier) in self.own.iter_mut().filter(|(id, _)| is_in_it(id)) {
             certifier.start_again(now, peers);
         }
+        self.requests.values_mut().for_each(|requests| requests.named = None);
     }
 
     /// This node has synced the first k chunks. Its receipt goes to all who are owed it.
     pub fn on_kept_whole(&mut self, cx: &mut Cx, record: &Record, config: &Config, peers: &Peers) {
         let header = &record.header;
-        let requests = self.requests.get_mut(&header.id());
-        let mut owed = requests.map(|r| std::mem::take(&mut r.waiting)).unwrap_or_default();
+        let mut owed = IndexSet::EMPTY;
+        if let Some(requests) = self.requests.get_mut(&header.id()) {
+            owed = std::mem::take(&mut requests.waiting);
+            owed.iter().for_each(|peer| requests.name_set(cx, PeerId(peer), config, peers));
+        }
         if header.slot >= *peers.members.live_slots().start()
             && let Some(proposer) = proposer_of(header, peers)
         {
@@ -162,14 +207,17 @@ impl Dispersal {
             header: *header,
             since: cx.now,
             signed: None,
+            named: None,
             waiting: IndexSet::default(),
             awaited: IndexSet::default(),
             collects_for: None,
             collect_at: cx.now,
             answered: IndexSet::default(),
             collected: Vec::new(),
+            names: BTreeMap::new(),
         });
         if custody.is_kept_whole(id) {
+            requests.name_set(cx, peer, config, peers);
             let signed = requests.signed.get_or_insert_with(|| own_receipt(header, config));
             cx.send(peer, signed.clone());
         } else {
@@ -218,6 +266,29 @@ impl Dispersal {
         }
     }
 
+    pub fn on_names(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        names: Names,
+        config: &Config,
+        peers: &Peers,
+    ) {
+        if let Some(certifier) = self.own.get_mut(&names.block) {
+            certifier.on_names(cx, peer, &names, &config.chain, peers);
+        } else if let Some(requests) = self.requests.get_mut(&names.block)
+            && let [signed @ (signer, signature)] = names.signatures[..]
+            && requests.awaited.contains(peer.0)
+            && peers.members.key_of(peer) == Some(signer)
+        {
+            if names.is_valid(&config.chain, &signed) {
+                requests.names.insert(signer, (names.set, signature));
+            } else {
+                cx.raise(Signal::Offence(peer, Offence::BadReceipt));
+            }
+        }
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         for certifier in self.own.values_mut() {
             certifier.on_link_down(peer);
@@ -243,13 +314,8 @@ impl Dispersal {
                 certifier.review(cx, overlays, peers);
             }
         }
-        for (&id, requests) in self.requests.iter_mut().filter(|(_, r)| !r.collected.is_empty()) {
-            let collected = std::mem::take(&mut requests.collected);
-            if let Some(proposer) = proposer_of(&requests.header, peers) {
-                for batch in collected.chunks(Message::MAX_BATCH) {
-                    cx.send(proposer, Message::Receipts(id, batch.to_vec()));
-                }
-            }
+        for requests in self.requests.values_mut().filter(|it| !it.collected.is_empty()) {
+            requests.pass_on(cx, peers);
         }
     }
 

@@ -72,6 +72,14 @@ const CLIENT_LEAD: Duration = Duration::from_millis(500);
 /// Its questions for custody, and for a client, stop while so many messages wait: this node must take the peer's.
 const SPARE_BACKLOG: [usize; 2] = [MAX_BACKLOG / 2, MAX_BACKLOG * 3 / 4];
 
+/// The tag of the optional message by which each end of a link says that it is [recent](Links::is_recent).
+pub(crate) const RECENT: u8 = 150;
+
+/// It is the first message on a link.
+pub(crate) fn recent() -> Message {
+    Message::Optional(RECENT, Default::default())
+}
+
 /// What is remembered of dialling a validator, whether it is connected or not.
 #[derive(Default)]
 struct Dial {
@@ -100,6 +108,8 @@ struct Session {
     began_at: Time,
     we_keep: bool,
     they_keep: bool,
+    /// Absent until its first message has come.
+    is_recent: Option<bool>,
 }
 
 impl Session {
@@ -163,6 +173,16 @@ impl Links {
     /// Whether a connected peer says that it has a use for the link.
     pub fn is_kept_by(&self, peer: PeerId) -> bool {
         self.sessions.get(&peer).is_some_and(|session| session.they_keep)
+    }
+
+    /// Whether a connected peer says that its release names the sets of its receipts, and confirms its answers.
+    pub fn is_recent(&self, peer: PeerId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.is_recent == Some(true))
+    }
+
+    /// Whether it has begun without saying so.
+    pub fn is_of_earlier_release(&self, peer: PeerId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.is_recent == Some(false))
     }
 
     /// What the messages that wait to go to a peer take in memory.
@@ -278,6 +298,7 @@ impl Links {
             began_at: now,
             we_keep: true,
             they_keep: true,
+            is_recent: None,
         };
         let earlier = self.sessions.insert(peer, Box::new(session));
         assert!(earlier.is_none(), "two sessions with one peer");
@@ -329,6 +350,10 @@ impl Links {
         if let Some(session) = self.sessions.get_mut(&peer) {
             session.they_keep = keep;
         }
+    }
+
+    pub fn on_recent(&mut self, peer: PeerId) {
+        self.sessions.entry(peer).and_modify(|session| session.is_recent = Some(true));
     }
 
     /// Probes quiet links, and closes the unneeded and those that have been silent for two slots.
@@ -516,8 +541,12 @@ impl Links {
         // The packet may pay for its acknowledgement.
         session.held_until = Time::ZERO;
         let taken = session.link.receive(cx.now, stamp, wire_bytes, messages);
-        if taken.is_none() {
-            cx.count_drop(Dropped::EarlyMessage);
+        match &taken {
+            None => cx.count_drop(Dropped::EarlyMessage),
+            Some((_, messages)) if !messages.is_empty() => {
+                _ = session.is_recent.get_or_insert(false)
+            }
+            Some(_) => {}
         }
         arm(&mut self.timers, peer, session);
         taken

@@ -25,6 +25,7 @@ use self::gaps::Gaps;
 use self::owed::reachable_goal;
 use self::prospects::Prospects;
 use self::requests::Requests;
+pub(crate) use self::requests::{CONFIRM, CONFIRMED};
 pub(crate) use self::wanted::Wanted;
 pub(crate) use self::watchers::{Watchers, servable};
 use crate::catalog::{Catalog, Record};
@@ -88,6 +89,29 @@ impl Recovery {
     /// Since when a whole round of the links, and this one, have been asked for a root that a client waits for.
     pub fn asked_at(&self, root: Root, peer: PeerId, link: &crate::links::Link) -> Option<Time> {
         self.requests.asked_at(root, peer, link)
+    }
+
+    /// Whether this link has confirmed that its answer is complete.
+    pub fn is_confirmed(&self, root: Root, peer: PeerId) -> bool {
+        self.requests.is_confirmed(root, peer)
+    }
+
+    pub fn on_slot_named(&mut self, root: Root, slot: Option<crate::Slot>) {
+        self.requests.on_slot_named(root, slot);
+    }
+
+    pub fn unconfirmed(&self) -> impl Iterator<Item = (Root, Option<crate::Slot>)> {
+        self.requests.unconfirmed()
+    }
+
+    pub fn confirm(&mut self, cx: &mut Cx, root: Root, peers: &crate::peers::Peers) {
+        self.requests.confirm(cx, root, peers);
+    }
+
+    pub fn on_confirmed(&mut self, peer: PeerId, root: &[u8]) {
+        if let Ok(root) = root.try_into() {
+            self.requests.on_confirmed(peer, Root::from_bytes(root));
+        }
     }
 
     pub fn requested(&self) -> impl Iterator<Item = Root> {

@@ -18,7 +18,7 @@ use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::transfers::Env;
 use crate::wire::Message;
-use crate::{Dropped, IndexSet, PeerId, Time};
+use crate::{Dropped, IndexSet, PeerId, Slot, Time};
 
 /// As many as a driver lets clients wait for. A further request pushes out the one that ends first.
 const MAX_REQUESTS: usize = 4096;
@@ -52,6 +52,11 @@ const HANDSHAKE_BYTES: f64 = 6500.0;
 /// Such a link is kept for this long, unless it is of use.
 const STRANGER_LINGER: Duration = Duration::from_secs(2);
 
+/// The tags of the optional messages that ask a peer to confirm that it has answered a Find, and that do so.
+/// It sends nothing for a root that it lacks, and that looks just like an answer that has yet to be resent.
+pub(crate) const CONFIRM: u8 = 152;
+pub(crate) const CONFIRMED: u8 = 153;
+
 /// How fast strangers are dialled for a root.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Haste {
@@ -64,11 +69,13 @@ enum Haste {
 struct Question {
     at: Time,
     has_arrived: bool,
+    /// Whether its answer has been confirmed, once that has been asked for.
+    is_confirmed: Option<bool>,
 }
 
 impl Question {
     fn new(at: Time) -> Self {
-        Self { at, has_arrived: false }
+        Self { at, has_arrived: false, is_confirmed: None }
     }
 
     /// Housekeeping. One that is held up on its way counts from the next pass at the earliest.
@@ -95,6 +102,8 @@ struct Request {
     swept_at: Option<Time>,
     /// The first that each link was asked since it was last out of touch.
     questions: BTreeMap<PeerId, Question>,
+    /// The earliest slot that a client has named for it.
+    slot: Option<Slot>,
     /// The peers that are known to look for it too.
     seekers: IndexSet,
     /// Those that have sent a header of it that is over the limit on blocks.
@@ -173,6 +182,41 @@ impl Requests {
         Some(request.swept_at?.max(question.at))
     }
 
+    /// Whether all that a peer had to say of this root, when it was asked, has come.
+    pub fn is_confirmed(&self, root: Root, peer: PeerId) -> bool {
+        let question = self.roots.get(&root).and_then(|request| request.questions.get(&peer));
+        question.is_some_and(|it| it.is_confirmed == Some(true))
+    }
+
+    pub fn on_slot_named(&mut self, root: Root, slot: Option<Slot>) {
+        self.roots.entry(root).and_modify(|it| it.slot = it.slot.into_iter().chain(slot).min());
+    }
+
+    /// The roots with a question that nobody has been asked to confirm, and the slots that clients gave.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = (Root, Option<Slot>)> {
+        let is_open = |it: &Request| it.questions.values().any(|it| it.is_confirmed.is_none());
+        self.roots.iter().filter(move |it| is_open(it.1)).map(|(&root, it)| (root, it.slot))
+    }
+
+    /// Messages keep their order, so a confirmation comes behind the answer.
+    pub fn confirm(&mut self, cx: &mut Cx, root: Root, peers: &Peers) {
+        for (&peer, question) in
+            self.roots.get_mut(&root).into_iter().flat_map(|it| &mut it.questions)
+        {
+            if question.is_confirmed.is_none() && peers.links.is_recent(peer) {
+                question.is_confirmed = Some(false);
+                cx.send(peer, Message::Optional(CONFIRM, root.as_bytes().to_vec().into()));
+            }
+        }
+    }
+
+    pub fn on_confirmed(&mut self, peer: PeerId, root: Root) {
+        if let Some(question) = self.roots.get_mut(&root).and_then(|it| it.questions.get_mut(&peer))
+        {
+            question.is_confirmed = question.is_confirmed.and(Some(true));
+        }
+    }
+
     /// Whether this root is left to its holders' neighbours to find, since most contacts look for it too.
     pub fn is_shared(&self, root: Root) -> bool {
         self.roots.get(&root).is_some_and(|request| request.is_shared)
@@ -206,6 +250,7 @@ impl Requests {
                 is_swept: false,
                 swept_at: None,
                 questions: BTreeMap::new(),
+                slot: None,
                 seekers: IndexSet::EMPTY,
                 witnesses: IndexSet::EMPTY,
                 is_forlorn: false,

@@ -51,9 +51,20 @@ impl Swarm {
 
     /// A client has begun to wait. If only the peers' word is lacking for *expired*, they are asked at once.
     pub(super) fn seek_evidence(&mut self, root: Root, slot: Option<Slot>) {
+        self.recovery.on_slot_named(root, slot);
         if self.is_old(root, slot, self.slot()) && slot.is_none_or(|slot| slot >= self.aged_slot())
         {
             self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
+            self.recovery.confirm(&mut self.cx, root, &self.peers);
+        }
+    }
+
+    /// Where a peer's silence would count as its word, it is asked to confirm that it has no more to say.
+    pub(super) fn confirm_searches(&mut self) {
+        for (root, slot) in Vec::from_iter(self.recovery.unconfirmed()) {
+            if self.is_old(root, slot, self.slot()) || self.is_old(root, None, self.slot()) {
+                self.recovery.confirm(&mut self.cx, root, &self.peers);
+            }
         }
     }
 
@@ -143,7 +154,8 @@ impl Swarm {
         let has_spoken = |peer| {
             let Some(link) = links.get(peer) else { return false };
             self.recovery.asked_at(root, peer, link).is_some_and(|at| {
-                link.heard_at() > at.max(now.before(FRESH_FOR))
+                (self.recovery.is_confirmed(root, peer) || links.is_of_earlier_release(peer))
+                    && link.heard_at() > at.max(now.before(FRESH_FOR))
                     && link.rtt().is_some_and(|rtt| now - at >= ANSWER_TIME + 2 * rtt)
             })
         };

@@ -309,6 +309,7 @@ impl Swarm {
             return self.peers.links.close(cx, peer);
         }
         self.peers.links.on_connected(cx.now, peer, packet_bytes);
+        cx.send(peer, crate::links::recent());
         let is_active = |epoch| self.peers.members.is_active(epoch);
         self.overlays.report_to(cx, peer, is_active, &self.peers.for_overlay());
         self.transfers.on_link_up(cx, peer);
@@ -806,6 +807,7 @@ impl Swarm {
         self.grant_proposers();
         self.catalog.give_turns(now, self.recovery.requested(), &self.peers.members);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
+        self.confirm_searches();
         self.route();
         self.review_refill();
         self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));

@@ -8,8 +8,10 @@ use super::{Swarm, TICK};
 use crate::agreement::ROSTERS;
 use crate::blob::Label;
 use crate::catalog::{Meaning, RIVALS, SPANS, TIP, UNSURE};
+use crate::dispersal::{NAMES, Names};
 use crate::egress::{REACHED, Reach, WHOM, can_refer, can_serve};
-use crate::recovery::{Watchers, servable};
+use crate::links::RECENT;
+use crate::recovery::{CONFIRM, CONFIRMED, Watchers, servable};
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
 use crate::wire::{Message, Packet, Piece};
@@ -299,6 +301,8 @@ impl Swarm {
                     // A certificate's signers must be able to remind its proposer of it. The asker
                     // may be the slot's new proposer, whose header has yet to come.
                     && record.is_scheduled
+                    && (peers.members.key_of(peer) == Some(record.header.proposer)
+                        || !peers.members.may_know_better(peer, block.slot))
                 {
                     self.dispersal.on_want(
                         cx,
@@ -347,6 +351,16 @@ impl Swarm {
                     self.peers.members.add_later_set(peer, sets);
                 }
             }
+            Message::Optional(RECENT, _) => self.peers.links.on_recent(peer),
+            Message::Optional(NAMES, bytes) => {
+                if let Some(names) = Names::read(bytes) {
+                    self.dispersal.on_names(cx, peer, names, &self.config, peers);
+                }
+            }
+            Message::Optional(CONFIRM, root) if root.len() == 32 => {
+                cx.send(peer, Message::Optional(CONFIRMED, root))
+            }
+            Message::Optional(CONFIRMED, root) => self.recovery.on_confirmed(peer, &root),
             Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),
             Message::Optional(TIP, bytes) => self.sync.on_tip(peer, &bytes),
             Message::Optional(SPANS, bytes) => self.on_spans(peer, &bytes),

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use swell_codec::Root;
 
+use crate::dispersal::{NAMES, Names};
 use crate::{BlobHeader, BlockId, Header, IndexSet, PublicKey, Signature, Slot, Time};
 
 pub use primitives::Malformed;
@@ -218,7 +219,8 @@ pub enum Message {
     /// fingerprints of the sender's epochs. Tag 129 says that an answer to `Sync` may lack one of the
     /// asker's own headers. With 134 a proposer asks whom the holders of its block reach, and 135
     /// answers. Tag 140 shows the asker where it has signed, and 141 asks for slots' second
-    /// headers. The others are for later releases.
+    /// headers. Tag 150 says that the sender knows 151, which names the set of some receipts, and 152,
+    /// which asks for 153 once a `Find` has been answered. The others are for later releases.
     Optional(u8, Bytes),
 }
 
@@ -240,6 +242,7 @@ impl Message {
             | Self::Query(block)
             | Self::WantReceipts { block, .. }
             | Self::Receipts(block, _) => Some(*block),
+            Self::Optional(NAMES, bytes) => Names::block_of(bytes),
             _ => None,
         }
     }
@@ -259,6 +262,7 @@ impl Message {
             Self::Optional(crate::egress::WHOM | crate::egress::REACHED, _) => 2,
             Self::Optional(crate::catalog::SPANS, _) => 2 * crate::catalog::MAX_SPANS,
             Self::Optional(crate::catalog::RIVALS, _) => 10,
+            Self::Optional(NAMES, bytes) => Names::count(bytes).max(1),
             Self::Headers(headers) => headers.len().max(1),
             Self::Receipts(_, receipts) => receipts.len().max(1),
             _ => 1,

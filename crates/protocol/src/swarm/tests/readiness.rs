@@ -1277,7 +1277,7 @@ fn a_word_of_a_set_that_replaces_the_last_counts_too() {
 
 /// A proposer of nine, with links to peers 1 to 4 only, and its word and that of a node with a later set.
 /// That set gives nearly all the stake to peer 4.
-fn lacking_a_set() -> (Scripted, Arc<crate::Epoch>, [Message; 2]) {
+pub fn lacking_a_set() -> (Scripted, Arc<crate::Epoch>, [Message; 2]) {
     let mut list = validators(0..9);
     list[4].stake *= 100;
     let (mut informed, mut node) = (Scripted::new(9, MY_SLOT), Scripted::ready(9, MY_SLOT));
@@ -1289,17 +1289,18 @@ fn lacking_a_set() -> (Scripted, Arc<crate::Epoch>, [Message; 2]) {
     (node, later, [word_of(Scripted::new(9, MY_SLOT)), word_of(informed)])
 }
 
-fn bring(node: &mut Scripted, collector: u32, block: &Sample, signers: std::ops::Range<u32>) {
+pub fn bring(node: &mut Scripted, collector: u32, block: &Sample, signers: std::ops::Range<u32>) {
     let sign = |peer| Receipt::sign(&told().chain, &key(PeerId(peer)), block.id(), set(0..32));
     let receipts = signers.map(sign).map(|receipt| (receipt.signer, receipt.signature));
     node.say(PeerId(collector), Message::Receipts(block.id(), receipts.collect()));
 }
 
-fn certificates_in(seen: Seen) -> Vec<Arc<crate::Certificate>> {
+pub fn certificates_in(seen: Seen) -> Vec<Arc<crate::Certificate>> {
     pick!(seen.outputs, Output::Event(Event::Dispersed(it)) => it.clone())
 }
 
-/// The signers have the later set, but the collector lacks it too, or lies.
+/// The signers have the later set, but the collector lacks it too, or lies. It and the other contacts are
+/// of a release that names no sets.
 #[test]
 #[should_panic(expected = "the chain's set refuses the certificate")]
 fn known_issue_w1_a_collector_hides_that_its_signers_have_a_later_set() {

@@ -12,6 +12,7 @@ use crate::catalog::Tip;
 use crate::egress::{REACHED, Reach, WHOM};
 use crate::fixture::*;
 use crate::links::Link;
+use crate::recovery::{CONFIRM, CONFIRMED};
 use crate::wire::{Hop, Load, Message, Packet, Piece, PieceId, VERSIONS};
 use crate::{BYTES_PER_MBIT, Config, Engine, Epoch, Event, IndexSet, Input, Listed, Output};
 use crate::{PeerId, Roster, Slot, Status, Swarm, Time};
@@ -31,6 +32,8 @@ pub struct Scripted {
     pub seen: Seen,
     /// The peers that nothing reaches.
     pub unreachable: Vec<PeerId>,
+    /// The peers whose messages are lost, while their acknowledgements arrive.
+    pub garbled: Vec<PeerId>,
     /// So many of the next chunks that the node sends are lost.
     pub chunks_to_lose: usize,
     /// How long peers' packets have waited in front of the node's downlink.
@@ -148,6 +151,7 @@ impl Scripted {
             epoch,
             seen: Seen::default(),
             unreachable: Vec::new(),
+            garbled: Vec::new(),
             chunks_to_lose: 0,
             downlink_queue: Duration::ZERO,
             uplink_queue: Duration::ZERO,
@@ -409,6 +413,7 @@ impl Scripted {
                     has_blocks: true,
                 },
                 Message::Subscribe { epoch, .. } => Message::Subscribed { epoch, accepted: true },
+                Message::Optional(CONFIRM, root) => Message::Optional(CONFIRMED, root),
                 Message::Optional(WHOM, bytes) => {
                     let (Reach { root, .. }, epoch) =
                         Reach::read(&bytes, &self.swarm.peers).unwrap();
@@ -427,7 +432,10 @@ impl Scripted {
         else {
             return;
         };
-        while let Some(packet) = link.poll(self.now, intake(), &mut Vec::new()) {
+        while let Some(mut packet) = link.poll(self.now, intake(), &mut Vec::new()) {
+            if self.garbled.contains(&peer) {
+                packet = Packet { ack: packet.ack, ..Packet::default() };
+            }
             self.swarm.handle(self.now, Input::Packet(peer, packet));
         }
     }

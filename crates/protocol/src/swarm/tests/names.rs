@@ -1,0 +1,181 @@
+//! Receipts between nodes that may have different validator sets for a block's slot.
+
+use std::ops::Range;
+
+use super::leases::receive;
+use super::readiness::{bring, certificates_in, lacking_a_set};
+use super::rosters::word_of;
+use super::scripted::*;
+use crate::dispersal::{NAMES, Names};
+use crate::fixture::*;
+use crate::links::recent;
+use crate::wire::Message;
+use crate::{Epoch, Event, Input, Offence, Output, PeerId, Receipt};
+
+/// A proposer of nine that lacks a later set and has published. Its four links are of this release.
+fn proposing() -> (Scripted, std::sync::Arc<Epoch>, Sample) {
+    let ((mut node, later, [old, _]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    (1..5).for_each(|peer| node.say(PeerId(peer), recent()));
+    node.say(PeerId(1), old);
+    node.during(ms(300), |node| node.publish(&block));
+    (node, later, block)
+}
+
+fn name(node: &mut Scripted, collector: u32, block: &Sample, signers: Range<u32>, set: &Epoch) {
+    for signer in signers.map(PeerId) {
+        node.say(PeerId(collector), Names::sign(&config(signer), block.id(), set).message());
+    }
+}
+
+#[test]
+fn a_collector_that_lacks_a_later_set_does_not_hide_that_its_signers_have_it() {
+    let (mut node, later, block) = proposing();
+    let seen = node.during(ms(4700), |node| {
+        name(node, 1, &block, 4..9, &later);
+        bring(node, 1, &block, 4..9);
+    });
+    assert!(certificates_in(seen).is_empty());
+    let seen = node.during(ms(600), |node| node.handle(Input::Epoch(later.clone())));
+    assert_eq!(certificates_in(seen)[0].verify(&config(ME).chain, &later), Ok(()));
+}
+
+#[test]
+fn nor_does_one_that_drops_their_names_or_changes_them() {
+    let (mut node, later, block) = proposing();
+    assert!(certificates_in(node.during(ms(4700), |node| bring(node, 1, &block, 5..9))).is_empty());
+    let mut changed = Names::sign(&config(PeerId(5)), block.id(), &later);
+    changed.set = (node.epoch.first_slot(), node.epoch.fingerprint());
+    let seen = node.during(ms(100), |node| node.say(PeerId(1), changed.message()));
+    let bans = pick!(seen.outputs, Output::Event(Event::Banned(peer, why)) => (*peer, *why));
+    assert_eq!(bans, [(PeerId(1), Offence::BadReceipt)]);
+}
+
+#[test]
+fn one_that_drops_names_keeps_no_certificate_from_being_made() {
+    let (mut node, _, block) = proposing();
+    let epoch = node.epoch.clone();
+    let seen = node.during(ms(2600), |node| bring(node, 1, &block, 4..9));
+    let asked = seen.told(|it| matches!(it, Message::WantReceipts { lane: true, .. }));
+    assert!(asked.iter().any(|&peer| peer != PeerId(1)) && certificates_in(seen).is_empty());
+    let seen = node.during(ms(100), |node| {
+        name(node, 2, &block, 4..9, &epoch);
+        bring(node, 2, &block, 4..9);
+    });
+    assert_eq!(certificates_in(seen)[0].verify(&config(ME).chain, &epoch), Ok(()));
+}
+
+#[test]
+fn during_an_upgrade_receipts_count_without_names() {
+    let (mut node, _, block) = proposing();
+    assert!(certificates_in(node.during(ms(300), |node| bring(node, 1, &block, 4..9))).is_empty());
+    let seen = node.during(ms(600), |node| (3..5).for_each(|old| node.connect(PeerId(old))));
+    assert_eq!(certificates_in(seen).len(), 1);
+}
+
+#[test]
+fn at_its_end_the_richest_that_name_no_set_are_dialled() {
+    let mut list = validators(0..400);
+    list[399].stake = 500;
+    let mut node = Scripted::with(config(ME), epoch(list), MY_SLOT);
+    // It says whether the rich one was dialled. It is not taken as a contact.
+    let take_dials = |node: &mut Scripted| {
+        let dials = node.watch(ms(50)).dials();
+        for &peer in &dials {
+            node.connect(peer);
+            node.say(peer, recent());
+            if peer.0 >= 393 {
+                node.disconnect(peer);
+            }
+        }
+        dials.contains(&PeerId(399))
+    };
+    (0..160).for_each(|_| _ = take_dials(&mut node));
+    let block = Sample::new(MY_SLOT, 32);
+    node.publish(&block);
+    let collector = node.providers()[0];
+    bring(&mut node, collector.0, &block, 393..400);
+    assert!((0..80).any(|_| take_dials(&mut node)));
+    node.connect(PeerId(399));
+    let seen = node.watch(ms(3000));
+    assert!(seen.told(|it| matches!(it, Message::WantReceipts { .. })).contains(&PeerId(399)));
+    let seen = node.during(ms(100), |node| bring(node, 399, &block, 399..400));
+    assert_eq!(certificates_in(seen).len(), 1);
+}
+
+/// The sets and signers that were named to a peer, and then the signers of its receipts.
+fn given(seen: &Seen, peer: PeerId) -> (Vec<((u64, u64), usize)>, usize) {
+    let messages = seen.messages(peer);
+    let at = messages.iter().position(|it| matches!(it, Message::Receipts(..)));
+    let before = &messages[..at.unwrap_or(0)];
+    let names = pick!(before, Message::Optional(NAMES, it) => Names::read(it.clone()).unwrap());
+    assert!(
+        names.iter().all(|it| it.signatures.iter().all(|one| it.is_valid(&config(ME).chain, one)))
+    );
+    let receipts = pick!(messages, Message::Receipts(_, receipts) => receipts.len());
+    (names.iter().map(|it| (it.set, it.signatures.len())).collect(), receipts.iter().sum())
+}
+
+#[test]
+fn a_signer_names_its_set_to_a_collector_whether_that_asks_early_or_late() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    let (want, set) = (
+        Message::WantReceipts { block: block.id(), lane: false },
+        (node.epoch.first_slot(), node.epoch.fingerprint()),
+    );
+    (1..4).for_each(|peer| node.say(PeerId(peer), recent()));
+    let seen = node.during(ms(30), |node| {
+        node.announce(PROPOSER, &block);
+        node.say(PeerId(2), want.clone());
+        node.send_chunks(PROPOSER, &block, &(0..32).into(), crate::wire::Hop::Relay);
+        node.run(ms(200));
+        node.say(PeerId(3), want.clone());
+    });
+    let named = (vec![(set, 1)], 1);
+    assert_eq!([1, 2, 3].map(|it| given(&seen, PeerId(it))), [(vec![], 1), named.clone(), named]);
+}
+
+#[test]
+fn a_collector_passes_on_the_names_before_the_receipts_and_bans_for_a_forged_one() {
+    let (mut node, block) = (Scripted::ready(25, SLOT), Sample::new(SLOT, 32));
+    let (mates, epoch) = (node.members(node.my_lane()), node.epoch.clone());
+    node.say(PROPOSER, recent());
+    node.announce(PROPOSER, &block);
+    node.say(PROPOSER, Message::WantReceipts { block: block.id(), lane: true });
+    let seen = node.during(ms(300), |node| {
+        for &mate in &mates {
+            let mut names = Names::sign(&config(mate), block.id(), &epoch);
+            names.set.0 += u64::from(mate == mates[0]);
+            node.say(mate, names.message());
+            let receipt = Receipt::sign(&config(ME).chain, &key(mate), block.id(), set(0..32));
+            node.say(
+                mate,
+                Message::Receipts(block.id(), vec![(receipt.signer, receipt.signature)]),
+            );
+        }
+    });
+    let (set, honest) = ((epoch.first_slot(), epoch.fingerprint()), mates.len() - 1);
+    assert_eq!(given(&seen, PROPOSER), (vec![(set, honest)], honest));
+    assert_eq!(seen.closed(), [mates[0]]);
+}
+
+/// The late set gives the slot to peer 2, which signs the same bytes. This node could never remind it of that.
+#[test]
+fn a_node_that_lacks_a_late_set_gives_its_proposer_no_receipt_under_the_old_header() {
+    for informed_in in [SLOT, SLOT + 1] {
+        let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+        receive(&mut node, &block);
+        let mut informed = Scripted::new(4, SLOT);
+        informed.add_epoch(SLOT, 4, PeerId(2));
+        informed.add_epoch(SLOT + 1, 4, PeerId(2));
+        informed.handle(Input::Slot(informed_in));
+        let word = word_of(informed);
+        let mut receipts_for = |peer| {
+            let seen = node.during(ms(300), |node| {
+                node.say(peer, word.clone());
+                node.say(peer, Message::WantReceipts { block: block.id(), lane: false });
+            });
+            given(&seen, peer).1
+        };
+        assert_eq!([PeerId(2), PROPOSER].map(&mut receipts_for), [0, 1]);
+    }
+}
