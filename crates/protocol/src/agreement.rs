@@ -8,7 +8,8 @@
 //! In a large network a node's links hold only a part of the stake. So while any of them differs it
 //! *polls* the others, and keeps their words. That is slow, since one liar can bring it about. It is
 //! fast while over a third of the stake differs, or most of its lane-mates and of those that it has
-//! polled, whom nobody can join by dialling.
+//! polled, whom nobody can join by dialling. A few rich validators can outvote a node that is linked to none of them, so
+//! one that is outvoted says so, and its links then poll too.
 //!
 //! Other settings are weighed in the same way. A node that is outvoted on those may turn down its peers'
 //! blocks, so it calls none missing and is not ready. Its own blocks are as good as ever, and it signs on.
@@ -16,7 +17,7 @@
 //! A follower hears only its upstreams. One honest one is enough, so it is outvoted only by all of them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ use crate::{Config, Epoch, PeerId, RosterStatus, Slot, Time};
 
 /// The tag of its optional message.
 pub(crate) const ROSTERS: u8 = 128;
+/// And of the one by which a node of a large network says whether it is outvoted.
+pub(crate) const OUTVOTED: u8 = 154;
 /// A message lists the current epoch, and as many coming ones as a node takes.
 const MAX_EPOCHS: usize = 17;
 /// A node in doubt dials so many at each housekeeping, and so hears a third of 1,000 within 20 s.
@@ -68,6 +71,9 @@ pub(crate) struct Agreement {
     are_details_said: bool,
     /// One for each link, and while it polls one for each validator at most.
     heard: BTreeMap<PeerId, Prints>,
+    /// The links that say that they are outvoted, and whether this node has said so.
+    alarmed: BTreeSet<PeerId>,
+    is_alarm_said: bool,
     status: RosterStatus,
     /// Whether the status must be worked out again.
     is_stale: bool,
@@ -100,6 +106,8 @@ impl Agreement {
             are_details_due: false,
             are_details_said: false,
             heard: BTreeMap::new(),
+            alarmed: BTreeSet::new(),
+            is_alarm_said: false,
             status: RosterStatus::default(),
             is_stale: true,
             mesh_size: config.tuning.overlay.entries as usize,
@@ -126,11 +134,19 @@ impl Agreement {
 
     pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId) {
         cx.send(peer, self.message());
+        if self.is_alarm_said {
+            cx.send(peer, alarm(true));
+        }
+    }
+
+    pub fn on_outvoted(&mut self, peer: PeerId, bytes: &[u8]) {
+        self.is_stale |=
+            if bytes == [1] { self.alarmed.insert(peer) } else { self.alarmed.remove(&peer) };
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
         // It may have been the last link that differed.
-        self.is_stale |= self.heard.contains_key(&peer);
+        self.is_stale |= self.heard.contains_key(&peer) | self.alarmed.remove(&peer);
         if !self.is_polling {
             self.heard.remove(&peer);
         }
@@ -179,6 +195,11 @@ impl Agreement {
             }
         }
         self.refresh(peers);
+        let is_alarm =
+            self.is_large(peers) && (self.status.outvoted || self.status.outvoted_on_settings);
+        if std::mem::replace(&mut self.is_alarm_said, is_alarm) != is_alarm {
+            peers.links.linked().iter().for_each(|&peer| cx.send(peer, alarm(is_alarm)));
+        }
         if self.is_in_doubt && !self.is_decided {
             self.dial_more(cx, peers);
         } else if self.is_polling && cx.now >= self.poll_at {
@@ -265,10 +286,10 @@ impl Agreement {
         let is_linked = |peer: PeerId| peers.links.get(peer).is_some();
         let is_mate = |peer: PeerId| epoch.lanes().lane_of(peer) == lane && is_linked(peer);
         let does_lane_differ = self.do_most_differ(is_mate);
-        let is_large = epoch.roster().validators().len() > self.mesh_size;
         let counts = |&peer: &PeerId| is_linked(peer) && epoch.stake(peer) > 0;
         let does_any_differ = self.heard.iter().any(|(it, its)| counts(it) && self.is_at_odds(its));
-        self.is_polling = does_lane_differ || (is_large && does_any_differ);
+        let has_cause = does_any_differ || self.alarmed.iter().any(counts);
+        self.is_polling = does_lane_differ || (self.is_large(peers) && has_cause);
         // If the lane has changed sides, so may those who have gone.
         let has_changed =
             std::mem::replace(&mut self.does_lane_differ, does_lane_differ) != does_lane_differ;
@@ -287,14 +308,35 @@ impl Agreement {
             }
         }
         status.differing_stake = differing as f64 / epoch.total_stake() as f64;
-        status.outvoted = 3 * differing > epoch.total_stake() && differing > agreeing;
+        // While most of those that it has drawn agree, so may all whom it has yet to try.
+        let does_sample_differ =
+            self.do_most_differ(|peer| is_mate(peer) || self.polled.contains_key(&peer));
+        let is_hopeful = self.is_polling && self.is_large(peers) && !does_sample_differ;
+        let untried = if is_hopeful { self.untried_stake(peers) } else { 0 };
+        status.outvoted = 3 * differing > epoch.total_stake() && differing > agreeing + untried;
         let (suited, others) = self.weigh_settings(&peers.members);
-        status.outvoted_on_settings = 3 * others > epoch.total_stake() && others > suited;
+        status.outvoted_on_settings = 3 * others > epoch.total_stake() && others > suited + untried;
         self.is_decided = 2 * differing.max(agreeing).min(suited.max(others)) > epoch.total_stake();
         self.is_in_doubt = self.is_polling
-            && (3 * differing.max(others) > epoch.total_stake()
-                || self.do_most_differ(|peer| is_mate(peer) || self.polled.contains_key(&peer)));
+            && (3 * differing.max(others) > epoch.total_stake() || does_sample_differ);
         self.status = status;
+    }
+
+    fn is_large(&self, peers: &Peers) -> bool {
+        peers.members.current_epoch().roster().validators().len() > self.mesh_size
+    }
+
+    fn untried_stake(&self, peers: &Peers) -> u128 {
+        let epoch = peers.members.current_epoch();
+        let is_untried = |peer: PeerId| {
+            Some(peer) != peers.members.me()
+                && !self.heard.contains_key(&peer)
+                && !self.polled.contains_key(&peer)
+                && !peers.links.seems_down(peer)
+        };
+        let untried = (epoch.roster().validators().iter())
+            .filter(|it| it.address.is_some() && epoch.find(&it.key).is_some_and(is_untried));
+        untried.map(|it| u128::from(it.stake)).sum()
     }
 
     fn do_most_differ(&self, is_counted: impl Fn(PeerId) -> bool) -> bool {
@@ -330,6 +372,7 @@ impl Agreement {
         };
         if let Some(peer) = open.min_by_key(order) {
             self.polled.insert(peer, now);
+            self.is_stale = true;
             cx.raise(Signal::Connect(peer, HEARING));
         }
     }
@@ -347,13 +390,19 @@ impl Agreement {
         for (at, peer) in Vec::from_iter(unheard.take(DIALS)) {
             self.next_dial = at + 1;
             self.polled.insert(peer, cx.now);
+            self.is_stale = true;
             cx.raise(Signal::Connect(peer, HEARING));
         }
     }
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
         assert!(self.is_polling || self.heard.keys().all(|&peer| is_linked(peer)));
+        assert!(self.alarmed.iter().all(|&peer| is_linked(peer)));
     }
+}
+
+fn alarm(is_outvoted: bool) -> Message {
+    Message::Optional(OUTVOTED, vec![is_outvoted.into()].into())
 }
 
 fn settings_print([slot_ms, rounds, retained]: [u64; 3], max_block_bytes: u64) -> u64 {

@@ -12,6 +12,7 @@
 //!
 //! A pair that has lost both copies may have been the newer, which puts the next turn in doubt. If one
 //! of them could not be read, the guard is *unread*: it signs and writes nothing until it has been read.
+//! With rounds the doubt takes whole heights, which no chain can wait out. So all but its first rounds give way to the peers' word.
 //!
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
@@ -22,7 +23,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use swell_codec::Root;
-use swell_protocol::Slot;
+use swell_protocol::{DOUBTED_ROUNDS, Slot};
 
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
@@ -160,6 +161,11 @@ impl Guard {
     /// Makes it durable that this node may sign for `slot`. It syncs, so run it beside the encoding.
     /// Repeating it is harmless.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
+        self.reserve_if(slot, false)
+    }
+
+    /// The same. A slot that `is_vouched` for is a later round which peers know to be unsigned.
+    pub(crate) fn reserve_if(&self, slot: Slot, is_vouched: bool) -> Result<(), GuardError> {
         let mut state = locked(&self.state);
         let file = &*self.file()?;
         let Some(floor) = state.floor.filter(|_| !state.is_in_doubt) else {
@@ -171,9 +177,14 @@ impl Guard {
             self.write_reservations(file, &mut state, floor, &spans, &slots).ok();
             return Err(GuardError::MayHaveSigned(slot));
         };
+        // Until its list is full it has forgotten no reservation, so its floor stands only for a doubt.
+        let lowest = match is_vouched && state.slots.len() < REMEMBERED {
+            true => floor.saturating_sub(self.doubted_slots.saturating_sub(DOUBTED_ROUNDS)),
+            false => floor,
+        };
         match state.slots.get(&slot) {
             Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
-            None if (floor..SPANS_FOLLOW).contains(&slot)
+            None if (lowest..SPANS_FOLLOW).contains(&slot)
                 && !state.spans.iter().any(|span| span.contains(&slot)) => {}
             _ => return Err(GuardError::MayHaveSigned(slot)),
         }

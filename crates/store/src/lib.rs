@@ -530,6 +530,11 @@ impl Store {
 
     /// [`Guard::reserve`], in a new directory if the old one has been deleted.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
+        self.reserve_if(slot, false)
+    }
+
+    /// The same, for a slot that may be [vouched for](swell_protocol::Swarm::is_vouched_round).
+    pub fn reserve_if(&self, slot: Slot, is_vouched: bool) -> Result<(), GuardError> {
         if !self.guard.is_open() {
             self.try_opening();
         }
@@ -540,12 +545,12 @@ impl Store {
         if locked(&self.health).unreserved.is_some() {
             self.guard.reopen(&*self.disk);
         }
-        let outcome = match self.guard.reserve(slot) {
+        let outcome = match self.guard.reserve_if(slot, is_vouched) {
             Err(GuardError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
                 self.give_up_claim();
                 self.review_segments();
                 self.reclaim().map_err(io::Error::other)?;
-                self.guard.reserve(slot)
+                self.guard.reserve_if(slot, is_vouched)
             }
             outcome => outcome,
         };

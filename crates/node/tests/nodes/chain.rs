@@ -986,6 +986,63 @@ async fn a_lost_guard_doubts_every_round_that_may_have_been_signed() {
 }
 
 #[tokio::test]
+async fn lost_guards_give_way_in_late_rounds_that_no_peer_has_seen_signed() {
+    let cluster = Cluster::new(4);
+    let start = || Vec::from_iter((0..3).map(|it| with_rounds(&cluster, it).start().unwrap()));
+    let (nodes, first) = (start(), 6 * ROUNDS);
+    begin(&nodes, first + 3, 0).await;
+    ready(&nodes).await;
+    for slot in [first + 3, first + 20, first + ROUNDS + 1] {
+        for node in &nodes {
+            node.set_proposer(slot, key(0).public()).await.unwrap();
+        }
+        let publication = eventually_published(&nodes[0], slot).await;
+        publication.dispersed(PATIENCE).await.unwrap();
+    }
+    for (index, node) in nodes.iter().enumerate() {
+        node.shutdown().await;
+        for file in std::fs::read_dir(cluster.data_dir(index)).unwrap().map(Result::unwrap) {
+            let is_custody = file.file_name().to_string_lossy().ends_with(".custody");
+            if file.file_name() == "guard" || (index == 0 && is_custody) {
+                std::fs::remove_file(file.path()).unwrap();
+            }
+        }
+    }
+
+    // The rounds begin again. It had come to round 3, and had signed two later slots.
+    let mut nodes = start();
+    let turns = [(0, false), (8, false), (11, false), (12, true), (20, false), (21, true)];
+    let later = [(ROUNDS, false), (ROUNDS + 1, false), (ROUNDS + 2, true)];
+    for (round, may_sign) in turns.into_iter().chain(later) {
+        begin(&nodes, first + round, 0).await;
+        ready(&nodes).await;
+        let outcome = nodes[0].publish(first + round, "another block").await;
+        assert_eq!(outcome.is_ok(), may_sign, "round {round}");
+    }
+
+    // What it signs there is guarded as ever, though its peers have lost it.
+    for (index, node) in nodes.iter().enumerate() {
+        node.shutdown().await;
+        for file in std::fs::read_dir(cluster.data_dir(index)).unwrap().map(Result::unwrap) {
+            if !["identity", "guard"].iter().any(|kept| file.file_name() == *kept) {
+                std::fs::remove_file(file.path()).unwrap();
+            }
+        }
+    }
+    nodes = start();
+    begin(&nodes, first + ROUNDS + 2, 0).await;
+    ready(&nodes).await;
+    assert!(nodes[0].publish(first + ROUNDS + 2, "a third block").await.is_err());
+}
+
+async fn eventually_published(node: &Node, slot: u64) -> swell_node::Publication {
+    let bytes = slot.to_be_bytes().to_vec();
+    eventually(async || node.publish(slot, bytes.clone()).await.is_ok()).await;
+    node.publish(slot, bytes).await.unwrap()
+}
+
+/// Nobody can tell it what it has signed.
+#[tokio::test]
 #[should_panic(expected = "the height never passes")]
 async fn known_issue_c26_a_lost_guard_halts_no_height() {
     let cluster = Cluster::new(1);

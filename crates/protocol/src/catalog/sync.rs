@@ -112,8 +112,8 @@ pub(crate) struct Sync {
     /// The peers whose answer is awaited, and whether each was asked for this node's own headers.
     /// There is one for each link at most.
     asked: BTreeMap<PeerId, bool>,
-    /// Those of them that have said that they cannot tell it all.
-    unsure: BTreeSet<PeerId>,
+    /// Those of them that have said that they cannot tell it all, and whether for an unread disk.
+    unsure: BTreeMap<PeerId, bool>,
     /// And what they have said of the chain so far.
     tips: BTreeMap<PeerId, Tip>,
     /// The peers that have answered since the start, until there are enough.
@@ -165,7 +165,7 @@ impl Sync {
             slot,
             has_slot_begun: false,
             asked: BTreeMap::new(),
-            unsure: BTreeSet::new(),
+            unsure: BTreeMap::new(),
             tips: BTreeMap::new(),
             answered: BTreeSet::new(),
             informed: 0,
@@ -236,7 +236,22 @@ impl Sync {
             }
             doubt.slot = doubt.slot.max(theirs);
         }
-        !doubt.covers(slot, members) && !self.witnesses.contest(epoch, members)
+        let is_in_the_dark = !self.is_key_new
+            && self.vouched.is_empty()
+            && self.witnesses.are_unread(epoch, self.may_have_lost_disk, members);
+        !doubt.covers(slot, members) && !self.witnesses.contest(epoch, members) && !is_in_the_dark
+    }
+
+    /// Whether peers would have shown this round if it had been certified, and it is one that the chain has only
+    /// come to by waiting: the current one, and well beyond any that was told before the start.
+    pub fn is_late_round(&self, slot: Slot, members: &Membership) -> bool {
+        let calendar = members.calendar();
+        let is_first_height = calendar.distance(slot, self.first_slot) == 0;
+        slot == members.slot()
+            && slot > calendar.before(slot, 0)
+            && (!is_first_height || slot > self.first_slot.saturating_add(crate::DOUBTED_ROUNDS))
+            && self.is_vouched_for(members)
+            && count_others(members.current_epoch(), members) > 0
     }
 
     /// Whether so many of its live slots after this one are signed that peers may have left it out.
@@ -514,7 +529,9 @@ impl Sync {
         let has_heard_most = self.witnesses.has_heard_most(members.current_epoch(), members);
         let words = &mut self.witnesses.words;
         let earlier = words.get(&peer).copied();
-        let telling = Telling { at: now, slot, is_unsure: self.unsure.remove(&peer) };
+        let unsure = self.unsure.remove(&peer);
+        let (is_unsure, is_unread) = (unsure.is_some(), unsure == Some(true));
+        let telling = Telling { at: now, slot, is_unsure, is_unread };
         let word = Word {
             at: now,
             slot,
@@ -554,9 +571,9 @@ impl Sync {
         self.asked.get(&peer) == Some(&true)
     }
 
-    pub fn on_unsure(&mut self, peer: PeerId) {
+    pub fn on_unsure(&mut self, peer: PeerId, why: &[u8]) {
         if self.awaits_own(peer) {
-            self.unsure.insert(peer);
+            self.unsure.insert(peer, why == answers::UNREAD);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::{Swarm, TICK};
-use crate::agreement::ROSTERS;
+use crate::agreement::{OUTVOTED, ROSTERS};
 use crate::blob::Label;
 use crate::catalog::{Meaning, RIVALS, SPANS, TIP, UNSURE};
 use crate::dispersal::{NAMES, Names};
@@ -361,7 +361,8 @@ impl Swarm {
                 cx.send(peer, Message::Optional(CONFIRMED, root))
             }
             Message::Optional(CONFIRMED, root) => self.recovery.on_confirmed(peer, &root),
-            Message::Optional(UNSURE, _) => self.sync.on_unsure(peer),
+            Message::Optional(OUTVOTED, bytes) => self.agreement.on_outvoted(peer, &bytes),
+            Message::Optional(UNSURE, why) => self.sync.on_unsure(peer, &why),
             Message::Optional(TIP, bytes) => self.sync.on_tip(peer, &bytes),
             Message::Optional(SPANS, bytes) => self.on_spans(peer, &bytes),
             Message::Optional(RIVALS, bytes) => self.catalog.on_rivals(cx, peer, &bytes),

@@ -180,6 +180,12 @@ impl Swarm {
         }
     }
 
+    /// Whether the peers' word on this slot may stand in for a signing guard that was lost. With rounds, a
+    /// chain cannot get past the heights that such a guard doubts unless somebody signs.
+    pub fn is_vouched_round(&self, slot: Slot) -> bool {
+        self.may_sign(slot) && self.sync.is_late_round(slot, &self.peers.members)
+    }
+
     /// Whether it knows enough to sign for this slot. Headers and blobs alike wait for that.
     pub(super) fn may_sign(&self, slot: Slot) -> bool {
         let (members, has_signed) = (&self.peers.members, self.catalog.signed_here(slot).is_some());

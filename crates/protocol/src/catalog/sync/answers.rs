@@ -27,6 +27,8 @@ use crate::{BlockId, Header, IndexSet, Output, PeerId, PublicKey, Slot};
 /// The tag of the optional message that comes before Synced, if the answerer may have seen a header of
 /// the asker's and can no longer show it.
 pub(crate) const UNSURE: u8 = 129;
+/// Its bytes, if a part of the disk is unread. That header may then be of any slot.
+pub(super) const UNREAD: &[u8] = &[2];
 
 /// An answer has so many headers of heights' last slots, the newest: over a retention of 100.
 pub(super) const MAX_LAST: usize = 112;
@@ -300,11 +302,8 @@ impl Answers {
         let lacks =
             |key| self.has_dropped(&key, members) || ahead(key).nth(MAX_OWN_AHEAD).is_some();
         let may_hide = || self.may_hide(first_in_question(members), catalog);
-        let is_unsure = own
-            && (self.is_unread
-                || catalog.traces.is_unread
-                || may_hide()
-                || members.key_of(peer).is_some_and(lacks));
+        let is_unread = self.is_unread || catalog.traces.is_unread;
+        let is_unsure = own && (is_unread || may_hide() || members.key_of(peer).is_some_and(lacks));
         // While it was unsure, or in a slot that was too late, it may have left some out.
         let is_stale = |&(slot, was_unsure)| slot > members.slot() || (was_unsure && !is_unsure);
         let is_due = own && self.told_own.get(&peer).is_none_or(is_stale);
@@ -317,7 +316,8 @@ impl Answers {
             headers.extend(ahead.chain(aside.map(|(_, header)| *header)).map(by_id));
         }
         if is_unsure {
-            cx.send(peer, Message::Optional(UNSURE, Bytes::new()));
+            let why = if is_unread { UNREAD } else { &[] };
+            cx.send(peer, Message::Optional(UNSURE, Bytes::from_static(why)));
         }
         for batch in Vec::from_iter(headers.into_values()).chunks(Message::MAX_BATCH) {
             cx.send(peer, Message::Headers(batch.to_vec()));

@@ -50,6 +50,8 @@ pub(super) struct Telling {
     pub slot: Slot,
     /// Whether the peer said that it could not tell them all.
     pub is_unsure: bool,
+    /// Whether that was since a part of its disk is unread.
+    pub is_unread: bool,
 }
 
 impl Word {
@@ -227,6 +229,19 @@ impl Witnesses {
     /// The same for its set alone.
     pub fn contest_set(&self, epoch: &Epoch, members: &Membership) -> bool {
         self.outvote(epoch, |word| word.differs, members)
+    }
+
+    /// Whether so many cannot read all that they have seen that they may have certified any slot, and one of them
+    /// is honest. One rich validator's bad sector must not halt a chain, so unless this node `has_lost_disk`
+    /// it goes on if one that vouches is honest too. In a large network it takes most of the contacts.
+    pub fn are_unread(&self, epoch: &Epoch, has_lost_disk: bool, members: &Membership) -> bool {
+        let is_unread = |word: &Word| word.own.is_some_and(|own| own.is_unread);
+        let are_many = |some: Weight| 3 * some.stake > epoch.total_stake();
+        let sample = self.weigh(epoch, |word| word.is_chosen).count;
+        let unread = self.weigh(epoch, |word| word.is_chosen && is_unread(word)).count;
+        (!self.is_mesh(epoch) && 3 * unread > 2 * sample)
+            || (are_many(self.weigh(epoch, is_unread))
+                && (has_lost_disk || !are_many(self.weigh(epoch, |word| word.vouches(members)))))
     }
 
     /// Whether the witnesses that do not `warn` outweigh the peers that do.

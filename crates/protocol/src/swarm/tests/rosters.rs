@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::scripted::*;
-use crate::agreement::ROSTERS;
+use crate::agreement::{OUTVOTED, ROSTERS};
 use crate::fixture::*;
 use crate::wire::Message;
 use crate::{Config, Epoch, Input, Listed, NextEpoch, PeerId, Roster, RosterStatus};
@@ -226,21 +226,72 @@ fn nor_does_a_lane_that_is_late_too_hide_that_most_have_another_set() {
     assert!(node.swarm().is_outvoted(), "{:?}", node.status().peer_rosters);
 }
 
+/// A node among 400, with the links that it makes by itself but for one to the last, which has this stake.
+/// It has heard those agree. Gives their word too.
+fn beside_the_rich(stake: u64, has_address: bool) -> (Scripted, Message) {
+    let mut list = validators(0..400);
+    list[399].stake = stake;
+    list[399].address.take_if(|_| !has_address);
+    let start = || Scripted::with(config(ME), epoch(list.clone()), SLOT);
+    let (mut node, same) = (start(), word_of(start()));
+    node.answers_dials = true;
+    node.run(ms(8000));
+    node.disconnect(PeerId(399));
+    hear_links(&mut node, |_| same.clone());
+    (node, same)
+}
+
+/// Whether such a node finds that the rich one outvotes it, once a link has said that it is outvoted.
+fn is_outvoted_from_afar(has_address: bool) -> bool {
+    let ((mut neighbour, same), other) = (beside_the_rich(600, has_address), other_word(400));
+    neighbour.connect(PeerId(399));
+    let seen = neighbour.during(ms(600), |it| it.say(PeerId(399), other.clone()));
+    let told = seen.told(|it| matches!(it, Message::Optional(OUTVOTED, _)));
+    assert!(neighbour.swarm().is_outvoted() && told.len() > 40);
+
+    let (mut node, _) = beside_the_rich(600, has_address);
+    node.run(ms(300));
+    assert!(!node.swarm().is_outvoted());
+    let link = node.providers()[0];
+    seen.messages(told[0])
+        .into_iter()
+        .filter(|it| matches!(it, Message::Optional(OUTVOTED, _)))
+        .for_each(|it| node.say(link, it));
+    poll(&mut node, 5, |peer| if peer == 399 { other.clone() } else { same.clone() });
+    node.swarm().is_outvoted()
+}
+
+#[test]
+fn a_node_none_of_whose_links_differs_finds_that_it_is_outvoted() {
+    assert!(is_outvoted_from_afar(true), "it stays ready");
+}
+
 #[test]
 #[should_panic(expected = "it stays ready")]
-fn known_issue_w24_a_node_none_of_whose_links_differs_finds_that_it_is_outvoted() {
-    let (mut node, _) = among_many();
-    let (same, other) = (word_of(Scripted::new(MANY, SLOT)), other_word(MANY));
-    hear_links(&mut node, |_| same.clone());
-    // Its own overlay may dial a contact, which is late too.
-    poll(&mut node, 10, |_| same.clone());
-    node.answers_dials = false;
-    let is_polling = node.watch(ms(10_000)).dials().len() >= 8;
-    node.answers_dials = true;
-    if is_polling {
-        poll(&mut node, 70, |_| other.clone());
+fn known_issue_w24_so_does_one_that_cannot_dial_those_who_differ() {
+    assert!(is_outvoted_from_afar(false), "it stays ready");
+}
+
+#[test]
+fn a_neighbour_with_over_a_third_outvotes_a_node_only_once_too_few_others_have_answered() {
+    for others_answer in [true, false] {
+        let (mut node, same) = beside_the_rich(300, true);
+        node.connect(PeerId(399));
+        node.say(PeerId(399), Message::Keep(true));
+        node.say(PeerId(399), other_word(400));
+        node.answers_dials = others_answer;
+        let mut was_outvoted = false;
+        for _ in 0..4 * 40 {
+            for peer in node.watch(ms(250)).dials() {
+                if others_answer {
+                    node.say(peer, same.clone());
+                }
+                node.disconnect(peer);
+            }
+            was_outvoted |= node.swarm().is_outvoted();
+        }
+        assert_eq!([was_outvoted, node.swarm().is_outvoted()], [!others_answer; 2]);
     }
-    assert!(node.swarm().is_outvoted(), "it stays ready");
 }
 
 /// What a node says anew once it has heard this.

@@ -183,10 +183,54 @@ fn a_peer_whose_traces_are_unread_does_not_vouch_and_shows_them_once_they_are_re
 
 /// The node has signed slot `MY_SLOT + 50` in a false future, and only the unread files show that.
 #[test]
-#[should_panic(expected = "it would sign again")]
-fn known_issue_n_sets9_peers_whose_traces_stay_unread_keep_a_wiped_node_from_a_later_slot() {
+fn peers_whose_traces_stay_unread_keep_a_wiped_node_from_a_later_slot() {
     let mut node = wiped_among(&reminder(&mut with_unread_traces()));
     assert!(take_turn(&mut node, MY_SLOT + 50).is_err(), "it would sign again");
+    remind(&mut node, 3, &[1, 2, 3].map(|peer| (peer, MY_SLOT + 50, &[][..])));
+    assert_eq!(take_turn(&mut node, MY_SLOT + 51), Ok(()), "they have been read");
+}
+
+/// Whether a node may sign a later slot if peer 1 has this stake of 12 and an unread disk. Peer 3 is away.
+fn signs_beside_an_unread_disk(stake: u64, has_run: bool) -> bool {
+    let mut list = validators(0..4);
+    let stakes = [1, stake, 10 - stake, 1];
+    list.iter_mut().zip(stakes).for_each(|(validator, stake)| validator.stake = stake);
+    let roster = crate::Roster::new(list).unwrap();
+    let epoch = Epoch::first(0, roster, [1; 32], Arc::new(crate::Told));
+    let node = Scripted::with(Config { has_run, ..told() }, epoch.into(), MY_SLOT - 1);
+    let (mut node, said) = (started(node, 1..3), reminder(&mut with_unread_traces()));
+    node.handle(Input::Slot(MY_SLOT));
+    remind(&mut node, 6, &[(1, MY_SLOT, &said), (2, MY_SLOT, &[])]);
+    take_turn(&mut node, MY_SLOT + 50).is_ok()
+}
+
+#[test]
+fn a_third_cannot_do_that_and_more_do_not_stop_a_node_with_a_disk_while_as_many_vouch() {
+    assert_eq!(
+        [4, 5, 6].map(|stake| signs_beside_an_unread_disk(stake, false)),
+        [true, false, false]
+    );
+    assert_eq!(
+        [4, 5, 6].map(|stake| signs_beside_an_unread_disk(stake, true)),
+        [true, true, false]
+    );
+}
+
+/// Only that peer saw the block of the false future. A liar can say just the same.
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_n_sets9_one_peer_whose_traces_are_unread_keeps_a_wiped_node_from_a_later_slot() {
+    assert!(!signs_beside_an_unread_disk(4, false), "it would sign again");
+}
+
+/// The node signed every fourth slot of a false future, and all its peers vouch.
+#[test]
+#[should_panic(expected = "it loses a turn")]
+fn known_issue_n_sign1_a_slot_between_two_that_were_signed_in_a_false_future_may_be_signed() {
+    let signed = (0..8).map(|nth| [own(MY_SLOT + 200 + 4 * nth); 2]);
+    let mut node = wiped(&reminder(&mut holder(MY_SLOT, signed.collect())), MY_SLOT);
+    let mut free = (0..7).map(|nth| MY_SLOT + 202 + 4 * nth);
+    assert!(free.all(|slot| take_turn(&mut node, slot).is_ok()), "it loses a turn");
 }
 
 /// So it is with peers that fetched a block under `702784d` just before the chain stopped.
