@@ -42,6 +42,15 @@ The node has the same disk, the same calls and the same messages in both. Only i
 Until then it is asked of other collectors as if it had not come, so a liar gains no more than by keeping silent. Also, a word used to count only from the next housekeeping, and a receipt right behind it made a certificate.
 Tests: `what_a_collector_with_a_later_set_brings_…`, `a_word_of_a_later_set_…` and `liars_who_claim_a_later_set_…`.
 
-**Still open.** A collector that lacks the set too, or lies, hides that its signers have it: a receipt does not name its signer's set. Test: `known_issue_w1_a_collector_hides_…`.
-For signers to refuse such a collector would not stop a liar, which can tell them one set and the proposer another. To name the set would change the format of receipts and certificates, which has not been tried.
+**A fourth fix: receipts name their set.** A collector that lacked the set too, or lied, hid that its signers had it. A signer now gives a collector a second signature, over the block and its set, and the proposer weighs that as it does a link's word.
+The receipt itself is unchanged, and so are certificates. A liar can drop a name, so once two thirds of the proposer's contacts are of a release that gives them, a collected receipt with none does not count.
+It is asked of other collectors, and the richest such signers are dialled. Tests: `swarm/tests/names.rs`.
+
+**Its cost.** A second signature to make, check and send for each collected receipt. Late in a rolling upgrade, a signer of `1192605` counts only if the proposer can dial it, or it has no address.
+
+**Still open.** A name can be dropped if its signer has no address, or while over a third of the contacts are of `1192605` or say so. The proposer then sees just what it does in an upgrade, in which a certificate is owed. Test: `known_issue_w1_a_collector_hides_…`.
+
+**In plain use** (random history 91160). A set came 5 s late to the proposer and 7 s late to a signer that had 8 of 12 of the old stake. The third validator had it, and said so. That is the second case above: it may have been lying.
+To wait 3 s whenever a peer claims a later set would narrow this, but would let one liar delay every certificate by as much, and was not done.
+
 A word of a set that replaces one of the proposer's counts since [N-sets6](bug-N-sets6-a-lacked-set-between-two-others.md).

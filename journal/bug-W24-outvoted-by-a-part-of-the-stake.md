@@ -11,5 +11,12 @@ or most of its lane-mates and of those that it has polled, until one side has ov
 
 **Tests.** `in_a_large_network_one_rich_neighbour_does_not_outvote_the_stake_that_is_not_linked` and `nor_does_a_lane_that_is_late_too_hide_that_most_have_another_set`, in `swarm/tests/rosters.rs`.
 
-**Cost.** One handshake a second at each node that is linked to a validator with another set, or to a liar. A rich neighbour still outvotes a node until it has heard as much stake that agrees: some 20 s among 1,000.
-A node none of whose links differs does not poll: `known_issue_w24_…`.
+**Cost.** One handshake a second at each node that is linked to a validator with another set, or to a liar.
+
+**A second fix.** A node none of whose links differed never polled. One that is outvoted now says so to its links, and they poll, the richest first. Nobody takes its word for more than that.
+And a rich neighbour outvoted a node for the 20 s that it took to hear as much stake that agreed. While most of its sample agrees, those that it has yet to try now count as agreeing.
+Tests: `a_node_none_of_whose_links_differs_…` and `a_neighbour_with_over_a_third_…`.
+
+**Its cost.** Where between a third and half of the stake differ, few by number, and many others are down, a node is outvoted only once it has tried enough of them: up to a minute among 1,000.
+
+**What is left.** Validators with no address cannot be polled: `known_issue_w24_…`.

@@ -448,6 +448,7 @@ impl Builder {
         };
         let earliest = if timetable.is_some() { slot } else { chain_slot };
         config.earliest_slot = Some(earliest);
+        config.last_told = Some(course.slot);
 
         let (mailer, inbox) = inbox::channel()?;
         let mut sets = Sets::new(terms, &self.sets, self.source, jumps.unmarked());

@@ -999,6 +999,7 @@ async fn lost_guards_give_way_in_late_rounds_that_no_peer_has_seen_signed() {
         let publication = eventually_published(&nodes[0], slot).await;
         publication.dispersed(PATIENCE).await.unwrap();
     }
+    advance(&nodes, first + 30).await;
     for (index, node) in nodes.iter().enumerate() {
         node.shutdown().await;
         for file in std::fs::read_dir(cluster.data_dir(index)).unwrap().map(Result::unwrap) {
@@ -1009,9 +1010,9 @@ async fn lost_guards_give_way_in_late_rounds_that_no_peer_has_seen_signed() {
         }
     }
 
-    // The rounds begin again. It had come to round 3, and had signed two later slots.
+    // The rounds begin again. It had come to round 30, and had signed round 1 of the next height.
     let mut nodes = start();
-    let turns = [(0, false), (8, false), (11, false), (12, true), (20, false), (21, true)];
+    let turns = [(0, false), (8, false), (12, false), (20, false), (38, false), (39, true)];
     let later = [(ROUNDS, false), (ROUNDS + 1, false), (ROUNDS + 2, true)];
     for (round, may_sign) in turns.into_iter().chain(later) {
         begin(&nodes, first + round, 0).await;

@@ -242,18 +242,6 @@ impl Sync {
         !doubt.covers(slot, members) && !self.witnesses.contest(epoch, members) && !is_in_the_dark
     }
 
-    /// Whether peers would have shown this round if it had been certified, and it is one that the chain has only
-    /// come to by waiting: the current one, and well beyond any that was told before the start.
-    pub fn is_late_round(&self, slot: Slot, members: &Membership) -> bool {
-        let calendar = members.calendar();
-        let is_first_height = calendar.distance(slot, self.first_slot) == 0;
-        slot == members.slot()
-            && slot > calendar.before(slot, 0)
-            && (!is_first_height || slot > self.first_slot.saturating_add(crate::DOUBTED_ROUNDS))
-            && self.is_vouched_for(members)
-            && count_others(members.current_epoch(), members) > 0
-    }
-
     /// Whether so many of its live slots after this one are signed that peers may have left it out.
     pub fn is_buried(slot: Slot, catalog: &Catalog, members: &Membership) -> bool {
         let later = catalog.own.range(slot..).map(|(&signed, _)| signed);

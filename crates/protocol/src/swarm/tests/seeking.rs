@@ -535,7 +535,9 @@ fn a_root_is_sought_in_time_behind_150_that_have_just_been_asked_for() {
 #[test]
 #[should_panic(expected = "the holder is asked too late")]
 fn known_issue_n_seek2_a_root_waits_behind_many_that_have_just_been_asked_for() {
-    assert!(wait_behind(250, 250, ms(0)) < LIMIT, "the holder is asked too late");
+    // The holder's place among the links is drawn by lot.
+    let is_in_time = |hopeless| wait_behind(250, hopeless, ms(0)) < LIMIT;
+    assert!((248..254).all(is_in_time), "the holder is asked too late");
 }
 
 /// How many of so many blocks come in time, if eight links of 249 each have an eighth of every one.
