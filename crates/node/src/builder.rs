@@ -432,6 +432,7 @@ impl Builder {
         let signed = held.iter().filter(|held| !held.header.is_stand_in(&config.chain));
         let signed = Vec::from_iter(signed.map(|held| held.header.slot));
         let course = jumps.resume(&store, signed.last().copied().unwrap_or(0));
+        config.last_told = Some(course.slot);
         // Blocks beyond the last slot that was told are of false slots, or later than the record.
         let last = *calendar.live(course.slot).end();
         let newest = signed.iter().copied().rfind(|&slot| slot <= last).unwrap_or(0);
@@ -448,7 +449,6 @@ impl Builder {
         };
         let earliest = if timetable.is_some() { slot } else { chain_slot };
         config.earliest_slot = Some(earliest);
-        config.last_told = Some(course.slot);
 
         let (mailer, inbox) = inbox::channel()?;
         let mut sets = Sets::new(terms, &self.sets, self.source, jumps.unmarked());

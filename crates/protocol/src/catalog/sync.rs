@@ -204,9 +204,13 @@ impl Sync {
                     && !self.witnesses.contest_set(epoch, members);
             }
             let is_known = |epoch: &Arc<Epoch>| self.witnesses.first_slot(epoch, members).is_some();
-            members.epochs().iter().any(is_known) && !self.witnesses.contest(epoch, members)
+            members.epochs().iter().any(is_known) && !self.is_contested(epoch, members)
         };
         self.is_vouched_for(members) || (self.doubt.is_some() && is_backed())
+    }
+
+    fn is_contested(&self, epoch: &Epoch, members: &Membership) -> bool {
+        self.witnesses.contest(epoch, |peer| self.warnings.has_shown(peer), members)
     }
 
     /// Whether it may sign any slot of the current epoch.
@@ -239,7 +243,7 @@ impl Sync {
         let is_in_the_dark = !self.is_key_new
             && self.vouched.is_empty()
             && self.witnesses.are_unread(epoch, self.may_have_lost_disk, members);
-        !doubt.covers(slot, members) && !self.witnesses.contest(epoch, members) && !is_in_the_dark
+        !doubt.covers(slot, members) && !self.is_contested(epoch, members) && !is_in_the_dark
     }
 
     /// Whether so many of its live slots after this one are signed that peers may have left it out.

@@ -27,6 +27,11 @@ impl Warnings {
         kept.drain(..kept.len().saturating_sub(MAX_KEPT));
     }
 
+    /// Whether a peer has shown its spans, be they none.
+    pub fn has_shown(&self, peer: PeerId) -> bool {
+        self.0.contains_key(&peer)
+    }
+
     pub fn forbid(
         &self,
         slot: Slot,

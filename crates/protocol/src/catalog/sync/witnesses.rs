@@ -215,12 +215,27 @@ impl Witnesses {
     }
 
     /// Whether the contacts leave this node's slot or set in doubt. It is no witness to its own slot. So
-    /// if any is ahead, those that are not must be so many that one of them is honest.
-    pub fn contest(&self, epoch: &Epoch, members: &Membership) -> bool {
+    /// if any is ahead, those that are not must be so many that one of them is honest. It is enough
+    /// that they outweigh those ahead if each of those has told all that this node signed: before it was ahead, or
+    /// in spans, which it `shows`. Otherwise one peer could stop a node that never hears a third, as behind NAT.
+    pub fn contest(
+        &self,
+        epoch: &Epoch,
+        shows: impl Fn(PeerId) -> bool,
+        members: &Membership,
+    ) -> bool {
         let ayes = self.weigh(epoch, |word| word.is_chosen && !word.is_against(members));
         let ahead = self.weigh(epoch, |word| word.is_chosen && word.is_ahead(members));
+        let last = *members.live_slots().end();
+        let hiding = self.weigh_peers(epoch, |peer, word| {
+            let is_all = |own: Telling| !own.is_unsure && (own.slot <= last || shows(peer));
+            word.is_chosen && word.is_ahead(members) && !word.own.is_some_and(is_all)
+        });
         let are_few = match self.is_mesh(epoch) {
-            true => 3 * ayes.stake <= epoch.total_stake(),
+            true => {
+                3 * ayes.stake <= epoch.total_stake()
+                    && (hiding.count > 0 || ayes.stake <= ahead.stake)
+            }
             false => ayes.count <= ahead.count,
         };
         (ahead.count > 0 && are_few) || self.outvote(epoch, |it| it.is_against(members), members)

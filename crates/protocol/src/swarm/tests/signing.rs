@@ -278,6 +278,34 @@ fn a_liar_and_the_node_itself_do_not_outweigh_an_honest_peer_that_is_ahead() {
     assert!(!node.swarm().is_caught_up());
 }
 
+/// It is one of seven, and can reach only three.
+#[test]
+fn one_peer_with_a_false_slot_does_not_stop_a_node_behind_nat() {
+    for (is_recent, was_right, goes_on) in
+        [(false, true, true), (true, false, true), (false, false, false)]
+    {
+        let mut node = started(Scripted::with(told(), named(7), MY_SLOT - 1), 1..4);
+        node.handle(Input::Slot(MY_SLOT));
+        if is_recent {
+            node.say(LIAR, crate::links::recent());
+        }
+        answer(&mut node, 6, |peer| Some(if peer == 3 && !was_right { FAR } else { MY_SLOT }));
+        answer(&mut node, 30, |peer| Some(if peer == 3 { FAR } else { MY_SLOT }));
+        assert_eq!(take_turn(&mut node, MY_SLOT + 5).is_ok(), goes_on);
+        assert_eq!(node.swarm().is_caught_up(), goes_on);
+    }
+}
+
+#[test]
+fn but_two_liars_do_not_outweigh_what_such_a_peer_shows() {
+    let mut node = started(Scripted::with(told(), named(7), MY_SLOT - 1), 1..4);
+    node.handle(Input::Slot(MY_SLOT));
+    node.say(HOLDER, crate::links::recent());
+    let span = warning([own(MY_SLOT - 50), own(FAR - 1)]);
+    remind(&mut node, 6, &[(1, FAR, &span), (2, MY_SLOT, &[]), (3, MY_SLOT, &[])]);
+    assert!((MY_SLOT..MY_SLOT + 20).all(|slot| take_turn(&mut node, slot) == CATCHING_UP));
+}
+
 #[test]
 fn a_block_that_is_served_from_a_false_future_makes_no_node_behind() {
     let mut node = Scripted::ready(4, MY_SLOT);
