@@ -17,8 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::certifier::Certifier;
-use self::names::SetName;
-pub(crate) use self::names::{NAMES, Names};
+pub(crate) use self::names::{NAMES, Names, SetName};
 use crate::catalog::Record;
 use crate::custody::Custody;
 use crate::cx::Cx;

@@ -6,7 +6,7 @@ use super::leases::receive;
 use super::readiness::{bring, certificates_in, lacking_a_set};
 use super::rosters::word_of;
 use super::scripted::*;
-use crate::dispersal::{NAMES, Names};
+use crate::dispersal::{NAMES, Names, SetName};
 use crate::fixture::*;
 use crate::links::recent;
 use crate::wire::Message;
@@ -103,7 +103,7 @@ fn at_its_end_the_richest_that_name_no_set_are_dialled() {
 }
 
 /// The sets and signers that were named to a peer, and then the signers of its receipts.
-fn given(seen: &Seen, peer: PeerId) -> (Vec<((u64, u64), usize)>, usize) {
+fn given(seen: &Seen, peer: PeerId) -> (Vec<(SetName, usize)>, usize) {
     let messages = seen.messages(peer);
     let at = messages.iter().position(|it| matches!(it, Message::Receipts(..)));
     let before = &messages[..at.unwrap_or(0)];
