@@ -259,8 +259,13 @@ impl Swarm {
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();
         let lanes = epoch.lanes().count();
-        let providers = (0..lanes).filter_map(|lane| self.overlays.of(epoch).provider(lane));
-        let supplied = 1 + providers.filter(|&peer| links.is_live(peer)).count();
+        let is_member = self.peers.members.me().and_then(|me| epoch.lanes().lane_of(me)).is_some();
+        // A joiner or a leaver subscribes to nothing. It would fetch a lane from any member.
+        let has_source = |&lane: &usize| match is_member {
+            true => self.overlays.of(epoch).provider(lane).is_some_and(|it| links.is_live(it)),
+            false => epoch.lanes().members(lane).iter().any(|&it| links.is_live(it)),
+        };
+        let supplied = usize::from(is_member) + (0..lanes).filter(has_source).count();
         // With a lane or two, its own is half of them even if it is cut off.
         let is_in_touch = links.live().next().is_some() || epoch.roster().validators().len() == 1;
         self.is_caught_up() && is_in_touch && 2 * supplied >= lanes

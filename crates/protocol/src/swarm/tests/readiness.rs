@@ -64,6 +64,18 @@ fn calls_expired(node: &Scripted, slot: Slot) -> bool {
 }
 
 #[test]
+fn a_node_that_is_in_no_current_set_is_ready_while_it_is_linked_to_half_of_the_lanes() {
+    let mut node = Scripted::with(config(ME), epoch(validators(1..31)), SLOT);
+    let peers = || (0..30).map(PeerId);
+    peers().for_each(|peer| node.connect(peer));
+    node.run(ms(3000));
+    assert!(node.status().lanes.len() > 2 && node.swarm().is_ready());
+    let kept = node.members(0);
+    peers().filter(|peer| !kept.contains(peer)).for_each(|peer| node.disconnect(peer));
+    assert!(!node.swarm().is_ready());
+}
+
+#[test]
 fn one_peer_cannot_make_a_block_expired() {
     let mut node = started(Scripted::new(4, MY_SLOT), 1..2);
     answer(&mut node, 5, |_| Some(FAR));
