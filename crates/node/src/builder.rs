@@ -414,6 +414,7 @@ impl Builder {
         config.has_unread_traces = store.has_unread_traces();
         let has_run = store.was_used();
         config.has_run = has_run;
+        config.has_kept_disk = store.is_refilled();
         config.is_key_new = self.unused_mark.is_some_and(|it| crate::files::remove(&it).is_ok());
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;

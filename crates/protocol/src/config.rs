@@ -61,6 +61,8 @@ pub struct Config {
     pub earliest_slot: Option<Slot>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
+    /// Whether that disk has had an [`Output::Refilled`](crate::Output::Refilled), and is no copy of such a one.
+    pub has_kept_disk: bool,
     /// Whether the key was made for a new network, and no process has run with it anywhere.
     pub is_key_new: bool,
     /// Seeds every random choice. Peers should not be able to guess it.
@@ -95,6 +97,7 @@ impl Config {
             deleted: Vec::new(),
             earliest_slot: None,
             has_run: false,
+            has_kept_disk: false,
             is_key_new: false,
             seed,
             tuning: Tuning::default(),

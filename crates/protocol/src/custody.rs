@@ -103,6 +103,10 @@ impl Custody {
         self.is_unread
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
     /// Whether the disk has, has had or is being given any of a block.
     pub fn knows(&self, id: BlockId) -> bool {
         self.blocks.contains_key(&key(id))

@@ -288,6 +288,9 @@ pub enum Output {
     /// Blocks with these roots are being deleted. Keep the last [so many](crate::REMEMBERED_ROOTS) for the next
     /// [`Config::deleted`](crate::Config::deleted). That needs no sync.
     Deleted(Vec<Root>),
+    /// The disk lacks nothing that this node has lost. Note that for the next
+    /// [`Config::has_kept_disk`](crate::Config::has_kept_disk), so that no copy has the note. That needs no sync.
+    Refilled,
     /// The blocks that were on disk at the last of these, and have not been saved since, are older by
     /// this much. Keep their ages for [`Input::Aged`]. That needs no sync. It comes once a second at most.
     Age(Age),

@@ -32,6 +32,8 @@ const BACKLOG: usize = 64;
 const BACKLOG_PEERS: usize = 2;
 /// A peer that did not answer, or whose claim failed, is asked again after this long.
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
+/// A peer that knows the root has answered within this long.
+const SILENCE: Duration = Duration::from_secs(1);
 /// However often it has been asked, and whatever it has said, it is asked again after this long while the lookup
 /// is short: for custody, and for a whole block.
 const LONGEST_WAIT: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
@@ -87,6 +89,8 @@ pub(crate) struct HolderLookup {
     /// When a peer last added to that, after its first answer.
     grown_at: Option<Time>,
     asked: BTreeMap<PeerId, Asked>,
+    /// When each of those was first asked that has said nothing since.
+    unanswered: BTreeMap<PeerId, Time>,
     /// The wave in which each was last asked. This outlasts its link, so there is one for each validator at most.
     turns: BTreeMap<PeerId, u32>,
     /// The links that have shown the header, and those that have said what they hold.
@@ -123,6 +127,7 @@ impl HolderLookup {
             offered: IndexSet::default(),
             grown_at: None,
             asked: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
             turns: BTreeMap::new(),
             leads: IndexSet::EMPTY,
             answered: IndexSet::EMPTY,
@@ -176,9 +181,11 @@ impl HolderLookup {
         !self.doubted.is_empty()
     }
 
-    /// Whether this peer has been asked at all.
-    pub fn has_asked(&self, peer: PeerId) -> bool {
-        self.turns.contains_key(&peer)
+    /// Whether this peer's answer stands, or it has had the question and gives none, since it does not know the root.
+    pub fn has_had_say(&self, now: Time, peer: PeerId, link: &crate::links::Link) -> bool {
+        let is_silent = |&at: &Time| now - at >= SILENCE && !link.has_queued(&watch(&self.header));
+        self.asked.get(&peer).is_some_and(|it| it.wait.is_none())
+            || self.unanswered.get(&peer).is_some_and(is_silent)
     }
 
     /// How often peers have been asked.
@@ -363,6 +370,7 @@ impl Holders {
                 .asked
                 .insert(peer, Asked::again_after(now, ASK_AGAIN * lookup.waves.div_ceil(4)));
             lookup.turns.insert(peer, lookup.waves);
+            lookup.unanswered.entry(peer).or_insert(now);
         }
     }
 
@@ -424,6 +432,7 @@ impl Holders {
         lookup.doubted.remove(peer.0);
         let has_answered =
             std::mem::replace(asked, Asked { at: cx.now, wait: None }).wait.is_none();
+        lookup.unanswered.remove(&peer);
         let chunks = chunks.intersection(&(0..lookup.header.commitment.layout().n()).into());
         if lookup.whole.contains(peer.0)
             || lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks))
@@ -470,6 +479,7 @@ impl Holders {
             for peers in [&mut lookup.leads, &mut lookup.answered, &mut lookup.doubted] {
                 peers.remove(peer.0);
             }
+            lookup.unanswered.remove(&peer);
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Stat {
     pub id: FileId,
     /// Its length.
     pub bytes: u64,
+    /// When it or its inode last changed, in seconds and nanoseconds. No copy can be given that time.
+    pub changed_at: (i64, i64),
 }
 
 /// One directory. While its volume is not mounted, its calls fail with [`io::ErrorKind::NotConnected`].
@@ -189,7 +191,8 @@ impl Disk for Directory {
 
     fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
         let metadata = fs::metadata(self.path()?.join(name))?;
-        Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len() }))
+        let changed_at = (metadata.ctime(), metadata.ctime_nsec());
+        Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len(), changed_at }))
     }
 }
 

@@ -7,6 +7,7 @@
 //! | `epochs` | the validator sets given to the running node | synced before they are confirmed |
 //! | `ages` | for how long custody has been kept | never more than the truth |
 //! | `course` | the last slot that was told, and recent jumps | a loss only has more kept |
+//! | `refilled` | that this very directory has had its custody | none: it is a hint |
 //! | `rates` | what the link was last measured to carry | none: it is a hint |
 //!
 //! Every method blocks, and any may be called from any thread. The parts share no lock, and
@@ -33,6 +34,7 @@ mod index;
 mod opening;
 mod place;
 mod rates;
+mod refilled;
 mod traces;
 mod volume;
 

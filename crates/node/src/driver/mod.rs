@@ -332,6 +332,7 @@ impl Host for Driver {
                 self.workers.discard(blocks)
             }
             Output::Deleted(roots) => self.workers.note_deleted(roots),
+            Output::Refilled => self.workers.note_refilled(),
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),
             Output::Traces(spans) => self.workers.keep_traces(spans),

@@ -362,6 +362,12 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.remember(rates)));
     }
 
+    /// If the queue is full, the next process waits for all the blocks that it has missed.
+    pub fn note_refilled(&mut self) {
+        let store = self.store.clone();
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.note_refilled()));
+    }
+
     /// If the queue is full, the next process keeps custody for that much longer.
     pub fn grow_older(&mut self, more: Age) {
         let (store, job) = (self.store.clone(), self.store.growing_older(more));

@@ -103,6 +103,9 @@ pub(crate) struct Record {
     is_supplied: bool,
     /// Its proposer lacks a certificate, so this node should have all of it, and not only its lane.
     pub is_receipt_overdue: bool,
+    /// It was taken on the word of peers that owe it, and is listed to others only until then, so that
+    /// nodes which are emptied in turn do not keep it for ever.
+    pub inherited_until: Option<Time>,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
     pub lease: Option<Lease>,
     /// Its slot was over when its header came, and it has had no verdict. Anybody with an old slot can
@@ -212,6 +215,11 @@ impl Catalog {
     /// The records that have not expired, oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.records.range(first_in(self.oldest)..).map(|(_, record)| record)
+    }
+
+    /// The records from this block on, expired or not.
+    pub fn records_from(&self, first: BlockId) -> impl Iterator<Item = &Record> {
+        self.records.range(first..).map(|(_, record)| record)
     }
 
     /// The records of these slots, expired or not.
@@ -460,6 +468,7 @@ impl Catalog {
             is_fetched: false,
             is_supplied: false,
             is_receipt_overdue: false,
+            inherited_until: None,
             lease: None,
             is_hearsay: false,
             is_one_too_many: false,

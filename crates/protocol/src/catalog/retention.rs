@@ -228,6 +228,22 @@ impl Retention {
         lease.into_iter().for_each(|lease| lease.is_restored = true);
     }
 
+    /// The same for one that is to be fetched, since peers owe it for this part of a lease yet.
+    pub fn inherit(&self, now: Time, id: BlockId, left: f64, catalog: &mut Catalog) {
+        self.renew(now, id, false, catalog);
+        if let Some(record) = catalog.records.get_mut(&id) {
+            record.inherited_until = Some(now + self.span.mul_f64(left));
+            (record.is_hearsay, record.lacks_room) = (record.outcome.is_none(), false);
+        }
+    }
+
+    /// For which part of a lease's time a block is yet owed, whatever its slot.
+    pub fn part_left(&self, now: Time, record: &Record) -> f64 {
+        let ends_at = record.inherited_until.or(record.lease.map(|lease| lease.ends_at));
+        let left = ends_at.filter(|&at| at > now).map(|at| (at - now).div_duration_f64(self.span));
+        left.map_or(0.0, |left| left.min(1.0))
+    }
+
     /// The same after a save, from which the disk counts again as well. One under a stand-in `is_guessed`.
     pub fn on_saved(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         self.renew(now, id, is_guessed, catalog);

@@ -75,6 +75,11 @@ impl Catalog {
         self.has_fewer_stand_ins(members, |max| max, |record| !record.is_fetched)
     }
 
+    /// The bytes that an emptied node may fetch on the word of few peers: as many as a chain may supply.
+    pub fn room_for_strays(&self, members: &Membership) -> u64 {
+        max_supplied(members).saturating_mul(self.max_block_bytes)
+    }
+
     /// Whether the stand-ins that `count`, and are not on loan, leave some of this [`room`].
     fn has_fewer_stand_ins(
         &self,

@@ -9,6 +9,7 @@
 //! then comes from this node's own disk.
 
 mod gaps;
+mod inventory;
 mod owed;
 mod prospects;
 mod requests;
@@ -22,6 +23,8 @@ use swell_codec::Root;
 use tracing::debug;
 
 use self::gaps::Gaps;
+pub(crate) use self::inventory::{Holding, Inherited, Inventory, LIST, LIST_END, LISTED, Question};
+pub(crate) use self::owed::is_seen_to;
 use self::owed::reachable_goal;
 use self::prospects::Prospects;
 use self::requests::Requests;
@@ -196,11 +199,21 @@ impl Recovery {
         self.wake();
     }
 
-    /// Whether some block as far as this slot lacks custody that a peer may yet give.
-    pub fn waits_for_custody(&self, last: Slot, env: &Env) -> bool {
+    /// Whether some block as far as this slot lacks custody that a peer may yet give, and that cannot be spared.
+    pub fn waits_for_custody(&self, last: Slot, inventory: &Inventory, env: &Env) -> bool {
         let hopeful = self.gaps.until(last).filter(|&id| !self.prospects.is_hopeless(id));
         let mut records = hopeful.filter_map(|id| env.catalog.unexpired(id));
-        records.any(|record| owed::is_open(record, env) && !owed::is_covered(record, env))
+        let is_spared = |id: BlockId| {
+            env.custody.lost(id).is_empty() && inventory.can_spare(id.root, &env.peers.members)
+        };
+        records.any(|it| {
+            owed::is_open(it, env) && !owed::is_covered(it, env) && !is_spared(it.header.id())
+        })
+    }
+
+    /// Whether a root has a gap.
+    pub fn lacks(&self, root: Root, catalog: &Catalog) -> bool {
+        catalog.with_root(root).take(TWINS_IN_VIEW).any(|it| self.gaps.contains(it.header.id()))
     }
 
     /// How many gaps are still to be fetched, but for the `live` blocks, and how many nobody can fill.
@@ -211,13 +224,13 @@ impl Recovery {
     }
 
     /// Housekeeping: closes the gaps that are none, and judges those that are in view.
-    fn tend_gaps(&mut self, cx: &mut Cx, env: &Env) {
+    pub fn tend_gaps(&mut self, cx: &mut Cx, inventory: &Inventory, env: &Env) {
         let open = |id| env.catalog.unexpired(id).filter(|record| owed::is_open(record, env));
         self.gaps.sift(|id| open(id).is_some());
         let fetches = |id| self.attempts.get(&id).map_or(0, |attempts| attempts.count);
         let judged = BTreeSet::from_iter(self.gaps.viewed().chain(self.prospects.doubtful()));
         let in_view = judged.into_iter().filter_map(|id| Some((open(id)?, fetches(id))));
-        self.prospects.tend(cx, in_view, |id| self.gaps.contains(id), env);
+        self.prospects.tend(cx, in_view, |id| self.gaps.contains(id), inventory, env);
     }
 
     /// Seeks the holders of every block that is wanted, and starts the fetches that can finish.
@@ -360,7 +373,6 @@ impl Recovery {
     pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
         self.requests.expire(cx.now);
         self.plan(cx, catalog, transfers, env);
-        self.tend_gaps(cx, env);
         let has_links = env.peers.links.live().next().is_some();
         let mut coming = BTreeSet::new();
         for record in self.requests.roots().filter_map(|root| catalog.with_root(root).next()) {

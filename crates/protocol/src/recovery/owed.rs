@@ -1,13 +1,14 @@
 //! What a node owes to custody for one block, and what a fetch could bring of that.
 //!
 //! It owes its lane of every scheduled block, every chunk that it has had on disk, and k chunks of a root
-//! that has had its verdict or whose proposer waits for a receipt. For an invalid root those are the evidence.
+//! that has had its verdict, whose proposer waits for a receipt, or that it has inherited with no lanes to go by.
+//! For an invalid root those are the evidence.
 
 use super::k_of;
-use crate::IndexSet;
 use crate::catalog::Record;
 use crate::signal::Goal;
 use crate::transfers::Env;
+use crate::{Header, IndexSet};
 
 /// Whether anything is owed that is not on disk.
 pub(super) fn is_open(record: &Record, env: &Env) -> bool {
@@ -42,7 +43,24 @@ fn owes_block(record: &Record, env: &Env) -> bool {
         && record.is_for_all()
         && !env.catalog.is_condemned(id.root)
         && !env.custody.has_first_k(id);
-    owes_receipt || (record.outcome.is_some() && env.custody.held_of(id.root).len() < k_of(record))
+    let has_lanes = record.is_for_all() && env.peers.members.epoch_of(id.slot).is_some();
+    let is_owed = record.outcome.is_some() || (record.inherited_until.is_some() && !has_lanes);
+    owes_receipt || (is_owed && !has_whole(&record.header, env))
+}
+
+/// Whether the disk has k chunks of this header's root.
+pub(super) fn has_whole(header: &Header, env: &Env) -> bool {
+    env.custody.held_of(header.id().root).len() >= header.commitment.layout().k()
+}
+
+/// Whether this node has its part of this header's root, or seeks it, under any slot.
+pub(crate) fn is_seen_to(header: &Header, env: &Env) -> bool {
+    let has_duty = |it: &Record| {
+        it.is_for_all()
+            && !env.peers.members.duty(it.header.slot, it.header.commitment.layout()).is_empty()
+    };
+    let mut records = env.catalog.with_root(header.id().root).take(super::TWINS_IN_VIEW);
+    has_whole(header, env) || records.any(|it| has_duty(it) || owes_block(it, env))
 }
 
 /// Whether the disk and the holders' claims have k chunks between them.

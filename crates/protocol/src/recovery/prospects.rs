@@ -1,7 +1,8 @@
 //! Which gaps in custody nobody can fill, and the search for holders that are no longer linked.
 //!
-//! A gap is *hopeless* once every link has been asked and too little has been on offer for a while, or once a
+//! A gap is *hopeless* once the links have had their say and too little has been on offer for a while, or once a
 //! few peers' claims have failed again and again. It is sought all the same, but keeps no node from being ready.
+//! A question that waits, or a claim that was late, is nobody's say. So a node that is busy gives up on nothing.
 //!
 //! Links lead to every lane of the current set. The holders of an earlier set's block may all have left, so
 //! they are dialled: quickly until the gap is hopeless, and then now and then.
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::Inventory;
 use super::owed::{can_be_filled, reachable_goal};
 use crate::catalog::Record;
 use crate::cx::Cx;
@@ -19,10 +21,12 @@ use crate::{BlockId, Epoch, PeerId, Time};
 
 /// A holder that is slow to answer has so long, which is also time for the links of a start to come up.
 const PATIENCE: Duration = Duration::from_secs(4);
-/// A fetch that fails forgets its claims, and they must be asked for again.
-const PATIENCE_AFTER_FETCH: Duration = Duration::from_secs(12);
+/// One that has listed or claimed the block has longer, which outlasts its cap if it is the proposer.
+const LONG_PATIENCE: Duration = Duration::from_secs(12);
 /// Liars can claim anything. After so many fetches, claims count only if over a third of the links make them.
 const MAX_FETCHES: u32 = 5;
+/// So many links must all have their say. Of more, two thirds will do, and those that have listed the block.
+const FEW_LINKS: usize = 8;
 /// The time between dials, while some gap has hope and while none has.
 const DIAL_GAP: Duration = Duration::from_millis(250);
 const HOPELESS_DIAL_GAP: Duration = Duration::from_secs(5);
@@ -70,6 +74,7 @@ impl Prospects {
         cx: &mut Cx,
         in_view: impl Iterator<Item = (&'a Record, u32)>,
         is_gap: impl Fn(BlockId) -> bool,
+        inventory: &Inventory,
         env: &Env,
     ) {
         let is_in_touch = env.peers.links.live().next().is_some() || is_alone(env);
@@ -78,21 +83,23 @@ impl Prospects {
         let (mut strangers, mut has_hope) = (BTreeMap::new(), false);
         for (record, fetches) in in_view.filter(|_| is_in_touch) {
             let id = record.header.id();
-            match is_stuck(record, fetches, env) {
+            let listers = || inventory.listers(id.root).filter(|&it| env.peers.links.is_live(it));
+            let is_listed = listers().next().is_some();
+            match is_stuck(cx.now, record, fetches, listers(), env) {
                 Some(true) => {}
                 Some(false) => {
                     self.forget(id);
                     continue;
                 }
                 // It has left the view since, and its lookup has ended with nothing new.
-                None if self.stuck.contains_key(&id) && env.holders.get(id.root).is_none() => {}
+                None if self.is_stuck(id) && !is_listed && env.holders.get(id.root).is_none() => {}
                 None => continue,
             }
             let dials = earlier_epoch(id, env).map_or(0, |epoch| {
                 let unlinked = || unlinked(cx.now, epoch, env);
                 strangers.entry(epoch.first_slot()).or_insert_with(unlinked).len()
             });
-            let patience = if fetches == 0 { PATIENCE } else { PATIENCE_AFTER_FETCH };
+            let patience = if fetches == 0 && !is_listed { PATIENCE } else { LONG_PATIENCE };
             let since = *self.stuck.entry(id).or_insert(cx.now);
             if cx.now - since >= patience + DIAL_GAP * dials.min(MAX_DIALS) as u32 {
                 self.hopeless.insert(id);
@@ -117,20 +124,32 @@ impl Prospects {
     }
 }
 
-/// Whether the links have nothing more for this gap. There is no answer until all have been asked.
-fn is_stuck(record: &Record, fetches: u32, env: &Env) -> Option<bool> {
+/// Whether the links have nothing more for this gap. There is no answer until they have had their say.
+fn is_stuck(
+    now: Time,
+    record: &Record,
+    fetches: u32,
+    mut listers: impl Iterator<Item = PeerId>,
+    env: &Env,
+) -> Option<bool> {
     let lookup = env.holders.get(record.header.id().root)?;
     let is_stuck = if can_be_filled(record, env) {
         fetches >= MAX_FETCHES && 3 * lookup.claims().count() <= env.peers.links.live().count()
     } else {
         fetches > 0 || reachable_goal(record, false, env).is_none()
     };
-    let links = env.peers.links.live().count();
-    let asked = env.peers.links.live().filter(|&peer| lookup.has_asked(peer)).count();
-    // A lookup also counts as exhausted if its links have long had no room for the question.
-    let has_asked = (lookup.is_exhausted() && 3 * asked >= 2 * links)
-        || (asked == links && lookup.offered().is_empty());
-    (!is_stuck || has_asked).then_some(is_stuck)
+    let links = &env.peers.links;
+    let has_had_say = |peer| links.get(peer).is_some_and(|it| lookup.has_had_say(now, peer, it));
+    let mut have_had_say = || {
+        let (all, heard) =
+            (links.live().count(), links.live().filter(|&it| has_had_say(it)).count());
+        heard == all
+            || (all > FEW_LINKS
+                && 3 * heard >= 2 * all
+                && lookup.is_exhausted()
+                && listers.all(has_had_say))
+    };
+    (!is_stuck || have_had_say()).then_some(is_stuck)
 }
 
 fn is_alone(env: &Env) -> bool {

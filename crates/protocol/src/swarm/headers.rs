@@ -138,8 +138,8 @@ impl Swarm {
         Ok(())
     }
 
-    /// Takes only the commitment of a header whose root a client waits for.
-    fn stand_in_for(&mut self, header: Header) {
+    /// Takes only the commitment of a header whose root is wanted, and gives the stand-in.
+    pub(super) fn stand_in_for(&mut self, header: Header) -> BlockId {
         let members = &self.peers.members;
         // This happens once for a root. Its signer may be of a set that this node has yet to be given.
         let checked = Checked::header(header, &self.config.chain);
@@ -154,6 +154,7 @@ impl Swarm {
         }
         self.answers.save(&mut self.cx, &self.catalog, members);
         self.cx.raise(Signal::Admitted(own.id()));
+        own.id()
     }
 
     /// Has the catalog drop headers and take aliases back. Whatever moves, or is awaited, keeps its own.

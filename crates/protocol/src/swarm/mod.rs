@@ -35,7 +35,7 @@ use crate::membership::{Membership, Turn};
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::rates::Reminder;
-use crate::recovery::{Recovery, Wanted, Watchers, servable};
+use crate::recovery::{Inventory, Recovery, Wanted, Watchers, servable};
 use crate::scores::Scores;
 use crate::serving::Serving;
 use crate::signal::{Demand, Shipment, Signal};
@@ -72,6 +72,7 @@ pub struct Swarm {
     hint: Option<blobs::Hint>,
     recovery: Recovery,
     refill: refill::Refill,
+    inventory: Inventory,
     holders: Holders,
     watchers: Watchers,
     wanted: Wanted,
@@ -130,7 +131,7 @@ impl Engine for Swarm {
                 self.egress.charge_transport(cx, peer, wire_bytes)
             }
             Input::Slot(slot) => {
-                let was = self.slot();
+                let was = (self.slot(), self.peers.members.time_into_slot(now).is_none());
                 self.on_slot(slot);
                 self.refill_after(was);
             }
@@ -277,6 +278,7 @@ impl Swarm {
             hint: None,
             recovery: Recovery::new(),
             refill: refill::Refill::new(),
+            inventory: Inventory::new(&config),
             holders: Holders::new(),
             watchers: Watchers::default(),
             wanted: Wanted::default(),
@@ -341,12 +343,14 @@ impl Swarm {
             self.retention.delete(cx.now, &self.peers.members, &mut self.catalog, &self.custody);
         let members = &mut self.peers.members;
         // Those who left before the start may have done so a moment ago, or a year. So they are
-        // remembered, but dealt with only while a client waits for a block that has not come.
+        // remembered, but dealt with only while a client waits for a block that has not come, or the disk is refilled.
         members.set_outrun(if is_young { Some(0) } else { outrun });
         members.prune(first_kept);
         let first_held = first_kept.min(members.oldest_with_epoch());
         let is_missed = |root| self.recovery.is_missed(cx.now, root);
-        if !(members.has_epoch_before(oldest) && self.recovery.requested().any(is_missed)) {
+        let is_needed =
+            || self.inventory.is_recovering() || self.recovery.requested().any(is_missed);
+        if !(members.has_epoch_before(oldest) && is_needed()) {
             members.set_outrun(outrun);
         }
         cx.output(Output::Expire(members.oldest_with_epoch()));
@@ -808,6 +812,7 @@ impl Swarm {
         self.catalog.give_turns(now, self.recovery.requested(), &self.peers.members);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));
         self.confirm_searches();
+        self.recovery.tend_gaps(&mut self.cx, &self.inventory, env!(self));
         self.route();
         self.review_refill();
         self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));

@@ -11,7 +11,7 @@ use crate::catalog::{Meaning, RIVALS, SPANS, TIP, UNSURE};
 use crate::dispersal::{NAMES, Names};
 use crate::egress::{REACHED, Reach, WHOM, can_refer, can_serve};
 use crate::links::RECENT;
-use crate::recovery::{CONFIRM, CONFIRMED, Watchers, servable};
+use crate::recovery::{CONFIRM, CONFIRMED, LIST, LIST_END, LISTED, Watchers, servable};
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
 use crate::wire::{Message, Packet, Piece};
@@ -293,6 +293,7 @@ impl Swarm {
                     if let Some(survey) = self.refill.survey() {
                         survey.on_answer(peer, has_blocks, &self.peers.members);
                     }
+                    self.inventory.on_synced(peer);
                     self.review_refill();
                 }
             }
@@ -370,6 +371,12 @@ impl Swarm {
             Message::Optional(TIP, bytes) => self.sync.on_tip(peer, &bytes),
             Message::Optional(SPANS, bytes) => self.on_spans(peer, &bytes),
             Message::Optional(RIVALS, bytes) => self.catalog.on_rivals(cx, peer, &bytes),
+            Message::Optional(LIST, bytes) => self.on_list(peer, &bytes),
+            Message::Optional(LISTED, bytes) => self.on_page(peer, &bytes),
+            Message::Optional(LIST_END, bytes) => {
+                self.inventory.on_end(cx, peer, &bytes, env!(self));
+                self.review_refill();
+            }
             Message::Optional(WHOM, bytes) => self.on_whom(peer, &bytes),
             Message::Optional(REACHED, bytes) => {
                 if let Some((reach, _)) = Reach::read(&bytes, peers) {

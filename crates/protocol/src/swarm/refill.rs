@@ -3,12 +3,17 @@
 //! An operator who is told that a node is ready may empty the next node's disk. So a node is not ready until it
 //! has learnt of every retained block, and has what it owes of each that anybody can give. That is asked once:
 //! a gap that opens later, which any proposer can bring about, is filled in the background.
+//!
+//! It learns of them in two ways. Its peers list what they owe, in the [inventory](crate::recovery::Inventory).
+//! And a [survey](Survey) brings the headers of the retained slots, also from peers of an earlier release.
 
 use super::Swarm;
-use crate::catalog::Survey;
+use crate::catalog::{Record, Survey};
+use crate::recovery::{Holding, Inherited, LIST_END, Question, is_seen_to};
 use crate::signal::Signal;
 use crate::transfers::Env;
-use crate::{BlockId, CustodyStatus, Header, PeerId, Slot};
+use crate::wire::Message;
+use crate::{BlockId, CustodyStatus, Header, Output, PeerId, Slot};
 
 pub(super) enum Refill {
     Surveying(Survey),
@@ -46,6 +51,7 @@ impl Swarm {
     pub(super) fn review_refill(&mut self) {
         if self.peers.members.is_out_of_step() {
             self.survey_from(*self.peers.members.live_slots().start());
+            self.inventory.begin_again();
         }
         if !self.is_refilling() || !self.is_caught_up() {
             return;
@@ -55,11 +61,93 @@ impl Swarm {
         {
             self.refill = Refill::Fetching(self.slot());
         }
+        if !self.inventory.ask(&mut self.cx, env!(self)) {
+            return;
+        }
+        for block in self.inventory.inherit(self.cx.now, env!(self)) {
+            self.inherit(block);
+        }
+        self.route();
         if let Refill::Fetching(last) = self.refill
-            && !self.recovery.waits_for_custody(last, env!(self))
+            && self.inventory.is_inherited(self.cx.now)
+            && !self.recovery.waits_for_custody(last, &self.inventory, env!(self))
         {
             self.refill = Refill::Done;
+            if self.inventory.finish(|root| self.recovery.lacks(root, &self.catalog)) {
+                self.cx.output(Output::Refilled);
+            }
         }
+    }
+
+    /// Makes a gap of a block that peers have listed, with a lease, so that it outlasts its slot.
+    fn inherit(&mut self, block: Inherited) {
+        let (now, members) = (self.cx.now, &self.peers.members);
+        let (id, left) = match block {
+            Inherited::Stray(header) => (self.stand_in_for(header), 1.0),
+            Inherited::Vouched(header, left) => {
+                let is_known =
+                    self.catalog.unexpired(header.id()).is_some_and(|it| !it.is_stand_in);
+                let is_needless =
+                    header.slot < members.oldest_slot() && is_seen_to(&header, env!(self));
+                // A peer may call a stand-in anything.
+                if is_known
+                    || is_needless
+                    || !header.is_signed_by(&self.config.chain, &header.proposer)
+                {
+                    return;
+                }
+                self.catalog.restore(now, header, members);
+                self.cx.raise(Signal::Admitted(header.id()));
+                (header.id(), left)
+            }
+        };
+        self.retention.inherit(now, id, left, &mut self.catalog);
+        self.wait_until(id.slot);
+    }
+
+    /// If it is fetching, it waits for the blocks as far as this slot too.
+    fn wait_until(&mut self, slot: Slot) {
+        if let Refill::Fetching(last) = &mut self.refill {
+            *last = slot.max(*last);
+        }
+    }
+
+    /// A peer asks for a page of what this node owes, or first whether there is any.
+    pub(super) fn on_list(&mut self, peer: PeerId, bytes: &[u8]) {
+        let answer = match Question::read(bytes) {
+            Some(page) => page.answer(self.catalog.records_from(page.from), |it| self.holding(it)),
+            None => {
+                vec![Message::Optional(LIST_END, vec![u8::from(!self.custody.is_empty())].into())]
+            }
+        };
+        answer.into_iter().for_each(|message| self.cx.send(peer, message));
+    }
+
+    /// What to list of a block. Of a root's expired slots, the last stands for all.
+    fn holding(&self, record: &Record) -> Holding {
+        let (id, left) = (record.header.id(), self.retention.part_left(self.cx.now, record));
+        let is_retained = id.slot >= self.peers.members.oldest_slot();
+        let is_owed = || {
+            (left > 0.0 || record.inherited_until.is_none() || record.is_stand_in)
+                && self.custody.saved_as(id.root).find(|&it| !self.custody.held(it).is_empty())
+                    == Some(id)
+                && self.is_promised(id)
+        };
+        if self.custody.held(id).is_empty() || !(is_retained || is_owed()) {
+            return Holding::default();
+        }
+        Holding::new(self.custody.can_rebuild(id), record.is_stand_in, left)
+    }
+
+    /// Some headers of a peer's list have come.
+    pub(super) fn on_page(&mut self, peer: PeerId, bytes: &[u8]) {
+        let listed = self.inventory.on_listed(&mut self.cx, peer, bytes);
+        self.one_by_one(peer, listed, |swarm, (held, header)| {
+            if !held.is_stand_in() {
+                swarm.on_header(peer, header);
+            }
+            swarm.inventory.add(&mut swarm.cx, peer, (held, header), env!(swarm));
+        });
     }
 
     /// A peer has listed a header. If its round has no name, enough peers' word may stand in for that.
@@ -75,11 +163,16 @@ impl Swarm {
         }
     }
 
-    /// The slot has moved on from this one. If it has leapt, what peers have told was of other slots.
-    pub(super) fn refill_after(&mut self, was: Slot) {
+    /// The slot has moved on from this one, which may have been a guess. If it has leapt, what peers have told was
+    /// of other slots. A chain may skip slots all the time, so a node that had the right peers to ask stays ready.
+    pub(super) fn refill_after(&mut self, (was, was_guess): (Slot, bool)) {
         let has_leapt = !self.calendar().live(was).contains(&self.slot());
+        let has_new_set = self.peers.members.current_epoch().first_slot() > was;
         if has_leapt && self.slot() < was {
             self.refill = Refill::new();
+        } else if has_leapt && (was_guess || has_new_set) {
+            self.survey_from(was);
+            self.inventory.begin_again();
         } else if has_leapt && self.refill.survey().is_some() {
             self.survey_from(was);
         }

@@ -69,6 +69,9 @@ impl Swarm {
                             &self.peers.members,
                         );
                     }
+                    if let Some(greeting) = self.inventory.greet(now, peer, true, env!(self)) {
+                        self.peers.links.send(cx, peer, greeting);
+                    }
                     self.catalog.checks.on_sync(peer, known);
                     // It goes first, so that its answer has come when the Sync's is complete.
                     // A Sync from the current slot on asks only for the peer's word.
@@ -224,6 +227,7 @@ impl Swarm {
         self.agreement.on_link_down(peer);
         self.transfers.on_link_down(&mut self.cx, peer);
         self.dispersal.on_link_down(peer);
+        self.inventory.on_link_down(peer);
         self.holders.on_link_down(peer);
         self.watchers.on_link_down(peer);
         self.wanted.on_link_down(peer);

@@ -263,6 +263,8 @@ impl Message {
             Self::Optional(crate::catalog::SPANS, _) => 2 * crate::catalog::MAX_SPANS,
             Self::Optional(crate::catalog::RIVALS, _) => 10,
             Self::Optional(NAMES, bytes) => Names::count(bytes).max(1),
+            Self::Optional(crate::recovery::LIST, bytes) if !bytes.is_empty() => 20,
+            Self::Optional(crate::recovery::LISTED, _) => 2,
             Self::Headers(headers) => headers.len().max(1),
             Self::Receipts(_, receipts) => receipts.len().max(1),
             _ => 1,

@@ -1,0 +1,353 @@
+//! What peers say that they hold and owe, so that a node need not guess what it lacks.
+//!
+//! A node that refills has its links [list](lists) their custody, [page](pages) by page. Most headers in those lists
+//! it can judge, and they become gaps like any other. The rest are of slots that a fast chain has outrun, of rounds
+//! that were not named again, or over a limit that has been lowered. Such a header is *vouched for* if so many list it
+//! that one is honest, and is then as good as one from this node's own disk. What is left are [strays].
+//!
+//! A node that has kept its disk has lost nothing. So it takes no strays, and does not wait for a block that is *safe*:
+//! over two thirds of the validators and of the stake have all of it. If it is wrong about its disk, and others are in
+//! turn, the block stops being safe long before it is lost.
+
+mod lists;
+mod pages;
+mod strays;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use swell_codec::Root;
+
+use self::lists::{Lists, Open};
+use self::pages::{END, End, MAX_HEADERS, MAX_PRINTS, read_listed};
+pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question};
+use self::strays::Strays;
+use super::owed;
+use crate::cx::Cx;
+use crate::membership::Membership;
+use crate::signal::Signal;
+use crate::transfers::Env;
+use crate::wire::Message;
+use crate::{BlockId, Config, Dropped, Epoch, Header, IndexSet, PeerId, Time};
+
+/// Where not all validators are linked, so many contacts are asked, and stand for the rest.
+const PANEL: usize = 32;
+/// Links that are not up have so long to come, and one that was dialled for its list is kept so long.
+const LINKS_TIME: Duration = Duration::from_secs(4);
+/// The last lists have so much longer than the others: at a node that has lost its disk, and at one that has not.
+const GRACE: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(3)];
+/// All peers together may list so many headers that cannot be judged, and have so many strays.
+const MAX_UNJUDGED: usize = 1 << 16;
+const MAX_STRAYS: usize = 1 << 14;
+/// A pass decides on so many of those headers, since each costs the check of a signature.
+const MAX_DECIDED: usize = 256;
+
+/// A header that could not be judged.
+struct Unjudged {
+    header: Header,
+    listers: IndexSet,
+    /// The longest that any of them owes it, as a part of a lease.
+    left: f64,
+}
+
+/// Who has listed a root that this node lacks.
+#[derive(Default)]
+struct Listers {
+    all: IndexSet,
+    whole: IndexSet,
+}
+
+/// A block that this node is to fetch on its peers' word.
+pub(crate) enum Inherited {
+    /// It is owed for this part of a lease yet.
+    Vouched(Header, f64),
+    Stray(Header),
+}
+
+pub(crate) struct Inventory {
+    /// Whether this node has all that it ever had, as far as it can tell.
+    has_kept_disk: bool,
+    mesh_size: usize,
+    max_block_bytes: u64,
+    /// Absent once they have been worked off.
+    lists: Option<Lists>,
+    unjudged: BTreeMap<BlockId, Vec<Unjudged>>,
+    /// How many of those each peer has brought.
+    brought: BTreeMap<PeerId, usize>,
+    strays: Strays,
+    roots: BTreeMap<Root, Listers>,
+}
+
+/// Questions that other parts ask.
+impl Inventory {
+    /// Whether it is getting back what it may have lost, and some peer has said that there is anything.
+    pub fn is_recovering(&self) -> bool {
+        !self.has_kept_disk && self.lists.as_ref().is_some_and(|lists| lists.has_blocks)
+    }
+
+    /// The peers that have listed a root which this node lacked.
+    pub fn listers(&self, root: Root) -> impl Iterator<Item = PeerId> {
+        self.roots.get(&root).into_iter().flat_map(|it| it.all.iter().map(PeerId))
+    }
+
+    /// Whether this node need not wait for a block that it has only missed.
+    pub fn can_spare(&self, root: Root, members: &Membership) -> bool {
+        let epoch = members.current_epoch();
+        let is_safe = |it: &Listers| match self.is_mesh(epoch) {
+            true => are_over(2, &it.whole, epoch) == [true; 2],
+            false => 3 * it.whole.len() as usize > 2 * PANEL,
+        };
+        self.has_kept_disk && self.roots.get(&root).is_some_and(is_safe)
+    }
+
+    fn is_mesh(&self, epoch: &Epoch) -> bool {
+        epoch.roster().validators().len() <= self.mesh_size
+    }
+
+    /// Liars are a third at most, by number and by stake, of the current set and of the block's.
+    fn is_vouched_for(&self, it: &Unjudged, members: &Membership) -> bool {
+        let current = members.current_epoch();
+        let mut sets = [Some(current), members.epoch_of(it.header.slot)].into_iter().flatten();
+        sets.any(|epoch| are_over(1, &it.listers, epoch).contains(&true))
+            || (!self.is_mesh(current) && 2 * it.listers.len() as usize > PANEL)
+    }
+}
+
+/// Asking for the lists.
+impl Inventory {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            has_kept_disk: config.has_kept_disk || (config.is_key_new && !config.has_run),
+            mesh_size: config.tuning.overlay.entries as usize,
+            max_block_bytes: config.max_block_bytes,
+            lists: Some(Lists::default()),
+            unjudged: BTreeMap::new(),
+            brought: BTreeMap::new(),
+            strays: Strays::default(),
+            roots: BTreeMap::new(),
+        }
+    }
+
+    /// What has been listed is out of date.
+    pub fn begin_again(&mut self) {
+        self.end(|_| false);
+        self.lists = Some(Lists::default());
+    }
+
+    /// The lists have been worked off. Says whether the disk now has all that it should.
+    pub fn finish(&mut self, is_lacked: impl Fn(Root) -> bool) -> bool {
+        self.has_kept_disk |= self.lists.as_ref().is_some_and(|lists| lists.has_lister);
+        self.end(is_lacked);
+        self.has_kept_disk
+    }
+
+    fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
+        (self.lists, self.unjudged, self.brought, self.strays) = Default::default();
+        self.roots.retain(|&root, _| is_lacked(root));
+    }
+
+    /// What to send first, if this peer's list is wanted and it has not been greeted.
+    pub fn greet(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        is_before_sync: bool,
+        env: &Env,
+    ) -> Option<Message> {
+        let members = &env.peers.members;
+        let is_in_mesh = |it: &Arc<Epoch>| self.is_mesh(it) && it.validator(peer).is_some();
+        let is_in_mesh = members.epochs().iter().any(is_in_mesh);
+        let lists = self.lists.as_mut().filter(|_| !members.is_out_of_step())?;
+        let has_seat = lists.len() < PANEL && env.overlays.is_chosen(peer, members.current_epoch());
+        (is_in_mesh || has_seat || lists.has_greeted(peer))
+            .then(|| lists.greet(now, peer, is_before_sync))?
+    }
+
+    pub fn on_synced(&mut self, peer: PeerId) {
+        self.lists.iter_mut().for_each(|lists| lists.on_synced(peer));
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.lists.iter_mut().for_each(|lists| lists.on_link_down(peer));
+    }
+
+    /// Sends the questions that are due, and says whether every list has ended.
+    pub fn ask(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        for peer in env.peers.links.live() {
+            self.greet(cx.now, peer, false, env).into_iter().for_each(|it| cx.send(peer, it));
+        }
+        let Some(mut lists) = self.lists.take() else { return true };
+        for (peer, from) in lists.due(cx, env.peers) {
+            let (salt, (known, until)) = (cx.rng.random(), self.known_from(from, env));
+            cx.send(
+                peer,
+                Question::new(salt, !self.has_kept_disk, [from, until], &known).message(),
+            );
+            lists.on_asked(peer, Open { at: cx.now, salt, from, known, room: MAX_HEADERS });
+        }
+        let lacks_links = lists.has_blocks
+            && !(self.has_kept_disk && self.unjudged.is_empty())
+            && lists.age(cx.now) < LINKS_TIME
+            && self.seek_links(cx, &lists, env);
+        let are_over = lists.are_over(cx.now, GRACE[usize::from(self.has_kept_disk)], env.peers);
+        self.lists = Some(lists);
+        are_over && !lacks_links
+    }
+
+    /// Says whether more links may yet come. Those who have shared an earlier set with this node are dialled.
+    fn seek_links(&self, cx: &mut Cx, lists: &Lists, env: &Env) -> bool {
+        let (members, links) = (&env.peers.members, &env.peers.links);
+        let current = members.current_epoch();
+        let mut lacks_any = !self.is_mesh(current) && lists.len() < PANEL;
+        let is_ours = |it: &&Arc<Epoch>| {
+            it.first_slot() <= current.first_slot() && it.find(&members.key()).is_some()
+        };
+        for epoch in members.epochs().iter().filter(is_ours).filter(|it| self.is_mesh(it)) {
+            let all = epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key));
+            for peer in all.filter(|&it| Some(it) != members.me() && !links.seems_down(it)) {
+                lacks_any |= !lists.has_greeted(peer);
+                if current.validator(peer).is_none() && env.peers.can_dial(cx.now, epoch, peer) {
+                    cx.raise(Signal::Scout(peer, LINKS_TIME));
+                }
+            }
+        }
+        lacks_any
+    }
+
+    /// The signed headers that a question from this block on knows, and where it ends.
+    fn known_from(&self, from: BlockId, env: &Env) -> (Vec<Header>, BlockId) {
+        let recorded = env.catalog.records_from(from).filter(|it| !it.is_stand_in);
+        let unjudged = self.unjudged.range(from..).flat_map(|(_, all)| all);
+        let mut known = Vec::from_iter(recorded.map(|it| it.header).take(MAX_PRINTS + 1));
+        known.extend(unjudged.map(|it| it.header).take(MAX_PRINTS + 1));
+        known.sort_by_cached_key(Header::id);
+        let until = known.get(MAX_PRINTS).map_or(END, Header::id);
+        known.truncate(known.partition_point(|header| header.id() < until));
+        (known, until)
+    }
+}
+
+/// Taking them in.
+impl Inventory {
+    /// The headers in a part of an answer, if that was asked for. Each must be judged, and then [added](Self::add).
+    pub fn on_listed(&mut self, cx: &mut Cx, peer: PeerId, bytes: &[u8]) -> Vec<(Holding, Header)> {
+        let (salt, mut headers) = read_listed(bytes).unwrap_or_default();
+        let open = self.lists.as_mut().and_then(|lists| lists.open(peer, salt));
+        let Some(open) = open else { return Vec::new() };
+        headers.truncate(open.room);
+        open.room -= headers.len();
+        cx.raise(Signal::Keep(peer, LINKS_TIME));
+        headers
+    }
+
+    /// The end of an answer, or the answer to a greeting.
+    pub fn on_end(&mut self, cx: &mut Cx, peer: PeerId, bytes: &[u8], env: &Env) {
+        let Some(lists) = &mut self.lists else { return };
+        if let &[has_blocks] = bytes {
+            lists.on_greeted_back(peer, has_blocks != 0);
+        } else if let Some(End { salt, next, known: held }) = End::read(bytes) {
+            let known = lists.on_end(peer, salt, next).unwrap_or_default();
+            for listed in held.into_iter().zip(known).filter(|(held, _)| held.is_any()) {
+                self.add(cx, peer, listed, env);
+            }
+        }
+    }
+
+    /// A peer holds this block.
+    pub fn add(&mut self, cx: &mut Cx, peer: PeerId, (held, header): (Holding, Header), env: &Env) {
+        let (id, peers) = (header.id(), self.lists.as_ref().map_or(1, Lists::len));
+        let is_known = env.catalog.unexpired(id).is_some_and(|it| !it.is_stand_in);
+        let has_room = match held.is_stand_in() {
+            true => self.has_kept_disk || self.strays.add(peer, header, MAX_STRAYS / peers),
+            false => is_known || self.add_unjudged(peer, (held, header), MAX_UNJUDGED / peers),
+        };
+        if !has_room {
+            cx.count_drop(Dropped::Claim);
+        } else if !held.is_stand_in() && !owed::has_whole(&header, env) {
+            let listers = self.roots.entry(id.root).or_default();
+            listers.all.insert(peer.0);
+            if held.is_whole() {
+                listers.whole.insert(peer.0);
+            }
+        }
+    }
+
+    /// Says whether there was room among this peer's `most`.
+    fn add_unjudged(
+        &mut self,
+        peer: PeerId,
+        (held, header): (Holding, Header),
+        most: usize,
+    ) -> bool {
+        let mut rivals = self.unjudged.get_mut(&header.id()).into_iter().flatten();
+        if let Some(known) = rivals.find(|it| it.header == header) {
+            known.listers.insert(peer.0);
+            known.left = known.left.max(held.left());
+            return true;
+        }
+        let brought = self.brought.entry(peer).or_default();
+        *brought += 1;
+        if *brought <= most {
+            let rivals = self.unjudged.entry(header.id()).or_default();
+            // An honest peer has one header of a block.
+            if rivals.iter().all(|it| !it.listers.contains(peer.0)) {
+                let listers = IndexSet::from_iter([peer.0]);
+                rivals.push(Unjudged { header, listers, left: held.left() });
+            }
+        }
+        *brought <= most
+    }
+
+    /// Once the lists have ended: the next blocks to fetch beyond those that were judged.
+    pub fn inherit(&mut self, now: Time, env: &Env) -> Vec<Inherited> {
+        let (members, peers) = (&env.peers.members, self.lists.as_ref().map_or(1, Lists::len));
+        let mut inherited = Vec::new();
+        let next = std::iter::from_fn(|| self.unjudged.pop_first()).take(MAX_DECIDED);
+        for it in Vec::from_iter(next.flat_map(|(_, rivals)| rivals)) {
+            let (header, root) = (it.header, it.header.id().root);
+            if self.can_spare(root, members)
+                || (self.has_kept_disk && env.catalog.has_deleted(root))
+            {
+                continue;
+            }
+            // The chain may yet name a slot that is not over, and must then hear of its header as a new one.
+            if header.slot < members.slot() && self.is_vouched_for(&it, members) {
+                inherited.push(Inherited::Vouched(header, it.left));
+            } else if !self.has_kept_disk {
+                for peer in it.listers.iter().map(PeerId) {
+                    self.strays.add(peer, header, MAX_STRAYS / peers);
+                }
+            }
+        }
+        if !inherited.is_empty() || !self.unjudged.is_empty() {
+            return inherited;
+        }
+        // A proposer must not get a chain to vote for a block over the limit.
+        let is_wanted = |header: &Header| {
+            header.commitment.layout().block_bytes() <= self.max_block_bytes
+                && !owed::is_seen_to(header, env)
+        };
+        let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
+        for (peer, header) in self.strays.take(now, room, |it| owed::has_whole(it, env), is_wanted)
+        {
+            self.roots.entry(header.id().root).or_default().all.insert(peer.0);
+            inherited.push(Inherited::Stray(header));
+        }
+        inherited
+    }
+
+    /// Whether all that was listed has been decided on, but for strays that wait behind others.
+    pub fn is_inherited(&self, now: Time) -> bool {
+        self.unjudged.is_empty() && self.strays.are_taken(now)
+    }
+}
+
+/// Whether these peers are over so many thirds of a set: by number, and by stake.
+fn are_over(thirds: u128, peers: &IndexSet, epoch: &Epoch) -> [bool; 2] {
+    let members = || peers.iter().filter_map(|peer| epoch.validator(PeerId(peer)));
+    let stake: u128 = members().map(|it| u128::from(it.stake)).sum();
+    let all = epoch.roster().validators().len() as u128;
+    [3 * members().count() as u128 > thirds * all, 3 * stake > thirds * epoch.total_stake()]
+}

@@ -1,0 +1,166 @@
+//! Whom to ask for a list, when to ask for its next page, and for how long to wait.
+//!
+//! A peer is first *greeted*, with an empty question. An earlier release skips that, which shows when it has answered
+//! a Sync that was sent later. A liar's list need never end, so once most lists have, the rest get a last call.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::pages::{END, FIRST, LIST, Salt};
+use crate::cx::Cx;
+use crate::peers::Peers;
+use crate::wire::Message;
+use crate::{BlockId, Header, PeerId, Time};
+
+/// A greeting is waited for so long, and a page so long.
+const GREETING_TIME: Duration = Duration::from_secs(3);
+const PAGE_TIME: Duration = Duration::from_secs(15);
+/// So many questions are open at once. An older one than this takes no place, or liars could have them all.
+const MAX_OPEN: usize = 16;
+const FRESH: Duration = Duration::from_secs(1);
+/// No list has more pages. That is over 200,000 headers.
+const MAX_PAGES: u32 = 4096;
+
+enum State {
+    /// And whether a Sync has gone since.
+    Greeted(Time, bool),
+    Due(BlockId),
+    Asked(Open),
+    /// Its list has ended, or it gives none.
+    Over,
+    Unlinked,
+}
+
+/// A question that has yet to have the end of its answer.
+pub(super) struct Open {
+    pub at: Time,
+    pub salt: Salt,
+    pub from: BlockId,
+    /// The headers whose prints it has.
+    pub known: Vec<Header>,
+    /// How many more its answer may bring.
+    pub room: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Lists {
+    /// Each greeted peer's state, and how many pages it has been asked for.
+    peers: BTreeMap<PeerId, (State, u32)>,
+    /// Whether any peer has shown that it gives lists, and whether any has something to list.
+    pub has_lister: bool,
+    pub has_blocks: bool,
+    began_at: Option<Time>,
+    last_call: Option<Time>,
+}
+
+impl Lists {
+    pub fn len(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn has_greeted(&self, peer: PeerId) -> bool {
+        self.peers.contains_key(&peer)
+    }
+
+    /// For how long it has been able to ask for pages.
+    pub fn age(&self, now: Time) -> Duration {
+        self.began_at.map_or(Duration::ZERO, |at| now - at)
+    }
+
+    /// The greeting, unless this link has had it.
+    pub fn greet(&mut self, now: Time, peer: PeerId, is_before_sync: bool) -> Option<Message> {
+        let (state, _) = self.peers.entry(peer).or_insert((State::Unlinked, 0));
+        if let State::Greeted(_, has_sync) = state {
+            *has_sync |= is_before_sync;
+        }
+        matches!(state, State::Unlinked).then(|| {
+            *state = State::Greeted(now, is_before_sync);
+            Message::Optional(LIST, Bytes::new())
+        })
+    }
+
+    pub fn on_greeted_back(&mut self, peer: PeerId, has_blocks: bool) {
+        if let Some((state @ State::Greeted(..), _)) = self.peers.get_mut(&peer) {
+            *state = if has_blocks { State::Due(FIRST) } else { State::Over };
+            self.has_lister = true;
+            self.has_blocks |= has_blocks;
+        }
+    }
+
+    pub fn on_synced(&mut self, peer: PeerId) {
+        if let Some((state @ State::Greeted(_, true), _)) = self.peers.get_mut(&peer) {
+            *state = State::Over;
+        }
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        if let Some((state, _)) = self.peers.get_mut(&peer)
+            && !matches!(state, State::Over)
+        {
+            *state = State::Unlinked;
+        }
+    }
+
+    pub fn open(&mut self, peer: PeerId, salt: Salt) -> Option<&mut Open> {
+        match self.peers.get_mut(&peer) {
+            Some((State::Asked(open), _)) if open.salt == salt => Some(open),
+            _ => None,
+        }
+    }
+
+    pub fn on_asked(&mut self, peer: PeerId, open: Open) {
+        self.peers.entry(peer).and_modify(|it| *it = (State::Asked(open), it.1 + 1));
+    }
+
+    /// An answer has ended. Gives the headers that its question knew.
+    pub fn on_end(&mut self, peer: PeerId, salt: Salt, next: BlockId) -> Option<Vec<Header>> {
+        let open = self.open(peer, salt)?;
+        let (from, known) = (open.from, std::mem::take(&mut open.known));
+        let (state, pages) = self.peers.get_mut(&peer)?;
+        let goes_on = from < next && next < END && *pages < MAX_PAGES;
+        *state = if goes_on { State::Due(next) } else { State::Over };
+        Some(known)
+    }
+
+    /// The peers that may be asked now, and where their lists go on. Those that have been asked least come first.
+    pub fn due(&mut self, cx: &Cx, peers: &Peers) -> Vec<(PeerId, BlockId)> {
+        self.began_at.get_or_insert(cx.now);
+        let (mut due, mut room) = (Vec::new(), MAX_OPEN);
+        for (&peer, (state, pages)) in &self.peers {
+            match state {
+                State::Asked(open) if cx.now - open.at < FRESH => room = room.saturating_sub(1),
+                State::Due(from)
+                    if peers.links.is_live(peer) && peers.links.has_spare_room(cx.now, peer) =>
+                {
+                    due.push((*pages, peer, *from))
+                }
+                _ => {}
+            }
+        }
+        due.sort();
+        let is_late = self.last_call.is_some_and(|at| cx.now >= at);
+        due.into_iter()
+            .map(|(_, peer, from)| (peer, from))
+            .take(if is_late { 0 } else { room })
+            .collect()
+    }
+
+    /// Whether no list is waited for. The last third has as long again as the others took, and this `grace`.
+    pub fn are_over(&mut self, now: Time, grace: Duration, peers: &Peers) -> bool {
+        let is_awaited = |&(&peer, (state, _)): &(&PeerId, &(State, u32))| match state {
+            _ if !peers.links.is_live(peer) => false,
+            State::Greeted(at, _) => self.has_blocks && now - *at < GREETING_TIME,
+            State::Due(_) => true,
+            State::Asked(open) => now - open.at < PAGE_TIME,
+            State::Over | State::Unlinked => false,
+        };
+        let awaited = self.peers.iter().filter(is_awaited).count();
+        let is_over = |(state, _): &&(State, u32)| matches!(state, State::Over);
+        if awaited > 0 && self.peers.values().filter(is_over).count() >= 2 * awaited {
+            self.last_call = self.last_call.or(Some(now + self.age(now) + grace));
+        }
+        awaited == 0 || self.last_call.is_some_and(|at| now >= at)
+    }
+}

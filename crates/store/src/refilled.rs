@@ -1,0 +1,37 @@
+//! The note that this very directory has had all of its custody, which tells an absence from a restored backup.
+//!
+//! The file is one frame, with the inode of `identity` and the time of its last change. No copy has those. It is only
+//! a hint: without it, a node waits for every block that it lacks, and not only for those that few others have.
+
+use std::io;
+
+use crate::{Disk, Store, identity};
+
+const NAME: &str = "refilled";
+
+impl Store {
+    /// Does what [`Output::Refilled`](swell_protocol::Output::Refilled) asks. It is not synced.
+    pub fn note_refilled(&self) {
+        let Some(mark) = self.mark().filter(|_| self.is_claimed() && !self.is_refilled()) else {
+            return;
+        };
+        let write = || -> io::Result<()> {
+            self.disk.create(NAME)?.write_at(0, &self.seal.frame(NAME, 0, &mark))
+        };
+        if let Err(error) = write() {
+            tracing::debug!(%error, "the end of the refill was not noted");
+        }
+    }
+
+    /// Whether that has been noted here, and not in a directory of which this is a copy.
+    pub fn is_refilled(&self) -> bool {
+        let noted = || self.seal.read(&*self.disk.open(NAME).ok()?, NAME, 0).ok()?;
+        self.mark().is_some_and(|mark| noted().is_some_and(|noted| noted[..] == mark[..]))
+    }
+
+    fn mark(&self) -> Option<Vec<u8>> {
+        let stat = self.disk.stat(identity::NAME).ok()??;
+        let (seconds, nanos) = stat.changed_at;
+        Some([stat.id.1.to_le_bytes(), seconds.to_le_bytes(), nanos.to_le_bytes()].concat())
+    }
+}
