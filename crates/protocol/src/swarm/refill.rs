@@ -61,6 +61,8 @@ impl Swarm {
         {
             self.refill = Refill::Fetching(self.slot());
         }
+        // A greeting must not seem to have gone before a Sync that still waits to.
+        self.route();
         if !self.inventory.ask(&mut self.cx, env!(self)) {
             return;
         }

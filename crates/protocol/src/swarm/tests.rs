@@ -15,6 +15,7 @@ mod debts;
 mod epochs;
 mod explaining;
 mod fetching;
+mod inventory;
 mod leases;
 mod lone;
 mod names;

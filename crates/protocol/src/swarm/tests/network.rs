@@ -17,7 +17,7 @@ use swell_codec::{Chunk, Encoded, Root, rebuild};
 use crate::fixture::*;
 use crate::wire::{Message, Packet};
 use crate::{Answer, BlockId, DiskError, Engine, Epoch, Event, Header, Input, Listed, Output};
-use crate::{PeerId, Roster, Slot, Swarm, Time, ToSave};
+use crate::{Config, PeerId, Roster, Slot, Swarm, Time, ToSave};
 
 const DELAY: Duration = ms(10);
 /// The driver wakes no more often than this.
@@ -48,6 +48,10 @@ pub struct Network {
     pub events: Vec<Vec<Event>>,
     pub sent_bytes: Vec<u64>,
     pub received_bytes: Vec<u64>,
+    /// Changes the settings of each node that restarts.
+    pub settings: fn(&mut Config),
+    /// The nodes that have told their disks of a refill.
+    pub refilled: Vec<usize>,
     /// The rounds of a height, if the chain tells the slots.
     rounds: Option<NonZeroU64>,
     swarms: Vec<Swarm>,
@@ -83,6 +87,8 @@ impl Network {
             events: vec![Vec::new(); size],
             sent_bytes: vec![0; size],
             received_bytes: vec![0; size],
+            settings: |_| (),
+            refilled: Vec::new(),
             rounds: None,
             swarms: (0..size).map(swarm).collect(),
             epochs: vec![epoch],
@@ -171,6 +177,7 @@ impl Network {
         if let Some(rounds) = self.rounds {
             (config.rounds_per_height, config.slots_follow_clock) = (rounds, false);
         }
+        (self.settings)(&mut config);
         self.swarms[node] = Swarm::new(config, self.epochs[0].clone(), self.slot, self.now);
         for epoch in self.epochs.clone() {
             self.handle(node, Input::Epoch(epoch));
@@ -300,6 +307,7 @@ impl Network {
                 self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id))
             }
             Output::Discard(blocks) => self.disks[node].retain(|id, _| !blocks.contains(id)),
+            Output::Refilled => self.refilled.push(node),
             Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
             Output::Event(Event::Banned(peer, offence)) => {
                 panic!("{peer:?} is honest: {offence:?}")

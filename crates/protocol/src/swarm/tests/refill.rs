@@ -12,7 +12,7 @@ use crate::wire::Message;
 use crate::{Config, CustodyStatus, DiskError, Header, IndexSet, Input, Output, PeerId, Slot};
 
 /// Publishes a block in each of so many slots, and lets all leave memory.
-fn with_blocks(size: usize, count: Slot) -> (Network, Vec<Sample>) {
+pub(super) fn with_blocks(size: usize, count: Slot) -> (Network, Vec<Sample>) {
     let mut network = Network::ready(size);
     let blocks = Vec::from_iter((SLOT..SLOT + count).map(|slot| Sample::new(slot, 32)));
     for block in &blocks {
@@ -24,12 +24,12 @@ fn with_blocks(size: usize, count: Slot) -> (Network, Vec<Sample>) {
     (network, blocks)
 }
 
-fn rest(network: &mut Network) {
+pub(super) fn rest(network: &mut Network) {
     network.begin_slot(network.slot + 3);
     network.run(ms(15_000));
 }
 
-fn on_disk(network: &Network, node: usize, block: &Sample) -> IndexSet {
+pub(super) fn on_disk(network: &Network, node: usize, block: &Sample) -> IndexSet {
     let saved = network.disks[node].get(&block.id());
     saved.map_or(IndexSet::EMPTY, |(_, chunks)| chunks.keys().copied().collect())
 }
@@ -40,13 +40,13 @@ fn lose(network: &mut Network, node: usize, block: &Sample, chunks: IndexSet) {
     network.handle(node, Input::Lost(block.id(), chunks));
 }
 
-fn wipe(network: &mut Network, node: usize) {
+pub(super) fn wipe(network: &mut Network, node: usize) {
     network.disks[node].clear();
     network.restart(node);
 }
 
 /// How long the node takes to be ready.
-fn await_ready(network: &mut Network, node: usize) -> Duration {
+pub(super) fn await_ready(network: &mut Network, node: usize) -> Duration {
     let began = network.now;
     while !network.swarm(node).is_ready() {
         assert!(network.now - began < ms(120_000), "it is never ready");
@@ -84,28 +84,6 @@ fn nor_does_one_in_which_each_node_is_told_the_slot_late() {
 }
 
 #[test]
-#[should_panic(expected = "it is on no disk")]
-fn known_issue_l16_one_loses_what_a_fast_chain_has_outrun_within_its_ten_minutes() {
-    let mut network = Network::ready(4);
-    network.set_rounds(NonZeroU64::MIN, SLOT);
-    network.run(ms(5000));
-    let block = Sample::new(SLOT, 32);
-    network.publish(1, &block);
-    for slot in SLOT + 1..SLOT + 130 {
-        network.run(ms(100));
-        network.begin_slot(slot);
-    }
-    let holders =
-        |network: &Network| (0..4).filter(|&it| !on_disk(network, it, &block).is_empty()).count();
-    assert_eq!(holders(&network), 4);
-    for node in 0..4 {
-        wipe(&mut network, node);
-        await_ready(&mut network, node);
-    }
-    assert!(holders(&network) > 0, "it is on no disk");
-}
-
-#[test]
 fn a_wiped_node_gets_back_a_block_whose_slot_has_a_second_header() {
     let (mut network, blocks) = with_blocks(4, 40);
     for block in &blocks {
@@ -120,7 +98,7 @@ fn a_wiped_node_gets_back_a_block_whose_slot_has_a_second_header() {
     assert!(blocks.iter().all(|it| on_disk(&network, 2, it).len() >= 32));
 }
 
-fn told_epoch() -> Arc<crate::Epoch> {
+pub(super) fn told_epoch() -> Arc<crate::Epoch> {
     let roster = crate::Roster::new(validators(0..4)).unwrap();
     Arc::new(crate::Epoch::first(0, roster, [1; 32], Arc::new(crate::Told)))
 }
@@ -415,25 +393,6 @@ fn a_read_that_fails_on_one_bad_sector_is_made_again_without_it() {
     let pieces = block.pieces(&set(3..64));
     let seen = node.during(ms(100), |node| node.handle(Input::Loaded(block.id(), Ok(pieces))));
     assert!(seen.outputs.iter().any(|output| matches!(output, Output::Answer(..))));
-}
-
-#[test]
-#[should_panic(expected = "it is ready without the block")]
-fn known_issue_n_again8_a_wiped_node_gets_back_a_block_over_a_lowered_limit() {
-    let block = Sample::new(SLOT - 10, 64);
-    let is_sought = |max_block_bytes| {
-        let config = Config { max_block_bytes, ..config(ME) };
-        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
-        for peer in (1..4).map(PeerId) {
-            node.connect(peer);
-            node.say(peer, Message::Headers(vec![block.header]));
-        }
-        node.run(ms(8000));
-        node.swarm().catalog.with_root(block.id().root).next().is_some() || !node.swarm().is_ready()
-    };
-    let bytes = block.layout().block_bytes();
-    assert!(is_sought(bytes));
-    assert!(is_sought(bytes - 1), "it is ready without the block");
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub struct Scripted {
     pub uplink_queue: Duration,
     pub answers_dials: bool,
     pub answers_sync: bool,
+    /// Peers then take no packet with such a question, as when they are over their limits.
+    pub declines_watches: bool,
     /// Peers say that they are in this slot, or in the node's if that is later.
     pub peers_slot: Slot,
     /// What they say of the chain. Those of an earlier release say nothing.
@@ -157,6 +159,7 @@ impl Scripted {
             uplink_queue: Duration::ZERO,
             answers_dials: false,
             answers_sync: true,
+            declines_watches: false,
             peers_slot: 0,
             peers_tip: None,
             is_disk_full: false,
@@ -402,6 +405,11 @@ impl Scripted {
             link.acknowledged(self.now, ack, &mut Vec::new());
         }
         let Some(stamp) = packet.stamp else { return };
+        if self.declines_watches
+            && packet.messages.iter().any(|(_, it)| matches!(it, Message::Watch(_)))
+        {
+            return;
+        }
         let (_, messages) = link.receive(self.now, stamp, wire_bytes, packet.messages).unwrap();
         for message in messages {
             if let (Message::Sync { .. }, Some(tip)) = (&message, self.peers_tip) {

@@ -1,0 +1,276 @@
+//! What peers list to a node that refills: all that they owe comes back, and no list keeps it waiting for ever.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use super::chains::{HEIGHT, ROUNDS};
+use super::network::Network;
+use super::refill::{await_ready, on_disk, rest, told_epoch, wipe, with_blocks};
+use super::scripted::Scripted;
+use crate::fixture::*;
+use crate::recovery::{LIST, LIST_END, LISTED};
+use crate::wire::Message;
+use crate::{Config, Epoch, Header, Input, Listed, PeerId, Roster, Slot, Told};
+
+/// Puts all of a block on a disk, for the node's next start.
+fn put(network: &mut Network, node: usize, header: Header, block: &Sample) {
+    let chunks = (0..block.layout().n()).map(|index| (index, block.encoded.chunk(index)));
+    network.disks[node].insert(header.id(), (header, chunks.collect()));
+}
+
+/// The chunks of a block's root on a disk, under any header.
+fn chunks_at(network: &Network, node: usize, block: &Sample) -> crate::IndexSet {
+    let saves = network.disks[node].iter().filter(|(id, _)| id.root == block.id().root);
+    saves.flat_map(|(_, (_, chunks))| chunks.keys().copied()).collect()
+}
+
+/// Empties each disk in turn, and says how many of these blocks are then lost.
+fn roll(network: &mut Network, blocks: &[Sample]) -> usize {
+    let nodes = 0..network.disks.len();
+    for node in nodes.clone() {
+        wipe(network, node);
+        await_ready(network, node);
+    }
+    let is_lost = |block: &&Sample| {
+        let mut chunks = crate::IndexSet::EMPTY;
+        nodes.clone().for_each(|node| chunks.add_all(&chunks_at(network, node, block)));
+        chunks.len() < block.layout().k()
+    };
+    blocks.iter().filter(is_lost).count()
+}
+
+/// A chain that has told 130 slots in 13 s, of which the first had a block.
+fn outrun(size: usize, settings: fn(&mut Config)) -> (Network, Sample) {
+    let (mut network, block) = (Network::ready(size), Sample::new(SLOT, 32));
+    network.settings = settings;
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.run(ms(5000));
+    network.publish(1, &block);
+    for slot in SLOT + 1..SLOT + 130 {
+        network.run(ms(100));
+        network.begin_slot(slot);
+    }
+    (network, block)
+}
+
+#[test]
+fn what_a_fast_chain_has_outrun_within_its_ten_minutes_comes_back() {
+    let (mut network, block) = outrun(4, |_| ());
+    assert_eq!(roll(&mut network, std::slice::from_ref(&block)), 0);
+    assert!((0..4).all(|node| on_disk(&network, node, &block).len() >= 32));
+}
+
+#[test]
+fn so_it_does_where_not_all_validators_are_linked() {
+    let (mut network, block) = outrun(12, |config| config.tuning.overlay.entries = 8.0);
+    assert_eq!(roll(&mut network, &[block]), 0);
+}
+
+#[test]
+fn but_nodes_that_are_emptied_in_turn_do_not_pass_it_on_for_ever() {
+    let (mut network, block) = outrun(4, |_| ());
+    for turn in 0..16 {
+        wipe(&mut network, turn % 4);
+        await_ready(&mut network, turn % 4);
+        assert!(turn > 8 || !on_disk(&network, turn % 4, &block).is_empty());
+        network.run(ms(60_000));
+    }
+    assert!((0..4).all(|node| chunks_at(&network, node, &block).is_empty()));
+}
+
+#[test]
+fn blocks_over_a_lowered_limit_come_back() {
+    let (mut network, blocks) = with_blocks(4, 3);
+    network.settings = |config| config.max_block_bytes = 1000;
+    (0..4).for_each(|node| network.restart(node));
+    assert_eq!(roll(&mut network, &blocks), 0);
+}
+
+#[test]
+fn but_not_on_one_peers_word() {
+    let (mut network, block) = (Network::ready(4), Sample::new(SLOT - 9, 32));
+    put(&mut network, 1, block.header, &block);
+    network.settings = |config| config.max_block_bytes = 1000;
+    (1..4).for_each(|node| network.restart(node));
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(network.swarm(0).commitment(block.id().root).is_none());
+}
+
+#[test]
+fn blocks_that_were_supplied_to_one_node_outlast_its_disk() {
+    let mut network = Network::ready(4);
+    let (blocks, config) =
+        (Vec::from_iter((1..80).map(|it| Sample::new(it, 2))), config(PeerId(3)));
+    for block in &blocks {
+        let header = Header::stand_in(&config.chain, &config.key, SLOT, block.header.commitment);
+        put(&mut network, 3, header, block);
+    }
+    network.restart(3);
+    assert_eq!(roll(&mut network, &blocks), 0);
+}
+
+/// Blocks of rounds that nobody names again, several in each height, on these disks.
+fn unnamed(network: &mut Network, holders: std::ops::Range<usize>, heights: u64) -> Vec<Sample> {
+    let slots = (1..=heights).flat_map(|back| (1..6).map(move |it| HEIGHT - back * ROUNDS + it));
+    let blocks = Vec::from_iter(slots.map(|slot| Sample::new(slot, 1)));
+    for block in &blocks {
+        holders.clone().for_each(|node| put(network, node, block.header, block));
+    }
+    network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+    network.run(ms(5000));
+    blocks
+}
+
+#[test]
+fn all_rounds_of_a_height_come_back_under_their_own_headers() {
+    let mut network = Network::with(4, told_epoch());
+    let blocks = unnamed(&mut network, 0..4, 60);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(blocks.iter().all(|block| !on_disk(&network, 0, block).is_empty()));
+}
+
+#[test]
+fn so_they_do_at_a_validator_that_has_most_of_the_stake() {
+    let mut validators = validators(0..4);
+    validators[0].stake = 7;
+    let epoch = Epoch::first(0, Roster::new(validators).unwrap(), [1; 32], Arc::new(Told));
+    let mut network = Network::with(4, Arc::new(epoch));
+    let blocks = unnamed(&mut network, 0..4, 2);
+    assert_eq!(roll(&mut network, &blocks), 0);
+}
+
+#[test]
+fn and_when_most_of_their_set_has_left() {
+    let mut network = Network::with(7, told_epoch());
+    let roster = Roster::new([validators(0..1), validators(4..7)].concat()).unwrap();
+    let next = network.epochs[0].next(HEIGHT - 10 * ROUNDS, roster, [2; 32], Arc::new(Told));
+    network.epochs.push(Arc::new(next));
+    let blocks = unnamed(&mut network, 0..4, 12).split_off(50);
+    assert_eq!(roll(&mut network, &blocks), 0);
+    assert!(blocks.iter().all(|block| !on_disk(&network, 0, block).is_empty()));
+}
+
+#[test]
+fn blocks_of_a_set_that_the_node_was_not_given_come_back() {
+    let (mut network, first) = (Network::ready(4), SLOT + 1);
+    network.add_epoch(first, 0..4, 2);
+    network.add_epoch(first + 1, 0..4, 1);
+    let (block, signer) = (Sample::new(first, 32), config(PeerId(2)));
+    let header = Header::sign(&signer.chain, &signer.key, first, block.header.commitment);
+    network.begin_slot(first + 9);
+    for node in 1..4 {
+        put(&mut network, node, header, &block);
+        network.restart(node);
+    }
+    network.epochs.remove(1);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(chunks_at(&network, 0, &block).len() >= 32);
+}
+
+#[test]
+fn a_node_whose_clock_is_a_retention_ahead_gets_its_custody_back() {
+    let (mut network, blocks) = with_blocks(4, 3);
+    network.slot += 1200;
+    wipe(&mut network, 2);
+    await_ready(&mut network, 2);
+    assert!(blocks.iter().all(|block| on_disk(&network, 2, block).len() >= 32));
+}
+
+#[test]
+fn a_founder_that_was_ready_in_its_own_slots_refills_when_it_is_told_the_true_one() {
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let alone =
+        Epoch::first(0, Roster::new(validators(0..1)).unwrap(), [0; 32], Arc::new(Listed(vec![0])));
+    let mut node = Scripted::with(config, Arc::new(alone), 0);
+    node.add_epoch(1000, 4, PROPOSER);
+    node.run(ms(9000));
+    assert!(!node.swarm().is_refilling());
+    node.handle(Input::Slot(1500));
+    assert!(node.swarm().is_refilling());
+}
+
+#[test]
+fn a_node_that_has_kept_its_disk_does_not_wait_for_blocks_that_most_others_have() {
+    let (mut network, blocks) = with_blocks(4, 40);
+    network.settings = |config| config.has_kept_disk = true;
+    network.work_time = ms(300);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(network.disks[0].len() < 20 && network.swarm(0).status().custody.to_fetch > 0);
+    network.run(ms(30_000));
+    assert!(blocks.iter().all(|block| on_disk(&network, 0, block).len() >= 32));
+}
+
+#[test]
+fn nothing_is_lost_though_all_nodes_are_wrong_about_that() {
+    let (mut network, blocks) = with_blocks(4, 40);
+    network.settings = |config| config.has_kept_disk = true;
+    network.work_time = ms(300);
+    assert_eq!(roll(&mut network, &blocks), 0);
+    let (mut network, block) = outrun(4, |config| config.has_kept_disk = true);
+    assert_eq!(roll(&mut network, &[block]), 0);
+}
+
+/// Plays a peer whose list never ends, and has these headers in each page. Gives the seconds until the node is ready.
+fn seconds_beside_a_liar(page: impl Fn(Slot) -> Vec<(u8, Header)>) -> u64 {
+    let (mut node, mut pages) = (Scripted::new(4, SLOT), 0);
+    node.answers_sync = false;
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    node.run(ms(10));
+    node.say(PROPOSER, Message::Optional(LIST_END, vec![1].into()));
+    node.answers_sync = true;
+    while !node.swarm().is_ready() {
+        assert!(node.now - START < ms(120_000), "it is never ready");
+        let seen = node.watch(ms(50));
+        let asked = pick!(seen.messages(PROPOSER), Message::Optional(LIST, it) if !it.is_empty() => it.clone());
+        for question in asked {
+            let salt = &question[..8];
+            pages += 1;
+            for (held, header) in page(pages) {
+                let header = header.to_bytes();
+                let bytes = [salt, &[held, header.len() as u8], &header].concat();
+                node.say(PROPOSER, Message::Optional(LISTED, bytes.into()));
+            }
+            let end = [salt, &pages.to_be_bytes(), &[0; 32]].concat();
+            node.say(PROPOSER, Message::Optional(LIST_END, end.into()));
+        }
+    }
+    assert!(pages > 10);
+    assert!(node.swarm().catalog.records_from(header(0).id()).count() <= 16);
+    (node.now - START).as_secs()
+}
+
+#[test]
+fn a_liars_endless_list_of_junk_keeps_a_node_waiting_for_under_a_minute() {
+    for held in [0x3f, 0xff] {
+        let junk = |page: Slot, tag| (held, header_by(PROPOSER, page % 800, 1000 + page, tag));
+        assert!(seconds_beside_a_liar(|page| (0..8).map(|tag| junk(page, tag)).collect()) < 60);
+    }
+}
+
+/// As on a busy machine, or behind a long backlog.
+#[test]
+fn a_block_is_not_given_up_while_a_peer_has_yet_to_take_the_question() {
+    let (mut node, block) = (Scripted::new(4, SLOT), Sample::new(SLOT - 9, 32));
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    node.declines_watches = true;
+    node.say(PeerId(2), Message::Headers(vec![block.header]));
+    node.run(ms(9000));
+    assert_eq!(node.status().custody.unobtainable, 0);
+    assert!(!node.swarm().is_ready());
+}
+
+#[test]
+fn a_node_that_has_had_its_custody_back_tells_its_disk() {
+    let (mut network, _) = with_blocks(4, 3);
+    rest(&mut network);
+    wipe(&mut network, 0);
+    network.refilled.clear();
+    network.run(ms(20));
+    assert!(network.refilled.is_empty());
+    await_ready(&mut network, 0);
+    assert_eq!(network.refilled, [0]);
+}
