@@ -560,7 +560,10 @@ impl Catalog {
     pub fn reschedule(&mut self, first: Slot, members: &Membership) {
         let records = self.records.range_mut(first_in(first)..).map(|(_, record)| record);
         for record in records.filter(|record| !record.is_stand_in) {
-            let stands = still_stands(&record.header, members).unwrap_or(record.is_scheduled);
+            // One from the disk may have been judged by an earlier set, while its own was unread.
+            let is_unnamed = !record.is_for_client && members.is_untold(record.header.slot);
+            let stands =
+                still_stands(&record.header, members).unwrap_or(record.is_scheduled || is_unnamed);
             record.is_for_client &= record.is_scheduled || !stands;
             record.is_scheduled = stands;
         }

@@ -110,12 +110,13 @@ fn blocks_that_were_supplied_to_one_node_outlast_its_disk() {
     assert_eq!(roll(&mut network, &blocks), 0);
 }
 
-/// Blocks of rounds that nobody names again, several in each height, on these disks.
-fn unnamed(network: &mut Network, holders: std::ops::Range<usize>, heights: u64) -> Vec<Sample> {
-    let slots = (1..=heights).flat_map(|back| (1..6).map(move |it| HEIGHT - back * ROUNDS + it));
+/// Blocks of rounds that nobody names again, on the first four disks.
+fn unnamed(network: &mut Network, heights: u64, rounds: u64) -> Vec<Sample> {
+    let slots =
+        (1..=heights).flat_map(|back| (0..rounds).map(move |it| HEIGHT - back * ROUNDS + it));
     let blocks = Vec::from_iter(slots.map(|slot| Sample::new(slot, 1)));
     for block in &blocks {
-        holders.clone().for_each(|node| put(network, node, block.header, block));
+        (0..4).for_each(|node| put(network, node, block.header, block));
     }
     network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
     network.run(ms(5000));
@@ -125,7 +126,7 @@ fn unnamed(network: &mut Network, holders: std::ops::Range<usize>, heights: u64)
 #[test]
 fn all_rounds_of_a_height_come_back_under_their_own_headers() {
     let mut network = Network::with(4, told_epoch());
-    let blocks = unnamed(&mut network, 0..4, 60);
+    let blocks = unnamed(&mut network, 2, 70);
     wipe(&mut network, 0);
     await_ready(&mut network, 0);
     assert!(blocks.iter().all(|block| !on_disk(&network, 0, block).is_empty()));
@@ -137,7 +138,7 @@ fn so_they_do_at_a_validator_that_has_most_of_the_stake() {
     validators[0].stake = 7;
     let epoch = Epoch::first(0, Roster::new(validators).unwrap(), [1; 32], Arc::new(Told));
     let mut network = Network::with(4, Arc::new(epoch));
-    let blocks = unnamed(&mut network, 0..4, 2);
+    let blocks = unnamed(&mut network, 2, 3);
     assert_eq!(roll(&mut network, &blocks), 0);
 }
 
@@ -147,7 +148,7 @@ fn and_when_most_of_their_set_has_left() {
     let roster = Roster::new([validators(0..1), validators(4..7)].concat()).unwrap();
     let next = network.epochs[0].next(HEIGHT - 10 * ROUNDS, roster, [2; 32], Arc::new(Told));
     network.epochs.push(Arc::new(next));
-    let blocks = unnamed(&mut network, 0..4, 12).split_off(50);
+    let blocks = unnamed(&mut network, 14, 1).split_off(10);
     assert_eq!(roll(&mut network, &blocks), 0);
     assert!(blocks.iter().all(|block| !on_disk(&network, 0, block).is_empty()));
 }
@@ -177,6 +178,23 @@ fn a_node_whose_clock_is_a_retention_ahead_gets_its_custody_back() {
     wipe(&mut network, 2);
     await_ready(&mut network, 2);
     assert!(blocks.iter().all(|block| on_disk(&network, 2, block).len() >= 32));
+}
+
+#[test]
+fn peers_whose_chains_have_stopped_do_not_answer_for_later_slots() {
+    let (mut network, block) = (Network::ready(10), Sample::new(SLOT + 601, 1));
+    let old = Sample::new(SLOT - 1, 1);
+    network.settings = |config| config.retained_slots = Some(2000);
+    (1..4).for_each(|node| put(&mut network, node, old.header, &old));
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.slot = SLOT + 1500;
+    for node in 4..10 {
+        put(&mut network, node, block.header, &block);
+        network.restart(node);
+    }
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(!on_disk(&network, 0, &block).is_empty());
 }
 
 #[test]

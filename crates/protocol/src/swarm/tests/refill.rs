@@ -427,3 +427,14 @@ fn a_survey_ends_though_the_last_block_expires_meanwhile() {
     }
     assert!(!node.swarm().is_refilling(), "it waits for a block");
 }
+
+#[test]
+fn a_joiners_header_from_the_disk_stands_once_its_set_has_been_read() {
+    let mut node = Scripted::with(config(ME), told_epoch(), SLOT);
+    let header = header_by(PeerId(4), SLOT - 5, 9, 0);
+    node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+    let roster = crate::Roster::new(validators(0..5)).unwrap();
+    let next = node.epoch.next(SLOT - 9, roster, [2; 32], Arc::new(crate::Told));
+    node.handle(Input::Epoch(Arc::new(next)));
+    assert_eq!(node.swarm().header(header.id().root), Some(header));
+}
