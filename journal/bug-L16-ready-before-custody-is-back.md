@@ -14,4 +14,11 @@ Where the chain names proposers, a restarted node cannot judge old headers. It t
 
 **What it cost.** A node that lacks custody is ready only when it has fetched its lanes, and 4 s later if some header has no block. Every start takes a question for each 256 retained heights, about three a second among four validators. Small blocks come at a few dozen a second, so thousands take minutes. It signs and answers as early as before.
 
-**What is left.** An emptied node gets back only the blocks of the retained *slots*. Those that a fast chain has outrun within its ten minutes are lost by such a round (`known_issue_l16_…`), and so are supplied ones, which the chain still has.
+**What that left.** The survey guessed which slots to ask about. So blocks that a fast chain had outrun within their ten minutes were still lost, and so were supplied ones.
+
+**The second fix.** Peers list what they hold and owe, page by page (`recovery/inventory.rs`). A header that cannot be judged is taken if over a third list it, and what fewer list is fetched under a stand-in,
+within a share for each peer. A taken block is listed on only for the time that its listers had left, or nodes that are emptied in turn would keep it for ever. The survey stays, for peers of `1192605`.
+
+**Its tests** are in `swarm/tests/inventory.rs`, from `what_a_fast_chain_has_outrun_within_its_ten_minutes_comes_back` on.
+
+**Its cost.** Three optional messages, and at each start five bytes for each block and link. An emptied node also takes its peers' supplied blocks, for one retention. A liar's endless list keeps it unready for under a minute, unless the liar also delivers blocks.

@@ -7,6 +7,8 @@ was ready with none of them. A follower also says *missing* of such a block for 
 
 **The cause.** `Swarm::weigh_oversized` takes such a header only for a root that a client waits for. So those of the survey are dropped, and leave no gap.
 
-**It is open.** No mend has been tried. The survey could take a header that over a third of the stake has sent, as a get does.
+**The fix.** Peers [list what they owe](bug-L16-ready-before-custody-is-back.md), and a header over the limit is taken if over a third list it. Fewer will not do, or a proposer could have a chain vote for such a block.
 
-**Test.** `known_issue_n_again8_…`, in `swarm/tests/refill.rs`. The follower's half has none.
+**Tests.** `blocks_over_a_lowered_limit_come_back` and `but_not_on_one_peers_word`, in `swarm/tests/inventory.rs`.
+
+**What it cost.** Nothing more.
