@@ -1,6 +1,6 @@
 # N-ready40: a node that had only been away was unready until it had every block
 
-**Who found it.** The scripts that had shown [M11](bug-M11-fetches-push-each-other-out-of-memory.md), after the first fix of L16.
+**Who found it.** The scripts that had shown [M11](bug-M11-fetches-push-each-other-out.md), after the first fix of L16.
 
 **How it showed.** A validator missed 18 blocks of 12 MB, and came back on 30 Mbps with its own directory. It was not ready for a minute, though all three peers had them. `1192605` was ready at once.
 

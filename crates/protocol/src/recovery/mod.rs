@@ -316,8 +316,11 @@ impl Recovery {
     fn pursue(&self, cx: &mut Cx, record: &Record, holders: usize, env: &Env) -> Option<Goal> {
         let id = record.header.id();
         let is_urgent = self.is_requested(id.root);
-        let goal = reachable_goal(record, is_urgent, env);
         let attempts = self.attempts.get(&id).copied().unwrap_or_default();
+        // Whoever claims the lane may withhold it. It follows from the block too, so every second try is for that.
+        let has_failed = attempts.count > 0 && attempts.count.is_multiple_of(2);
+        let whole = has_failed.then(|| reachable_goal(record, true, env)).flatten();
+        let goal = whole.or_else(|| reachable_goal(record, is_urgent, env));
         // Custody can wait for the disk.
         let may_go = is_urgent || !(env.custody.is_busy(cx.now) || env.custody.is_failing(cx.now));
         let found = env.holders.get(id.root).map_or(0, |lookup| lookup.whole_holders().count());

@@ -6,6 +6,7 @@
 
 use super::k_of;
 use crate::catalog::Record;
+use crate::holders::HolderLookup;
 use crate::signal::Goal;
 use crate::transfers::Env;
 use crate::{Header, IndexSet};
@@ -82,6 +83,15 @@ pub(super) fn can_be_filled(record: &Record, env: &Env) -> bool {
     (is_offered && !owes_block(record, env)) || has_block(record, env)
 }
 
+/// What is claimed by peers other than the block's proposer, if that has made a claim.
+fn offered_by_others(record: &Record, lookup: &HolderLookup, env: &Env) -> Option<IndexSet> {
+    let proposer = env.peers.members.epoch_of(record.header.slot)?.find(&record.header.proposer)?;
+    lookup.claims().find(|&(peer, _)| peer == proposer)?;
+    let mut offered = IndexSet::EMPTY;
+    lookup.claims().filter(|&(peer, _)| peer != proposer).for_each(|(_, it)| offered.add_all(it));
+    Some(offered)
+}
+
 /// What a fetch could bring, by the holders' claims. For custody that is the missing chunks; or, if
 /// no link has all of those, the whole block, from which they follow; or else what there is.
 pub(super) fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Option<Goal> {
@@ -91,7 +101,13 @@ pub(super) fn reachable_goal(record: &Record, is_urgent: bool, env: &Env) -> Opt
     }
     let lookup = env.holders.get(record.header.id().root)?;
     let missing = missing(record, env);
-    let offered = missing.intersection(lookup.offered());
+    let mut offered = missing.intersection(lookup.offered());
+    // A proposer refuses an asker that other holders reach, though they may lack its lane.
+    if let Some(others) =
+        offered_by_others(record, lookup, env).filter(|it| it.len() >= k_of(record))
+    {
+        offered = offered.intersection(&others);
+    }
     if offered != missing && !lookup.is_exhausted() {
         None
     } else if offered != missing && has_block {

@@ -23,7 +23,7 @@ use crate::{BlockId, Epoch, PeerId, Time};
 const PATIENCE: Duration = Duration::from_secs(4);
 /// One that has listed or claimed the block has longer, which outlasts its cap if it is the proposer.
 const LONG_PATIENCE: Duration = Duration::from_secs(12);
-/// Liars can claim anything. After so many fetches, claims count only if over a third of the links make them.
+/// Liars can claim anything. After so many fetches, claims count only if over a third of the links claim it all.
 const MAX_FETCHES: u32 = 5;
 /// So many links must all have their say. Of more, two thirds will do, and those that have listed the block.
 const FEW_LINKS: usize = 8;
@@ -134,7 +134,8 @@ fn is_stuck(
 ) -> Option<bool> {
     let lookup = env.holders.get(record.header.id().root)?;
     let is_stuck = if can_be_filled(record, env) {
-        fetches >= MAX_FETCHES && 3 * lookup.claims().count() <= env.peers.links.live().count()
+        fetches >= MAX_FETCHES
+            && 3 * lookup.whole_holders().count() <= env.peers.links.live().count()
     } else {
         fetches > 0 || reachable_goal(record, false, env).is_none()
     };

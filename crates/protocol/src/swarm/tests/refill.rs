@@ -438,3 +438,35 @@ fn a_joiners_header_from_the_disk_stands_once_its_set_has_been_read() {
     node.handle(Input::Epoch(Arc::new(next)));
     assert_eq!(node.swarm().header(header.id().root), Some(header));
 }
+
+/// What a node asks the others for, if only this lane-mate claims its lane, and sends nothing.
+fn asked_of_others_beside(claimer: impl Fn(&Scripted) -> PeerId, wait: Duration) -> usize {
+    let mut node = Scripted::ready(16, SLOT);
+    let claimer = claimer(&node);
+    let block = Sample::new(SLOT - 9, 32);
+    node.say(claimer, Message::Headers(vec![block.header]));
+    let (began, mut asked) = (node.now, 0);
+    while node.now - began < wait {
+        let seen = node.watch(ms(50));
+        for peer in seen.told(|it| matches!(it, Message::Watch(_))) {
+            let held = if peer == claimer { set(0..64) } else { set(0..32) };
+            node.say(peer, Message::Holding(block.id(), held));
+        }
+        let is_of_block = |it: &Message| {
+            let lane = node.lane_chunks(node.my_lane(), &block);
+            matches!(it, Message::Want { chunks, .. } if !chunks.is_subset(&lane))
+        };
+        asked += seen.told(is_of_block).into_iter().filter(|&peer| peer != claimer).count();
+    }
+    asked
+}
+
+#[test]
+fn a_lane_that_only_the_proposer_claims_is_rebuilt_from_the_others_block() {
+    assert!(asked_of_others_beside(|_| PROPOSER, ms(2000)) > 0);
+}
+
+#[test]
+fn so_is_one_that_its_only_claimer_withholds() {
+    assert!(asked_of_others_beside(|node| node.members(node.my_lane())[0], ms(30_000)) > 0);
+}
