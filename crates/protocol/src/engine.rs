@@ -161,6 +161,8 @@ pub enum Input {
     Unsynced(BlockId, IndexSet),
     /// Whether the disk may have retained blocks that could not be read, and so are not yet restored.
     Unread(bool),
+    /// The answer to [`Output::Look`].
+    Looked,
     /// What [`Config::set_aside`](crate::Config::set_aside) would have been, had the disk been read then.
     Aside(Option<crate::Aside>),
     /// The disk has been asked again for [`Config::traces`](crate::Config::traces).
@@ -291,6 +293,9 @@ pub enum Output {
     /// The disk lacks nothing that this node has lost. Note that for the next
     /// [`Config::has_kept_disk`](crate::Config::has_kept_disk), so that no copy has the note. That needs no sync.
     Refilled,
+    /// See that the files of custody are still there. Report any that are not with [`Input::Lost`], and then answer
+    /// with [`Input::Looked`]. One look is under way at a time.
+    Look,
     /// The blocks that were on disk at the last of these, and have not been saved since, are older by
     /// this much. Keep their ages for [`Input::Aged`]. That needs no sync. It comes once a second at most.
     Age(Age),

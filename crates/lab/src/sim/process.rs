@@ -177,7 +177,7 @@ impl Process {
             }
             Output::Discard(blocks) => parts.disk.discard(blocks),
             // Simulated clients do not tell expired from missing.
-            Output::Deleted(_) | Output::Refilled => {}
+            Output::Deleted(_) | Output::Refilled | Output::Look => {}
             Output::Age(more) => parts.disk.grow_older(more),
             Output::SetAside(headers) => parts.disk.set_aside(headers),
             Output::Traces(spans) => parts.disk.keep_traces(spans),
@@ -469,8 +469,9 @@ impl Host for Running<'_> {
 
     fn obey(&mut self, output: Output) -> Option<Input> {
         let answer = self.process.items.planner.on_output(self.process.engine.swarm(), &output);
+        let looked = matches!(output, Output::Look).then_some(Input::Looked);
         self.process.obey(self.now, output, &mut self.parts);
-        answer
+        answer.or(looked)
     }
 }
 

@@ -332,6 +332,7 @@ impl Host for Driver {
                 self.workers.discard(blocks)
             }
             Output::Deleted(roots) => self.workers.note_deleted(roots),
+            Output::Look => self.workers.look(),
             Output::Refilled => self.workers.note_refilled(),
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),

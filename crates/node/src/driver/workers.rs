@@ -31,8 +31,8 @@ const WIND_DOWN: Duration = Duration::from_secs(1);
 /// Chores come every second, and more often when slots are short or the node publishes.
 const RETRY_GAP: Duration = Duration::from_millis(500);
 
-/// How often the store looks whether its files are still at their paths. Saves, supplies and listings look for
-/// themselves, so this bounds only for how long a receipt can be repeated from memory.
+/// How often the store looks whether its files are still at their paths. Saves, supplies, listings and receipts
+/// look for themselves.
 const CHECK_GAP: Duration = Duration::from_millis(200);
 
 /// A coding thread works in megabytes of cache, and on a busy host must fill them again after every
@@ -167,6 +167,8 @@ pub struct Workers {
     rebuilds: Rebuilds,
     custody: Crew,
     reader: Crew,
+    /// Receipts wait for it, so it does nothing else.
+    looker: Crew,
     /// Made when the disk first refuses something. It may wait long for a bad sector, and holds up nobody.
     retrier: Option<Crew>,
     retried_at: Option<Instant>,
@@ -194,6 +196,8 @@ impl Workers {
             reader: Crew::new("reader", 1, 6, MAX_DISK_JOBS)?,
             retrier: None,
             retried_at: None,
+            // The next look may be asked for before the job of the last has returned.
+            looker: Crew::new("looker", 1, 0, 2)?,
             sets: Crew::new("sets", 1, 6, 1)?,
             sets_tended_at: Instant::now(),
             is_course_queued: Arc::default(),
@@ -323,6 +327,18 @@ impl Workers {
         if !self.custody.spawn(check) {
             self.is_check_queued.store(false, Ordering::SeqCst);
         }
+    }
+
+    /// Does what [`Output::Look`](swell_protocol::Output::Look) asks.
+    pub fn look(&mut self) {
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        self.looker.spawn(move || {
+            store.check();
+            mailer.send_blocking(|driver| {
+                driver.report_losses();
+                driver.handle(Input::Looked);
+            });
+        });
     }
 
     /// If the queue is full, the next save writes them.

@@ -73,6 +73,7 @@ pub struct Swarm {
     recovery: Recovery,
     refill: refill::Refill,
     inventory: Inventory,
+    looks: looks::Looks,
     holders: Holders,
     watchers: Watchers,
     wanted: Wanted,
@@ -106,6 +107,7 @@ macro_rules! env {
 mod blobs;
 mod followers;
 mod headers;
+mod looks;
 mod packets;
 mod refill;
 mod signals;
@@ -196,6 +198,7 @@ impl Engine for Swarm {
                 self.wanted.on_supplied(cx, *header);
                 self.recovery.wake();
             }
+            Input::Looked => self.on_looked(),
             Input::Unread(is_unread) => {
                 self.custody.on_unread(is_unread);
                 self.answers.on_unread(is_unread);
@@ -279,6 +282,7 @@ impl Swarm {
             recovery: Recovery::new(),
             refill: refill::Refill::new(),
             inventory: Inventory::new(&config),
+            looks: Default::default(),
             holders: Holders::new(),
             watchers: Watchers::default(),
             wanted: Wanted::default(),

@@ -64,7 +64,7 @@ impl Swarm {
         self.egress.set_provoker(Some(peer));
         if !messages.is_empty() {
             let queued = self.peers.links.backlog_bytes(peer);
-            self.one_by_one(peer, messages, |swarm, message| swarm.on_message(peer, message));
+            self.one_by_one(peer, messages, |swarm, it| swarm.on_message_after_look(peer, it));
             self.peers.links.on_answered(now, peer, queued);
         }
         self.egress.set_provoker(None);

@@ -237,6 +237,7 @@ impl Rig {
             }
             Output::Save(header, _) => self.handle(Input::Saved(header.id(), Ok(()))),
             Output::Load(block, _) => self.handle(Input::Loaded(block, Ok(Default::default()))),
+            Output::Look => self.handle(Input::Looked),
             Output::Dial(peer) => self.handle(Input::Disconnected(peer)),
             Output::Answer(root, answer) => _ = self.answers.insert(root, answer),
             _ => {}

@@ -307,6 +307,7 @@ impl Network {
                 self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id))
             }
             Output::Discard(blocks) => self.disks[node].retain(|id, _| !blocks.contains(id)),
+            Output::Look => self.swarms[node].handle(self.now, Input::Looked),
             Output::Refilled => self.refilled.push(node),
             Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
             Output::Event(Event::Banned(peer, offence)) => {

@@ -470,3 +470,19 @@ fn a_lane_that_only_the_proposer_claims_is_rebuilt_from_the_others_block() {
 fn so_is_one_that_its_only_claimer_withholds() {
     assert!(asked_of_others_beside(|node| node.members(node.my_lane())[0], ms(30_000)) > 0);
 }
+
+#[test]
+fn a_receipt_is_not_repeated_for_a_directory_that_has_just_been_replaced() {
+    for is_replaced in [false, true] {
+        let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT - 9, 32));
+        node.handle(Input::Restored { header: block.header.into(), chunks: set(0..64) });
+        let seen = node.during(ms(100), |node| {
+            node.say(PROPOSER, Message::WantReceipts { block: block.id(), lane: false });
+            // The driver finds this out when it looks.
+            if is_replaced {
+                node.handle(Input::Lost(block.id(), set(0..64)));
+            }
+        });
+        assert_eq!(seen.told(|it| matches!(it, Message::Receipts(..))).is_empty(), is_replaced);
+    }
+}

@@ -388,6 +388,7 @@ impl Scripted {
             Output::Rebuild(id, commitment, pieces) => {
                 self.handle(Input::Rebuilt(id, swell_codec::rebuild(&commitment, pieces).unwrap()))
             }
+            Output::Look => self.handle(Input::Looked),
             Output::Save(..) if self.is_disk_stalled => {}
             Output::Save(header, _) if self.is_disk_full => {
                 self.handle(Input::Saved(header.id(), Err(crate::DiskError)))
