@@ -35,3 +35,33 @@ impl Store {
         Some([stat.id.1.to_le_bytes(), seconds.to_le_bytes(), nanos.to_le_bytes()].concat())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::Path;
+    use std::sync::Arc;
+
+    use swell_protocol::{ChainId, SecretKey};
+
+    use crate::{Directory, Options, Store};
+
+    fn open(path: &Path) -> Store {
+        let (disk, key) = (Arc::new(Directory::new(path).unwrap()), SecretKey::from_bytes([1; 32]));
+        Store::open(disk, &ChainId::named("test"), &key, Options::default()).unwrap()
+    }
+
+    #[test]
+    fn the_note_outlasts_a_restart_and_a_new_name_and_no_copy_has_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let [data, moved, copy] = ["data", "moved", "copy"].map(|it| folder.path().join(it));
+        assert!(!open(&data).is_refilled());
+        open(&data).note_refilled();
+        fs::rename(&data, &moved).unwrap();
+        fs::create_dir(&copy).unwrap();
+        for file in fs::read_dir(&moved).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+        }
+        assert_eq!([moved, copy].map(|path| open(&path).is_refilled()), [true, false]);
+    }
+}

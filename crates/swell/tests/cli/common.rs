@@ -55,11 +55,16 @@ impl Network {
 
     /// `@N` in `line` stands for validator N's config.
     pub fn command(&self, line: &str) -> Command {
+        self.command_of(Path::new(env!("CARGO_BIN_EXE_swell")), line)
+    }
+
+    /// The same with another program.
+    pub fn command_of(&self, program: &Path, line: &str) -> Command {
         let word = |word: &str| match word.strip_prefix('@') {
             Some(index) => format!("--config=net/validator-{index}/config.toml"),
             None => word.into(),
         };
-        let mut command = Command::new(env!("CARGO_BIN_EXE_swell"));
+        let mut command = Command::new(program);
         command.args(line.split_whitespace().map(word)).current_dir(self.folder.path()).env_clear();
         command
     }

@@ -16,6 +16,7 @@ struct Site {
     running: Vec<Option<Running>>,
     /// The root and the bytes of each slot's block, from slot 1 on.
     blocks: Vec<(String, Vec<u8>)>,
+    slot: u64,
 }
 
 impl Site {
@@ -23,7 +24,7 @@ impl Site {
         let network = Network::init(NODES, "--told-slots");
         network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
         let running = network.start(0..NODES).into_iter().map(Some).collect();
-        Self { chain: Chain(network), running, blocks: Vec::new() }
+        Self { chain: Chain(network), running, blocks: Vec::new(), slot: 0 }
     }
 
     fn data(&self, node: usize) -> PathBuf {
@@ -37,7 +38,8 @@ impl Site {
 
     fn publish(&mut self, count: usize) {
         for _ in 0..count {
-            let slot = self.blocks.len() as u64 + 1;
+            self.slot += 1;
+            let slot = self.slot;
             (0..NODES).for_each(|node| self.chain.advance(node, slot));
             let block = Vec::from_iter((0..3000).flat_map(|_| random_bytes()));
             let path = format!("slots/{slot}/block?wait=dispersed&timeout_ms=60000");
@@ -57,7 +59,7 @@ impl Site {
         let network = &self.chain.0;
         self.running[node] = Some(Running::spawn(&mut network.command(&format!("run @{node}"))));
         eventually("it answers", || network.output(&format!("status @{node}")).status.success());
-        self.chain.advance(node, self.blocks.len() as u64);
+        self.chain.advance(node, self.slot);
     }
 
     /// The documented loop, with something done to each directory while its node is down.
@@ -140,4 +142,16 @@ fn a_backup_that_is_restored_under_a_running_node_is_filled_up_though_the_chain_
         });
     }
     site.assert_alone_has_all(1);
+}
+
+#[test]
+fn a_rolling_restart_keeps_what_a_fast_chain_has_outrun() {
+    let mut site = Site::new();
+    site.publish(3);
+    for slot in 4..140 {
+        (0..NODES).for_each(|node| site.chain.advance(node, slot));
+        site.slot = slot;
+    }
+    site.restart_in_turn(|data| fs::remove_dir_all(data).unwrap());
+    site.assert_alone_has_all(0);
 }

@@ -14,3 +14,4 @@ mod sets;
 #[path = "../../../node/tests/common/slow_motion.rs"]
 mod slow_motion;
 mod streams;
+mod upgrade;
