@@ -53,6 +53,32 @@ struct Names {
     stopped: Option<Alias>,
 }
 
+impl Names {
+    fn refuse(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (theirs, id): (Alias, BlockId),
+        reason: Dropped,
+    ) {
+        if self.refused.insert(theirs.into()) {
+            debug!(block = ?id, ?peer, ?reason, "a header is refused");
+            cx.count_drop(reason);
+            cx.send(peer, Message::Refuse(id));
+        }
+    }
+
+    /// Adds to a peer's early headers. One that is pushed out is refused, or the peer would never announce it again.
+    fn hold(&mut self, cx: &mut Cx, peer: PeerId, held: &mut Vec<Held>, new: Held) {
+        for old in held.drain(..(held.len() + 1).saturating_sub(MAX_HELD)) {
+            if self.aliases.iter().all(|&(theirs, _)| theirs != old.alias) {
+                self.refuse(cx, peer, (old.alias, old.label.id()), Dropped::FutureHeader);
+            }
+        }
+        held.push(new);
+    }
+}
+
 struct Held {
     alias: Alias,
     label: Label,
@@ -124,8 +150,7 @@ impl Announcements {
             Err(Refusal::Unwanted(reason)) => Some(reason),
             Err(Refusal::Early) => {
                 if cx.now - since < HOLD {
-                    held.drain(..(held.len() + 1).saturating_sub(MAX_HELD));
-                    held.push(Held { alias: theirs, label, since });
+                    names.hold(cx, peer, held, Held { alias: theirs, label, since });
                 }
                 (is_behind || cx.now - since >= PATIENCE).then_some(Dropped::FutureHeader)
             }
@@ -133,21 +158,16 @@ impl Announcements {
         if held.is_empty() {
             self.held.remove(&peer);
         }
-        if let Some(reason) = refusal
-            && names.refused.insert(theirs.into())
-        {
-            debug!(block = ?id, ?peer, ?reason, "a header is refused");
-            cx.count_drop(reason);
-            cx.send(peer, Message::Refuse(id));
+        if let Some(reason) = refusal {
+            names.refuse(cx, peer, (theirs, id), reason);
         }
     }
 
     /// Goes on holding an early announcement whose pieces are taken for another block of its root.
-    pub fn hold(&mut self, peer: PeerId, (alias, label): (Alias, Label), since: Time, now: Time) {
-        if now - since < HOLD {
-            let held = self.held.entry(peer).or_default();
-            held.drain(..(held.len() + 1).saturating_sub(MAX_HELD));
-            held.push(Held { alias, label, since });
+    pub fn hold(&mut self, cx: &mut Cx, peer: PeerId, (alias, label): (Alias, Label), since: Time) {
+        if cx.now - since < HOLD {
+            let (names, held) = (self.names.entry(peer).or_default(), self.held.entry(peer));
+            names.hold(cx, peer, held.or_default(), Held { alias, label, since });
         }
     }
 

@@ -245,7 +245,7 @@ impl Swarm {
             self.sync.is_behind(&self.peers),
         );
         if let Some((label, since)) = pending {
-            self.announcements.hold(peer, (theirs, label), since.unwrap_or(cx.now), cx.now);
+            self.announcements.hold(cx, peer, (theirs, label), since.unwrap_or(cx.now));
         }
         let meaning = self.announcements.meaning(peer, theirs);
         if let Some(alias) = self.transfers.live_alias(id).filter(|_| meaning != was) {

@@ -172,7 +172,7 @@ impl Swarm {
         let has_new_set = self.peers.members.current_epoch().first_slot() > was;
         if has_leapt && self.slot() < was {
             self.refill = Refill::new();
-        } else if has_leapt && (was_guess || has_new_set) {
+        } else if has_leapt && ((was_guess && !self.config.slots_follow_clock) || has_new_set) {
             self.survey_from(was);
             self.inventory.begin_again();
         } else if has_leapt && self.refill.survey().is_some() {

@@ -129,7 +129,10 @@ impl Swarm {
                         self.custody.replace_header(cx, record.header);
                     }
                 }
-                self.refill.survey().into_iter().for_each(|it| it.on_header(block.slot));
+                self.refill
+                    .survey()
+                    .into_iter()
+                    .for_each(|it| it.on_header(block.slot, &self.peers.members));
                 self.shut_newcomer(block);
                 self.keep_loan(block);
                 self.share_twin(block);

@@ -100,6 +100,15 @@ fn a_further_early_header_pushes_out_the_oldest_and_all_go_with_the_link() {
 }
 
 #[test]
+fn one_that_is_pushed_out_is_refused_so_that_it_is_announced_again() {
+    let mut rig = Rig::new();
+    (0..MAX_HELD as Alias).for_each(|theirs| assert!(!rig.judge(theirs, theirs.into(), EARLY)));
+    rig.announcements.on_judged(&mut rig.world.cx, PEER, (99, header(99)), EARLY, false);
+    assert_eq!(rig.world.sent(), [(PEER, Message::Refuse(header(0).id()))]);
+    assert_eq!(rig.meaning(0), Meaning::Refused);
+}
+
+#[test]
 fn a_forgery_is_an_offence() {
     let Rig { mut world, mut announcements, .. } = Rig::new();
     announcements.on_judged(&mut world.cx, PEER, (1, header(1)), Err(Refusal::Forged), false);

@@ -127,8 +127,12 @@ impl Survey {
             .insert(peer, Question { at: now, cells, past, listed: BTreeSet::new(), has_own });
     }
 
-    /// A header is new. If it is of a past slot, the answer that brought it may have left others out.
-    pub fn on_header(&mut self, slot: Slot) {
+    /// A header is new. If it is of a past slot, the answer that brought it may have left others out. Those
+    /// of live slots come all the time, and show nothing.
+    pub fn on_header(&mut self, slot: Slot, members: &Membership) {
+        if members.live_slots().contains(&slot) {
+            return;
+        }
         let spoilt = self.questions.values_mut().filter(|question| question.past.contains(&slot));
         spoilt.for_each(|question| question.cells.clear());
     }
@@ -147,6 +151,8 @@ impl Survey {
             && header.is_signed_by(chain, &header.proposer);
         if is_taken {
             self.unnamed.on_taken(header);
+        }
+        if is_taken && !members.live_slots().contains(&header.slot) {
             // The answers that had this header may have left others out.
             let cell = members.calendar().height(header.slot) / CELL;
             (cell.saturating_sub(1)..=cell + 1).for_each(|cell| _ = self.told.remove(&cell));

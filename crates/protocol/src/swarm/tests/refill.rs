@@ -486,3 +486,16 @@ fn a_receipt_is_not_repeated_for_a_directory_that_has_just_been_replaced() {
         assert_eq!(seen.told(|it| matches!(it, Message::Receipts(..))).is_empty(), is_replaced);
     }
 }
+
+#[test]
+fn live_blocks_that_come_a_little_late_do_not_keep_a_survey_from_ending() {
+    let config = Config { slot_duration: ms(10), retained_slots: Some(100), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT);
+    (1..4).for_each(|peer| node.connect(PeerId(peer)));
+    for slot in SLOT + 1..SLOT + 600 {
+        node.handle(Input::Slot(slot));
+        node.run(ms(10));
+        node.say(PROPOSER, empty_header(slot - 9));
+    }
+    assert!(node.swarm().knows_headers());
+}
