@@ -36,8 +36,9 @@ class Extras:
             if name in self.features:
                 getattr(self, f"add_{name}", lambda: None)()
         # The disk may pass its bound after these: L11 and L8 among the known issues.
-        if self.features & {"clocks", "backlogs", "replays", "releases"}:
+        if self.features & {"clocks", "backlogs", "replays", "releases"} or not self.of("weigh"):
             self.actions = [it for it in self.actions if it["do"] != "weigh"]
+            self.actions.append({"at": self.end() + 1, "do": "probe", "lot": 0})
         return sorted(self.actions, key=lambda it: it["at"])
 
     def add(self, at, do, **details):

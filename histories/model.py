@@ -17,7 +17,9 @@ TIMED = {
     "a block that is owed is not given without peers",
     "a call hangs",
     "a calm network gives no certificate",
+    "a calm node does not answer",
     "a calm node is not ready",
+    "a calm validator loses every turn",
     "a node does not start",
     "a node does not stop cleanly",
     "an event never comes",
@@ -122,6 +124,8 @@ class Model(World):
         for slot in {*record["sets"]} & {*node.filed}:
             node.sets.setdefault(slot, record["t"])
         slot, is_sure = record["slot"], self.is_clock or record["run"] in node.told
+        is_unread = self.was_troubled(node, record["t0"], record["t"], ["reads", "dead"])
+        is_sure &= not (is_unread and record["fault"])
         if is_sure and self.knows_set(node, slot, record["t0"]):
             self.counts["judged sets"] += 1
             if record["epoch"] != set_of(self.sets, slot)["slot"]:
@@ -439,11 +443,13 @@ class Model(World):
     def check_expired(self, record, node, block):
         self.counts["judged expiries"] += 1
         slots = [slot for slot, (when, _) in self.published[block].items() if when < record["t0"]]
-        if not slots or not self.is_retained(max(slots), record["t"]):
+        if not slots or self.was_skewed(record["t0"]) or record["slot"] not in (None, max(slots)):
             return
-        if self.was_skewed(record["t0"]):
-            return
-        if record["slot"] in (None, max(slots)):
+        if not self.is_retained(max(slots), record["t"]):
+            debts = (self.debts_of(other, block, record["t0"]) for other in range(len(self.nodes)))
+            if any(it.why == "receipt" and self.now < it.time for it in itertools.chain(*debts)):
+                self.fail(record, "a block is called expired within its ten minutes")
+        else:
             heights = [slot // self.rounds for slot, _ in self.attempts[block]]
             heights += [self.height_at(self.supplied[block])] if block in self.supplied else []
             is_repeat = min(heights) < max(slots) // self.rounds
@@ -557,6 +563,17 @@ class Model(World):
             facts = [record["error"], "of repeated bytes" * is_repeat]
             facts += ["the others of its set have all left" * is_replaced]
             self.fail(record, "a calm network gives no certificate", *facts)
+
+    def on_turns(self, record, _):
+        if len(record["errors"]) >= 10:
+            self.fail(record, "a calm validator loses every turn", record["errors"][-1])
+
+    def on_insisted(self, record, _):
+        number, block = record["node"], record["block"]
+        self.counts["judged probes"] += 1
+        if record["t"] - record["since"] > SEEK_SECONDS and self.is_served(number, record["since"]):
+            if not block or self.debts_of(number, block, record["since"]):
+                self.fail(record, "a calm node does not answer", record["what"], record["error"])
 
     def on_settled(self, record, _):
         if self.is_served(record["node"], record["t0"]):

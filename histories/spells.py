@@ -2,6 +2,7 @@
 
 import asyncio
 
+import world
 from model import SEEK_SECONDS
 from play import Player
 
@@ -104,3 +105,58 @@ class Operator(Player):
         if action["way"] == "replay":
             chain.stalls -= 1
             chain.wake.set()
+
+    async def do_probe(self, action, rng):
+        """After the last calm spell, nothing may be stuck on "ask again"."""
+        await self.go_on(rng)
+        await asyncio.gather(*(self.probe(node, rng) for node in self.nodes))
+
+    async def go_on(self, rng):
+        """The chain goes on with fresh blocks, until every validator has had a certificate."""
+        began, rounds = self.now(), self.network["rounds"]
+        height, errors, certified = self.begun[-1]["slot"] // rounds, {}, {}
+
+        async def propose(turn):
+            node, block = self.nodes[turn["proposer"]], f"random:3000:probe.{turn['slot']}"
+            await (turn["told"][node.number].wait() if self.is_told else asyncio.sleep(0))
+            got = await self.publish(node, turn["slot"], block, wait=True)
+            if got["status"] == 200:
+                certified[node.number] = block
+            else:
+                errors.setdefault(node.number, []).append(got.get("error"))
+
+        def waiting():
+            members = world.set_of(self.sets, height * rounds)["members"]
+            members = [it for it in members if self.model.can_certify(it, height * rounds)]
+            return [member for member in members if member not in certified]
+
+        while waiting() and self.now() < began + SEEK_SECONDS:
+            await asyncio.sleep(self.pace - self.now() % self.pace)
+            height = height + 1 if self.is_told else int(self.now() / self.pace)
+            turn = self.begin(height * rounds, {})
+            if turn["proposer"] in waiting():
+                self.spawn(propose(turn))
+        for member in waiting():
+            self.note("turns", self.nodes[member], errors=errors.get(member, []))
+        await asyncio.gather(*(self.seek(n, it) for n in self.nodes for it in certified.values()))
+
+    async def probe(self, node, rng):
+        async def insist(what, ask, block=None):
+            began = self.now()
+            while (got := await ask())["status"] in (429, 503, 507):
+                if self.now() > began + SEEK_SECONDS or not self.model.is_served(node.number):
+                    break
+                await asyncio.sleep(0.3)
+            details = {"what": what, "block": block, "error": got.get("error")}
+            self.note("insisted", node, since=began, **details)
+
+        unknown = f"/v1/blocks/{rng.randbytes(32).hex()}?timeout_ms=1000"
+        works = [
+            insist("an unknown root", lambda: self.call("guess", node, "GET", unknown)),
+            insist(
+                "a supply", lambda: self.supply(node, f"random:99:probe{node.number}", "unasked")
+            ),
+        ]
+        for block in self.model.owed_by(node.number)[-10:]:
+            works.append(insist("a list", lambda it=block: self.custody(node, it), block))
+        await asyncio.gather(*works)
