@@ -22,6 +22,8 @@ def reshape(rng, network, features):
         network["old"] = [node for node in nodes if rng.random() < share]
     if "backlogs" in features:
         network["archives"] = sorted({*network["archives"], *rng.sample(nodes, 2)})
+        # The links must carry a sprint.
+        network["mbps"] = 60
     network["has_shim"] = bool(features & {"disks", "clocks"})
 
 

@@ -22,6 +22,7 @@ TIMED = {
     "a calm validator loses every turn",
     "a node does not start",
     "a node does not stop cleanly",
+    "a node is ready without its custody",
     "an event never comes",
     "an expired block is called missing",
     "custody is not fetched again",
@@ -131,8 +132,10 @@ class Model(World):
             if record["epoch"] != set_of(self.sets, slot)["slot"]:
                 self.fail(record, "a confirmed set is lost")
             elif record["fault"] and "too slow" not in record["fault"]:
-                # A fault stands until a save succeeds.
-                if not self.was_troubled(node, min(node.saved_at, record["t0"]), record["t"]):
+                # A fault stands until a save succeeds, or a signature if it is about that.
+                signed_at = max((when for _, when in node.signed.values()), default=-1)
+                since = signed_at if "sign" in record["fault"] else node.saved_at
+                if not self.was_troubled(node, min(since, record["t0"]), record["t"]):
                     self.fail(record, "a sound disk has a fault", record["fault"][:30])
 
     # Debts.
