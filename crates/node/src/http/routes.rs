@@ -356,9 +356,13 @@ pub async fn block(
     )
 )]
 pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {
-    let knows_headers = node.ask(|driver| driver.swarm().knows_headers()).await?;
-    let header = node.header(root?.0).await?;
-    if header.is_none() && !knows_headers {
+    let root = root?.0;
+    let doubts = move |driver: &mut crate::driver::Driver| {
+        (driver.swarm().knows_headers(), driver.swarm().is_header_in_doubt(root))
+    };
+    let (knows_headers, was_in_doubt) = node.ask(doubts).await?;
+    let header = node.header(root).await?;
+    if (header.is_none() && !knows_headers) || was_in_doubt || node.ask(doubts).await?.1 {
         return Err(crate::Error::CatchingUp.into());
     }
     header

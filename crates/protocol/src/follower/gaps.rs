@@ -14,6 +14,8 @@ use crate::{BlockId, Calendar, IndexSet, Slot, Time};
 
 /// So many heights are looked at together. A question about them fits a packet.
 pub(crate) const WINDOW: u64 = 4096;
+/// The tag of the optional message by which an upstream says that it has listed all from this slot on.
+pub(crate) const LISTED: u8 = 148;
 /// The time between two looks, unless the last has brought headers.
 const PAUSE: Duration = Duration::from_secs(2);
 /// An upstream is not asked about a height again for this long after it has listed that.
@@ -40,17 +42,23 @@ pub(super) struct Gaps {
     /// The heights that each upstream has listed since `forgotten_at`.
     listed: BTreeSet<(usize, u64)>,
     forgotten_at: Time,
+    /// The slots of the last look, until the upstream has listed them all.
+    open: Option<RangeInclusive<Slot>>,
+    /// All headers from this slot on have been listed, since the follower last may have missed any.
+    complete_from: Option<Slot>,
 }
 
 impl Gaps {
-    /// The upstream to ask and the slots to look at, if it is time. Live slots are left out.
+    /// The upstream to ask and the slots to look at, if it is time. Live slots are left out, unless
+    /// it may have missed their announcements.
     pub fn next_look(
         &mut self,
         now: Time,
         (calendar, slot): (Calendar, Slot),
         answering: &[usize],
     ) -> Option<(usize, RangeInclusive<Slot>)> {
-        let (oldest, live) = (calendar.oldest(slot), *calendar.live(slot).start());
+        let (oldest, is_complete) = (calendar.oldest(slot), self.is_complete(calendar, slot));
+        let live = if is_complete { *calendar.live(slot).start() } else { slot };
         if !std::mem::take(&mut self.has_news) {
             let first = answering.first().filter(|_| now >= self.look_at)?;
             let next = answering.iter().find(|&&it| it > self.upstream);
@@ -65,9 +73,44 @@ impl Gaps {
         }
         self.look_at = now + PAUSE;
         self.by_root.retain(|_, gap| gap.slot >= oldest);
-        let end = calendar.before(live, self.window * WINDOW);
+        let end = match self.complete_from {
+            _ if is_complete => calendar.before(live, self.window * WINDOW),
+            from => from.unwrap_or(calendar.before(live, 0)),
+        };
         let first = calendar.before(end, WINDOW).max(oldest);
-        (first < end).then(|| (self.upstream, first..=end - 1))
+        self.open = (first < end).then(|| first..=end - 1);
+        self.complete_from = self.complete_from.or(self.open.is_none().then_some(first));
+        self.open.clone().map(|slots| (self.upstream, slots))
+    }
+
+    /// Whether a header that it lacks is one that an upstream lacks too.
+    pub fn is_complete(&self, calendar: Calendar, slot: Slot) -> bool {
+        self.complete_from.is_some_and(|from| from <= calendar.oldest(slot))
+    }
+
+    /// It is out of step or out of touch, or its slot has leapt.
+    pub fn on_missed(&mut self) {
+        if self.complete_from.take().is_some() {
+            self.look_at = Time::ZERO;
+        }
+        self.open = None;
+    }
+
+    /// The upstream that was asked last, if it has had its time and has listed nothing new.
+    pub fn silent(&self, now: Time) -> Option<(usize, Slot)> {
+        let open = self.open.as_ref().filter(|_| now >= self.look_at && !self.has_news)?;
+        Some((self.upstream, *open.start()))
+    }
+
+    /// An upstream has no more headers for the question that began with this slot.
+    pub fn on_all_listed(&mut self, upstream: usize, first: Slot) {
+        let is_answer = |open: &mut RangeInclusive<Slot>| *open.start() == first;
+        let Some(open) = self.open.take_if(|it| upstream == self.upstream && is_answer(it)) else {
+            return;
+        };
+        if self.complete_from.is_none_or(|from| from == open.end() + 1) {
+            (self.complete_from, self.has_news) = (Some(first), true);
+        }
     }
 
     /// Takes the `blocks` of those `slots` that have a header, each with whether it is lacking. Gives the
@@ -98,7 +141,11 @@ impl Gaps {
         let heights = first..first + WINDOW;
         let known: IndexSet = heights.filter(is_known).map(|it| (it - first) as u32).collect();
         let question = Message::Sync { first: *slots.start(), known: known.clone(), own: false };
-        (u64::from(known.len()) < WINDOW).then_some(question)
+        let is_needed = u64::from(known.len()) < WINDOW;
+        if !is_needed {
+            self.on_all_listed(self.upstream, *slots.start());
+        }
+        is_needed.then_some(question)
     }
 
     /// An upstream has sent a header of this retained height.

@@ -20,7 +20,7 @@ use swell_codec::{Commitment, Root};
 use tracing::debug;
 
 use self::gaps::Gaps;
-pub(crate) use self::gaps::WINDOW;
+pub(crate) use self::gaps::{LISTED, WINDOW};
 use self::uplink::Uplink;
 use self::upstream::{Ask, Upstream};
 use crate::agreement::ROSTERS;
@@ -123,7 +123,9 @@ impl Engine for Follower {
                 self.swarm.handle(now, Input::Fetch(root, now + GIVE_UP));
             }
             Input::Slot(_) | Input::Proposer(..) | Input::Epoch(_) => {
+                let live = self.swarm.calendar().live(self.swarm.slot());
                 self.swarm.handle(now, input);
+                self.review_listing(live.contains(&self.swarm.slot()));
                 for from in 0..count {
                     for (alias, header) in self.upstreams[from].take_early() {
                         self.on_announce(now, from, alias, header);
@@ -219,6 +221,11 @@ impl Follower {
                     self.upstreams[from].on_unsure(bytes[..] != [0])
                 }
                 Message::Optional(STANDING, bytes) => self.upstreams[from].on_standing(&bytes),
+                Message::Optional(LISTED, bytes) => {
+                    if let Ok(first) = bytes[..].try_into() {
+                        self.gaps.on_all_listed(from, Slot::from_le_bytes(first));
+                    }
+                }
                 Message::Optional(EXPIRED, bytes) => {
                     if let Ok(root) = bytes[..].try_into() {
                         self.swarm.on_called_expired(now, Root::from_bytes(root));
@@ -401,8 +408,23 @@ impl Follower {
         }
     }
 
+    /// Tells the swarm whether it has all the headers. Its slot `is_steady` unless it has just leapt.
+    fn review_listing(&mut self, is_steady: bool) {
+        if !(is_steady && self.swarm.is_caught_up() && self.upstreams.iter().any(Upstream::answers))
+        {
+            self.gaps.on_missed();
+        }
+        self.swarm.set_has_headers(self.gaps.is_complete(self.swarm.calendar(), self.swarm.slot()));
+    }
+
     /// Looks for gaps if it is time, and gives those to ask for now.
     fn tend_gaps(&mut self, now: Time) -> Vec<Root> {
+        if let Some((from, first)) = self.gaps.silent(now)
+            && self.upstreams[from].answers()
+            && self.upstreams[from].is_of_earlier_release()
+        {
+            self.gaps.on_all_listed(from, first);
+        }
         let answering = (0..self.upstreams.len()).filter(|&at| self.upstreams[at].answers());
         let (answering, calendar) = (Vec::from_iter(answering), self.swarm.calendar());
         if let Some((to, slots)) =
@@ -469,6 +491,7 @@ impl Follower {
         }
         let words = self.upstreams.iter().map(|it| it.hearsay(now)).collect();
         self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), words);
+        self.review_listing(true);
         self.forget_unasked();
     }
 }

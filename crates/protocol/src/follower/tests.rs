@@ -561,16 +561,30 @@ fn followers_in_a_ring_that_hear_no_validator_have_not_caught_up() {
 }
 
 #[test]
-#[should_panic(expected = "it calls retained headers missing")]
-fn known_issue_n_again9_a_new_follower_knows_no_headers_until_they_are_listed() {
+fn a_new_follower_knows_no_headers_until_they_are_listed() {
+    let (mut rig, standing) = (Rig::new(), Standing::default());
+    for slot in [SLOT, SLOT + 500] {
+        rig.handle(Input::Slot(slot));
+        hear(&mut rig, slot, standing.clone());
+        rig.run(ms(5000));
+        assert!(rig.follower.swarm().is_ready());
+        assert!(!rig.follower.swarm().knows_headers(), "it calls retained headers missing");
+        let asked = pick!(rig.heard, (to, Message::Sync { first, .. }) => (*to, *first));
+        let (to, first) = *asked.last().unwrap();
+        rig.links[to].send(Message::Optional(LISTED, first.to_le_bytes().to_vec().into()));
+        rig.run(2 * HOUSEKEEPING);
+        assert!(rig.follower.swarm().knows_headers());
+    }
+}
+
+#[test]
+fn an_upstream_of_an_earlier_release_has_listed_all_when_it_falls_silent() {
     let mut rig = Rig::new();
     rig.links[0].send(Message::Synced { slot: SLOT, has_blocks: true });
-    while pick!(rig.heard, (_, Message::Sync { .. }) => ()).is_empty() {
-        rig.run(ms(2));
-        assert!(rig.now < START + ms(5000));
-    }
-    rig.run(2 * HOUSEKEEPING);
-    assert!(!rig.follower.swarm().knows_headers(), "it calls retained headers missing");
+    rig.run(ms(1000));
+    assert!(rig.follower.swarm().is_ready() && !rig.follower.swarm().knows_headers());
+    rig.run(ms(5000));
+    assert!(rig.follower.swarm().knows_headers());
 }
 
 #[test]

@@ -188,6 +188,11 @@ impl Upstream {
         self.connection.iter_mut().for_each(|it| it.has_standing = true);
     }
 
+    /// Such a one does not say when it has listed all.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.standing.is_none()
+    }
+
     pub fn on_unsure(&mut self, is_unsure: bool) {
         self.connection.iter_mut().for_each(|it| it.is_unsure = is_unsure);
     }

@@ -46,7 +46,19 @@ impl Swarm {
 
     /// Whether it has learnt of its peers' headers, so that one which it lacks may be called missing.
     pub fn knows_headers(&self) -> bool {
-        self.is_caught_up() && (self.is_follower() || !matches!(self.refill, Refill::Surveying(_)))
+        let is_listed = match self.is_follower() {
+            true => self.heard.has_headers,
+            false => !matches!(self.refill, Refill::Surveying(_)),
+        };
+        self.is_caught_up() && is_listed
+    }
+
+    /// Whether a root's latest header has lost its slot to a validator set that may not be the last word.
+    /// Late sets come one by one, and the next may give the slot back.
+    pub fn is_header_in_doubt(&self, root: Root) -> bool {
+        let is_settled = self.is_caught_up() && self.cx.now >= self.sets_settle_at;
+        let latest = self.catalog.with_root(root).find(|record| !record.is_stand_in);
+        !is_settled && latest.is_some_and(|record| !record.is_scheduled)
     }
 
     /// A client has begun to wait. If only the peers' word is lacking for *expired*, they are asked at once.

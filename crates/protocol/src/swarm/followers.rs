@@ -14,7 +14,7 @@ use crate::catalog::{Record, Refusal};
 use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::explain::{self, Origin};
-use crate::follower::WINDOW;
+use crate::follower::{LISTED, WINDOW};
 use crate::serving::Source;
 use crate::transfers::{Env, Verified};
 use crate::wire::{Message, Packet};
@@ -86,8 +86,18 @@ impl Swarm {
             Message::Stop(block) => self.serving.on_stop(id, block.root),
             Message::Find(root) => self.on_followers_find(id, root),
             Message::Sync { first, known, .. } if self.serving.may_list(self.cx.now, id) => {
-                for batch in self.headers_for_follower(first, &known).chunks(Message::MAX_BATCH) {
+                let headers = self.headers_for_follower(first, &known);
+                for batch in headers.chunks(Message::MAX_BATCH) {
                     self.serving.send(id, Message::Headers(batch.to_vec()));
+                }
+                // An upstream that lags has yet to hear of the last heights.
+                let last = (0..WINDOW).rfind(|&ahead| !known.contains(ahead as u32)).unwrap_or(0);
+                let last = first.saturating_add(self.calendar().span(last));
+                let has_all =
+                    self.knows_headers() && last <= *self.peers.members.live_slots().end();
+                if has_all && headers.len() < MAX_LISTED.0 {
+                    self.serving
+                        .send(id, Message::Optional(LISTED, first.to_le_bytes().to_vec().into()));
                 }
             }
             _ => {}
@@ -275,6 +285,10 @@ impl Swarm {
         self.agreement.on_upstreams(rosters);
         self.hear(words);
         self.review_step();
+    }
+
+    pub(crate) fn set_has_headers(&mut self, has_headers: bool) {
+        self.heard.has_headers = has_headers;
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

@@ -51,6 +51,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(25);
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
 /// Trains end this long before this node's slot, so that the queue that they leave has drained.
 const TURN_NOTICE: Duration = Duration::from_millis(1200);
+/// Validator sets that are given together come no further apart than this.
+const NEXT_SET: Duration = Duration::from_secs(1);
 
 /// One validator's part in the swarm. It is driven through [`Engine`].
 pub struct Swarm {
@@ -85,6 +87,8 @@ pub struct Swarm {
     told: standing::Told,
     /// When an upstream last called each root expired that a client waits for.
     called_expired: std::collections::BTreeMap<Root, Time>,
+    /// Until when a set that has been given late may have others behind it.
+    sets_settle_at: Time,
     reminder: Reminder,
     tick_at: Time,
     housekeeping_at: Time,
@@ -293,6 +297,7 @@ impl Swarm {
             heard: Default::default(),
             told: Default::default(),
             called_expired: Default::default(),
+            sets_settle_at: now,
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             housekeeping_at: now,
@@ -402,6 +407,9 @@ impl Swarm {
         self.peers.links.set_keys(self.peers.members.key_count());
         self.sync.prune(&self.peers.members);
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
+        if epoch.first_slot() <= self.slot() {
+            self.sets_settle_at = self.cx.now + NEXT_SET;
+        }
         self.catalog.reschedule(0, &self.peers.members);
         self.transfers.prune(&mut self.cx, env!(self));
         let aliases = self.catalog.prune_blobs(&self.peers.members);

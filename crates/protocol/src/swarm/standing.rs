@@ -96,6 +96,8 @@ pub(super) struct Upstreams {
     pub sure_slot: Option<Slot>,
     /// A slot that the chain has reached according to each of them, be they in touch or not.
     pub proven: Slot,
+    /// Whether one of them has listed all the retained headers that it lacked.
+    pub has_headers: bool,
     aged: Slot,
     is_in_touch: bool,
     backed: Option<Slot>,

@@ -549,3 +549,19 @@ fn a_fast_chains_block_is_not_expired_while_a_peer_that_has_shown_it_is_slow() {
         assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::Expired);
     }
 }
+
+#[test]
+fn a_header_that_loses_its_slot_between_two_late_sets_is_in_doubt() {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    receive(&mut node, &block);
+    let state = |node: &Scripted| {
+        let root = block.id().root;
+        (node.swarm().header(root).is_some(), node.swarm().is_header_in_doubt(root))
+    };
+    node.add_epoch(SLOT - 2, 4, PEER);
+    assert_eq!(state(&node), (false, true));
+    node.run(ms(3000));
+    assert_eq!(state(&node), (false, false));
+    node.add_epoch(SLOT - 1, 4, PROPOSER);
+    assert_eq!(state(&node), (true, false));
+}
