@@ -96,6 +96,8 @@ pub(crate) struct HolderLookup {
     /// The links that have shown the header, and those that have said what they hold.
     leads: IndexSet,
     answered: IndexSet,
+    /// When the last of those first showed it.
+    lead_at: Time,
     /// Those whose claims failed while enough was on offer, and that have not spoken since.
     doubted: IndexSet,
     /// The peers whose claims had no room.
@@ -131,6 +133,7 @@ impl HolderLookup {
             turns: BTreeMap::new(),
             leads: IndexSet::EMPTY,
             answered: IndexSet::EMPTY,
+            lead_at: now,
             doubted: IndexSet::EMPTY,
             unheard: IndexSet::EMPTY,
             is_roomy: false,
@@ -171,9 +174,11 @@ impl HolderLookup {
         self.is_exhausted
     }
 
-    /// The same, and each that has shown the header has answered, however long that takes.
-    pub fn is_settled(&self) -> bool {
-        self.is_exhausted && self.leads.is_subset(&self.answered)
+    /// The same, and each that has shown the header has answered, or has been asked and has had its time.
+    pub fn is_settled(&self, now: Time) -> bool {
+        let has_had_time =
+            |peer| self.turns.contains_key(&PeerId(peer)) && now - self.lead_at >= ASK_AGAIN;
+        self.is_exhausted && self.leads.difference(&self.answered).iter().all(has_had_time)
     }
 
     /// Whether enough was on offer from a peer that may only have been slow, or behind a full link.
@@ -405,7 +410,9 @@ impl Holders {
     ) {
         let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
         let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
-        lookup.leads.insert(peer.0);
+        if lookup.leads.insert(peer.0) {
+            lookup.lead_at = cx.now;
+        }
         let has_claimed = lookup.whole_holders().any(|holder| holder == peer);
         match lookup.asked.get_mut(&peer) {
             Some(asked) if !has_claimed => asked.wait = Some(WAVE_GAP),

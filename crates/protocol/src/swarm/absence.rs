@@ -137,7 +137,7 @@ impl Swarm {
         let has_had_time = |slot| slot < self.aged_slot();
         // A peer has shown a header. Its holders have yet to answer, or it may be of a round that was missed.
         let is_open = |record: &Record| {
-            let is_looked_up = self.holders.get(root).is_some_and(|it| it.is_settled());
+            let is_looked_up = self.holders.get(root).is_some_and(|it| it.is_settled(self.cx.now));
             record.shown_for.is_some_and(|slot| !self.is_past(slot, reached))
                 || (record.is_stand_in && (self.is_follower() || !is_looked_up))
         };

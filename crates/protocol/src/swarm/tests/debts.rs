@@ -542,7 +542,7 @@ fn a_fast_chains_block_is_not_expired_while_a_peer_that_has_shown_it_is_slow() {
         if has_offered {
             node.say(PEER, Message::Holding(block.id(), set(0..32)));
         }
-        for _ in 0..20 {
+        for _ in 0..if has_offered { 20 } else { 2 } {
             assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::CatchingUp);
         }
         node.say(PEER, Message::Holding(block.id(), set(0..0)));
