@@ -1,4 +1,4 @@
-# N-hub6: with short slots and long paths, a restarted node was never ready
+# N-hub6, N-run10: with short slots and long paths, a restarted node was never ready
 
 **Who found it.** A tester.
 

@@ -277,6 +277,14 @@ impl Custody {
         }
     }
 
+    /// The disk has taken or refused a save, or a block that the chain has supplied.
+    pub fn on_write(&mut self, now: Time, result: Result<(), DiskError>) {
+        if !self.is_failing(now) {
+            self.failing_since = now;
+        }
+        self.failing_until = if result.is_err() { now + FAILING_FOR } else { Time::ZERO };
+    }
+
     pub fn on_saved(
         &mut self,
         cx: &mut Cx,
@@ -287,10 +295,7 @@ impl Custody {
         if let Some(position) = self.queue.iter().position(|&(queued, _)| queued == id) {
             self.queue.remove(position);
         }
-        if !self.is_failing(cx.now) {
-            self.failing_since = cx.now;
-        }
-        self.failing_until = if result.is_err() { cx.now + FAILING_FOR } else { Time::ZERO };
+        self.on_write(cx.now, result);
         // The block may have been pruned meanwhile.
         let Some(stored) = self.blocks.get_mut(id) else { return };
         let Some(chunks) = stored.saving.take() else { return };

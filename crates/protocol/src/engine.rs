@@ -161,6 +161,8 @@ pub enum Input {
     Unsynced(BlockId, IndexSet),
     /// Whether the disk may have retained blocks that could not be read, and so are not yet restored.
     Unread(bool),
+    /// The disk has refused a block that the chain supplied.
+    SupplyFailed,
     /// The answer to [`Output::Look`].
     Looked,
     /// What [`Config::set_aside`](crate::Config::set_aside) would have been, had the disk been read then.

@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex};
 
 use swell_protocol::Slot;
 
+use crate::custody::foreign_segment;
 use crate::disk::{Disk, read_if_there};
 use crate::frame::Seal;
 use crate::locked;
@@ -24,6 +25,8 @@ const MARK_SUFFIX: &str = ".deleted";
 const GIVEN_SUFFIX: &str = ".given";
 const UNMARKED_SUFFIX: &str = ".unmarked";
 const MERGED: &str = "sets.merged";
+/// With the number of the last segment that an earlier release had made by then. A later one shows that it has run again.
+const MERGED_SUFFIX: &str = ".merged";
 
 /// Twice the longest description that a node takes. A longer file is damaged.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -127,7 +130,8 @@ impl Epochs {
             deleted: span(names.iter().filter_map(|name| marked_by(name)).flatten()),
             given: ending(GIVEN_SUFFIX).collect(),
             unmarked: ending(UNMARKED_SUFFIX).max().unwrap_or(0),
-            are_merged: names.iter().any(|name| name == MERGED),
+            are_merged: names.iter().any(|name| name == MERGED)
+                && foreign_segment(&names) <= ending(MERGED_SUFFIX).max(),
         })
     }
 
@@ -144,7 +148,11 @@ impl Epochs {
         if marks.unmarked > had.unmarked {
             names.push(format!("{}{UNMARKED_SUFFIX}", marks.unmarked));
         }
-        names.extend((marks.are_merged && !had.are_merged).then(|| MERGED.into()));
+        if marks.are_merged && !had.are_merged {
+            let foreign = foreign_segment(&self.disk.list()?);
+            names.extend(foreign.map(|number| format!("{number}{MERGED_SUFFIX}")));
+            names.push(MERGED.into());
+        }
         names.iter().try_for_each(|name| self.disk.create(name).map(drop))?;
         if names.is_empty() { Ok(()) } else { self.disk.sync_names() }
     }

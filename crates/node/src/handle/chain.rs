@@ -120,7 +120,10 @@ impl Node {
         let save = move |store: &Store| {
             let chunks = IndexSet::from(0..commitment.layout().k());
             if let Err(fault) = store.supply(&header, &encoded) {
-                mailer.send_blocking(move |driver| driver.handle(Input::Lent(encoded)));
+                mailer.send_blocking(move |driver| {
+                    driver.handle(Input::SupplyFailed);
+                    driver.handle(Input::Lent(encoded));
+                });
                 return Err(fault.into());
             }
             mailer.send_blocking(move |driver| {

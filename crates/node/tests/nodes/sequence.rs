@@ -74,6 +74,23 @@ async fn a_set_that_an_earlier_release_let_the_roster_overrule_does_not_come_bac
     }
 }
 
+#[tokio::test]
+async fn nor_does_it_if_that_release_has_run_again_since_an_upgrade() {
+    let cluster = Cluster::new(1);
+    let withdrawn = Cluster::set(10, &cluster.validators);
+    let corrected = ValidatorSet { seed: [9; 32], ..withdrawn.clone() };
+    start(&cluster, &[&withdrawn]).shutdown().await;
+    // It leaves a segment with no mark after it.
+    std::fs::write(cluster.data_dir(0).join("000000000007.custody"), "").unwrap();
+    start(&cluster, &[&corrected]).shutdown().await;
+    for (set, signs) in [(&withdrawn, false), (&corrected, true)] {
+        let node = start(&cluster, &[set]);
+        node.advance_slot(10).await.unwrap();
+        assert_eq!(node.publish(10, block(1, 1000)).await.is_ok(), signs);
+        node.shutdown().await;
+    }
+}
+
 /// `702784d` reads the sets as far as the first that is damaged, as `Epochs::list` does.
 #[tokio::test]
 #[should_panic(expected = "a set is hidden")]

@@ -41,7 +41,7 @@ use crate::serving::Serving;
 use crate::signal::{Demand, Shipment, Signal};
 use crate::transfers::{Env, Outgoing, Priority, Transfers, Verified};
 use crate::wire::{Hop, Packet};
-use crate::{Answer, UpstreamStatus};
+use crate::{Answer, DiskError, UpstreamStatus};
 use crate::{BYTES_PER_MBIT, BlockId, Config, Dropped, Engine, Epoch, Header, IndexSet};
 use crate::{Input, LinkRates, Offence, Output, PeerId, PublicKey, Purpose, Slot, Time};
 
@@ -188,6 +188,7 @@ impl Engine for Swarm {
             Input::Lost(block, chunks) => self.custody.on_lost(cx, block, &chunks),
             Input::Unsynced(block, chunks) => self.custody.on_unsynced(block, chunks),
             Input::Supplied(header, chunks) => {
+                self.custody.on_write(now, Ok(()));
                 self.wanted.on_handed_over(header.id().root);
                 self.catalog.add_supplied(now, *header);
                 let is_guessed = header.is_stand_in(&self.config.chain);
@@ -202,6 +203,7 @@ impl Engine for Swarm {
                 self.wanted.on_supplied(cx, *header);
                 self.recovery.wake();
             }
+            Input::SupplyFailed => self.custody.on_write(now, Err(DiskError)),
             Input::Looked => self.on_looked(),
             Input::Unread(is_unread) => {
                 self.custody.on_unread(is_unread);

@@ -41,8 +41,7 @@ impl Custody {
     /// Whether an earlier release has made a segment since this one last did. It leaves the mark as it was.
     pub fn has_foreign_segment(&self) -> bool {
         let names = self.disk.list().unwrap_or_default();
-        let next = names.iter().filter_map(|name| mark_number(name)).max();
-        next.is_some() && names.iter().filter_map(|name| segment_number(name)).max() >= next
+        names.iter().any(|name| mark_number(name).is_some()) && foreign_segment(&names).is_some()
     }
 
     /// Makes an empty segment, and syncs its name.
@@ -126,6 +125,12 @@ impl Custody {
 
 fn mark_name(number: u64) -> String {
     format!("{number:012}{MARK_SUFFIX}")
+}
+
+/// The number of the newest segment, if an earlier release made it.
+pub(crate) fn foreign_segment(names: &[String]) -> Option<u64> {
+    let next = names.iter().filter_map(|name| mark_number(name)).max();
+    names.iter().filter_map(|name| segment_number(name)).max().filter(|&it| Some(it) >= next)
 }
 
 fn mark_number(name: &str) -> Option<u64> {

@@ -154,6 +154,14 @@ fn and_when_most_of_their_set_has_left() {
 }
 
 #[test]
+fn a_block_of_a_round_that_the_nodes_own_chain_has_yet_to_reach_comes_back() {
+    let (mut network, block) = (Network::with(4, told_epoch()), Sample::new(HEIGHT + 2, 32));
+    (0..4).for_each(|node| put(&mut network, node, block.header, &block));
+    network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+    assert_eq!(roll(&mut network, &[block]), 0);
+}
+
+#[test]
 fn blocks_of_a_set_that_the_node_was_not_given_come_back() {
     let (mut network, first) = (Network::ready(4), SLOT + 1);
     network.add_epoch(first, 0..4, 2);

@@ -499,3 +499,15 @@ fn live_blocks_that_come_a_little_late_do_not_keep_a_survey_from_ending() {
     }
     assert!(node.swarm().knows_headers());
 }
+
+#[test]
+fn a_node_whose_disk_refuses_every_supply_is_not_ready() {
+    let mut node = Scripted::ready(4, SLOT);
+    node.handle(Input::SupplyFailed);
+    node.run(ms(1500));
+    assert!(node.swarm().is_ready(), "one mishap shows nothing");
+    node.handle(Input::SupplyFailed);
+    assert!(!node.swarm().is_ready());
+    super::leases::supply(&mut node, &Sample::new(SLOT, 32));
+    assert!(node.swarm().is_ready());
+}
