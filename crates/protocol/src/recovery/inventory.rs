@@ -38,6 +38,8 @@ const PANEL: usize = 32;
 const LINKS_TIME: Duration = Duration::from_secs(4);
 /// The last lists have so much longer than the others: at a node that has lost its disk, and at one that has not.
 const GRACE: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(3)];
+/// A node that may have lost its disk asks the links that come later too, for as long as they may owe what it had.
+const LATE_LINKS_TIME: Duration = Duration::from_secs(600);
 /// All peers together may list so many headers that cannot be judged, and have so many strays.
 const MAX_UNJUDGED: usize = 1 << 16;
 const MAX_STRAYS: usize = 1 << 14;
@@ -73,6 +75,8 @@ pub(crate) struct Inventory {
     max_block_bytes: u64,
     /// Absent once they have been worked off.
     lists: Option<Lists>,
+    /// They have been, and those of later links are taken until this time.
+    late_until: Option<Time>,
     unjudged: BTreeMap<BlockId, Vec<Unjudged>>,
     /// How many of those each peer has brought.
     brought: BTreeMap<PeerId, usize>,
@@ -84,7 +88,14 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// Whether it is getting back what it may have lost, and some peer has said that there is anything.
     pub fn is_recovering(&self) -> bool {
-        !self.has_kept_disk && self.lists.as_ref().is_some_and(|lists| lists.has_blocks)
+        !self.has_kept_disk
+            && !self.is_late()
+            && self.lists.as_ref().is_some_and(|lists| lists.has_blocks)
+    }
+
+    /// Whether it has had its lists, and still takes those of links that come late. They are not waited for.
+    pub fn is_late(&self) -> bool {
+        self.late_until.is_some()
     }
 
     /// The peers that have listed a root which this node lacked.
@@ -123,6 +134,7 @@ impl Inventory {
             mesh_size: config.tuning.overlay.entries as usize,
             max_block_bytes: config.max_block_bytes,
             lists: Some(Lists::default()),
+            late_until: None,
             unjudged: BTreeMap::new(),
             brought: BTreeMap::new(),
             strays: Strays::default(),
@@ -137,13 +149,20 @@ impl Inventory {
     }
 
     /// The lists have been worked off. Says whether the disk now has all that it should.
-    pub fn finish(&mut self, is_lacked: impl Fn(Root) -> bool) -> bool {
-        self.has_kept_disk |= self.lists.as_ref().is_some_and(|lists| lists.has_lister);
-        self.end(is_lacked);
-        self.has_kept_disk
+    pub fn finish(&mut self, now: Time, is_lacked: impl Fn(Root) -> bool) -> bool {
+        match self.lists.as_mut().filter(|lists| lists.has_lister && !self.has_kept_disk) {
+            Some(_) if self.late_until.is_some() => {}
+            Some(lists) => {
+                lists.close_the_late();
+                (self.late_until, self.strays) = (Some(now + LATE_LINKS_TIME), Strays::default());
+            }
+            None => self.end(is_lacked),
+        }
+        self.has_kept_disk || self.is_late()
     }
 
     fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
+        self.has_kept_disk |= self.late_until.take().is_some();
         (self.lists, self.unjudged, self.brought, self.strays) = Default::default();
         self.roots.retain(|&root, _| is_lacked(root));
     }
@@ -175,6 +194,9 @@ impl Inventory {
 
     /// Sends the questions that are due, and says whether every list has ended.
     pub fn ask(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        if self.late_until.is_some_and(|at| cx.now >= at) {
+            self.end(|_| false);
+        }
         for peer in env.peers.links.live() {
             self.greet(cx.now, peer, false, env).into_iter().for_each(|it| cx.send(peer, it));
         }

@@ -53,7 +53,7 @@ impl Swarm {
             self.survey_from(*self.peers.members.live_slots().start());
             self.inventory.begin_again();
         }
-        if !self.is_refilling() || !self.is_caught_up() {
+        if !(self.is_refilling() || self.inventory.is_late()) || !self.is_caught_up() {
             return;
         }
         if let Some(survey) = self.refill.survey()
@@ -63,19 +63,20 @@ impl Swarm {
         }
         // A greeting must not seem to have gone before a Sync that still waits to.
         self.route();
-        if !self.inventory.ask(&mut self.cx, env!(self)) {
-            return;
+        let is_listed = self.inventory.ask(&mut self.cx, env!(self));
+        if is_listed {
+            for block in self.inventory.inherit(self.cx.now, env!(self)) {
+                self.inherit(block);
+            }
+            self.route();
         }
-        for block in self.inventory.inherit(self.cx.now, env!(self)) {
-            self.inherit(block);
-        }
-        self.route();
         if let Refill::Fetching(last) = self.refill
-            && self.inventory.is_inherited(self.cx.now)
+            && (is_listed || self.inventory.is_late())
+            && (!is_listed || self.inventory.is_inherited(self.cx.now))
             && !self.recovery.waits_for_custody(last, &self.inventory, env!(self))
         {
             self.refill = Refill::Done;
-            if self.inventory.finish(|root| self.recovery.lacks(root, &self.catalog)) {
+            if self.inventory.finish(self.cx.now, |root| self.recovery.lacks(root, &self.catalog)) {
                 self.cx.output(Output::Refilled);
             }
         }
@@ -107,10 +108,12 @@ impl Swarm {
         self.wait_until(id.slot);
     }
 
-    /// If it is fetching, it waits for the blocks as far as this slot too.
+    /// It is not ready without the blocks as far as this slot.
     fn wait_until(&mut self, slot: Slot) {
-        if let Refill::Fetching(last) = &mut self.refill {
-            *last = slot.max(*last);
+        match &mut self.refill {
+            Refill::Surveying(_) => {}
+            Refill::Fetching(last) => *last = slot.max(*last),
+            Refill::Done => self.refill = Refill::Fetching(slot),
         }
     }
 

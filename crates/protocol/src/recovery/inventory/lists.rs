@@ -103,6 +103,16 @@ impl Lists {
         }
     }
 
+    /// The lists that have missed the last call are over, and those of new links will have another.
+    pub fn close_the_late(&mut self) {
+        self.last_call = None;
+        for (state, _) in self.peers.values_mut() {
+            if matches!(state, State::Due(_) | State::Asked(_)) {
+                *state = State::Over;
+            }
+        }
+    }
+
     pub fn open(&mut self, peer: PeerId, salt: Salt) -> Option<&mut Open> {
         match self.peers.get_mut(&peer) {
             Some((State::Asked(open), _)) if open.salt == salt => Some(open),

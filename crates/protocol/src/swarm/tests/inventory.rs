@@ -162,6 +162,19 @@ fn a_block_of_a_round_that_the_nodes_own_chain_has_yet_to_reach_comes_back() {
 }
 
 #[test]
+fn a_peer_that_is_linked_only_after_the_node_is_ready_is_asked_too() {
+    let mut network = Network::with(4, told_epoch());
+    let blocks = unnamed(&mut network, 2, 1);
+    network.cut_off = Some(3);
+    (0..3).for_each(|node| wipe(&mut network, node));
+    await_ready(&mut network, 0);
+    network.cut_off = None;
+    network.run(ms(15_000));
+    assert!(blocks.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+    assert!(network.swarm(0).is_ready());
+}
+
+#[test]
 fn blocks_of_a_set_that_the_node_was_not_given_come_back() {
     let (mut network, first) = (Network::ready(4), SLOT + 1);
     network.add_epoch(first, 0..4, 2);
@@ -190,19 +203,19 @@ fn a_node_whose_clock_is_a_retention_ahead_gets_its_custody_back() {
 
 #[test]
 fn peers_whose_chains_have_stopped_do_not_answer_for_later_slots() {
-    let (mut network, block) = (Network::ready(10), Sample::new(SLOT + 601, 1));
-    let old = Sample::new(SLOT - 1, 1);
+    let (mut network, old) = (Network::ready(7), Sample::new(SLOT - 1, 1));
+    let blocks = Vec::from_iter((1..15).map(|it| Sample::new(SLOT + 100 * it + 1, 1)));
     network.settings = |config| config.retained_slots = Some(2000);
-    (1..4).for_each(|node| put(&mut network, node, old.header, &old));
+    (1..5).for_each(|node| put(&mut network, node, old.header, &old));
     network.set_rounds(NonZeroU64::MIN, SLOT);
     network.slot = SLOT + 1500;
-    for node in 4..10 {
-        put(&mut network, node, block.header, &block);
+    for node in 5..7 {
+        blocks.iter().for_each(|block| put(&mut network, node, block.header, block));
         network.restart(node);
     }
     wipe(&mut network, 0);
     await_ready(&mut network, 0);
-    assert!(!on_disk(&network, 0, &block).is_empty());
+    assert!(blocks.iter().all(|block| !on_disk(&network, 0, block).is_empty()));
 }
 
 #[test]

@@ -447,7 +447,9 @@ fn asked_of_others_beside(claimer: impl Fn(&Scripted) -> PeerId, wait: Duration)
     node.say(claimer, Message::Headers(vec![block.header]));
     let (began, mut asked) = (node.now, 0);
     while node.now - began < wait {
-        let seen = node.watch(ms(50));
+        // A claim that has failed is made again at once.
+        let seen =
+            node.during(ms(20), |it| it.say(claimer, Message::Holding(block.id(), set(0..64))));
         for peer in seen.told(|it| matches!(it, Message::Watch(_))) {
             let held = if peer == claimer { set(0..64) } else { set(0..32) };
             node.say(peer, Message::Holding(block.id(), held));
