@@ -25,3 +25,5 @@ Each figure is one draw, and depends on the wave in which the holder is asked.
 **What is left.** Each new root costs a question on every link, and nothing tells the hopeless ones from the other. With the second budget that N-fetch6 has since brought, 150 roots among 100 are in time. From about 250 among 100, or 90 among 250, a holder may not be asked within 12 s (`known_issue_n_seek2_…`).
 
 **Tried.** Asking first for the roots that have had the fewest waves. A root that had long been sought for custody then waited for all the others.
+
+**Later.** The test of 150 roots passed only by lot: a holder in the last wave was asked after 12.2 to 12.7 s. Overdue lookups now have 60% of the overhead, and not half. That wave then comes after 10.7 to 11.2 s.

@@ -47,7 +47,7 @@ const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
 const QUESTION_BYTES: f64 = 250.0;
 /// Where those for whole blocks are too few, overdue lookups may have this share of the overhead besides, to ask
 /// the links that they never have. That is one question for each root and validator at most.
-const OVERDUE_SHARE: f64 = 0.5;
+const OVERDUE_SHARE: f64 = 0.6;
 /// The most claims that are kept in full for one block: two for each of 32 lanes. Of one that has no
 /// room, only one bit is kept: whether it has the first k chunks, as that of every whole holder does.
 const MAX_CLAIMS: usize = 64;
