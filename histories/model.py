@@ -68,6 +68,7 @@ class Model(World):
     def on_start(self, record, node):
         node.run, node.verdicts, node.is_old = record["run"], {}, record.get("is_old", False)
         node.announced, node.unreported, node.reported = {}, {}, set()
+        node.refilled_at = record["t"]
         node.sets.update({slot: record["t"] for slot in node.filed if slot not in node.sets})
         if not record["is_started"]:
             self.fail(record, "a node does not start")
@@ -297,6 +298,8 @@ class Model(World):
         # A time before it happened. The event may have waited out a pause.
         pauses = [start for start, end in node.pauses if end > record["t"] - 2]
         base = min([record["t"], *pauses]) - 1
+        if type == "verdict" and block not in node.asked:
+            node.refilled_at = record["t"]
         if record["run"] == node.run:
             self.follow_events(record, node, block)
         if type == "custody" and self.is_follower(number):
@@ -425,13 +428,7 @@ class Model(World):
                 self.fail(record, "a node answers before it has heard a peer", error)
         elif record["status"] == 200 and is_current:
             if block not in node.verdicts and not self.attempts[block]:
-                # It can have had a block that nobody has published only since it was asked.
-                since, details = (
-                    record["t"] + SAVE_SECONDS,
-                    {"run": node.run, "facts": ("fetched",)},
-                )
-                if not self.is_followed(record["node"]):
-                    self.owe(record["node"], block, "verdict", since, node.asked[block], **details)
+                self.owe_fetched(record, node, block)
             self.on_verdict(node, block, record["t"])
             for slot, when in node.announced.get(block, {}).items():
                 if when < record["t0"] and node.unreported.get((block, slot), 1) is None:
@@ -442,6 +439,15 @@ class Model(World):
             self.check_expired(record, node, block)
         elif error == "missing" and is_current:
             self.check_missing(record, node, block)
+
+    def owe_fetched(self, record, node, block):
+        """A block that nobody has published is kept for the retention from when the node got it."""
+        number, base = record["node"], self.supplied[block]
+        # One that has refilled since the supply, or serves followers, may have got it unasked.
+        if node.refilled_at < base and not self.is_followed(number):
+            base = node.asked[block]
+        since = record["t"] + SAVE_SECONDS
+        self.owe(number, block, "verdict", since, base, run=node.run, facts=("fetched",))
 
     def check_expired(self, record, node, block):
         self.counts["judged expiries"] += 1

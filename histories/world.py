@@ -81,6 +81,7 @@ class Node:
     saved_at: float = -1  # a time before the last save that it has confirmed
     backup: tuple = ({}, {})  # the debts and the sets that are in its last backup
     is_old: bool = False  # whether it runs the earlier release
+    refilled_at: float = -1  # when it last started, or had a verdict that nobody asked for
     is_promoted: bool = False
     announced: dict = field(default_factory=dict)  # block: {slot: when}, in this process
     unreported: dict = field(default_factory=dict)  # (block, slot): when a get returned it, or None
