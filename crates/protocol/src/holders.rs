@@ -424,6 +424,19 @@ impl Holders {
         }
     }
 
+    /// Keeps up a lookup that has no waves, and asks this peer if that is due.
+    pub fn ask_lead(&mut self, cx: &mut Cx, peer: PeerId, header: &Header, peers: &mut Peers) {
+        let new = || HolderLookup::new(cx.now, header);
+        let lookup = self.lookups.entry(header.id().root).or_insert_with(new);
+        lookup.ends_at = cx.now + LINGER;
+        if lookup.asked.get(&peer).is_none_or(|it| it.is_due(cx.now, true))
+            && peers.links.try_ask(cx, peer, watch(header), false)
+        {
+            lookup.asked.insert(peer, Asked::again_after(cx.now, ASK_AGAIN));
+            lookup.turns.insert(peer, lookup.waves);
+        }
+    }
+
     /// Notes a claim, if its sender was asked. Says whether that adds to what is on offer.
     pub fn on_holding(
         &mut self,

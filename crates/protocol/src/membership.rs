@@ -363,6 +363,12 @@ impl Membership {
         Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())
     }
 
+    /// Whether the newest epoch that has this peer gives it no address, so that it cannot be dialled.
+    pub fn is_hidden(&self, peer: PeerId) -> bool {
+        let newest = self.epochs().iter().rev().find_map(|epoch| epoch.validator(peer));
+        newest.is_some_and(|validator| validator.address.is_none())
+    }
+
     /// Whether a key is in an epoch that has not expired.
     pub fn is_validator(&self, key: &PublicKey) -> bool {
         self.epochs().iter().any(|epoch| epoch.find(key).is_some())

@@ -112,8 +112,7 @@ async fn peers_with_a_supplied_block_and_no_list_of_headers_keep_nobody_from_the
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is not found")]
-async fn known_issue_m17_a_block_behind_nat_reaches_another_validator_behind_nat() {
+async fn a_block_behind_nat_reaches_another_validator_behind_nat() {
     let (open, hidden) = (("127.0.0.1:0", Some("127.0.0.1")), ("127.0.0.1:0", None));
     let cluster = Cluster::at(&[open, open, open, hidden, hidden]);
     let nodes = cluster.start().await;

@@ -224,6 +224,29 @@ impl Catalog {
         is_added
     }
 
+    /// The same for a block that is fetched for a peer.
+    pub fn add_carried(&mut self, now: Time, header: Header) {
+        if self.add_loan(now, header) {
+            self.records.entry(header.id()).and_modify(|record| record.is_fetched = true);
+        }
+    }
+
+    /// Whether this root is on loan, and not from the chain.
+    pub fn is_carried(&self, root: Root) -> bool {
+        self.loan_of(root).is_some_and(|id| self.records[&id].is_fetched)
+    }
+
+    pub fn is_lent(&self, id: BlockId) -> bool {
+        self.lent.contains(&id)
+    }
+
+    /// The stand-in under which this root is on loan.
+    pub fn loan_of(&self, root: Root) -> Option<BlockId> {
+        let ids = self.stand_ins.range((root, 0)..=(root, Slot::MAX)).rev();
+        let newest = ids.map(|&(root, slot)| BlockId { slot, root }).next();
+        newest.filter(|&id| self.is_lent(id))
+    }
+
     /// If this is a loan's stand-in, it is from now on retained as any other.
     pub fn keep(&mut self, id: BlockId) {
         self.lent.remove(&id);

@@ -6,7 +6,8 @@
 //! If that takes long, as from a slow uplink, the holder no longer says that it reaches the asker.
 //!
 //! Any other asker may be honest and have nobody else, however often it has had the block. So it is
-//! served, and no faster than keeps the promised 12 s. So is a follower's seat.
+//! served, and no faster than keeps the promised 12 s. So is a follower's seat. Those that draw on another's
+//! errand count as one asker, or a single key could send them all.
 
 use std::time::Duration;
 
@@ -47,6 +48,9 @@ const FETCH_GAP: Duration = Duration::from_secs(4);
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_secs(2));
 /// While any block is capped, a question counts as so many. They then take under a third of its overhead.
 const CAPPED_COST: usize = 4;
+/// A peer counts as a carrier for this long after it has said so, and all carriers have this account.
+const CARRYING_TIME: Duration = Duration::from_secs(2);
+const CARRIERS: PeerId = PeerId(u32::MAX);
 /// A message has a bit for each validator. In a larger roster, two do not share a third of it as their links.
 const MAX_NAMED: usize = 128;
 
@@ -99,6 +103,8 @@ struct Drawn {
     left_bytes: usize,
     /// One for each validator and each follower's seat at most.
     by_peer: FxHashMap<PeerId, Bucket>,
+    /// When each validator last said that it draws for another.
+    carriers: FxHashMap<PeerId, Time>,
     /// For the same, the pieces that they have been sent since it became overdue, less twice those that were lost.
     arrived: FxHashMap<PeerId, i64>,
     overdue_at: Time,
@@ -120,6 +126,7 @@ impl Drawn {
             portion_bytes: PORTION * block_bytes as f64 + LEAST_PORTION_BYTES,
             left_bytes,
             by_peer: FxHashMap::default(),
+            carriers: FxHashMap::default(),
             arrived: FxHashMap::default(),
             overdue_at: Time::ZERO,
             signers: IndexSet::EMPTY,
@@ -129,6 +136,11 @@ impl Drawn {
             asked_at: None,
             old_answers_end: Time::ZERO,
         }
+    }
+
+    fn account(&self, now: Time, peer: PeerId) -> PeerId {
+        let is_carrier = self.carriers.get(&peer).is_some_and(|&at| now - at < CARRYING_TIME);
+        if is_carrier { CARRIERS } else { peer }
     }
 
     /// Whether an honest holder is linked to the asker, or may be about to be.
@@ -196,8 +208,9 @@ impl Draws {
         drawn.left_bytes = drawn.left_bytes.saturating_sub(bytes).min(left.unwrap_or(usize::MAX));
         if hop != Hop::Seed {
             let rate = drawn.portion_bytes / PORTION_TIME.as_secs_f64();
+            let account = drawn.account(now, peer);
             let bucket =
-                drawn.by_peer.entry(peer).or_insert_with(|| Bucket::new(rate, PORTION_TIME));
+                drawn.by_peer.entry(account).or_insert_with(|| Bucket::new(rate, PORTION_TIME));
             bucket.try_spend(now, bytes);
             *drawn.arrived.entry(peer).or_default() += i64::from(now >= drawn.overdue_at);
         }
@@ -228,6 +241,10 @@ impl Draws {
         self.fetches.get(&(root, peer)).is_some_and(is_long)
     }
 
+    pub fn on_carrier(&mut self, now: Time, root: Root, peer: PeerId) {
+        self.roots.entry(root).and_modify(|drawn| _ = drawn.carriers.insert(peer, now));
+    }
+
     pub fn on_signed(&mut self, root: Root, peer: PeerId) {
         if let Some(drawn) = self.roots.get_mut(&root).filter(|it| !it.answers.contains_key(&peer))
         {
@@ -256,7 +273,9 @@ impl Draws {
     /// Whether a peer or a follower has had all that it may for now.
     pub fn has_had_portion(&self, now: Time, root: Root, peer: PeerId) -> bool {
         let spent = self.roots.get(&root).filter(|drawn| drawn.left_bytes == 0);
-        spent.and_then(|drawn| drawn.by_peer.get(&peer)).is_some_and(|it| now < it.free_at())
+        spent
+            .and_then(|drawn| drawn.by_peer.get(&drawn.account(now, peer)))
+            .is_some_and(|it| now < it.free_at())
     }
 
     /// A validator wants more of a root. Says whether it is refused, and asks the peers about it if that is due.

@@ -246,6 +246,27 @@ fn an_old_block_is_taken_only_if_it_was_asked_for() {
 }
 
 #[test]
+fn a_block_over_its_limit_is_taken_only_for_its_own_client() {
+    let mut rig = Rig::with(Config { max_block_bytes: 10_000, ..config(PeerId(99)) });
+    let (block, peer) = (Sample::new(SLOT - 10, 32), crate::FollowerId(0).connection());
+    let (mut link, intake) =
+        (Link::new(rig.now, PACKET_BYTES), Intake { grant: 1e6, own_queue: ms(0) });
+    rig.handle(Input::Connected { peer, packet_bytes: PACKET_BYTES, version: 2 });
+    rig.run(ms(500));
+    link.send(Message::Find(block.id().root));
+    rig.handle(Input::Packet(peer, link.poll(rig.now, intake, &mut Vec::new()).unwrap()));
+    assert!(rig.follower.swarm().awaited().eq([block.id().root]));
+    rig.announce(0, ALIAS, block.header);
+    assert!(rig.stripes().is_empty());
+    rig.handle(Input::Fetch(block.id().root, rig.now + ms(2000)));
+    rig.announce(0, ALIAS, block.header);
+    rig.give_chunks(0, &block, 0..32);
+    assert_eq!(pick!(rig.outputs, Output::Rebuild(..) => ()).len(), 1, "it is not fetched");
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    assert_eq!(pick!(rig.outputs, Output::Answer(root, _) => *root), [block.id().root]);
+}
+
+#[test]
 fn an_upstream_can_have_only_so_many_blocks_held_and_not_for_ever() {
     let mut rig = Rig::new();
     for alias in 0..2 * MAX_FEEDS as u16 {

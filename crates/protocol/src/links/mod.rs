@@ -134,6 +134,8 @@ pub(crate) struct Links {
     scouts: usize,
     /// A lower limit on dials under way, while this node's upload is capped.
     dial_limit: Option<usize>,
+    /// Whether a client's search waits for dials, and so has one of those.
+    is_searching: bool,
     timers: BinaryHeap<Reverse<(Time, PeerId)>>,
     /// Whether a link has fallen silent since all were last probed.
     should_probe_all: bool,
@@ -211,6 +213,21 @@ impl Links {
 
     /// How many more dials could go out now.
     pub fn dial_room(&self) -> usize {
+        let is_kept = self.is_searching && self.scouts == 0 && self.dial_limit > Some(1);
+        self.free_dials().saturating_sub(is_kept.into())
+    }
+
+    /// Whether the upload is capped, and so pays for only a few.
+    pub fn has_few_dials(&self) -> bool {
+        self.dial_limit.is_some()
+    }
+
+    #[cfg(test)]
+    pub fn scouts(&self) -> usize {
+        self.scouts
+    }
+
+    fn free_dials(&self) -> usize {
         let room = MAX_DIALS - (self.dials_under_way - self.scouts);
         self.dial_limit.map_or(room, |most| room.min(most.saturating_sub(self.dials_under_way)))
     }
@@ -218,7 +235,7 @@ impl Links {
     /// How many more a search could send. While the upload is capped, the overlay keeps half of the room.
     pub fn scout_room(&self) -> usize {
         let room = MAX_SCOUTS - self.scouts;
-        if self.dial_limit.is_some() { room.min(self.dial_room().div_ceil(2)) } else { room }
+        if self.dial_limit.is_some() { room.min(self.free_dials().div_ceil(2)) } else { room }
     }
 
     /// Whether it is unconnected, and a dial would go out now.
@@ -255,6 +272,10 @@ impl Links {
 
     pub fn limit_dials(&mut self, limit: Option<usize>) {
         self.dial_limit = limit;
+    }
+
+    pub fn set_searching(&mut self, is_searching: bool) {
+        self.is_searching = is_searching;
     }
 
     pub fn keep(&mut self, now: Time, peer: PeerId, span: Duration) {

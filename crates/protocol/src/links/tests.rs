@@ -424,11 +424,11 @@ fn messages_have_one_bound_for_all_peers_which_dialling_again_does_not_lift() {
 }
 
 #[test]
-#[should_panic(expected = "the search has no dial")]
-fn known_issue_m18_a_capped_node_keeps_a_dial_for_its_clients() {
+fn a_capped_node_keeps_a_dial_for_its_clients() {
     let mut world = World::new(16);
     let World { cx, peers, .. } = &mut world;
     peers.links.limit_dials(Some(2));
+    peers.links.set_searching(true);
     // The overlay tries its contacts first, and these never answer.
     (1..10).for_each(|peer| peers.links.connect(cx, PeerId(peer), LINK_LINGER));
     peers.links.scout(cx, PeerId(10), LINK_LINGER);

@@ -356,13 +356,15 @@ impl Overlay {
         down
     }
 
-    /// A validator that has left, and that nobody can dial, links to all members of a small epoch. They
-    /// may need its custody.
+    /// A validator that has left, and that nobody can dial, links to all members of a small epoch, and
+    /// to the first lane's core in a large one. They may need its custody, or be sent for it.
     fn link_from_outside(&self, cx: &mut Cx, is_hidden: bool, view: &View) {
         let (epoch, now) = (self.contacts.epoch(), cx.now);
+        let is_full_mesh = self.contacts.is_full_mesh();
         let lanes =
-            (0..self.contacts.lane_count()).filter(|_| is_hidden && self.contacts.is_full_mesh());
+            (0..self.contacts.lane_count()).filter(|&it| is_hidden && (is_full_mesh || it == 0));
         let members = lanes.flat_map(|lane| epoch.lanes().members(lane)).copied();
+        let members = members.filter(|&it| is_full_mesh || self.contacts.is_core(it));
         connect_in_turn(
             cx,
             members.filter(|&it| view.is_reachable(now, epoch, it)).collect(),

@@ -8,6 +8,8 @@
 //! A root is fetched once, under the latest slot that it was signed for. Its other slots' custody
 //! then comes from this node's own disk.
 
+mod carriers;
+mod errands;
 mod gaps;
 mod inventory;
 mod owed;
@@ -22,6 +24,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use tracing::debug;
 
+pub(crate) use self::errands::{CARRY, CARRYING, Errand, Errands, Reach};
 use self::gaps::Gaps;
 pub(crate) use self::inventory::{Holding, Inherited, Inventory, LIST, LIST_END, LISTED, Question};
 pub(crate) use self::owed::is_seen_to;
@@ -131,6 +134,11 @@ impl Recovery {
         self.requests.since(root).is_some_and(|since| now - since >= OVERDUE)
     }
 
+    /// Whether strangers are being dialled for some root.
+    pub fn is_dialling(&self, now: Time) -> bool {
+        self.requests.is_dialling(now)
+    }
+
     /// When [`plan`](Self::plan) is next due, apart from housekeeping.
     pub fn deadline(&self) -> Time {
         self.plan_at
@@ -163,6 +171,15 @@ impl Recovery {
         if self.requests.add(cx, root, until) {
             self.wake();
         }
+    }
+
+    /// The request for this root is a client's, and not only a follower's.
+    pub fn on_client(&mut self, root: Root) {
+        self.requests.on_client(root);
+    }
+
+    pub fn has_client(&self, root: Root) -> bool {
+        self.requests.has_client(root)
     }
 
     pub fn ask_at_once(&mut self, cx: &mut Cx, root: Root, peers: &crate::peers::Peers) {
@@ -370,6 +387,23 @@ impl Recovery {
         cx.raise(Signal::Fetch(id, goal));
         self.wake();
         true
+    }
+
+    /// Starts to fetch a block that a peer waits for, if it can finish and nothing else waits. Says whether it did.
+    pub fn fetch_for_peer(
+        &mut self,
+        cx: &mut Cx,
+        record: &Record,
+        transfers: &Transfers,
+        env: &Env,
+    ) -> bool {
+        let may_go = transfers.has_window_to_fetch()
+            && !(self.is_waiting_for_room || record.lacks_room)
+            && !(env.custody.is_busy(cx.now) || env.custody.is_failing(cx.now));
+        may_go && reachable_goal(record, true, env).is_some() && {
+            let mut places = transfers.places(cx.now, |root| self.is_requested(root));
+            self.try_start(cx, record, Goal::Block, &mut places, env)
+        }
     }
 
     /// Housekeeping: ends old requests, and looks further for the roots that are getting nowhere.

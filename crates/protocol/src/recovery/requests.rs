@@ -2,7 +2,7 @@
 //!
 //! Such a root may be a slot's third, of which nobody has told us, or be held only by validators
 //! that have left. So every link is asked for its headers in turn, and then every stranger is
-//! dialled. Both have one budget for all roots together, so the cost does not grow with their number.
+//! dialled, or if it has no address asked through [`carriers`]. All have one budget for all roots together, so the cost does not grow with their number.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,12 +11,14 @@ use std::time::Duration;
 use rand::seq::{IteratorRandom, SliceRandom};
 use swell_codec::Root;
 
+use super::carriers;
+use super::errands::Reach;
 use super::wanted::ROOTS_PER_PASS;
 use crate::cx::Cx;
 use crate::links::Link;
 use crate::peers::Peers;
 use crate::signal::Signal;
-use crate::transfers::Env;
+use crate::transfers::{Env, OVERDUE};
 use crate::wire::Message;
 use crate::{Dropped, IndexSet, PeerId, Slot, Time};
 
@@ -51,6 +53,13 @@ const SHARED_DIAL_GAP: Duration = Duration::from_secs(1);
 const HANDSHAKE_BYTES: f64 = 6500.0;
 /// Such a link is kept for this long, unless it is of use.
 const STRANGER_LINGER: Duration = Duration::from_secs(2);
+/// Carriers are sent for a root once it has been asked for so often, or of every link, and is this old. Each pass
+/// sends them for so many roots.
+const FINDS_BEFORE_CARRYING: u32 = 4;
+const FIRST_CARRY: Duration = Duration::from_secs(1);
+const CARRIES_PER_PASS: usize = 2;
+/// Others are sent after this long. While links are gaining, or once the root is [`LATE`], it is the second.
+const CARRY_GAP: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(4)];
 
 /// The tags of the optional messages that ask a peer to confirm that it has answered a Find, and that do so.
 /// It sends nothing for a root that it lacks, and that looks just like an answer that has yet to be resent.
@@ -94,6 +103,8 @@ impl Question {
 struct Request {
     since: Time,
     until: Time,
+    /// Whether a client has made it, and not only a follower.
+    has_client: bool,
     finds: u32,
     find_at: Time,
     /// The links that have been asked in this round of them, and whether there has been a whole round.
@@ -112,6 +123,9 @@ struct Request {
     is_forlorn: bool,
     /// Whether most contacts look for it too, in such a network.
     is_shared: bool,
+    /// When carriers are next sent, and those that have been.
+    carry_at: Time,
+    carriers: IndexSet,
 }
 
 impl Request {
@@ -222,6 +236,10 @@ impl Requests {
         self.roots.get(&root).is_some_and(|request| request.is_shared)
     }
 
+    pub fn is_dialling(&self, now: Time) -> bool {
+        now < self.shared_dial_at
+    }
+
     pub fn roots(&self) -> impl Iterator<Item = Root> {
         self.roots.keys().copied()
     }
@@ -244,6 +262,7 @@ impl Requests {
             Request {
                 since: cx.now,
                 until,
+                has_client: false,
                 finds: 0,
                 find_at: cx.now + FIRST_FIND,
                 asked: IndexSet::EMPTY,
@@ -255,9 +274,19 @@ impl Requests {
                 witnesses: IndexSet::EMPTY,
                 is_forlorn: false,
                 is_shared: false,
+                carry_at: cx.now + FIRST_CARRY,
+                carriers: IndexSet::EMPTY,
             },
         );
         true
+    }
+
+    pub fn on_client(&mut self, root: Root) {
+        self.roots.entry(root).and_modify(|request| request.has_client = true);
+    }
+
+    pub fn has_client(&self, root: Root) -> bool {
+        self.roots.get(&root).is_some_and(|request| request.has_client)
     }
 
     pub fn remove(&mut self, root: Root) {
@@ -331,6 +360,7 @@ impl Requests {
             request.is_forlorn = haste == Some(Haste::Hurried) && now - request.since >= LATE;
             request.is_shared = haste == Some(Haste::Shared);
         }
+        send_carriers(cx, &mut stuck, env);
         stuck.retain(|(_, request)| now >= request.find_at);
         let due = in_turn(stuck, self.passes);
         self.passes += 1;
@@ -399,6 +429,25 @@ fn in_turn(mut due: Vec<Due>, pass: usize) -> Vec<Due> {
         (!due.is_empty()).then(|| due.remove(position))
     };
     (pass..pass + FINDS_PER_PASS).map_while(next).collect()
+}
+
+/// Has the roots that have waited longest for it sought where this node cannot dial. One that most seek is
+/// left to its holder's own links.
+fn send_carriers(cx: &mut Cx, stuck: &mut [Due], env: &Env) {
+    let now = cx.now;
+    let is_due = |it: &Request| {
+        now >= it.carry_at && !it.is_shared && (it.is_swept || it.finds >= FINDS_BEFORE_CARRYING)
+    };
+    let mut due = Vec::from_iter(stuck.iter_mut().filter(|it| is_due(it.1)));
+    due.sort_by_key(|it| it.1.carry_at);
+    for (root, request) in due.into_iter().take(CARRIES_PER_PASS) {
+        let is_growing = env.holders.get(**root).is_some_and(|it| it.is_growing(now));
+        request.carry_at = now + CARRY_GAP[usize::from(is_growing || now - request.since >= LATE)];
+        let is_wide = env.peers.links.has_few_dials() && now - request.since >= OVERDUE;
+        let reach = if is_wide { Reach::Lane } else { Reach::Hidden };
+        let lanes = carriers::lanes_to_cover(reach, env);
+        carriers::send(cx, (**root, reach), &lanes, &mut request.carriers, env);
+    }
 }
 
 /// Fills so many places from two kinds of root in turn, so that no number of one kind crowds out the other.

@@ -15,6 +15,7 @@ use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::explain::{self, Origin};
 use crate::follower::{LISTED, WINDOW};
+use crate::recovery::Reach;
 use crate::serving::Source;
 use crate::transfers::{Env, Verified};
 use crate::wire::{Message, Packet};
@@ -127,7 +128,6 @@ impl Swarm {
     fn on_followers_find(&mut self, id: FollowerId, root: Root) {
         // The record of a loan that has just ended would pass for a header, and need no room.
         self.end_loans();
-        let known = self.catalog.with_root(root).next().map(|record| record.header.id());
         // It may have been published again, and only this node's peers can say.
         let is_deleted = self.catalog.has_deleted(root);
         if is_deleted && self.absence(root, None, self.slot()) == crate::Absence::Expired {
@@ -143,12 +143,18 @@ impl Swarm {
             let is_open = |other: &Root| *other != root && self.recovery.is_requested(*other);
             let others = self.serving.searched().filter(is_open).count() as u64;
             let has_room = self.catalog.has_room_for_search(others, &self.peers.members);
-            if known.is_some() || (has_room && (self.is_follower() || is_deleted)) {
+            let is_known =
+                self.catalog.with_root(root).any(|it| !self.catalog.is_lent(it.header.id()));
+            if is_known || (has_room && (self.is_follower() || is_deleted)) {
+                self.stop_carrying(root);
                 self.recovery.on_request(&mut self.cx, root, until);
+            } else if !self.is_follower() {
+                self.errands.add(&mut self.cx, id.connection(), root, Reach::All);
             }
             // All followers together have one link's turn.
             self.wanted.on_find(&mut self.cx, FollowerId(0).connection(), root);
         }
+        let known = self.catalog.with_root(root).next().map(|record| record.header.id());
         known.into_iter().for_each(|block| self.announce_to(id, block));
     }
 

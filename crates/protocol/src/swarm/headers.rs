@@ -32,7 +32,9 @@ impl Swarm {
     /// A validator's header has not been taken. Its signer may lose its disk, and must then hear of it.
     fn remember_refused(&mut self, header: Header, is_requested: bool) {
         let (root, members, catalog) = (header.id().root, &self.peers.members, &mut self.catalog);
-        let is_hidden = catalog.has_stand_in(root) && !self.answers.has_aside(&header);
+        // Any peer can have a root of its own carried, which must not take the places aside.
+        let is_kept = catalog.has_stand_in(root) && !catalog.is_carried(root);
+        let is_hidden = is_kept && !self.answers.has_aside(&header);
         let is_news = header.proposer != members.key() && !catalog.traces.covers(&header);
         if !(is_hidden || is_news) || !members.is_validator(&header.proposer) {
             return;
@@ -128,9 +130,14 @@ impl Swarm {
     /// Admits a header, or else a stand-in for it if a client waits for its root.
     pub(super) fn take_header(&mut self, header: Header, may_flow: bool) -> Result<(), Refusal> {
         let Err(refusal) = self.admit(header, may_flow) else { return Ok(()) };
+        let root = header.id().root;
+        // A follower has no vote, and no stake to weigh, so its own client gets a block of any size.
+        let takes_any = self.is_follower()
+            && self.recovery.has_client(root)
+            && self.catalog.with_root(root).next().is_none();
         if refusal == Refusal::Forged
-            || !self.recovery.is_requested(header.id().root)
-            || !self.catalog.needs_stand_in(&header)
+            || !self.recovery.is_requested(root)
+            || !(takes_any || self.catalog.needs_stand_in(&header))
         {
             return Err(refusal);
         }

@@ -3,7 +3,7 @@
 //! It holds no policy and no state of its own, beyond two timers. Each input goes to the parts that
 //! it concerns, and each [`Signal`] that they raise goes on to others, until there are none.
 //! Inputs and timers are routed here, and the rest in [`packets`], [`headers`], [`blobs`],
-//! [`followers`], [`supplies`] and [`signals`]. [`report`] answers the driver's questions.
+//! [`followers`], [`supplies`], [`errands`] and [`signals`]. [`report`] answers the driver's questions.
 
 mod absence;
 mod report;
@@ -35,7 +35,7 @@ use crate::membership::{Membership, Turn};
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::rates::Reminder;
-use crate::recovery::{Inventory, Recovery, Wanted, Watchers, servable};
+use crate::recovery::{Errands, Inventory, Recovery, Wanted, Watchers, servable};
 use crate::scores::Scores;
 use crate::serving::Serving;
 use crate::signal::{Demand, Shipment, Signal};
@@ -79,6 +79,7 @@ pub struct Swarm {
     holders: Holders,
     watchers: Watchers,
     wanted: Wanted,
+    errands: Errands,
     egress: Egress,
     serving: Serving,
     /// What a follower's engine has said of its upstreams. A validator has none.
@@ -109,6 +110,7 @@ macro_rules! env {
 
 // These modules use the macro above, so they must come after it.
 mod blobs;
+mod errands;
 mod followers;
 mod headers;
 mod looks;
@@ -166,6 +168,7 @@ impl Engine for Swarm {
                 Some(blob) => self.on_blob_rebuilt(&blob.header.clone(), &verdict),
                 // A blob that was forgotten meanwhile must not pass for a block.
                 None if self.catalog.get(id).is_none() => {}
+                None if self.catalog.is_lent(id) => self.on_carried(id, &verdict),
                 None => self.on_verdict(id, &verdict),
             },
             Input::Saved(block, result) => {
@@ -189,6 +192,8 @@ impl Engine for Swarm {
             Input::Unsynced(block, chunks) => self.custody.on_unsynced(block, chunks),
             Input::Supplied(header, chunks) => {
                 self.custody.on_write(now, Ok(()));
+                self.stop_carrying(header.id().root);
+                let cx = &mut self.cx;
                 self.wanted.on_handed_over(header.id().root);
                 self.catalog.add_supplied(now, *header);
                 let is_guessed = header.is_stand_in(&self.config.chain);
@@ -292,6 +297,7 @@ impl Swarm {
             holders: Holders::new(),
             watchers: Watchers::default(),
             wanted: Wanted::default(),
+            errands: Errands::new(),
             egress: Egress::new(now, config.tuning.egress, peers.capacity.send_rate())
                 .with_ceiling(config.max_up),
             serving: Serving::default(),
@@ -486,6 +492,7 @@ impl Swarm {
 
     fn on_fetch(&mut self, root: Root, until: Time) {
         self.end_loans();
+        self.stop_carrying(root);
         for id in Vec::from_iter(self.transfers.ids().filter(|id| id.root == root)) {
             self.keep_loan(id);
         }
@@ -493,7 +500,10 @@ impl Swarm {
         let without_evidence = (is_invalid && self.lacks(root)).then_some(Answer::Invalid(None));
         match self.transfers.answer(root).or(without_evidence) {
             Some(answer) => self.recovery.answer(&mut self.cx, root, answer),
-            None => self.recovery.on_request(&mut self.cx, root, until),
+            None => {
+                self.recovery.on_request(&mut self.cx, root, until);
+                self.recovery.on_client(root);
+            }
         }
     }
 
@@ -828,6 +838,8 @@ impl Swarm {
         self.confirm_searches();
         self.recovery.tend_gaps(&mut self.cx, &self.inventory, env!(self));
         self.route();
+        self.peers.links.set_searching(self.recovery.is_dialling(now));
+        self.tend_errands();
         self.review_refill();
         self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));
         self.peers.links.tend(&mut self.cx);
@@ -927,6 +939,7 @@ impl Swarm {
         self.ahead.check_invariants();
         self.dispersal.check_invariants();
         self.recovery.check_invariants();
+        self.errands.check_invariants();
         self.holders.check_invariants(&self.peers);
         self.watchers.check_invariants(is_linked);
         self.serving.check_invariants();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use swell_codec::Root;
 use tracing::debug;
 
 use super::{Swarm, TICK};
@@ -11,7 +12,9 @@ use crate::catalog::{Meaning, RIVALS, SPANS, TIP, UNSURE};
 use crate::dispersal::{NAMES, Names};
 use crate::egress::{REACHED, Reach, WHOM, can_refer, can_serve};
 use crate::links::RECENT;
-use crate::recovery::{CONFIRM, CONFIRMED, LIST, LIST_END, LISTED, Watchers, servable};
+use crate::recovery::{
+    CARRY, CARRYING, CONFIRM, CONFIRMED, LIST, LIST_END, LISTED, Watchers, servable,
+};
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
 use crate::wire::{Message, Packet, Piece};
@@ -272,6 +275,7 @@ impl Swarm {
             Message::Headers(headers) => self.one_by_one(peer, headers, |swarm, header| {
                 swarm.on_header(peer, header);
                 swarm.on_listed(peer, header);
+                swarm.on_errands_lead(peer, header);
                 let root = header.id().root;
                 if swarm.recovery.is_requested(root) {
                     let peers = &mut swarm.peers;
@@ -381,6 +385,12 @@ impl Swarm {
             Message::Optional(REACHED, bytes) => {
                 if let Some((reach, _)) = Reach::read(&bytes, peers) {
                     self.egress.draws.on_reached(cx.now, peer, reach);
+                }
+            }
+            Message::Optional(CARRY, bytes) => self.on_carry(peer, &bytes),
+            Message::Optional(CARRYING, bytes) => {
+                if let Some(root) = bytes.first_chunk() {
+                    self.egress.draws.on_carrier(cx.now, Root::from_bytes(*root), peer);
                 }
             }
             Message::Optional(tag, _) => {

@@ -3,7 +3,7 @@
 use swell_codec::Verdict;
 
 use super::Swarm;
-use crate::signal::{Shipment, Signal};
+use crate::signal::{Seek, Shipment, Signal};
 use crate::transfers::{Env, is_slow_for};
 use crate::wire::{Hop, Message};
 use crate::{BlockId, Event, PeerId};
@@ -135,6 +135,7 @@ impl Swarm {
                     .for_each(|it| it.on_header(block.slot, &self.peers.members));
                 self.shut_newcomer(block);
                 self.keep_loan(block);
+                self.stop_carrying(block.root);
                 self.share_twin(block);
                 self.announce_to_followers(block);
                 self.wake();
@@ -148,6 +149,8 @@ impl Swarm {
             }
             Signal::Seek(block, seek) => {
                 let Some(record) = self.catalog.get(block) else { return };
+                // What is carried is asked only of the links that have shown it.
+                let seek = Seek { is_short: seek.is_short && !self.catalog.is_lent(block), ..seek };
                 self.holders.seek(cx, &record.header, seek, &mut self.peers);
             }
             Signal::ClaimFailed(block, peer) => self.holders.on_claim_failed(now, block.root, peer),

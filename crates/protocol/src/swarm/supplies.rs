@@ -12,7 +12,7 @@ use swell_codec::{Encoded, Root, Verdict};
 use super::Swarm;
 use crate::catalog::Catalog;
 use crate::transfers::Env;
-use crate::{BlockId, Event, FollowerId};
+use crate::{BlockId, Event, FollowerId, IndexSet};
 
 /// The link to a peer that waits for its turn with the chain is kept for this long, in which the chain can answer.
 const ASKER_LINGER: Duration = Duration::from_secs(2);
@@ -39,6 +39,7 @@ impl Swarm {
     pub(super) fn on_lent(&mut self, block: Arc<Encoded>) {
         self.end_loans();
         let (commitment, root) = (block.commitment(), block.commitment().root());
+        self.stop_carrying(root);
         self.wanted.on_handed_over(root);
         let (askers, is_requested) = (self.wanted.askers(root), self.recovery.is_requested(root));
         if !self.may_be_supplied(root) || (askers.is_empty() && !is_requested) {
@@ -75,14 +76,20 @@ impl Swarm {
         if let Some(block) = self.transfers.loan(id) {
             self.on_verdict(id, &Verdict::Available(block.clone()));
         }
+        self.transfers.keep(self.cx.now, id);
     }
 
-    /// Forgets the loans that have left memory.
+    /// Forgets the loans that have left memory, unless an errand has yet to fetch them.
     pub(super) fn end_loans(&mut self) {
-        let aliases = self.catalog.end_loans(|id| self.transfers.loan(id).is_none());
+        let is_over = |id: BlockId| !self.transfers.is_lent(id) && !self.errands.has(id.root);
+        let aliases = self.catalog.end_loans(is_over);
+        self.forget_loans(&aliases);
+    }
+
+    pub(super) fn forget_loans(&mut self, aliases: &IndexSet) {
         if !aliases.is_empty() {
             aliases.iter().for_each(|alias| self.transfers.forget(alias as _));
-            self.forget_aliases(&aliases);
+            self.forget_aliases(aliases);
         }
     }
 

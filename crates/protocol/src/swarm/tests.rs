@@ -13,6 +13,7 @@ mod congestion;
 mod connections;
 mod debts;
 mod epochs;
+mod errands;
 mod explaining;
 mod fetching;
 mod inventory;

@@ -82,7 +82,7 @@ impl Transfers {
         let clients_wait =
             self.memory.iter().any(|t| !t.is_live() && is_asking(t) && is_requested(t.id().root));
         let is_yielding = old_window.is_yielding;
-        for transfer in self.memory.iter_mut() {
+        for transfer in self.memory.iter_mut().filter(|t| t.borrower().is_none()) {
             let alias = transfer.alias();
             let window = match transfer.tier() {
                 Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,
@@ -115,6 +115,10 @@ impl Transfers {
         self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
         if !self.has_spare_window {
             self.window_full_at = now;
+        }
+        // What is carried for peers has what is left, and keeps no fetch from starting.
+        for transfer in self.memory.iter_mut().filter(|t| t.borrower().is_some()) {
+            transfer.tick(cx, (spare > 0.0).then_some(&mut old_window), env);
         }
         self.has_overdue_window = overdue_bytes as f64 > overdue_rate * window_s / 4.0;
         grant_requests(cx, &self.memory, spare, overdue_rate / downlink, env);

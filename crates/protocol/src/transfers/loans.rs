@@ -7,7 +7,7 @@ use swell_codec::{Encoded, Verdict};
 use super::{Env, Transfers};
 use crate::catalog::Record;
 use crate::cx::Cx;
-use crate::signal::Alias;
+use crate::signal::{Alias, Goal};
 use crate::{BlockId, PeerId, Time};
 
 impl Transfers {
@@ -20,12 +20,31 @@ impl Transfers {
         askers: &[PeerId],
         env: &Env,
     ) {
-        if let Some(transfer) = self.memory.open_loan(cx, record.named(), askers) {
+        if let Some(transfer) = self.memory.open_loan(cx, record.named(), askers, env) {
             transfer.on_verdict(cx, &Verdict::Available(block), env);
         }
     }
 
-    /// This block, if it is on loan.
+    /// Starts to fetch a block as a loan, if its holders offer more and the asker has room. Says whether it did.
+    pub fn carry(&mut self, cx: &mut Cx, record: &Record, asker: PeerId, env: &Env) -> bool {
+        let id = record.header.id();
+        let held = self.chunks(id).cloned().unwrap_or_default();
+        if env.holders.get(id.root).is_none_or(|lookup| lookup.offered().is_subset(&held)) {
+            return false;
+        }
+        let transfer = match self.is_lent(id) {
+            true => self.memory.get_mut(id),
+            false => self.memory.open_loan(cx, record.named(), &[asker], env),
+        };
+        transfer.map(|it| it.fetch(cx, Goal::Block, self.tuning.fetcher, env)).is_some()
+    }
+
+    /// Whether any of this block is on loan.
+    pub fn is_lent(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(|transfer| transfer.borrower().is_some())
+    }
+
+    /// This block, if all of it is on loan.
     pub fn loan(&self, id: BlockId) -> Option<&Arc<Encoded>> {
         self.memory.get(id).filter(|transfer| transfer.borrower().is_some())?.held().whole()
     }

@@ -87,6 +87,15 @@ impl Rig {
         self.open(header, |transfers, cx, record, _, env| transfers.fetch(cx, record, goal, env))
     }
 
+    /// The blocks that must leave if this one is to be fetched for a client now, unless it must wait.
+    pub fn apply(&mut self, header: Header, attempts: u32) -> Option<Vec<BlockId>> {
+        self.world.call(|cx, env| {
+            let place = Place::new(&header, &Goal::Block, env);
+            let applicant = Applicant { id: header.id(), place, is_for_client: true, attempts };
+            self.transfers.places(cx.now, |_| true).apply(&applicant, env)
+        })
+    }
+
     pub fn publish(&mut self, block: &Sample) -> Effects {
         let encoded = block.encoded.clone();
         self.open(block.header, |transfers, cx, record, _, env| {
@@ -336,6 +345,7 @@ fn old_blocks_share_one_window_and_holders_share_the_downlink_by_what_they_owe()
     assert!(!rig.transfers.has_window_to_fetch(), "it has yet to take its part");
     assert_eq!(wanted(&rig.tick_after(NANO)), [(OLD, window as usize / 2)]);
     assert!(rig.transfers.has_window_to_fetch());
+    assert_eq!(rig.apply(large, 0), Some(vec![]), "memory has room too, and nothing need leave");
 
     rig.fetch(large, Goal::Block);
     let effects = rig.tick_after(NANO);

@@ -221,7 +221,8 @@ impl Transfer {
 
     /// The memory that its chunks take, or soon will.
     pub fn bytes(&self) -> u64 {
-        let is_growing = self.is_decoding() || (self.is_reading() && !self.is_live());
+        let is_carried = self.borrower.is_some() && !self.held.has_verdict();
+        let is_growing = self.is_decoding() || (self.is_reading() && !self.is_live()) || is_carried;
         if is_growing { 2 * self.held.layout().block_bytes() } else { self.held.bytes() }
     }
 }
@@ -331,7 +332,7 @@ impl Transfer {
 
     /// Starts to fetch chunks by name, or raises the goal of a fetch that is under way.
     pub fn fetch(&mut self, cx: &mut Cx, goal: Goal, tuning: fetcher::Tuning, env: &Env) {
-        if goal == Goal::Block {
+        if goal == Goal::Block && self.borrower.is_none() {
             explain::open(cx, self.id(), Origin::Fetched, env.peers);
         }
         match &mut self.state {

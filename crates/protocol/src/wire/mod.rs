@@ -220,7 +220,8 @@ pub enum Message {
     /// asker's own headers. With 134 a proposer asks whom the holders of its block reach, and 135
     /// answers. Tag 140 shows the asker where it has signed, and 141 asks for slots' second
     /// headers. Tag 150 says that the sender knows 151, which names the set of some receipts, and 152,
-    /// which asks for 153 once a `Find` has been answered. The others are for later releases.
+    /// which asks for 153 once a `Find` has been answered. With 170 a node has a root sought among the
+    /// receiver's links, and 171 tells those that the sender asks for another. The others are for later releases.
     Optional(u8, Bytes),
 }
 
@@ -261,7 +262,7 @@ impl Message {
             Self::Find(_) | Self::Query(_) | Self::Watch(_) => 2,
             Self::Optional(crate::egress::WHOM | crate::egress::REACHED, _) => 2,
             Self::Optional(crate::catalog::SPANS, _) => 2 * crate::catalog::MAX_SPANS,
-            Self::Optional(crate::catalog::RIVALS, _) => 10,
+            Self::Optional(crate::catalog::RIVALS | crate::recovery::CARRY, _) => 10,
             Self::Optional(NAMES, bytes) => Names::count(bytes).max(1),
             Self::Optional(crate::recovery::LIST, bytes) if !bytes.is_empty() => 20,
             Self::Optional(crate::recovery::LISTED, _) => 2,

@@ -113,6 +113,10 @@ impl Network {
         self.swarms[node].swarm()
     }
 
+    pub fn swarm_mut(&mut self, node: usize) -> &mut Swarm {
+        &mut self.swarms[node]
+    }
+
     pub fn has(&self, node: usize, block: &Sample) -> bool {
         pick!(self.events[node], Event::Available(id, _) => *id).contains(&block.id())
     }

@@ -1,4 +1,5 @@
-//! Blocks that the chain has handed over for a peer, and for which the disk has no room.
+//! Blocks that the chain has handed over for a peer, and for which the disk has no room, and those
+//! that this node fetches on a peer's errand.
 //!
 //! Such a *loan* is served from memory and never saved. It leaves when it is idle, so its room returns
 //! with time alone. Each counts against a peer that asked for it, so that no key can keep out another.
@@ -8,8 +9,10 @@ use std::time::Duration;
 
 use super::{Entry, IDLE, LIVE_GIVE_UP, Memory, Use};
 use crate::blob::Label;
+use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::signal::Alias;
+use crate::transfers::env::Env;
 use crate::transfers::transfer::Transfer;
 use crate::{Dropped, PeerId, Time};
 
@@ -23,11 +26,16 @@ impl Memory {
         cx: &mut Cx,
         (label, alias): (Label, Alias),
         askers: &[PeerId],
+        env: &Env,
     ) -> Option<&mut Transfer> {
         let asker = askers.iter().copied().min_by_key(|&asker| self.loans_of(asker))?;
+        if alias == NO_ALIAS {
+            return None;
+        }
+        self.forget(alias);
         while self.is_full(Use::Loan) {
             cx.count_drop(Dropped::Transfer);
-            self.entries.remove(self.loan_to_end(cx.now, asker)?);
+            self.entries.remove(self.loan_to_end(cx.now, asker)?).transfer.stop_fetching(cx, env);
         }
         let mut transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
         transfer.lend_to(asker);

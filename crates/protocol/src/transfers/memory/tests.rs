@@ -13,7 +13,10 @@ fn slots(rig: &Rig) -> Vec<Slot> {
 }
 
 fn is_missing(effects: Effects) -> bool {
-    pick!(effects.signals, Signal::Late(_) => ()).len() == 1
+    assert!(effects.events().is_empty(), "only the router may tell the chain");
+    let late = pick!(effects.signals, Signal::Late(id) => id.slot);
+    assert!(late.is_empty() || late == [SLOT], "{late:?}");
+    !late.is_empty()
 }
 
 fn is_fetching(rig: &Rig, header: Header) -> bool {
@@ -62,13 +65,16 @@ fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_l
 
 /// The slots of the blocks that must leave if this one is to be fetched now, unless it must wait.
 fn leaving_for(rig: &mut Rig, header: Header, attempts: u32) -> Option<Vec<Slot>> {
-    let mut leaving = None;
-    rig.call(|transfers, cx, env| {
-        let place = Place::new(&header, &Goal::Block, env);
-        let applicant = Applicant { id: header.id(), place, is_for_client: true, attempts };
-        leaving = transfers.places(cx.now, |_| true).apply(&applicant, env);
-    });
-    leaving.map(|ids| ids.iter().map(|id| id.slot).collect())
+    rig.apply(header, attempts).map(|ids| ids.iter().map(|id| id.slot).collect())
+}
+
+/// Starts the fetch if it gets a place, as the router does, and gives the slots that are then in memory.
+fn try_fetch(rig: &mut Rig, header: Header) -> Vec<Slot> {
+    if let Some(leaving) = rig.apply(header, 0) {
+        leaving.into_iter().for_each(|id| _ = rig.call(|it, cx, env| it.make_way(cx, id, env)));
+        rig.fetch(header, Goal::Block);
+    }
+    slots(rig)
 }
 
 #[test]
@@ -85,6 +91,7 @@ fn reads_share_half_of_the_memory_and_none_makes_way_however_slow_the_disk_and_t
     rig.loaded(&blocks[0], &set(0..32));
     for _ in 0..9 {
         assert_eq!(leaving_for(&mut rig, blocks[2].header, 0), None);
+        assert_eq!(try_fetch(&mut rig, blocks[2].header), [SLOT, OLD, OLD + 1]);
         rig.tick_after(FETCH_TURN);
     }
     assert_eq!(leaving_for(&mut rig, header(OLD + 3), 0), Some(vec![]), "peers need no disk");
@@ -107,8 +114,27 @@ fn a_fetch_makes_way_only_when_the_room_is_stuck_and_then_the_one_that_has_least
     assert_eq!(wait(&mut rig, FETCH_TURN, 0), None);
     rig.give(PeerId(2), &blocks[1], set(0..2), Hop::Relay);
     assert_eq!(wait(&mut rig, FETCH_TURN, 0), None);
+    assert_eq!(try_fetch(&mut rig, blocks[2].header), [OLD, OLD + 1]);
     assert_eq!(wait(&mut rig, NANO, 0), Some(vec![OLD + 1]));
     assert_eq!(wait(&mut rig, NANO, 2), None, "one that has been tried waits for longer");
+    assert_eq!(try_fetch(&mut rig, blocks[2].header), [OLD, OLD + 2]);
+    assert_eq!(rig.world.dropped(Dropped::Transfer), 1);
+}
+
+#[test]
+fn a_fetch_that_is_with_the_codec_never_makes_way() {
+    let mut rig = Rig::new();
+    rig.transfers.memory.max_bytes = 4 * WHOLE;
+    rig.complete(SLOT);
+    let blocks = [OLD, OLD + 1, OLD + 2].map(|slot| Sample::new(slot, 32));
+    blocks[..2].iter().for_each(|block| _ = try_fetch(&mut rig, block.header));
+    rig.give(PeerId(2), &blocks[0], set(0..32), Hop::Relay);
+    rig.transfers.memory.measure_progress(rig.world.now(), 1e9);
+    rig.world.wait(FETCH_TURN);
+    rig.world.claim(&blocks[2].header, &[(PeerId(3), set(0..32))]);
+    assert_eq!(try_fetch(&mut rig, blocks[2].header), [SLOT, OLD, OLD + 1]);
+    rig.world.wait(NANO);
+    assert_eq!(try_fetch(&mut rig, blocks[2].header), [SLOT, OLD, OLD + 2]);
 }
 
 #[test]
@@ -134,6 +160,7 @@ fn a_fetched_block_makes_way_as_soon_as_it_is_on_disk() {
     rig.saved(&block, Ok(()));
     rig.tick_after(NANO);
     assert_eq!(leaving_for(&mut rig, header(OLD + 1), 0), Some(vec![OLD]));
+    assert_eq!(try_fetch(&mut rig, header(OLD + 1)), [OLD + 1]);
 }
 
 #[test]

@@ -1,0 +1,216 @@
+//! The searches that this node makes for others, among links that they lack.
+//!
+//! A validator [sends](super::carriers) it to those that it cannot dial, and a follower to all. An *errand* is no
+//! client's request. It has no header admitted that would not be otherwise, and dials nobody. Each asker has a
+//! few, and their questions share one budget, in turn.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use swell_codec::Root;
+
+use super::carriers;
+use crate::bucket::Bucket;
+use crate::cx::Cx;
+use crate::transfers::Env;
+use crate::wire::Message;
+use crate::{Dropped, FollowerId, IndexSet, PeerId, Time};
+
+/// The tags of the optional messages: an asker's to its carrier, and a carrier's to the block's proposer.
+pub(crate) const CARRY: u8 = 170;
+pub(crate) const CARRYING: u8 = 171;
+
+/// An asker has so many errands. Its oldest that is not under way then makes way.
+const MAX_EACH: usize = 8;
+/// The questions each second for all errands, and for how long that is saved up: about 15 kB a second.
+const QUESTIONS: (f64, Duration) = (128.0, Duration::from_millis(500));
+/// An errand ends this long after its last question, unless its block is under way.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A follower's begins after this long, since the header is usually on its way.
+const FOLLOWERS_WAIT: Duration = Duration::from_millis(500);
+
+/// Which of its links a node asks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// Those that have no address.
+    Hidden,
+    /// Its lane-mates too, or all where all link to all.
+    Lane,
+    /// All, and through carriers their lanes. Only a follower gets that.
+    All,
+}
+
+impl Reach {
+    pub(super) fn message(self, root: Root) -> Message {
+        let bytes = [&root.as_bytes()[..], &[u8::from(self != Self::Hidden)]].concat();
+        Message::Optional(CARRY, bytes.into())
+    }
+
+    pub fn read(bytes: &[u8]) -> Option<(Root, Self)> {
+        let (root, rest) = bytes.split_first_chunk()?;
+        Some((
+            Root::from_bytes(*root),
+            if rest.first() == Some(&1) { Self::Lane } else { Self::Hidden },
+        ))
+    }
+
+    fn links(self, asker: PeerId, env: &Env) -> Vec<PeerId> {
+        let epoch = env.peers.members.current_epoch();
+        let contacts = env.overlays.of(epoch).contacts();
+        let is_mate =
+            |peer| contacts.is_full_mesh() || epoch.lanes().lane_of(peer) == contacts.my_lane();
+        let is_within = |&peer: &PeerId| match self {
+            Self::Hidden => env.peers.members.is_hidden(peer),
+            Self::Lane => env.peers.members.is_hidden(peer) || is_mate(peer),
+            Self::All => true,
+        };
+        env.peers.links.live().filter(|&peer| peer != asker).filter(is_within).collect()
+    }
+}
+
+pub(crate) struct Errand {
+    pub root: Root,
+    /// The links that have sent a header of it.
+    pub leads: IndexSet,
+    /// Whether its fetch has begun.
+    pub is_under_way: bool,
+    reach: Reach,
+    /// The links that have yet to be asked, once its turn has first come, and those that have been.
+    unasked: Option<Vec<PeerId>>,
+    asked: IndexSet,
+    /// When it may begin, and then when it last asked.
+    asked_at: Time,
+}
+
+impl Errand {
+    fn has_questions(&self) -> bool {
+        !self.is_under_way && self.unasked.as_ref().is_none_or(|links| !links.is_empty())
+    }
+
+    /// Asks one link, or begins, and gives the number of messages.
+    fn ask(&mut self, cx: &mut Cx, asker: PeerId, env: &Env) -> usize {
+        self.asked_at = cx.now;
+        let Some(unasked) = &mut self.unasked else {
+            self.unasked.insert(self.reach.links(asker, env)).shuffle(&mut cx.rng);
+            if self.reach == Reach::All {
+                let contacts = env.overlays.of(env.peers.members.current_epoch()).contacts();
+                let reach = if contacts.is_full_mesh() { Reach::Hidden } else { Reach::Lane };
+                let lanes = carriers::lanes_to_cover(reach, env);
+                carriers::send(cx, (self.root, reach), &lanes, &mut self.asked, env);
+            }
+            return 1 + self.asked.len() as usize;
+        };
+        let peer = unasked.pop().filter(|&peer| env.peers.links.has_spare_room(cx.now, peer));
+        if let Some(peer) = peer {
+            self.asked.insert(peer.0);
+            cx.send(peer, Message::Find(self.root));
+        }
+        1
+    }
+}
+
+pub(crate) struct Errands {
+    /// Each asker's, oldest first. The asker whose turn it is comes first.
+    askers: VecDeque<(PeerId, Vec<Errand>)>,
+    /// How many there are of each root.
+    roots: BTreeMap<Root, usize>,
+    questions: Bucket,
+}
+
+impl Errands {
+    pub fn new() -> Self {
+        let questions = Bucket::new(QUESTIONS.0, QUESTIONS.1);
+        Self { askers: VecDeque::new(), roots: BTreeMap::new(), questions }
+    }
+
+    pub fn has(&self, root: Root) -> bool {
+        self.roots.contains_key(&root)
+    }
+
+    pub fn add(&mut self, cx: &mut Cx, asker: PeerId, root: Root, reach: Reach) {
+        let position = self.askers.iter().position(|it| it.0 == asker).unwrap_or_else(|| {
+            self.askers.push_back((asker, Vec::new()));
+            self.askers.len() - 1
+        });
+        let errands = &mut self.askers[position].1;
+        if errands.iter().any(|it| it.root == root && (it.is_under_way || it.has_questions())) {
+            return;
+        }
+        let mut leaving = errands.iter().position(|it| it.root == root);
+        if leaving.is_none() && errands.len() >= MAX_EACH {
+            cx.count_drop(Dropped::Request);
+            let idle = errands.iter().enumerate().filter(|(_, it)| !it.is_under_way);
+            let Some((at, _)) = idle.min_by_key(|(_, it)| it.has_questions()) else { return };
+            leaving = Some(at);
+        }
+        if let Some(at) = leaving {
+            forget(&mut self.roots, errands.remove(at).root);
+        }
+        let wait = if FollowerId::of(asker).is_some() { FOLLOWERS_WAIT } else { Duration::ZERO };
+        let (leads, asked, asked_at) = (IndexSet::EMPTY, IndexSet::EMPTY, cx.now + wait);
+        errands.push(Errand {
+            root,
+            leads,
+            is_under_way: false,
+            reach,
+            unasked: None,
+            asked,
+            asked_at,
+        });
+        *self.roots.entry(root).or_default() += 1;
+    }
+
+    /// A peer has sent a header of this root. Says whether that answers an errand's question.
+    pub fn on_lead(&mut self, peer: PeerId, root: Root) -> bool {
+        let errands = self.askers.iter_mut().flat_map(|(_, errands)| errands);
+        let asked = errands.filter(|it| it.root == root && it.asked.contains(peer.0));
+        asked.fold(false, |is_new, errand| errand.leads.insert(peer.0) | is_new)
+    }
+
+    /// Housekeeping: each asker in turn has one question asked, for as long as the budget lasts.
+    pub fn ask(&mut self, cx: &mut Cx, env: &Env) {
+        let mut passed = 0;
+        while passed < self.askers.len() && self.questions.free_at() <= cx.now {
+            let (asker, errands) = &mut self.askers[0];
+            match errands.iter_mut().find(|it| it.has_questions() && it.asked_at <= cx.now) {
+                Some(errand) => {
+                    let count = errand.ask(cx, *asker, env);
+                    self.questions.spend(cx.now, count);
+                    passed = 0;
+                }
+                None => passed += 1,
+            }
+            self.askers.rotate_left(1);
+        }
+    }
+
+    /// Ends those that have found nothing in their time, and those that `pursue` does not keep.
+    pub fn retain(&mut self, now: Time, mut pursue: impl FnMut(PeerId, &mut Errand) -> bool) {
+        self.askers.retain_mut(|(asker, errands)| {
+            errands.retain_mut(|it| {
+                let has_time =
+                    it.is_under_way || it.has_questions() || now - it.asked_at < PATIENCE;
+                let stays = has_time && pursue(*asker, it);
+                if !stays {
+                    forget(&mut self.roots, it.root);
+                }
+                stays
+            });
+            !errands.is_empty()
+        });
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.askers.iter().all(|(_, errands)| errands.len() <= MAX_EACH));
+        let count: usize = self.askers.iter().map(|(_, errands)| errands.len()).sum();
+        assert_eq!(count, self.roots.values().sum::<usize>());
+    }
+}
+
+fn forget(roots: &mut BTreeMap<Root, usize>, root: Root) {
+    roots.entry(root).and_modify(|count| *count -= 1);
+    if roots.get(&root) == Some(&0) {
+        roots.remove(&root);
+    }
+}

@@ -1,0 +1,323 @@
+//! A holder that cannot be dialled is reached through a link of its own, and no liar gains by that.
+
+use std::time::Duration;
+
+use swell_codec::Root;
+
+use super::network::Network;
+use super::scripted::{Scripted, Seen};
+use super::*;
+use crate::recovery::{CARRY, CARRYING};
+use crate::wire::Stripe;
+use crate::{FollowerId, Validator};
+
+const ASKER: PeerId = PeerId(2);
+const HOLDER: PeerId = PeerId(3);
+const STEP: Duration = ms(50);
+
+fn with_hidden(size: u32, hidden: &[u32]) -> Arc<Epoch> {
+    let hide = |(it, number): (Validator, u32)| Validator {
+        address: it.address.clone().filter(|_| !hidden.contains(&number)),
+        ..it
+    };
+    epoch(validators(0..size).into_iter().zip(0..).map(hide).collect())
+}
+
+fn stand_in(signer: PeerId, block: &Sample) -> Header {
+    Header::stand_in(&config(signer).chain, &key(signer), SLOT, block.header.commitment)
+}
+
+fn supply(network: &mut Network, node: usize, block: &Sample) {
+    let (header, k) = (stand_in(PeerId(node as u32), block), block.layout().k());
+    let chunks = (0..k).map(|index| (index, block.encoded.chunk(index))).collect();
+    network.disks[node].insert(header.id(), (header, chunks));
+    network.handle(node, Input::Supplied(header.into(), set(0..k)));
+}
+
+fn settled(size: u32, hidden: &[u32]) -> Network {
+    let mut network = Network::with(size as usize, with_hidden(size, hidden));
+    network.run(ms(8000));
+    network
+}
+
+/// What a client that keeps asking is told within 12 s.
+fn keep_asking(network: &mut Network, node: usize, block: &Sample) -> Option<Answer> {
+    (0..6).find_map(|_| network.fetch(node, block))
+}
+
+#[test]
+fn a_block_behind_nat_reaches_another_validator_behind_nat_and_no_other_disk() {
+    for block in [Sample::new(5, 600), Sample::new(6, 0), Sample::invalid(7)] {
+        let mut network = settled(8, &[2, 3]);
+        supply(&mut network, 3, &block);
+        assert!(network.swarm(2).peers.links.get(HOLDER).is_none());
+        assert!(keep_asking(&mut network, 2, &block).is_some(), "it is not found");
+        network.run(ms(7000));
+        for node in (0..8).filter(|node| ![2, 3].contains(node)) {
+            assert!(network.disks[node].is_empty());
+            assert!(network.swarm(node).commitment(block.id().root).is_none());
+            assert!(!network.swarm(node).has_verdict(block.id().root));
+        }
+    }
+}
+
+#[test]
+fn carriers_that_send_nothing_are_followed_by_others() {
+    let (mut network, block) = (settled(7, &[2, 3]), Sample::new(5, 64));
+    // These have no link to the holder, so it is as if they ignored the errand.
+    for liar in [0, 1] {
+        network.swarm_mut(liar).peers.scores.ban(START + ms(8000), HOLDER);
+        network.disconnect(liar, 3);
+    }
+    supply(&mut network, 3, &block);
+    assert!(keep_asking(&mut network, 2, &block).is_some());
+}
+
+#[test]
+fn among_many_a_holder_behind_nat_is_sought_through_its_own_lane() {
+    let mut node = Scripted::with(config(ME), with_hidden(135, &[HOLDER.0]), SLOT).settled();
+    let lanes = node.epoch.clone();
+    node.disconnect(HOLDER);
+    let seen = node.during(ms(4000), |it| it.handle(Input::Fetch(root(1), it.now + ms(4000))));
+    let carriers = seen.told(|it| matches!(it, Message::Optional(CARRY, _)));
+    let lane_of = |peer| lanes.lanes().lane_of(peer);
+    assert!(carriers.len() >= 2 && carriers.iter().all(|&it| lane_of(it) == lane_of(HOLDER)));
+}
+
+#[test]
+fn nobody_is_sent_while_every_validator_is_linked_or_can_be_dialled() {
+    let sent = |hidden: &[u32], is_linked: bool| {
+        let mut node = Scripted::with(config(ME), with_hidden(16, hidden), SLOT).settled();
+        if !is_linked {
+            node.disconnect(HOLDER);
+        }
+        let seen =
+            node.during(ms(12_000), |it| it.handle(Input::Fetch(root(1), it.now + ms(12_000))));
+        seen.told(|it| matches!(it, Message::Optional(CARRY, _))).len()
+    };
+    assert_eq!([sent(&[3], true), sent(&[], false)], [0, 0]);
+    assert!((6..=8).contains(&sent(&[3], false)), "one at a time, and each time another");
+}
+
+/// It proposes every two seconds, so it always has two dials at most, and dead peers hold those.
+#[test]
+fn a_capped_node_has_its_links_ask_those_that_it_cannot_dial_and_keeps_a_dial_for_the_search() {
+    let mut node = Scripted::ready(60, MY_SLOT);
+    (20..60).for_each(|peer| node.disconnect(PeerId(peer)));
+    let (mut scouts, mut wide, mut dials) = (0, 0, Vec::new());
+    node.handle(Input::Fetch(root(1), node.now + ms(12_000)));
+    for _ in 0..5 {
+        node.handle(Input::Publishing { block_bytes: 1000 });
+        dials.drain(..).for_each(|peer| node.disconnect(peer));
+        let seen = node.watch(ms(2000));
+        wide += seen.told(|it| matches!(it, Message::Optional(CARRY, it) if it[32] == 1)).len();
+        scouts += node.swarm().peers.links.scouts();
+        dials = seen.dials();
+    }
+    assert!(wide >= 3, "no link is sent to those that have an address");
+    assert!(scouts >= 3, "the search has no dial");
+}
+
+#[test]
+fn a_wide_errand_asks_all_links_of_a_small_set_and_the_lane_in_a_large_one() {
+    for size in [16, 135] {
+        let mut node = Scripted::ready(size, SLOT);
+        let wide = Message::Optional(CARRY, [&root(1).as_bytes()[..], &[1]].concat().into());
+        let asked = node
+            .during(ms(1000), |it| it.say(ASKER, wide))
+            .told(|it| *it == Message::Find(root(1)));
+        let lanes = node.epoch.lanes();
+        let is_asked =
+            |it: &PeerId| *it != ASKER && (size == 16 || lanes.lane_of(*it) == lanes.lane_of(ME));
+        assert_eq!(asked, Vec::from_iter((1..size).map(PeerId).filter(is_asked)));
+    }
+}
+
+fn carrier() -> Scripted {
+    Scripted::with(config(ME), with_hidden(16, &[HOLDER.0]), SLOT).settled()
+}
+
+fn carry(root: Root) -> Message {
+    Message::Optional(CARRY, [&root.as_bytes()[..], &[0]].concat().into())
+}
+
+/// The holder shows these headers when asked, and sends so many chunks of each block.
+fn hold(node: &mut Scripted, blocks: &[(Header, &Sample)], chunks: u32, span: Duration) -> Seen {
+    let (end, mut all) = (node.now + span, Seen::default());
+    while node.now < end {
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        for message in seen.messages(HOLDER) {
+            for (alias, &(header, block)) in (0..).zip(blocks) {
+                let root = header.id().root;
+                match &message {
+                    Message::Find(it) if *it == root => {
+                        node.say(HOLDER, Message::Headers(vec![header]))
+                    }
+                    Message::Watch(it) if it.id().root == root => {
+                        node.say(HOLDER, Message::Holding(header.id(), set(0..block.layout().k())))
+                    }
+                    Message::Want { block: id, chunks: wanted, .. } if id.root == root => {
+                        node.say(HOLDER, Message::Announce(alias, header.into()));
+                        for index in wanted.iter().filter(|&index| index < chunks) {
+                            let group = block.layout().group_of(index) as u16;
+                            for id in [PieceId::Proof(group), PieceId::Chunk(index as u16)] {
+                                node.send_piece(
+                                    HOLDER,
+                                    Piece { alias, ..block.piece(id, Hop::Relay) },
+                                );
+                            }
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        all.packets.extend(seen.packets);
+        all.outputs.extend(seen.outputs);
+    }
+    all
+}
+
+fn saves(seen: &Seen) -> usize {
+    let aside = pick!(seen.outputs, Output::SetAside(Some(list)) => list.headers.len());
+    pick!(seen.outputs, Output::Save(..) => ()).len() + aside.iter().sum::<usize>()
+}
+
+#[test]
+fn a_liars_errands_leave_nothing_on_the_disk_and_take_only_the_room_of_loans() {
+    let config = Config { max_memory_bytes: (2 << 20).try_into().ok(), ..config(ME) };
+    let mut node = Scripted::with(config, with_hidden(16, &[HOLDER.0]), SLOT).settled();
+    let blocks = Vec::from_iter((0..40).map(|number| Sample::new(number, 128)));
+    // Every other one is signed, for a slot that is not its signer's.
+    let header = |(it, number): (&Sample, u32)| match number % 2 {
+        0 => stand_in(HOLDER, it),
+        _ => Header::sign(&super::config(HOLDER).chain, &key(HOLDER), SLOT, it.header.commitment),
+    };
+    let held = Vec::from_iter(blocks.iter().zip(0..).map(header).zip(&blocks));
+    let mut rebuilt = 0;
+    for (block, asker) in blocks.iter().zip((4..9).cycle()) {
+        node.say(PeerId(asker), carry(block.id().root));
+        let seen = hold(&mut node, &held, 128, ms(500));
+        rebuilt += pick!(seen.outputs, Output::Rebuild(..) => ()).len();
+        assert_eq!(saves(&seen), 0);
+        assert!(pick!(seen.outputs, Output::Event(Event::Available(..)) => ()).is_empty());
+        assert_eq!(seen.told(|it| matches!(it, Message::Watch(_) | Message::Find(_))).len(), 1);
+        assert!(node.swarm().transfers.ids().count() <= 3, "half of memory has room for three");
+    }
+    assert!(rebuilt >= 10, "{rebuilt}");
+    node.run(ms(12_000));
+    assert_eq!(node.swarm().catalog.iter().count() + node.swarm().transfers.ids().count(), 0);
+}
+
+#[test]
+fn all_errands_together_have_one_budget_of_questions_and_askers_take_turns() {
+    let hidden = Vec::from_iter(50..100);
+    let mut node = Scripted::with(config(ME), with_hidden(100, &hidden), SLOT).settled();
+    let seen = node.during(ms(0), |node| {
+        for step in 0..20 {
+            (10..15)
+                .for_each(|liar| node.say(PeerId(liar), carry(root(100 * step + liar as usize))));
+            if step == 4 {
+                node.say(ASKER, carry(root(0)));
+            }
+            node.run(ms(250));
+        }
+    });
+    let finds: usize =
+        (1..100).map(|it| pick!(seen.messages(PeerId(it)), Message::Find(_) => ()).len()).sum();
+    assert!(finds <= 6 * 128, "{finds} in 5 s");
+    assert_eq!(seen.told(|it| *it == Message::Find(root(0))).len(), 50);
+}
+
+#[test]
+fn a_block_that_has_its_header_is_kept_and_so_carried_only_once() {
+    let (mut node, block) = (carrier(), Sample::new(SLOT - 9, 64));
+    node.say(ASKER, carry(block.id().root));
+    let seen = hold(&mut node, &[(block.header, &block)], 64, ms(4000));
+    assert!(node.swarm().custody.can_rebuild(block.id()));
+    assert!(seen.messages(ASKER).contains(&Message::Headers(vec![block.header])));
+}
+
+#[test]
+fn a_client_gets_a_block_that_is_being_carried_or_has_been_and_it_is_then_kept() {
+    for chunks in [10, 64] {
+        let (mut node, block) = (carrier(), Sample::new(5, 64));
+        let held = [(stand_in(HOLDER, &block), &block)];
+        node.say(ASKER, carry(block.id().root));
+        assert_eq!(saves(&hold(&mut node, &held, chunks, ms(1000))), 0);
+        assert_eq!(node.swarm().transfers.ids().count(), 1);
+        node.handle(Input::Fetch(block.id().root, node.now + ms(9000)));
+        let seen = hold(&mut node, &held, 64, ms(5000));
+        assert!(pick!(seen.outputs, Output::Answer(root, _) => *root).contains(&block.id().root));
+        assert!(node.swarm().custody.held_of(block.id().root).len() >= 64);
+    }
+}
+
+#[test]
+fn a_root_that_is_being_carried_comes_once_as_a_live_block() {
+    for slot in [SLOT, SLOT + 1] {
+        let (mut node, block) = (carrier(), Sample::new(slot, 64));
+        node.say(ASKER, carry(block.id().root));
+        hold(&mut node, &[(stand_in(HOLDER, &block), &block)], 10, ms(1000));
+        let seen = node.during(ms(500), |node| {
+            node.announce(PROPOSER, &block);
+            node.send_chunks(PROPOSER, &block, &set(0..64), Hop::Seed);
+        });
+        assert!(seen.has(&block) && node.swarm().custody.can_rebuild(block.id()));
+        assert_eq!(node.swarm().catalog.iter().count(), 1);
+    }
+}
+
+#[test]
+fn a_follower_gets_a_block_of_which_its_upstream_has_no_header_and_that_keeps_nothing() {
+    let (mut node, block) = (Scripted::ready(16, SLOT), Sample::new(5, 64));
+    let (follower, held) = (FollowerId(0).connection(), [(stand_in(HOLDER, &block), &block)]);
+    node.connect(follower);
+    let mut chunks = IndexSet::EMPTY;
+    for _ in 0..20 {
+        node.say(follower, Message::Find(block.id().root));
+        let seen = hold(&mut node, &held, 64, ms(500));
+        for id in pick!(seen.messages(follower), Message::Announce(_, header) => header.id()) {
+            node.say(follower, Message::Follow(id, Stripe { index: 0, count: 1 }));
+        }
+        chunks.add_all(&seen.chunks(follower));
+        assert_eq!(saves(&seen), 0);
+    }
+    assert!(chunks.len() >= 64, "the follower has {} chunks", chunks.len());
+}
+
+#[test]
+fn a_carrier_tells_its_holder_that_it_draws_for_another() {
+    let (mut node, block) = (carrier(), Sample::new(5, 64));
+    node.say(ASKER, carry(block.id().root));
+    let told =
+        hold(&mut node, &[(stand_in(HOLDER, &block), &block)], 64, ms(1000)).messages(HOLDER);
+    let first = |is_it: fn(&Message) -> bool| told.iter().position(is_it).unwrap();
+    assert!(
+        first(|it| matches!(it, Message::Optional(CARRYING, _)))
+            < first(|it| matches!(it, Message::Want { .. }))
+    );
+}
+
+#[test]
+fn carriers_together_draw_on_a_proposer_as_one_asker() {
+    let (mut node, block) = (Scripted::new(16, MY_SLOT), Sample::new(MY_SLOT, 256));
+    node.handle(Input::Restored { header: block.header.into(), chunks: IndexSet::EMPTY });
+    let mut node = node.settled();
+    node.publish(&block);
+    node.run(ms(7000));
+    let seen = node.during(ms(0), |node| {
+        for carrier in (1..11).map(PeerId) {
+            node.say(
+                carrier,
+                Message::Optional(CARRYING, block.id().root.as_bytes().to_vec().into()),
+            );
+            let proofs = set(0..block.layout().groups());
+            node.say(carrier, Message::Want { block: block.id(), proofs, chunks: set(0..256) });
+            node.run(ms(500));
+        }
+    });
+    let drawn = seen.piece_bytes() as f64 / block.layout().block_bytes() as f64;
+    assert!((1.0..2.6).contains(&drawn), "{drawn} times the block in 5 s");
+}
