@@ -8,8 +8,13 @@
 
 **The fix.** A validator with no address dials again every standing contact that seems down. Outside a set of up to 128 it stays linked to all members.
 
-**What is still open.** Nothing carries a search to a holder that is not linked to the asker. That has not been tried. A peer that is linked to both could fetch the block for the asker, but only one that the asker chooses: if each did so on a Find, the whole network would download and keep every block of a catch-up.
+An asker that is stuck then sends an *errand* to one link in each lane that has such a stranger, and to others in turn. That link asks its own, and fetches the block for the asker.
+If every link did so on a Find, the whole network would download every block of a catch-up. A block with no admitted header is only a loan: on the disk, a liar could have filled
+the room with inventions for a retention. A proposer counts all carriers as one asker, or one key could send them all to pass its cap.
 
-**Tests.** `a_node_with_no_address_dials_again_every_peer_that_seems_down` and `a_leaver_with_no_address_dials_all_of_a_small_set`. Expected to fail: `known_issue_m17_…`.
+**What is still open.** Liars share the carrier's questions and its room for loans, and can so delay an honest errand. A larger budget only moves that.
 
-**What it cost.** Such a validator dials each dead contact every 6 s or so.
+**Tests.** `swarm/tests/errands.rs`, `a_block_behind_nat_reaches_another_validator_behind_nat` on real nodes, `a_node_with_no_address_dials_again_every_peer_that_seems_down` and `a_leaver_with_no_address_dials_all_of_a_small_set`.
+Expected to fail: `known_issue_m17_…`.
+
+**What it cost.** Such a validator dials each dead contact every 6 s or so. The block crosses two links. Any validator can have a peer send 128 questions a second, and fill its room for loans and its spare downlink.

@@ -8,8 +8,8 @@
 
 **The fix.** Once a client has waited 3 s, and few others look for the block, the links that offer a new part are kept. Peers that seem down are dialled in turn, those that were tried longest ago first.
 
-**What is still open.** The overlay still takes both dials before a search can, and each dead peer holds one for 2 s. In the second case the block now came after 25 s, where 12 are promised. A dial that is kept for the search has not been tried.
+That left 25 s in the second case, since each dead peer holds a dial for 2 s, whoever makes it. So a capped node also sends a link on an [errand](bug-M17-holders-behind-nat.md) to those that it lacks, and keeps one dial for the search.
 
-**Tests.** `a_link_that_offers_a_part_is_kept_while_the_rest_is_sought` and `the_peer_that_was_tried_longest_ago_is_dialled_first`. Expected to fail: `known_issue_m18_…`.
+**Tests.** `a_link_that_offers_a_part_is_kept_while_the_rest_is_sought`, `the_peer_that_was_tried_longest_ago_is_dialled_first` and `a_capped_node_has_its_links_ask_those_that_it_cannot_dial_and_keeps_a_dial_for_the_search`.
 
 **What it cost.** A few more links while a client waits for a block that is not to be had. Keeping them for every asker was tried, and gave the holders of a dead proposer's first chunks too many.

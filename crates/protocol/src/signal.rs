@@ -72,6 +72,8 @@ pub(crate) enum Signal {
     Seeding(f64),
     /// Most contacts hold this node's own block, so further seeds would be wasted.
     Spread(BlockId),
+    /// This node's own block has lately spread under another slot, so few peers need seeds.
+    Repeated(BlockId),
     /// A peer has itself sent its receipt for this node's block.
     Signed(BlockId, PeerId),
     /// Most of those who were asked have this node's own blob, whose items have this length.

@@ -115,6 +115,11 @@ impl Certifier {
         self.certificate.is_none() && (self.is_possible || (self.is_owed && !self.has_spread))
     }
 
+    /// Whether its block has spread, and was first published within this `span`.
+    pub fn has_spread_within(&self, now: Time, span: Duration) -> bool {
+        self.has_spread && self.age(now) < span
+    }
+
     /// Whether it is time to ask for receipts.
     pub fn is_due(&self, now: Time) -> bool {
         self.certificate.is_none() && now >= self.ask_at

@@ -140,7 +140,14 @@ impl Dispersal {
 
     /// Starts to seek a certificate, or reports again the one that there is.
     pub fn on_publish(&mut self, cx: &mut Cx, header: Header, peers: &Peers) {
-        let now = cx.now;
+        let (now, id) = (cx.now, header.id());
+        let epoch_of = |slot| peers.members.epoch_of(slot).map(|epoch| epoch.first_slot());
+        let is_twin =
+            |other: &BlockId| other.root == id.root && epoch_of(other.slot) == epoch_of(id.slot);
+        if self.own.iter().any(|(other, it)| is_twin(other) && it.has_spread_within(now, LIFETIME))
+        {
+            cx.raise(Signal::Repeated(id));
+        }
         self.own
             .entry(header.id())
             .or_insert_with(|| Certifier::new(now, header, peers))

@@ -188,6 +188,7 @@ impl Swarm {
                 self.tick_at = now;
             }
             Signal::Signed(block, peer) => self.egress.draws.on_signed(block.root, peer),
+            Signal::Repeated(block) => self.transfers.on_repeated(block),
             Signal::Spread(block) => {
                 self.transfers.on_spread(block);
                 if let Some(recipe) = self.catalog.recipe_of(block.slot) {

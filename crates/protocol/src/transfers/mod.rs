@@ -570,6 +570,12 @@ impl Transfers {
         }
     }
 
+    pub fn on_repeated(&mut self, id: BlockId) {
+        if let Some(seeder) = self.memory.get_mut(id).and_then(Transfer::seeder_mut) {
+            seeder.seed_once();
+        }
+    }
+
     pub fn on_spread(&mut self, id: BlockId) {
         if let Some(transfer) = self.memory.get_mut(id) {
             transfer.on_spread();

@@ -231,6 +231,23 @@ fn all_errands_together_have_one_budget_of_questions_and_askers_take_turns() {
 }
 
 #[test]
+#[should_panic(expected = "the holder may be asked too late")]
+fn known_issue_m17_liars_errands_delay_an_honest_one() {
+    let hidden = Vec::from_iter(50..100);
+    let mut node = Scripted::with(config(ME), with_hidden(100, &hidden), SLOT).settled();
+    let seen = node.during(ms(0), |node| {
+        node.say(ASKER, carry(root(0)));
+        for step in 1..13 {
+            (10..43)
+                .for_each(|liar| node.say(PeerId(liar), carry(root(100 * step + liar as usize))));
+            node.run(ms(1000));
+        }
+    });
+    let asked = seen.told(|it| *it == Message::Find(root(0))).len();
+    assert!(asked == 50, "the holder may be asked too late: {asked} of 50 in 12 s");
+}
+
+#[test]
 fn a_block_that_has_its_header_is_kept_and_so_carried_only_once() {
     let (mut node, block) = (carrier(), Sample::new(SLOT - 9, 64));
     node.say(ASKER, carry(block.id().root));

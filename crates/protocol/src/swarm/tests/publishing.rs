@@ -1,11 +1,12 @@
 //! This node's own block: its seeds, and the receipts for it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::scripted::*;
 use crate::egress::{REACHED, Reach, WHOM};
 use crate::fixture::*;
-use crate::wire::{Message, Packet, Stripe};
+use crate::wire::{Hop, Message, Packet, PieceId, Stripe};
 use crate::{Dropped, Event, FollowerId, Incident, IndexSet, Input, Output, PeerId, Receipt};
 
 fn sign(node: &mut Scripted, peer: PeerId, block: &Sample) {
@@ -203,7 +204,7 @@ fn signing_a_root_again_draws_nothing_beside_its_cap() {
         (Sample::new(MY_SLOT, 256), Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
     node.publish(&block);
     node.announce(PROPOSER, &twin);
-    node.send_chunks(PROPOSER, &twin, &set(0..256), crate::wire::Hop::Seed);
+    node.send_chunks(PROPOSER, &twin, &set(0..256), Hop::Seed);
     draw(&mut node, PROPOSER, &twin, 5);
     let bytes = &node.swarm().counters().sent_bytes;
     let sent = bytes.total() - bytes.get(crate::Purpose::Train);
@@ -313,7 +314,7 @@ fn a_holder_tells_a_proposer_whom_it_reaches_and_finds_out_the_dead() {
     };
     node.announce(PROPOSER, &block);
     assert_eq!(reached(&mut node), IndexSet::EMPTY, "it lacks the block");
-    node.send_chunks(PROPOSER, &block, &set(0..32), crate::wire::Hop::Seed);
+    node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
     node.run(ms(8000));
     node.disconnect(PeerId(6));
     node.unreachable = vec![PeerId(5)];
@@ -333,7 +334,7 @@ fn a_holder_does_not_say_that_it_reaches_one_whom_it_has_been_serving_for_second
         Reach::read(&answer, &node.swarm().peers).unwrap().0.peers
     };
     node.announce(PROPOSER, &block);
-    node.send_chunks(PROPOSER, &block, &set(0..32), crate::wire::Hop::Seed);
+    node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
     node.run(ms(8000));
     draw(&mut node, PeerId(6), &block, 2);
     assert_eq!(reached(&mut node), set(1..7));
@@ -424,6 +425,39 @@ fn repeat_a_root(gap_ms: u64, is_signed: bool) -> (Scripted, Vec<Sample>, u64) {
     (node, blocks, before)
 }
 
+/// Two of its three peers sign each round. The third is behind, and asks by name after 4 s.
+#[test]
+fn bytes_that_are_proposed_again_leave_allowance_for_a_validator_that_is_behind() {
+    let roster = crate::Roster::new(validators(0..4)).unwrap();
+    let epoch = crate::Epoch::first(0, roster, [0; 32], Arc::new(crate::Listed(vec![0])));
+    let mut node = Scripted::with(config(ME), Arc::new(epoch), MY_SLOT).settled();
+    let (mut block, mut got) = (Sample::new(MY_SLOT, 720), IndexSet::EMPTY);
+    for round in 0..8 {
+        let slot = MY_SLOT + round;
+        block.header =
+            crate::Header::sign(&config(ME).chain, &key(ME), slot, block.header.commitment);
+        node.handle(Input::Slot(slot));
+        let before = capped_bytes(&node);
+        node.publish(&block);
+        node.run(ms(1000));
+        (1..3).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+        let (proofs, chunks) = (set(0..block.layout().groups()), set(0..720).difference(&got));
+        let seen = node.during(ms(1000), |node| {
+            (round >= 2)
+                .then(|| node.say(PeerId(3), Message::Want { block: block.id(), proofs, chunks }));
+        });
+        let pieces =
+            seen.packets.iter().filter_map(|(to, it)| it.piece.as_ref().filter(|_| to.0 == 3));
+        for piece in pieces.filter(|piece| piece.hop == Hop::Relay) {
+            if let PieceId::Chunk(index) = piece.id {
+                got.insert(index.into());
+            }
+        }
+        assert!(capped_bytes(&node) - before < block.layout().block_bytes() * 12 / 5);
+    }
+    assert_eq!(got.len(), 720, "it does not have the block after 12 s");
+}
+
 fn capped_bytes(node: &Scripted) -> u64 {
     let bytes = &node.swarm().counters().sent_bytes;
     bytes.total() - bytes.get(crate::Purpose::Train)
@@ -500,7 +534,7 @@ fn a_restarted_proposer_refers_or_paces_its_askers() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.announce(PeerId(2), &block);
-    node.send_chunks(PeerId(2), &block, &set(0..256), crate::wire::Hop::Seed);
+    node.send_chunks(PeerId(2), &block, &set(0..256), Hop::Seed);
     hold(&mut node, 3..7, 1..2, &block);
     let drawn = draw(&mut node, PeerId(1), &block, 10);
     assert!(drawn < 0.5, "{drawn} times the block");
@@ -582,7 +616,7 @@ fn a_question_cannot_spend_a_capped_proposers_overhead_on_probes() {
         let (mut node, old) = (Scripted::ready(100, SLOT), Sample::new(SLOT, 32));
         (1..100).for_each(|peer| node.connect(PeerId(peer)));
         node.announce(PROPOSER, &old);
-        node.send_chunks(PROPOSER, &old, &set(0..32), crate::wire::Hop::Seed);
+        node.send_chunks(PROPOSER, &old, &set(0..32), Hop::Seed);
         node.run(ms(8000));
         let question = Reach { root: old.id().root, peers: set(askers) }.message(WHOM, &node.epoch);
         beside_a_cap(node, |node| node.say(PROPOSER, question.clone())).packets.len()

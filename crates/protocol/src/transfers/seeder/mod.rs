@@ -142,6 +142,8 @@ pub(super) struct Seeder {
     is_stopped: bool,
     /// Whether it stops once its monitors have enough.
     is_ending: bool,
+    /// Whether k chunks are enough, and the rest of the allowance is for askers.
+    is_once: bool,
     /// Whether items have left too little of the allowance to send the block plainly.
     is_lean: bool,
 }
@@ -204,6 +206,7 @@ impl Seeder {
             blocked_until: now,
             is_stopped: false,
             is_ending: false,
+            is_once: false,
             is_lean: false,
         };
         seeder.lay_out(0);
@@ -256,13 +259,25 @@ impl Seeder {
     }
 
     fn is_at_limit(&self) -> bool {
-        let placed = || self.lanes.iter().map(|lane| lane.sent).sum::<u32>();
-        self.limit < self.layout.n() && placed() >= self.limit
+        self.has_enough() || (self.limit < self.layout.n() && self.placed() >= self.limit)
+    }
+
+    fn has_enough(&self) -> bool {
+        self.is_once && self.placed() >= self.layout.k()
+    }
+
+    fn placed(&self) -> u32 {
+        self.lanes.iter().map(|lane| lane.sent).sum()
+    }
+
+    /// No more than k chunks are placed, whatever the limit.
+    pub fn seed_once(&mut self) {
+        self.is_once = true;
     }
 
     /// When the last seed went, if only the limit holds the next one back.
     pub fn at_limit_since(&self) -> Option<Time> {
-        (!self.is_stopped && self.is_at_limit()).then_some(self.last_seed_at)
+        (!self.is_stopped && self.is_at_limit() && !self.has_enough()).then_some(self.last_seed_at)
     }
 
     /// The least rate at which to try the uplink, in bytes a second.
