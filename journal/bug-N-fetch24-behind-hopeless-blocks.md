@@ -15,6 +15,11 @@ Behind 16 of 2.9 MB it took up to 22 s with true claims, and up to 30 s with fal
 One false claim could always start such a fetch. Since [N-fetch23's fix](bug-N-fetch23-scattered-parts-stay-apart.md) it also starts without one, above 128 validators, if most contacts seek the root.
 With true claims that did not change, no chunk was fetched twice from the large blocks.
 
-**Not mended,** and no change was tried. N-fetch23's fix stays: without it a block never came, though nobody lied.
+**Fix.** An overdue fetch of which under k chunks are on offer has only what the others leave of the window, and keeps none from starting. While one that can finish is asking, it gives way, for 2.6 s at a time,
+so that decoys cannot stop it. With true claims the sound block now takes 2.4 s, behind 8 or 16.
 
-**Test.** `known_issue_n_fetch24_…` in `swarm/tests/seeking.rs`.
+**What is left.** With false claims it took 11 to 18 s. No order can mend that: a liar that has a block can send all but the last chunk, so until then it looks like any sound one. Whichever block a node finishes last may be the only sound one.
+
+**Tests.** `a_block_passes_those_of_which_too_little_is_on_offer`, and `known_issue_n_fetch24_…`, in `swarm/tests/seeking.rs`.
+
+**Cost.** Scattered parts may be gathered at half the speed while a client also waits for other blocks.

@@ -1,11 +1,11 @@
 # Scenarios near their limits
 
 Any change to the protocol changes every later draw. After the fixes that followed `1192605`, six checks on fixed seeds failed that had passed.
-Four led to mends: [N-seed5](bug-N-seed5-seeds-that-had-arrived-go-again.md) and then its narrowing, [N-trace6](bug-N-trace6-a-refusal-after-a-burst.md), and a narrower fix of [M18](bug-M18-strangers-and-scarce-dials.md). Two were not mended:
+Four led to mends: [N-seed5](bug-N-seed5-seeds-that-had-arrived-go-again.md) and then its narrowing, [N-trace6](bug-N-trace6-a-refusal-after-a-burst.md), and a narrower fix of [M18](bug-M18-strangers-and-scarce-dials.md). Of the other two, one was mended later:
 
 | scenario | what failed | other seeds that fail at `1192605`, and now | what was done |
 |---|---|---|---|
 | `links/slow-links-among-eight`, seed 6 | one pair took 2.64 s, and 2.55 are promised | 46 and 47 of 60 | The test was wrong: it passed only where N-audit9, which is open, happens not to show. Its seed is now an expected failure. In its place, `slow_links_among_eight_…` bounds the late pairs of sixty seeds by what `1192605` had, and holds every other check |
-| `attacks/found-proofless-entries`, seed 1003 | one pair took 2.91 s, and 2.8 are promised | 0 and 0 of 28 | The test is right. It fails since a part of [N-core4](bug-N-core4-a-healed-cut-stalls-new-blocks.md) was mended, and is an expected failure. Undoing that part mends it, but then `every-holder-slows-and-outages-spoil-the-bursts` misses its 12 s, as it does on one seed in ten |
+| `attacks/found-proofless-entries`, seed 1003 | one pair took 2.91 s, and 2.8 are promised | 0 and 0 of 28 | The test is right, and passes again. A part of [N-core4](bug-N-core4-a-healed-cut-stalls-new-blocks.md)'s fix had put off a question for a proof by a whole wait, if the one before was still unacknowledged |
 
 No limit was changed.

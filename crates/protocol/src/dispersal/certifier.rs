@@ -55,7 +55,7 @@ pub(super) struct Certifier {
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
     collectors: IndexSet,
-    /// Those that have lately been sent the header, since the block is no longer live.
+    /// Those that have lately been sent the header, since the block no longer flows.
     reminded: IndexSet,
     /// How often it has asked for receipts, and when it next will.
     attempts: u32,
@@ -282,8 +282,8 @@ impl Certifier {
     /// Asks more collectors in each lane that has members out of reach. From the second attempt on,
     /// it also asks the contacts themselves, which may have signed while they were not linked.
     fn ask(&mut self, cx: &mut Cx, contacts: &Contacts, peers: &Peers) {
-        // A peer may have had no time to check the header.
-        if self.attempts.is_power_of_two() {
+        // A peer may have had no time to check the header, or not yet have been told whose slot it is.
+        if self.attempts < 2 || self.attempts.is_multiple_of(2) {
             self.reminded = IndexSet::default();
         }
         let links = &peers.links;
@@ -349,7 +349,8 @@ impl Certifier {
     }
 
     fn request(&mut self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
-        if is_old(&self.header, peers) && self.reminded.insert(peer.0) {
+        let is_late = is_old(&self.header, peers) || self.age(cx.now) >= PATIENCE;
+        if is_late && self.reminded.insert(peer.0) {
             cx.send(peer, Message::Headers(vec![self.header]));
         }
         let (block, lane) = (self.header.id(), self.collectors.contains(peer.0));

@@ -237,7 +237,7 @@ impl Dispersal {
             let asked = lane_mates(header, peers).chain(hidden(header, is_again, peers));
             for mate in asked.filter(is_owing) {
                 requests.awaited.insert(mate.0);
-                if is_old(header, peers) {
+                if cx.now - requests.since >= COLLECT_AGAIN || is_old(header, peers) {
                     cx.send(mate, Message::Headers(vec![*header]));
                 }
                 cx.send(mate, Message::WantReceipts { block: id, lane: false });
@@ -312,11 +312,17 @@ impl Dispersal {
         let oldest = peers.members.oldest_slot();
         self.own.retain(|id, it| now - it.wanted_at < LIFETIME && id.slot >= oldest);
         self.requests.retain(|_, requests| now - requests.since < LIFETIME);
+        // Each costs a link two messages. One link that is slow to take them must not hold up all.
+        let mut rooms =
+            Vec::from_iter(peers.links.live().map(|peer| peers.links.room_for_old(peer)));
+        rooms.sort_unstable();
+        let most = rooms.get(rooms.len() / 2).map_or(MAX_ASKING, |room| (room / 2).min(MAX_ASKING));
         let mut asking = 0;
-        for certifier in self.own.values_mut().rev() {
+        for (id, certifier) in self.own.iter_mut().rev() {
             let is_due = certifier.is_due(now);
             asking += usize::from(is_due);
-            if !is_due || asking <= MAX_ASKING {
+            let is_live = id.slot >= *peers.members.live_slots().start();
+            if !is_due || asking <= if is_live { MAX_ASKING } else { most.max(1) } {
                 certifier.review(cx, overlays, peers);
             }
         }

@@ -56,6 +56,10 @@ impl Control {
         self.outgoing.iter().any(|(queued, _)| queued == message)
     }
 
+    pub fn unsent(&self) -> usize {
+        self.outgoing.iter().filter(|(_, progress)| *progress == Progress::Waiting).count()
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
     }

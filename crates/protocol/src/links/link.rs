@@ -137,6 +137,11 @@ impl Link {
         self.control.has_queued(message)
     }
 
+    /// How many have yet to leave.
+    pub fn unsent(&self) -> usize {
+        self.control.unsent()
+    }
+
     /// What their sets take in memory.
     pub fn backlog_bytes(&self) -> usize {
         self.control.queued_bytes()

@@ -71,6 +71,9 @@ const SPARE: (f64, Duration) = (0.75 * REQUESTS_PER_S, Duration::from_secs(1));
 const CLIENT_LEAD: Duration = Duration::from_millis(500);
 /// Its questions for custody, and for a client, stop while so many messages wait: this node must take the peer's.
 const SPARE_BACKLOG: [usize; 2] = [MAX_BACKLOG / 2, MAX_BACKLOG * 3 / 4];
+/// While the upload is capped a link may get only a few kilobytes a second, and live blocks' messages wait behind
+/// all others. Those questions then stop while so many have yet to leave.
+const CAPPED_BACKLOG: [usize; 2] = [4, 8];
 
 /// The tag of the optional message by which each end of a link says that it is [recent](Links::is_recent).
 pub(crate) const RECENT: u8 = 150;
@@ -460,6 +463,12 @@ impl Links {
         self.sessions.get(&peer).is_some_and(|session| session.spare.free_at() <= now)
     }
 
+    /// How many more messages about old blocks may be queued for a peer, for a client's sake.
+    pub fn room_for_old(&self, peer: PeerId) -> usize {
+        let link = self.get(peer).filter(|_| self.dial_limit.is_some());
+        link.map_or(usize::MAX, |link| CAPPED_BACKLOG[1].saturating_sub(link.unsent()))
+    }
+
     /// Sends a question that can wait, if the link has room to spare, and says whether it did.
     pub fn try_ask(
         &mut self,
@@ -473,7 +482,9 @@ impl Links {
         let allowed = if session.allowed.0 == cx.now { session.allowed.1 } else { 0 };
         let lead = if is_urgent { CLIENT_LEAD } else { Duration::ZERO };
         let has_room = session.spare.free_at() <= cx.now + lead
-            && session.link.backlog() + allowed < SPARE_BACKLOG[usize::from(is_urgent)];
+            && session.link.backlog() + allowed < SPARE_BACKLOG[usize::from(is_urgent)]
+            && (self.dial_limit.is_none()
+                || session.link.unsent() + allowed < CAPPED_BACKLOG[usize::from(is_urgent)]);
         if has_room {
             session.spare.spend(cx.now, question.price());
             session.allowed = (cx.now, allowed + 1);

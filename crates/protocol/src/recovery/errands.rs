@@ -17,13 +17,13 @@ use crate::transfers::Env;
 use crate::wire::Message;
 use crate::{Dropped, FollowerId, IndexSet, PeerId, Time};
 
-/// The tags of the optional messages: an asker's to its carrier, and a carrier's to the block's proposer.
+/// The tags of the optional messages: an asker's to its carrier, and a carrier's to those that it asks.
 pub(crate) const CARRY: u8 = 170;
 pub(crate) const CARRYING: u8 = 171;
 
 /// An asker has so many errands. Its oldest that is not under way then makes way.
 const MAX_EACH: usize = 8;
-/// The questions each second for all errands, and for how long that is saved up: about 15 kB a second.
+/// The questions each second for all errands, and for how long that is saved up: about 20 kB a second.
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_millis(500));
 /// An errand ends this long after its last question, unless its block is under way.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -85,7 +85,12 @@ pub(crate) struct Errand {
 
 impl Errand {
     fn has_questions(&self) -> bool {
-        !self.is_under_way && self.unasked.as_ref().is_none_or(|links| !links.is_empty())
+        self.unasked.as_ref().is_none_or(|links| !links.is_empty())
+    }
+
+    /// A client's request has all links asked anyway.
+    pub fn ask_no_more(&mut self) {
+        self.unasked = Some(Vec::new());
     }
 
     /// Asks one link, or begins, and gives the number of messages.
@@ -93,17 +98,20 @@ impl Errand {
         self.asked_at = cx.now;
         let Some(unasked) = &mut self.unasked else {
             self.unasked.insert(self.reach.links(asker, env)).shuffle(&mut cx.rng);
+            let mut sent = IndexSet::EMPTY;
             if self.reach == Reach::All {
                 let contacts = env.overlays.of(env.peers.members.current_epoch()).contacts();
                 let reach = if contacts.is_full_mesh() { Reach::Hidden } else { Reach::Lane };
                 let lanes = carriers::lanes_to_cover(reach, env);
-                carriers::send(cx, (self.root, reach), &lanes, &mut self.asked, env);
+                carriers::send(cx, (self.root, reach), &lanes, &mut sent, env);
             }
-            return 1 + self.asked.len() as usize;
+            self.asked.add_all(&sent);
+            return 1 + sent.len() as usize;
         };
         let peer = unasked.pop().filter(|&peer| env.peers.links.has_spare_room(cx.now, peer));
         if let Some(peer) = peer {
             self.asked.insert(peer.0);
+            cx.send(peer, carrying(self.root));
             cx.send(peer, Message::Find(self.root));
         }
         1
@@ -134,17 +142,15 @@ impl Errands {
             self.askers.len() - 1
         });
         let errands = &mut self.askers[position].1;
-        if errands.iter().any(|it| it.root == root && (it.is_under_way || it.has_questions())) {
+        if let Some(errand) = errands.iter_mut().find(|it| it.root == root) {
+            errand.reach = reach;
+            errand.unasked.take_if(|links| links.is_empty());
             return;
         }
-        let mut leaving = errands.iter().position(|it| it.root == root);
-        if leaving.is_none() && errands.len() >= MAX_EACH {
+        if errands.len() >= MAX_EACH {
             cx.count_drop(Dropped::Request);
             let idle = errands.iter().enumerate().filter(|(_, it)| !it.is_under_way);
             let Some((at, _)) = idle.min_by_key(|(_, it)| it.has_questions()) else { return };
-            leaving = Some(at);
-        }
-        if let Some(at) = leaving {
             forget(&mut self.roots, errands.remove(at).root);
         }
         let wait = if FollowerId::of(asker).is_some() { FOLLOWERS_WAIT } else { Duration::ZERO };
@@ -206,6 +212,11 @@ impl Errands {
         let count: usize = self.askers.iter().map(|(_, errands)| errands.len()).sum();
         assert_eq!(count, self.roots.values().sum::<usize>());
     }
+}
+
+/// Tells a peer that this node does not want the root itself.
+pub(crate) fn carrying(root: Root) -> Message {
+    Message::Optional(CARRYING, root.as_bytes().to_vec().into())
 }
 
 fn forget(roots: &mut BTreeMap<Root, usize>, root: Root) {

@@ -24,7 +24,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use tracing::debug;
 
-pub(crate) use self::errands::{CARRY, CARRYING, Errand, Errands, Reach};
+pub(crate) use self::errands::{CARRY, CARRYING, Errand, Errands, Reach, carrying};
 use self::gaps::Gaps;
 pub(crate) use self::inventory::{Holding, Inherited, Inventory, LIST, LIST_END, LISTED, Question};
 pub(crate) use self::owed::is_seen_to;
@@ -194,6 +194,11 @@ impl Recovery {
     /// A peer looks for this root, so others that do have less need to look far.
     pub fn on_seeker(&mut self, peer: PeerId, root: Root) {
         self.requests.on_seeker(peer, root);
+    }
+
+    /// A peer asks for this root only on another's errand.
+    pub fn on_carrier(&mut self, peer: PeerId, root: Root) {
+        self.requests.on_carrier(peer, root);
     }
 
     /// A peer has sent a header of this root that is over the limit. Gives all that have, if a client waits.

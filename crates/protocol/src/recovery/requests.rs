@@ -117,6 +117,8 @@ struct Request {
     slot: Option<Slot>,
     /// The peers that are known to look for it too.
     seekers: IndexSet,
+    /// Those that have asked on an errand, on which any liar can send them.
+    sent_by_others: IndexSet,
     /// Those that have sent a header of it that is over the limit on blocks.
     witnesses: IndexSet,
     /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
@@ -147,8 +149,9 @@ impl Request {
 
     /// It takes most of each of these `juries` to say that others look too.
     fn haste(&self, now: Time, juries: &[Vec<PeerId>]) -> Haste {
+        let seekers = self.seekers.difference(&self.sent_by_others);
         let is_seeking = |jury: &Vec<PeerId>| {
-            2 * jury.iter().filter(|peer| self.seekers.contains(peer.0)).count() > jury.len()
+            2 * jury.iter().filter(|peer| seekers.contains(peer.0)).count() > jury.len()
         };
         if juries.iter().all(is_seeking) {
             Haste::Shared
@@ -271,6 +274,7 @@ impl Requests {
                 questions: BTreeMap::new(),
                 slot: None,
                 seekers: IndexSet::EMPTY,
+                sent_by_others: IndexSet::EMPTY,
                 witnesses: IndexSet::EMPTY,
                 is_forlorn: false,
                 is_shared: false,
@@ -300,6 +304,10 @@ impl Requests {
     /// A peer looks for this root too.
     pub fn on_seeker(&mut self, peer: PeerId, root: Root) {
         self.roots.entry(root).and_modify(|request| _ = request.seekers.insert(peer.0));
+    }
+
+    pub fn on_carrier(&mut self, peer: PeerId, root: Root) {
+        self.roots.entry(root).and_modify(|request| _ = request.sent_by_others.insert(peer.0));
     }
 
     pub fn add_witness(&mut self, peer: PeerId, root: Root) -> Option<&IndexSet> {

@@ -8,10 +8,9 @@ use swell_codec::{Root, Verdict};
 
 use super::Swarm;
 use crate::catalog::Catalog;
-use crate::recovery::{CARRYING, Errand, Errands, Reach, Watchers};
+use crate::recovery::{Errand, Errands, Reach, Watchers, carrying};
 use crate::signal::Signal;
 use crate::transfers::Env;
-use crate::wire::Message;
 use crate::{BlockId, FollowerId, Header, PeerId};
 
 impl Swarm {
@@ -59,18 +58,22 @@ impl Swarm {
             Some(id) => self.serving.ids().any(|it| it == id),
             None => self.peers.links.get(asker).is_some(),
         };
-        if !is_there || !self.lacks(root) {
+        if !is_there {
+            return false;
+        } else if !self.lacks(root) {
             self.show(asker, root);
             return false;
+        }
+        if self.recovery.is_requested(root) {
+            errand.ask_no_more();
+        } else {
+            // The block may be a lead's own, whose cap counts all carriers as one asker.
+            errand.leads.iter().for_each(|peer| self.cx.send(PeerId(peer), carrying(root)));
         }
         let Some(id) = self.catalog.with_root(root).next().map(|it| it.header.id()) else {
             return !errand.is_under_way;
         };
         let is_coming = |swarm: &Self| swarm.transfers.is_under_way(id, true);
-        // The block may be a lead's own, whose cap counts all carriers as one asker.
-        for peer in errand.leads.iter().map(PeerId).filter(|_| !self.recovery.is_requested(root)) {
-            self.cx.send(peer, Message::Optional(CARRYING, root.as_bytes().to_vec().into()));
-        }
         errand.leads.iter().for_each(|peer| self.ask_lead(PeerId(peer), root));
         if errand.is_under_way {
             if FollowerId::of(asker).is_none() {
@@ -98,10 +101,11 @@ impl Swarm {
         self.transfers.carry(&mut self.cx, record, asker, env!(self))
     }
 
-    /// Sends an asker the root's headers, so that it asks what is held.
+    /// Sends an asker the root's header, so that it asks for the block.
     fn show(&mut self, asker: PeerId, root: Root) {
-        if FollowerId::of(asker).is_none() {
-            Watchers::on_find(&mut self.cx, asker, root, &self.catalog, &self.custody);
+        match FollowerId::of(asker) {
+            Some(id) => self.announce_root_to(id, root),
+            None => Watchers::on_find(&mut self.cx, asker, root, &self.catalog, &self.custody),
         }
     }
 

@@ -154,6 +154,10 @@ impl Swarm {
             // All followers together have one link's turn.
             self.wanted.on_find(&mut self.cx, FollowerId(0).connection(), root);
         }
+        self.announce_root_to(id, root);
+    }
+
+    pub(super) fn announce_root_to(&mut self, id: FollowerId, root: Root) {
         let known = self.catalog.with_root(root).next().map(|record| record.header.id());
         known.into_iter().for_each(|block| self.announce_to(id, block));
     }

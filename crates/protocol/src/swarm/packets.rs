@@ -390,6 +390,7 @@ impl Swarm {
             Message::Optional(CARRY, bytes) => self.on_carry(peer, &bytes),
             Message::Optional(CARRYING, bytes) => {
                 if let Some(root) = bytes.first_chunk() {
+                    self.recovery.on_carrier(peer, Root::from_bytes(*root));
                     self.egress.draws.on_carrier(cx.now, Root::from_bytes(*root), peer);
                 }
             }

@@ -80,10 +80,12 @@ impl Transfers {
     }
 
     /// Has old overdue blocks give way to a live one that can still be on time, as far as they are in advance.
+    /// Those that cannot finish give way likewise if they are `passed` by one that can.
     pub(super) fn give_way(
         &mut self,
         now: Time,
         is_requested: impl Fn(Root) -> bool,
+        passed: &[Alias],
         (downlink, spare): (f64, f64),
     ) {
         let is_needed = self.memory.iter().any(|t| {
@@ -111,7 +113,8 @@ impl Transfers {
         let least = if advance.is_drawn_on { 0.0 } else { most / 2.0 };
         advance.is_drawn_on = is_needed && advance.seconds.min(advance.paused_s) > least;
         for transfer in self.memory.iter_mut() {
-            transfer.give_way(now, advance.is_drawn_on && !transfer.is_live());
+            let is_passed = passed.contains(&transfer.alias());
+            transfer.give_way(now, is_passed || (advance.is_drawn_on && !transfer.is_live()));
         }
     }
 
@@ -128,7 +131,7 @@ impl Transfers {
 
     /// The overdue blocks that share a window of their own in equal parts: the live ones, and old ones that
     /// have had their time. The others take theirs in order, and a liar's decoy would use it up for long.
-    pub(super) fn overdue_aside(&self, now: Time) -> Vec<Alias> {
+    pub(super) fn overdue_aside(&self, now: Time, last: &[Alias]) -> Vec<Alias> {
         let has_had_time = |transfer: &&Transfer| {
             let since = transfer.fetcher().and_then(Fetcher::overdue_since);
             since.is_some_and(|since| (now - since).as_secs_f64() >= TIME_LEFT_S)
@@ -136,6 +139,7 @@ impl Transfers {
         let live = self.memory.iter().filter(|t| t.is_live() && t.is_overdue());
         let old =
             self.memory.iter().filter(|t| !t.is_live() && t.has_backstop()).filter(has_had_time);
+        let old = old.filter(|t| !last.contains(&t.alias()));
         live.chain(old.take(MAX_ASIDE)).map(Transfer::alias).collect()
     }
 

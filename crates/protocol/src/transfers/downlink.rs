@@ -59,13 +59,19 @@ impl Transfers {
         let is_ours = spare > 0.5 && self.is_fetching_old();
         let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
         self.ledbat.update(now, delay);
-        self.give_way(now, &is_requested, (downlink, spare));
+        let last =
+            Vec::from_iter(self.memory.iter().filter(|t| t.goes_last(env)).map(Transfer::alias));
+        let is_asking = |t: &Transfer| t.fetcher().is_some_and(|f| f.requests().next().is_some());
+        let is_awaited = |t: &&Transfer| !t.is_live() && is_asking(t) && is_requested(t.id().root);
+        let are_passed = self.memory.iter().filter(is_awaited).any(|t| !last.contains(&t.alias()));
+        let passed = if are_passed { &last[..] } else { &[] };
+        self.give_way(now, &is_requested, passed, (downlink, spare));
         let overdue_rate = self.overdue_rate(spare, env);
         let spare = spare * self.ledbat.share();
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let full = downlink * window_s;
         let mut overdue_bytes = (overdue_rate * window_s) as usize;
-        let aside = self.overdue_aside(now);
+        let aside = self.overdue_aside(now, &last);
         let aside_part = overdue_bytes / aside.len().max(1);
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
@@ -78,49 +84,51 @@ impl Transfers {
             slow: &slow,
         };
         let items_in_turn = self.items_in_turn(now);
-        let is_asking = |t: &Transfer| t.fetcher().is_some_and(|f| f.requests().next().is_some());
-        let clients_wait =
-            self.memory.iter().any(|t| !t.is_live() && is_asking(t) && is_requested(t.id().root));
+        let clients_wait = self.memory.iter().any(|t| is_awaited(&t));
         let is_yielding = old_window.is_yielding;
-        for transfer in self.memory.iter_mut().filter(|t| t.borrower().is_none()) {
-            let alias = transfer.alias();
-            let window = match transfer.tier() {
-                Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,
-                Tier::Old => (spare > 0.0).then_some(&mut old_window),
-                Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
-                _ if held_up.contains(&alias) => {
-                    transfer.on_held_up(now);
-                    None
+        for is_last_turn in [false, true] {
+            for transfer in self.memory.iter_mut() {
+                let alias = transfer.alias();
+                if last.contains(&alias) != is_last_turn {
+                    continue;
                 }
-                _ => Some(&mut live_window),
-            };
-            if transfer.has_backstop() {
-                // It has its usual window or the backstop's, whichever is larger, and takes from both.
-                let mut none = Window { bytes: 0, is_yielding, may_hedge: true, slow: &slow };
-                let usual = window.unwrap_or(&mut none);
-                let mut part = aside_part;
-                let least = if aside.contains(&alias) { &mut part } else { &mut overdue_bytes };
-                let bytes = usual.bytes.max(*least);
-                let mut own = Window { bytes, ..*usual };
-                transfer.tick(cx, Some(&mut own), env);
-                usual.bytes = usual.bytes.saturating_sub(bytes - own.bytes);
-                *least = least.saturating_sub(bytes - own.bytes);
-                continue;
+                let window = match transfer.tier() {
+                    Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,
+                    Tier::Old if passed.contains(&alias) && !transfer.has_backstop() => None,
+                    Tier::Old => (spare > 0.0).then_some(&mut old_window),
+                    Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
+                    _ if held_up.contains(&alias) => {
+                        transfer.on_held_up(now);
+                        None
+                    }
+                    _ => Some(&mut live_window),
+                };
+                if transfer.has_backstop() {
+                    // It has its usual window or the backstop's, whichever is larger, and takes from both.
+                    let mut none = Window { bytes: 0, is_yielding, may_hedge: true, slow: &slow };
+                    let usual = window.unwrap_or(&mut none);
+                    let mut part = aside_part;
+                    let least = if aside.contains(&alias) { &mut part } else { &mut overdue_bytes };
+                    let bytes = usual.bytes.max(*least);
+                    let mut own = Window { bytes, ..*usual };
+                    transfer.tick(cx, Some(&mut own), env);
+                    usual.bytes = usual.bytes.saturating_sub(bytes - own.bytes);
+                    *least = least.saturating_sub(bytes - own.bytes);
+                    continue;
+                }
+                if window.is_none() && transfer.fetcher().is_some() {
+                    cx.records.on_held_up(now, transfer.id());
+                }
+                transfer.tick(cx, window, env);
             }
-            if window.is_none() && transfer.fetcher().is_some() {
-                cx.records.on_held_up(now, transfer.id());
+            if !is_last_turn {
+                self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
+                self.has_overdue_window = overdue_bytes as f64 > overdue_rate * window_s / 4.0;
             }
-            transfer.tick(cx, window, env);
         }
-        self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
         if !self.has_spare_window {
             self.window_full_at = now;
         }
-        // What is carried for peers has what is left, and keeps no fetch from starting.
-        for transfer in self.memory.iter_mut().filter(|t| t.borrower().is_some()) {
-            transfer.tick(cx, (spare > 0.0).then_some(&mut old_window), env);
-        }
-        self.has_overdue_window = overdue_bytes as f64 > overdue_rate * window_s / 4.0;
         grant_requests(cx, &self.memory, spare, overdue_rate / downlink, env);
     }
 }
@@ -197,6 +205,19 @@ impl Transfers {
 }
 
 impl Transfer {
+    /// Whether it has only what others leave of the windows, and keeps none from starting. That is a block which
+    /// is carried for a peer, and an old one of which too little is on offer.
+    fn goes_last(&self, env: &Env) -> bool {
+        let is_short = || {
+            let lookup = env.holders.get(self.id().root);
+            let mut chunks = lookup.map(|it| it.offered().clone()).unwrap_or_default();
+            chunks.add_all(self.held().chunks());
+            chunks.len() < self.held().layout().k()
+        };
+        self.borrower().is_some()
+            || (!self.is_live() && self.is_overdue() && self.has_read() && is_short())
+    }
+
     /// Whether this group is awaited from a member of another lane than this node's.
     pub(super) fn is_relayed(&self, group: u16, env: &Env) -> bool {
         let epoch = self.epoch().filter(|_| self.fetcher().is_some_and(Fetcher::follows_lanes));

@@ -117,6 +117,11 @@ impl Waiting {
         overdue.collect()
     }
 
+    /// This proof could not be asked for, so it is given again at once.
+    fn keep_overdue(&mut self, alias: Alias, group: u16) {
+        self.queues.entry(Awaited::Proof(alias, group)).and_modify(|it| it.asked_at = it.since);
+    }
+
     pub fn check_invariants(&self) {
         let pieces = self.queues.values().flat_map(|queue| &queue.pieces);
         assert_eq!(self.bytes, pieces.map(|(_, piece)| weight(piece)).sum::<usize>());
@@ -137,8 +142,9 @@ impl Transfers {
             {
                 // A question that has yet to arrive is not overdue. Repeats would hold it up ever longer.
                 let question = Message::NeedProof(transfer.id(), group);
-                if !env.peers.links.get(peer).is_some_and(|link| link.has_queued(&question)) {
-                    cx.send(peer, question);
+                match env.peers.links.get(peer).is_some_and(|link| link.has_queued(&question)) {
+                    true => self.waiting.keep_overdue(alias, group),
+                    false => cx.send(peer, question),
                 }
             }
         }

@@ -305,6 +305,34 @@ fn a_follower_gets_a_block_of_which_its_upstream_has_no_header_and_that_keeps_no
 }
 
 #[test]
+fn a_liar_that_answers_first_does_not_keep_the_holder_from_being_asked() {
+    let (hidden, block) = (Vec::from_iter(3..100), Sample::new(5, 64));
+    let mut node = Scripted::with(config(ME), with_hidden(100, &hidden), SLOT).settled();
+    let (root, header) = (block.id().root, stand_in(HOLDER, &block));
+    let mut seen = node.during(ms(260), |node| node.say(ASKER, carry(root)));
+    let liar = seen.told(|it| *it == Message::Find(root))[0];
+    node.say(liar, Message::Headers(vec![header]));
+    node.say(liar, Message::Holding(header.id(), set(0..64)));
+    seen.packets.extend(node.watch(ms(1000)).packets);
+    assert_eq!(seen.told(|it| matches!(it, Message::Want { .. })), [liar]);
+    assert_eq!(seen.told(|it| *it == Message::Find(root)).len(), hidden.len());
+}
+
+#[test]
+fn links_that_a_liar_sends_to_ask_for_a_root_do_not_call_off_the_search_for_it() {
+    let mut node = Scripted::with(config(ME), with_hidden(135, &[0, HOLDER.0]), SLOT).settled();
+    node.disconnect(HOLDER);
+    let seen = node.during(ms(4000), |node| {
+        node.handle(Input::Fetch(root(1), node.now + ms(4000)));
+        for peer in Vec::from_iter(node.swarm().peers.links.live()) {
+            node.say(peer, crate::recovery::carrying(root(1)));
+            node.say(peer, Message::Find(root(1)));
+        }
+    });
+    assert!(!seen.told(|it| matches!(it, Message::Optional(CARRY, _))).is_empty());
+}
+
+#[test]
 fn a_carrier_tells_its_holder_that_it_draws_for_another() {
     let (mut node, block) = (carrier(), Sample::new(5, 64));
     node.say(ASKER, carry(block.id().root));

@@ -458,6 +458,19 @@ fn bytes_that_are_proposed_again_leave_allowance_for_a_validator_that_is_behind(
     assert_eq!(got.len(), 720, "it does not have the block after 12 s");
 }
 
+/// Its peers were not told whose round it is until the block had stopped flowing, and its slot is still live.
+#[test]
+fn peers_that_have_not_signed_are_sent_the_header_again_and_again() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    let block = Sample::new(MY_SLOT, 32);
+    node.publish(&block);
+    node.run(ms(4000));
+    for _ in 0..8 {
+        let told = node.watch(ms(2000)).told(|it| *it == Message::Headers(vec![block.header]));
+        assert_eq!(told.len(), 3, "a peer that has dropped the header would never sign");
+    }
+}
+
 fn capped_bytes(node: &Scripted) -> u64 {
     let bytes = &node.swarm().counters().sent_bytes;
     bytes.total() - bytes.get(crate::Purpose::Train)

@@ -315,11 +315,20 @@ fn wait_behind_hopeless_blocks(count: u64, k: u32, lie: bool, steps: usize) -> D
 }
 
 #[test]
+fn a_block_passes_those_of_which_too_little_is_on_offer() {
+    for (count, k, steps) in [(8, 2048, 130), (16, 2048, 70), (4, 8192, 200)] {
+        let wait = wait_behind_hopeless_blocks(count, k, false, steps);
+        assert!(wait < ms(3000), "it is late behind {count} hopeless blocks: {wait:?}");
+    }
+    assert!(wait_behind_hopeless_blocks(8, 2048, true, 130) < LIMIT);
+}
+
+#[test]
 #[should_panic(expected = "it is late behind hopeless blocks")]
-fn known_issue_n_fetch24_a_block_is_late_behind_blocks_that_lack_a_chunk() {
+fn known_issue_n_fetch24_a_block_is_late_behind_blocks_whose_last_chunk_is_falsely_claimed() {
     assert!(wait_behind_hopeless_blocks(0, 2048, false, 130) < ms(3000));
-    let waits = [false, true].map(|lie| wait_behind_hopeless_blocks(8, 2048, lie, 130));
-    assert!(waits.iter().all(|&wait| wait < LIMIT), "it is late behind hopeless blocks: {waits:?}");
+    let wait = wait_behind_hopeless_blocks(16, 2048, true, 130);
+    assert!(wait < LIMIT, "it is late behind hopeless blocks: {wait:?}");
 }
 
 #[test]
