@@ -3,11 +3,11 @@
 **How it showed.** In `swell search`, seed 9501195. Among 23, with 3.5% loss and more, a block of 0.1 MB has items of about 20 bytes that go ahead to empty caches. Seven validators are killed meanwhile.
 Its proposer sent 501 kB, where the checker allows 470. `702784d` keeps the cap on that seed.
 
-**Cause.** Not traced. The cap is kept without `ahead`, and without the faults, but either change also moves the random draws.
+**Cause.** Not the restarts. The cap began only once the cache had taken the first items, 2 ms after the call, and a train on a link of 1 Gbps sent 86 kB meanwhile.
 
-**Fix.** None has been tried.
+**Fix.** The first call of `ahead` for a slot begins the cap at once. The proposer now sends 420 kB.
 
-**Test,** expected to fail: `scenarios/known-issues/N-seed4-tiny-items-ahead-and-restarts.toml`.
+**Tests:** `the_cap_begins_with_the_first_call_…` in `items/planner/tests.rs`, and `crates/lab/tests/regressions/a-train-just-after-the-first-item-9501195.toml`.
 
 **The same search.** Of 1,973 scenarios from seed 9500000 on, four more broke a promise of time, and none of the five does at `702784d`. They were not traced either.
 By their ingredients, 9500424 and 9501801 are X5's lost turn, and 9500500 is N-conf3. In 9500905 a follower took 4.0 s, where the lab allows 3.6 and no deadline is promised.

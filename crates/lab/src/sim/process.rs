@@ -385,7 +385,10 @@ impl Running<'_> {
     /// Takes a client's call of `ahead`.
     pub fn send_ahead(&mut self, slot: Slot, items: &[Bytes]) -> anyhow::Result<()> {
         let Process { items: own, engine, .. } = &mut *self.process;
-        Ok(own.planner.ahead(engine.swarm(), slot, items::batches(items))?)
+        if let Some(input) = own.planner.ahead(engine.swarm(), slot, items::batches(items))? {
+            turn::handle(self, input);
+        }
+        Ok(())
     }
 
     /// Takes a client's publish call as far as the encoding, and says how long its recipe takes. A

@@ -99,7 +99,9 @@ impl Driver {
         if self.lacks_set(slot) {
             return Err(AheadError::LacksSet(slot));
         }
-        self.items.planner.ahead(self.engine.swarm(), slot, items)?;
+        if let Some(input) = self.items.planner.ahead(self.engine.swarm(), slot, items)? {
+            self.handle(input);
+        }
         self.start_work();
         Ok(())
     }

@@ -166,22 +166,24 @@ impl<D> Planner<D> {
         self.tally
     }
 
-    /// Takes a client's items for one of this node's slots, all of them or none.
+    /// Takes a client's items for one of this node's slots, all of them or none. The engine must be told of the
+    /// first at once: their cap runs from this call, and a train could pass it before the cache has taken them.
     pub fn ahead(
         &mut self,
         swarm: &Swarm,
         slot: Slot,
         items: Vec<Batch>,
-    ) -> Result<(), AheadError> {
+    ) -> Result<Option<Input>, AheadError> {
         swarm.may_send_ahead(slot, 0)?;
         let bytes: u64 = items.iter().map(|batch| batch.bytes() as u64).sum();
         let own = self.outgoing.entry(slot).or_default();
         if own.queued_bytes + own.gathered_bytes + bytes > self.max_ahead_bytes {
             return Err(AheadError::TooMuch { max: self.max_ahead_bytes });
         }
+        let is_first = bytes > 0 && own.queued_bytes + own.gathered_bytes == 0;
         own.gathered.extend(items);
         own.gathered_bytes += bytes;
-        Ok(())
+        Ok(is_first.then_some(Input::Waiting { slot, item_bytes: 0 }))
     }
 
     /// The slot's block is being made, so items that have not left would only be in its way.

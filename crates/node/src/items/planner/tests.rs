@@ -75,7 +75,7 @@ impl Rig {
     }
 
     fn ahead(&mut self, slot: Slot, items: Vec<Batch>) -> Result<(), AheadError> {
-        self.planner.ahead(&self.swarm, slot, items)
+        self.planner.ahead(&self.swarm, slot, items).map(drop)
     }
 
     fn hear(&mut self, output: Output) -> Option<Input> {
@@ -134,6 +134,15 @@ fn calls_are_queued_together_and_packed_only_when_the_engine_asks() {
     assert_eq!(rig.work(0), ["queue 52"]);
     rig.ahead(SLOT + 2, items(2, 1_000_000)).unwrap();
     assert_eq!(rig.work(0), ["queue 52", "pack 52"]);
+}
+
+#[test]
+fn the_cap_begins_with_the_first_call_and_not_when_its_items_are_queued() {
+    let mut rig = Rig::new();
+    let mut call = |items| rig.planner.ahead(&rig.swarm, SLOT, items).unwrap();
+    let [none, first, second] = [Vec::new(), items(1, 100), items(1, 100)].map(&mut call);
+    assert!(none.is_none() && second.is_none());
+    assert!(matches!(first, Some(Input::Waiting { slot: SLOT, item_bytes: 0 })));
 }
 
 #[test]
