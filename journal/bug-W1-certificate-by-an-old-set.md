@@ -50,6 +50,9 @@ It is asked of other collectors, and the richest such signers are dialled. Tests
 
 **Still open.** A name can be dropped if its signer has no address, or while over a third of the contacts are of `1192605` or say so. The proposer then sees just what it does in an upgrade, in which a certificate is owed. Test: `known_issue_w1_a_collector_hides_…`.
 
+**A fifth fix,** found by random history 230013. A peer lists no set that has ended. So where sets were short, a signer that was in the next one already counted at a proposer that lacked both.
+A signer now names an ended set to the proposer too, and one whose current set the proposer lacks counts for no earlier slot. Test: `nor_does_it_matter_that_the_later_set_has_ended`.
+
 **In plain use** (random history 91160). A set came 5 s late to the proposer and 7 s late to a signer that had 8 of 12 of the old stake. The third validator had it, and said so. That is the second case above: it may have been lying.
 To wait 3 s whenever a peer claims a later set would narrow this, but would let one liar delay every certificate by as much, and was not done.
 

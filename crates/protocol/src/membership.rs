@@ -196,21 +196,14 @@ impl Membership {
     }
 
     /// Whether a peer says that a later set than this epoch's has the slot, or one in its place. It then lies, or else the
-    /// epoch's stakes are the wrong ones, so no certificate that is owed needs its receipt.
+    /// epoch's stakes are the wrong ones, so no certificate that is owed needs its receipt. It lists no set
+    /// that has ended, so of an earlier slot it is enough that this node lacks its current one.
     pub fn disowns(&self, peer: PeerId, epoch: &Epoch, slot: Slot) -> bool {
-        let theirs =
-            self.later_sets.get(&peer).and_then(|sets| sets.iter().rfind(|it| it.0 <= slot));
-        theirs.is_some_and(|&set| epoch.yields_to(set))
-    }
-
-    /// Whether a peer says that it has a set which this node lacks, and which may give the slot to another key.
-    /// It lists no set that has ended.
-    pub fn may_know_better(&self, peer: PeerId, slot: Slot) -> bool {
-        let is_lacked =
-            |&set: &(Slot, u64)| self.epoch_of(set.0).is_some_and(|it| it.yields_to(set));
-        let current = self.later_sets.get(&peer).and_then(|sets| sets.first());
-        current.is_some_and(|set| set.0 > slot && is_lacked(set))
-            || self.epoch_of(slot).is_some_and(|epoch| self.disowns(peer, epoch, slot))
+        let Some(sets) = self.later_sets.get(&peer) else { return false };
+        match sets.iter().rfind(|it| it.0 <= slot) {
+            Some(&set) => epoch.yields_to(set),
+            None => self.epoch_of(sets[0].0).is_some_and(|it| it.yields_to(sets[0])),
+        }
     }
 
     pub fn add_later_set(&mut self, peer: PeerId, sets: Vec<(Slot, u64)>) {

@@ -199,9 +199,8 @@ impl Certifier {
             }
             // A collector with a later set lies, or its lane-mates are likely to have that set too. What
             // it brings waits for the set, and is asked of other collectors as if it had not come.
-            let must_wait = validator != peer
-                && (peers.members.disowns(peer, epoch, self.header.slot)
-                    || self.has_named_later(validator, epoch));
+            let must_wait = self.has_named_later(validator, epoch)
+                || (validator != peer && peers.members.disowns(peer, epoch, self.header.slot));
             let is_checked = self.receipts.get(&signer) == Some(&signature);
             if !is_checked && !self.receipt(signer, signature).is_valid(chain, &self.header) {
                 return cx.raise(Signal::Offence(peer, Offence::BadReceipt));

@@ -68,18 +68,6 @@ struct Requests {
 }
 
 impl Requests {
-    /// The proposer hears of this node's set over their link, and anybody else may be a collector.
-    fn name_set(&mut self, cx: &mut Cx, peer: PeerId, config: &Config, peers: &Peers) {
-        let id = self.header.id();
-        if peers.links.is_recent(peer)
-            && proposer_of(&self.header, peers) != Some(peer)
-            && let Some(epoch) = peers.members.epoch_of(id.slot)
-        {
-            let named = self.named.get_or_insert_with(|| Names::sign(config, id, epoch).message());
-            cx.send(peer, named.clone());
-        }
-    }
-
     fn pass_on(&mut self, cx: &mut Cx, peers: &Peers) {
         let (block, collected) = (self.header.id(), std::mem::take(&mut self.collected));
         let mut by_set: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -173,11 +161,8 @@ impl Dispersal {
     /// This node has synced the first k chunks. Its receipt goes to all who are owed it.
     pub fn on_kept_whole(&mut self, cx: &mut Cx, record: &Record, config: &Config, peers: &Peers) {
         let header = &record.header;
-        let mut owed = IndexSet::EMPTY;
-        if let Some(requests) = self.requests.get_mut(&header.id()) {
-            owed = std::mem::take(&mut requests.waiting);
-            owed.iter().for_each(|peer| requests.name_set(cx, PeerId(peer), config, peers));
-        }
+        let requests = self.requests.get_mut(&header.id());
+        let mut owed = requests.map(|r| std::mem::take(&mut r.waiting)).unwrap_or_default();
         if header.slot >= *peers.members.live_slots().start()
             && let Some(proposer) = proposer_of(header, peers)
         {
@@ -186,8 +171,9 @@ impl Dispersal {
         let owed: Vec<_> =
             owed.iter().map(PeerId).filter(|&p| peers.links.get(p).is_some()).collect();
         if !owed.is_empty() {
-            let message = own_receipt(header, config);
+            let (message, mut named) = (own_receipt(header, config), None);
             for peer in owed {
+                name_set(cx, (peer, header), &mut named, config, peers);
                 cx.send(peer, message.clone());
             }
         }
@@ -223,7 +209,7 @@ impl Dispersal {
             names: BTreeMap::new(),
         });
         if custody.is_kept_whole(id) {
-            requests.name_set(cx, peer, config, peers);
+            name_set(cx, (peer, header), &mut requests.named, config, peers);
             let signed = requests.signed.get_or_insert_with(|| own_receipt(header, config));
             cx.send(peer, signed.clone());
         } else {
@@ -349,6 +335,25 @@ fn is_old(header: &Header, peers: &Peers) -> bool {
 
 fn first_k(header: &Header) -> IndexSet {
     (0..header.commitment.layout().k()).into()
+}
+
+/// Goes before this node's receipt. Anybody but the proposer may be a collector. That hears of this node's
+/// sets over their link, but not of one that has ended.
+fn name_set(
+    cx: &mut Cx,
+    (peer, header): (PeerId, &Header),
+    named: &mut Option<Message>,
+    config: &Config,
+    peers: &Peers,
+) {
+    let has_ended = header.slot < peers.members.current_epoch().first_slot();
+    if peers.links.is_recent(peer)
+        && (has_ended || proposer_of(header, peers) != Some(peer))
+        && let Some(epoch) = peers.members.epoch_of(header.slot)
+    {
+        let named = named.get_or_insert_with(|| Names::sign(config, header.id(), epoch).message());
+        cx.send(peer, named.clone());
+    }
 }
 
 fn own_receipt(header: &Header, config: &Config) -> Message {

@@ -1,7 +1,7 @@
 //! Signers' word on the validator set that they go by, for receipts that pass through a collector.
 //!
 //! A proposer that lacks a later set must not count those who have it. Its links tell it so themselves. Any
-//! other signer *names* its set in a second statement, which a collector can drop but cannot change. The
+//! other signer, or one for which that set has ended, *names* its set in a second statement, which a collector can drop but cannot change. The
 //! receipt stays as it is, so certificates do too, and an earlier release skips the names.
 
 use bytes::{Buf, BufMut, Bytes};

@@ -31,7 +31,9 @@ impl Swarm {
         let reached = reached.min(self.slot());
         let may_speak = self.is_caught_up() || slot.is_some_and(|it| self.is_past_for_peers(it));
         let is_old = self.is_old(root, slot, reached);
-        if !self.lacks(root) || self.custody.is_unread() || (self.has_verdict(root) && !is_old) {
+        let is_decoding = |id: BlockId| id.root == root && self.transfers.is_decoding(id);
+        let is_here = !self.lacks(root) || self.transfers.ids().any(is_decoding);
+        if is_here || self.custody.is_unread() || (self.has_verdict(root) && !is_old) {
             Absence::Held
         } else if !may_speak || self.is_held_up(root) {
             Absence::CatchingUp

@@ -311,7 +311,7 @@ impl Swarm {
                     // may be the slot's new proposer, whose header has yet to come.
                     && record.is_scheduled
                     && (peers.members.key_of(peer) == Some(record.header.proposer)
-                        || !peers.members.may_know_better(peer, block.slot))
+                        || !peers.members.epoch_of(block.slot).is_some_and(|it| peers.members.disowns(peer, it, block.slot)))
                 {
                     self.dispersal.on_want(
                         cx,

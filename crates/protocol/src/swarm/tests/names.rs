@@ -102,6 +102,44 @@ fn at_its_end_the_richest_that_name_no_set_are_dialled() {
     assert_eq!(certificates_in(seen).len(), 1);
 }
 
+/// The signers are in the set after that one, and list no other. The proposer may have it, or lack it too.
+#[test]
+fn nor_does_it_matter_that_the_later_set_has_ended() {
+    for has_next in [false, true] {
+        let ((mut node, later, _), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+        let mut signer = Scripted::new(9, MY_SLOT + 1);
+        signer.handle(Input::Epoch(later.clone()));
+        signer.add_epoch(MY_SLOT + 1, 9, ME);
+        if has_next {
+            node.add_epoch(MY_SLOT + 1, 9, ME);
+        }
+        let word = word_of(signer);
+        node.during(ms(300), |node| node.publish(&block));
+        let seen = node.during(ms(4700), |node| {
+            (1..4).for_each(|peer| node.say(PeerId(peer), word.clone()));
+            for peer in 1..5 {
+                name(node, peer, &block, peer..peer + u32::from(has_next && peer < 4), &later);
+                bring(node, peer, &block, peer..peer + 1);
+            }
+        });
+        assert!(certificates_in(seen).is_empty() && !node.swarm().is_outvoted());
+    }
+}
+
+#[test]
+fn a_signer_names_a_set_that_has_ended_to_the_proposer_too() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    let set = (node.epoch.first_slot(), node.epoch.fingerprint());
+    node.say(PROPOSER, recent());
+    node.add_epoch(SLOT + 1, 4, PROPOSER);
+    node.handle(Input::Slot(SLOT + 1));
+    let seen = node.during(ms(200), |node| {
+        node.announce(PROPOSER, &block);
+        node.send_chunks(PROPOSER, &block, &(0..32).into(), crate::wire::Hop::Relay);
+    });
+    assert_eq!(given(&seen, PROPOSER), (vec![(set, 1)], 1));
+}
+
 /// The sets and signers that were named to a peer, and then the signers of its receipts.
 fn given(seen: &Seen, peer: PeerId) -> (Vec<(SetName, usize)>, usize) {
     let messages = seen.messages(peer);

@@ -1,4 +1,5 @@
-//! A peer sends nothing for a root that it lacks. That must not be mistaken for an answer that was lost.
+//! A peer sends nothing for a root that it lacks. That must not be mistaken for an answer that was lost, nor
+//! must the node's own slowness be taken for the lack of a block.
 
 use super::leases::{go_on, receive, start};
 use super::scripted::*;
@@ -71,4 +72,13 @@ fn a_node_confirms_behind_its_answer() {
     let expected = [Message::Headers(vec![block.header]), Message::Optional(CONFIRMED, root)];
     let said = seen.messages(PeerId(2)).into_iter().filter(|it| expected.contains(it));
     assert_eq!(Vec::from_iter(said), expected);
+}
+
+#[test]
+fn a_block_that_waits_for_the_codec_is_not_missing() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    node.announce(PROPOSER, &block);
+    node.send_chunks(PROPOSER, &block, &set(0..32), crate::wire::Hop::Relay);
+    assert!(node.swarm().is_rebuilding(block.id()));
+    assert_eq!(node.swarm().absence(block.id().root, None, SLOT), Absence::Held);
 }
