@@ -45,7 +45,7 @@ const GROWING: Duration = Duration::from_secs(1);
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
 const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
 const QUESTION_BYTES: f64 = 250.0;
-/// Where those for whole blocks are too few, overdue lookups may have this share of the overhead besides, to ask
+/// Where those for whole blocks are too few, lookups half way to overdue may have this share of the overhead, to ask
 /// the links that they never have. That is one question for each root and validator at most.
 const OVERDUE_SHARE: f64 = 0.6;
 /// The most claims that are kept in full for one block: two for each of 32 lanes. Of one that has no
@@ -144,7 +144,7 @@ impl HolderLookup {
             put_off: 0,
             passed_over_at: None,
             wave_at: now,
-            overdue_at: now + OVERDUE,
+            overdue_at: now + OVERDUE / 2,
             ends_at: now + LINGER,
         }
     }
