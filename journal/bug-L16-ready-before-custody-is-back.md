@@ -17,7 +17,7 @@ Where the chain names proposers, a restarted node cannot judge old headers. It t
 **What that left.** The survey guessed which slots to ask about. So blocks that a fast chain had outrun within their ten minutes were still lost, and so were supplied ones.
 
 **The second fix.** Peers list what they hold and owe, page by page (`recovery/inventory.rs`). A header that cannot be judged is taken if over a third list it, and what fewer list is fetched under a stand-in,
-within a share for each peer. A taken block is listed on only for the time that its listers had left, or nodes that are emptied in turn would keep it for ever. The survey stays, for peers of `1192605`.
+within a share for each peer. A listed block gets a lease at once, or the chain could outrun it while it waits for its turn. A taken block is listed on only for the time that its listers had left, or nodes that are emptied in turn would keep it for ever. The survey stays, for peers of `1192605`.
 
 **Its tests** are in `swarm/tests/inventory.rs`, from `what_a_fast_chain_has_outrun_within_its_ten_minutes_comes_back` on.
 

@@ -232,7 +232,8 @@ impl Retention {
     pub fn inherit(&self, now: Time, id: BlockId, left: f64, catalog: &mut Catalog) {
         self.renew(now, id, false, catalog);
         if let Some(record) = catalog.records.get_mut(&id) {
-            record.inherited_until = Some(now + self.span.mul_f64(left));
+            let until = now + self.span.mul_f64(left);
+            record.inherited_until = record.inherited_until.max(Some(until));
             (record.is_hearsay, record.lacks_room) = (record.outcome.is_none(), false);
         }
     }

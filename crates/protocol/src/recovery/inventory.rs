@@ -81,6 +81,8 @@ pub(crate) struct Inventory {
     /// How many of those each peer has brought.
     brought: BTreeMap<PeerId, usize>,
     strays: Strays,
+    /// The gaps among the other headers that have just been listed, and for which part of a lease each is owed.
+    judged: Vec<(BlockId, f64)>,
     roots: BTreeMap<Root, Listers>,
 }
 
@@ -138,6 +140,7 @@ impl Inventory {
             unjudged: BTreeMap::new(),
             brought: BTreeMap::new(),
             strays: Strays::default(),
+            judged: Vec::new(),
             roots: BTreeMap::new(),
         }
     }
@@ -280,10 +283,17 @@ impl Inventory {
     /// A peer holds this block.
     pub fn add(&mut self, cx: &mut Cx, peer: PeerId, (held, header): (Holding, Header), env: &Env) {
         let (id, peers) = (header.id(), self.lists.as_ref().map_or(1, Lists::len));
-        let is_known = env.catalog.unexpired(id).is_some_and(|it| !it.is_stand_in);
+        let known = env.catalog.unexpired(id).filter(|it| !it.is_stand_in && !held.is_stand_in());
+        if !self.has_kept_disk
+            && known.is_some_and(|it| it.lease.is_none() || it.inherited_until.is_some())
+        {
+            self.judged.push((id, held.left()));
+        }
         let has_room = match held.is_stand_in() {
             true => self.has_kept_disk || self.strays.add(peer, header, MAX_STRAYS / peers),
-            false => is_known || self.add_unjudged(peer, (held, header), MAX_UNJUDGED / peers),
+            false => {
+                known.is_some() || self.add_unjudged(peer, (held, header), MAX_UNJUDGED / peers)
+            }
         };
         if !has_room {
             cx.count_drop(Dropped::Claim);
@@ -294,6 +304,10 @@ impl Inventory {
                 listers.whole.insert(peer.0);
             }
         }
+    }
+
+    pub fn take_judged(&mut self) -> Vec<(BlockId, f64)> {
+        std::mem::take(&mut self.judged)
     }
 
     /// Says whether there was room among this peer's `most`.

@@ -222,14 +222,28 @@ impl Recovery {
     }
 
     /// Whether some block as far as this slot lacks custody that a peer may yet give, and that cannot be spared.
-    pub fn waits_for_custody(&self, last: Slot, inventory: &Inventory, env: &Env) -> bool {
+    pub fn waits_for_custody(
+        &self,
+        now: Time,
+        last: Slot,
+        inventory: &Inventory,
+        env: &Env,
+    ) -> bool {
         let hopeful = self.gaps.until(last).filter(|&id| !self.prospects.is_hopeless(id));
         let mut records = hopeful.filter_map(|id| env.catalog.unexpired(id));
         let is_spared = |id: BlockId| {
             env.custody.lost(id).is_empty() && inventory.can_spare(id.root, &env.peers.members)
         };
+        let has_lapsed = |it: &Record| {
+            it.header.slot < env.peers.members.oldest_slot()
+                && !it.is_stand_in
+                && it.inherited_until.is_some_and(|until| now >= until)
+        };
         records.any(|it| {
-            owed::is_open(it, env) && !owed::is_covered(it, env) && !is_spared(it.header.id())
+            !has_lapsed(it)
+                && owed::is_open(it, env)
+                && !owed::is_covered(it, env)
+                && !is_spared(it.header.id())
         })
     }
 

@@ -44,9 +44,14 @@ fn owes_block(record: &Record, env: &Env) -> bool {
         && record.is_for_all()
         && !env.catalog.is_condemned(id.root)
         && !env.custody.has_first_k(id);
-    let has_lanes = record.is_for_all() && env.peers.members.epoch_of(id.slot).is_some();
-    let is_owed = record.outcome.is_some() || (record.inherited_until.is_some() && !has_lanes);
+    let is_owed =
+        record.outcome.is_some() || (record.inherited_until.is_some() && !has_lanes(record, env));
     owes_receipt || (is_owed && !has_whole(&record.header, env))
+}
+
+/// Whether it is known who keeps which part of a block. A node outside that set keeps none.
+fn has_lanes(record: &Record, env: &Env) -> bool {
+    record.is_for_all() && env.peers.members.epoch_of(record.header.slot).is_some()
 }
 
 /// Whether the disk has k chunks of this header's root.
@@ -56,12 +61,8 @@ pub(super) fn has_whole(header: &Header, env: &Env) -> bool {
 
 /// Whether this node has its part of this header's root, or seeks it, under any slot.
 pub(crate) fn is_seen_to(header: &Header, env: &Env) -> bool {
-    let has_duty = |it: &Record| {
-        it.is_for_all()
-            && !env.peers.members.duty(it.header.slot, it.header.commitment.layout()).is_empty()
-    };
     let mut records = env.catalog.with_root(header.id().root).take(super::TWINS_IN_VIEW);
-    has_whole(header, env) || records.any(|it| has_duty(it) || owes_block(it, env))
+    has_whole(header, env) || records.any(|it| has_lanes(it, env) || owes_block(it, env))
 }
 
 /// Whether the disk and the holders' claims have k chunks between them.

@@ -377,10 +377,7 @@ impl Swarm {
             Message::Optional(RIVALS, bytes) => self.catalog.on_rivals(cx, peer, &bytes),
             Message::Optional(LIST, bytes) => self.on_list(peer, &bytes),
             Message::Optional(LISTED, bytes) => self.on_page(peer, &bytes),
-            Message::Optional(LIST_END, bytes) => {
-                self.inventory.on_end(cx, peer, &bytes, env!(self));
-                self.review_refill();
-            }
+            Message::Optional(LIST_END, bytes) => self.on_page_end(peer, &bytes),
             Message::Optional(WHOM, bytes) => self.on_whom(peer, &bytes),
             Message::Optional(REACHED, bytes) => {
                 if let Some((reach, _)) = Reach::read(&bytes, peers) {

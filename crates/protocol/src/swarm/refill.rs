@@ -73,7 +73,7 @@ impl Swarm {
         if let Refill::Fetching(last) = self.refill
             && (is_listed || self.inventory.is_late())
             && (!is_listed || self.inventory.is_inherited(self.cx.now))
-            && !self.recovery.waits_for_custody(last, &self.inventory, env!(self))
+            && !self.recovery.waits_for_custody(self.cx.now, last, &self.inventory, env!(self))
         {
             self.refill = Refill::Done;
             if self.inventory.finish(self.cx.now, |root| self.recovery.lacks(root, &self.catalog)) {
@@ -106,6 +106,21 @@ impl Swarm {
         };
         self.retention.inherit(now, id, left, &mut self.catalog);
         self.wait_until(id.slot);
+    }
+
+    /// The end of a page has come, or the answer to a greeting.
+    pub(super) fn on_page_end(&mut self, peer: PeerId, bytes: &[u8]) {
+        self.inventory.on_end(&mut self.cx, peer, bytes, env!(self));
+        self.lease_judged();
+        self.review_refill();
+    }
+
+    /// A fast chain may outrun the slot of a listed block before that has been fetched.
+    fn lease_judged(&mut self) {
+        let is_told = !self.config.slots_follow_clock;
+        for (id, left) in self.inventory.take_judged().into_iter().filter(|_| is_told) {
+            self.retention.inherit(self.cx.now, id, left, &mut self.catalog);
+        }
     }
 
     /// It is not ready without the blocks as far as this slot.
@@ -153,6 +168,7 @@ impl Swarm {
             }
             swarm.inventory.add(&mut swarm.cx, peer, (held, header), env!(swarm));
         });
+        self.lease_judged();
     }
 
     /// A peer has listed a header. If its round has no name, enough peers' word may stand in for that.

@@ -21,7 +21,7 @@ pub(crate) const LIST_END: u8 = 162;
 pub(super) const MAX_PRINTS: usize = 256;
 /// An answer has so many headers at most, and is made from so many records.
 pub(super) const MAX_HEADERS: usize = 8 * Message::MAX_BATCH;
-const MAX_LOOKED: usize = 2 * MAX_PRINTS;
+const MAX_LOOKED: usize = MAX_PRINTS + MAX_HEADERS;
 
 pub(super) const FIRST: BlockId = BlockId { slot: 0, root: Root::from_bytes([0; 32]) };
 /// The range of the last page ends here.

@@ -61,6 +61,38 @@ fn what_a_fast_chain_has_outrun_within_its_ten_minutes_comes_back() {
 }
 
 #[test]
+fn so_does_what_it_outruns_while_the_node_is_fetching() {
+    let mut network = Network::ready(4);
+    let blocks = Vec::from_iter((SLOT - 90..SLOT - 50).map(|slot| Sample::new(slot, 32)));
+    for block in &blocks {
+        (1..4).for_each(|node| put(&mut network, node, block.header, block));
+    }
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.work_time = ms(400);
+    for slot in SLOT + 1..SLOT + 100 {
+        network.run(ms(if slot == SLOT + 1 { 1500 } else { 10 }));
+        network.begin_slot(slot);
+    }
+    await_ready(&mut network, 0);
+    assert!(blocks.iter().all(|block| on_disk(&network, 0, block).len() >= 32));
+}
+
+#[test]
+fn a_joiner_does_not_fetch_what_the_set_before_it_was_supplied_with() {
+    let (mut network, block) =
+        (Network::with(5, epoch(validators(0..4))), Sample::new(SLOT - 9, 32));
+    network.add_epoch(SLOT - 5, 0..5, 1);
+    for node in 0..4 {
+        let config = config(PeerId(node as u32));
+        let own = Header::stand_in(&config.chain, &config.key, SLOT - 8, block.header.commitment);
+        [block.header, own].into_iter().for_each(|header| put(&mut network, node, header, &block));
+    }
+    (0..5).for_each(|node| network.restart(node));
+    await_ready(&mut network, 4);
+    assert!(network.disks[4].is_empty());
+}
+
+#[test]
 fn so_it_does_where_not_all_validators_are_linked() {
     let (mut network, block) = outrun(12, |config| config.tuning.overlay.entries = 8.0);
     assert_eq!(roll(&mut network, &[block]), 0);
