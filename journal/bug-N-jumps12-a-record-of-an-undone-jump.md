@@ -14,7 +14,7 @@ The next was told a false slot again, and within a retention's time it had lost 
 **What is left.** Both have an expected failure in `crates/node/tests/nodes/unread.rs`, beside `a_record_that_cannot_be_written_…`, which shows the fix at a node.
 
 - A disk that will neither write nor delete the file still has the old one: after a first jump that stood for 500 s, a second stands after 200 s, where 600 are retained. A disk that takes no change at all is left just as if the first jump had gone on,
-  and then that must stand in time, or a node that keeps restarting would delete nothing. So no rule mends it there. Where only this file is stuck, a second record could help. That was not tried.
+  and then that must stand in time, or a node that keeps restarting would delete nothing. So no rule mends it there. Where only this file is stuck, the empty file `stale.slots` now voids it (`nor_does_one_that_cannot_be_deleted_either`).
 - Without the record, a slot that was signed in the false jump is taken to show that [sets may have gone unmarked](bug-N-custody34-a-start-before-its-sets.md). A node that was given its first set early then signs nothing until that begins.
   A lost record did that before, and now a deleted one does too. It is the lesser harm: the old record lost blocks.
 

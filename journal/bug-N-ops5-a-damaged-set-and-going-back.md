@@ -1,4 +1,4 @@
-# N-ops5: after going back to `702784d`, a damaged set hides all later ones (open)
+# N-ops5: after going back to `702784d`, a damaged set hid all later ones
 
 **Found by** a tester.
 
@@ -6,9 +6,9 @@
 
 **Cause.** `702784d` reads no set after one that is damaged. The empty file that `1192605` left in such a set's place had the same effect.
 
-**What was done.** That empty file is no longer written, but the damaged one stays, and the early release stops at it as it would had it met the damage itself. Giving the set again mends it.
+**Fix.** Once a later set is saved, an empty `SLOT.spare.epoch` takes the damaged file's place. `702784d` does not look at spare files, and so reads the later sets. `1192605` and this release see the gap as before.
+A set that is given again goes to the usual name. Deleting the file and leaving nothing would have hidden the gap from `1192605`.
 
-**What is left to try.** Deleting the damaged file would show the later sets to `702784d`, but hide the gap from it and from `1192605`, which would then sign by the wrong set.
-A mark of deletion would tell the latter, but two such marks put all sets between them in doubt. Deleting it once its slots are over has not been tried.
+**Test.** `a_damaged_set_hides_no_later_one_from_an_early_release` in `crates/node/tests/nodes/sequence.rs`.
 
-**Test.** `known_issue_n_ops5_…` in `crates/node/tests/nodes/sequence.rs`, which is expected to fail.
+**Cost.** The damaged file is gone. In the lost set's own slots `702784d` goes by the set before, as it did.

@@ -10,4 +10,4 @@
 
 **Tests.** `no_segment_has_the_number_of_a_deleted_one`, and `nor_does_one_that_is_just_as_long`, which was expected to fail.
 
-**What it cost.** One more file, which earlier releases leave alone, and no more syncs. The other half of N-store40, in which blocks are kept for too long, is still open.
+**What it cost.** One more file, which earlier releases leave alone, and no more syncs.

@@ -13,7 +13,7 @@ That print has the file's length in it. With a constant, a file took the age of 
 
 **Cost.** One more entry in `ages` for each such segment, which earlier releases ignore.
 
-**Open.** Tests: `known_issue_n_store40_…`.
-- The blocks from before the failure still begin their leases again at each start, until one reads the file or a process outlasts them.
-  All blocks do if each start fails on a file that the one before could read. Then the disk has no bound, unless a process lasts a retention.
-- The length does not tell two files apart that are as long, or of which neither can be opened. A number is used again only if the newest file has been deleted, and `ages` is unread or its last writes are undone by a power cut.
+**What that left.** The blocks from before the failure still began their leases again at each start, and all did if each start failed on another file.
+
+**The second fix.** Every segment ages under that print too, before it has ever failed. And a block gets the least of its own age and the unread files', where it got none: a supply is now always saved, so it relies on no age.
+`ages` has two entries for each segment. Tests: `a_block_from_before_a_file_failed_grows_old_across_restarts` and `blocks_grow_old_though_each_start_fails_on_another_file`, which were expected to fail.

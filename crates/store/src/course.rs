@@ -3,7 +3,7 @@
 //! The file is one frame, overwritten in place. A node that cannot read it doubts every slot, and an old
 //! copy has younger jumps and an earlier slot, from which the next is a jump again. So it need not be on
 //! the disk before anything else. Only a slot that has gone back is synced, since an old copy has a later one.
-//! If that fails, the file is deleted.
+//! If that fails, the file is deleted, or else an empty one says that it is stale.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use swell_protocol::Slot;
 
-use crate::disk::{Disk, PAGE_BYTES};
+use crate::disk::{Disk, PAGE_BYTES, is_gone};
 use crate::frame::Seal;
 use crate::{Store, locked};
 
 const NAME: &str = "slots";
+const STALE: &str = "stale.slots";
 
 /// What a node has been told of the slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -68,6 +69,10 @@ pub(crate) struct CourseFile {
 
 impl CourseFile {
     pub fn read(&self, disk: &dyn Disk, seal: &Seal) -> Option<Course> {
+        if disk.list().is_ok_and(|names| names.iter().any(|name| name == STALE)) {
+            *locked(&self.last) = Slot::MAX;
+            return None;
+        }
         let read = disk.open(NAME).and_then(|file| seal.read(&*file, NAME, 0));
         if read.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
             *locked(&self.last) = Slot::MAX;
@@ -107,7 +112,11 @@ impl CourseFile {
             if goes_back { file.sync().and_then(|()| disk.sync_names()) } else { Ok(()) }
         });
         if goes_back && written.is_err() {
-            disk.remove(NAME).and_then(|()| disk.sync_names()).ok();
+            let is_gone = disk.remove(NAME).map_or_else(|it| is_gone(&it), |()| true);
+            let mark = if is_gone { Ok(()) } else { disk.create(STALE).map(drop) };
+            mark.and_then(|()| disk.sync_names()).ok();
+        } else if goes_back {
+            disk.remove(STALE).ok();
         }
         *last = if written.is_ok() { course.slot } else { course.slot.max(*last) };
         written.inspect_err(|_| _ = locked(&self.due).get_or_insert(course))

@@ -161,7 +161,10 @@ impl Epochs {
     pub fn keep(&self, first_slot: Slot, description: &[u8], oldest: Slot) -> io::Result<()> {
         let mut synced = locked(&self.synced);
         let (listed, mut names) = (self.disk.list()?, names(first_slot));
-        if !listed.contains(&names[0]) {
+        let is_gap = listed.contains(&names[0])
+            && !listed.contains(&names[1])
+            && matches!(self.read(&names[0]), Ok(None));
+        if is_gap || !listed.contains(&names[0]) {
             names.reverse();
         }
         let write = |name: &String| self.write(name, description, listed.contains(name));
@@ -170,7 +173,23 @@ impl Epochs {
         }
         self.delete(&listed, oldest)?;
         self.disk.sync_names()?;
+        if is_gap {
+            self.disk.remove(&names[1]).ok();
+        }
         synced.insert(first_slot);
+        Ok(())
+    }
+
+    /// Has an empty spare file stand for a damaged set that later ones follow. `702784d` does not look at spare files,
+    /// and would read no set after a damaged one. Later releases see the gap as before.
+    pub fn leave_gap(&self, first_slot: Slot) -> io::Result<()> {
+        let _writing = locked(&self.synced);
+        let [spare, usual] = names(first_slot);
+        if self.disk.list()?.contains(&usual) && self.read_either(first_slot) == Kept::Damaged {
+            self.disk.create(&spare)?;
+            self.disk.sync_names()?;
+            self.disk.remove(&usual)?;
+        }
         Ok(())
     }
 

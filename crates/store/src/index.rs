@@ -99,8 +99,8 @@ pub(crate) struct Known {
 }
 
 impl Segment {
-    /// Under this print it ages from the first start that could not read it. No later process saves to it,
-    /// so whatever it has is at least that old. Its length tells it from one that an earlier release gave its number to.
+    /// Under this print a start finds its age though it cannot read it. Each save changes its length, and no later
+    /// process saves to it, so whatever it has is at least that old.
     fn unread_print(&self) -> u64 {
         u64::MAX - self.bytes
     }
@@ -391,7 +391,9 @@ impl Index {
 
     pub fn contents(&self) -> Vec<Contents> {
         let contents = |(&number, segment): (&u64, &Segment)| {
-            let unread = segment.was_unread.then_some((number, segment.unread_print()));
+            // One that cannot even be opened seems empty, and must not have the age from when it was.
+            let has_length = segment.was_unread || segment.bytes > 0;
+            let unread = has_length.then_some((number, segment.unread_print()));
             unread.into_iter().chain([(number, segment.print)])
         };
         self.segments.iter().flat_map(contents).collect()
@@ -411,9 +413,7 @@ impl Index {
                 false => Age::default(),
             });
             let age = ages.reduce(least)?;
-            // It is right or none: a supply would rely on a smaller one, and the next process may know better.
-            let is_right = unread.is_none_or(|unread| least(age, unread) == age);
-            let age = if is_right { age } else { Age::default() };
+            let age = unread.map_or(age, |unread| least(age, unread));
             Some(Input::Aged { block, age, has_other_header: has_other_header(entries) })
         };
         self.blocks.iter().filter_map(aged).collect()

@@ -288,8 +288,19 @@ impl Sets {
         let first_kept =
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
+        let before = self.sequence.range(..sets.keys().next_back().copied().unwrap_or(0));
+        let gaps =
+            before.filter(|(_, state)| **state == State::Lost).map(|(&slot, _)| slot).collect();
         let merges = !self.marks.are_merged && self.unchecked().next().is_none();
-        Ok(Save { sets, unsaved, merges, is_awaited: false, marks: self.marks.clone(), first_kept })
+        Ok(Save {
+            sets,
+            unsaved,
+            gaps,
+            merges,
+            is_awaited: false,
+            marks: self.marks.clone(),
+            first_kept,
+        })
     }
 
     fn check_listed(&self) -> Result<(), Error> {

@@ -91,20 +91,28 @@ async fn nor_does_it_if_that_release_has_run_again_since_an_upgrade() {
     }
 }
 
-/// `702784d` reads the sets as far as the first that is damaged, as `Epochs::list` does.
+/// `702784d` reads the files `SLOT.epoch` as far as the first that is damaged.
 #[tokio::test]
-#[should_panic(expected = "a set is hidden")]
-async fn known_issue_n_ops5_a_damaged_set_hides_later_ones_from_an_early_release() {
+async fn a_damaged_set_hides_no_later_one_from_an_early_release() {
     let cluster = Cluster::new(1);
     let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
+    let file =
+        |name: &str| std::fs::read(cluster.data_dir(0).join(name)).ok().map(|it| !it.is_empty());
     start(&cluster, &[&set(10)]).shutdown().await;
     std::fs::write(cluster.data_dir(0).join("10.epoch"), "").unwrap();
     let node = start(&cluster, &[]);
     node.set_validators(set(20)).await.unwrap();
     node.shutdown().await;
-    let disk = std::sync::Arc::new(swell_store::Directory::new(cluster.data_dir(0)).unwrap());
-    let epochs = swell_store::epochs(disk, &swell_protocol::ChainId::named("test"), &key(0));
-    assert_eq!(epochs.list().unwrap().len(), 2, "a set is hidden");
+    assert_eq!(["10.epoch", "20.epoch"].map(file), [None, Some(true)], "a set is hidden");
+
+    // The gap is still known, and giving the set again fills it for every release.
+    let node = start(&cluster, &[]);
+    node.advance_slot(10).await.unwrap();
+    assert!(node.publish(10, block(1, 1000)).await.is_err());
+    node.set_validators(set(10)).await.unwrap();
+    node.publish(10, block(1, 1000)).await.unwrap();
+    node.shutdown().await;
+    assert_eq!(["10.epoch", "10.spare.epoch"].map(file), [Some(true), None]);
 }
 
 #[tokio::test]

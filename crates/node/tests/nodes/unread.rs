@@ -21,7 +21,9 @@ struct Refusing<T>(T, String, Refusal);
 impl<T> Refusing<T> {
     fn allow(&self, call: &str) -> io::Result<()> {
         match *self.2.lock().unwrap() {
-            Some((refused, suffix)) if refused == call && self.1.ends_with(suffix) => {
+            Some((calls, suffix))
+                if calls.split(" or ").any(|it| it == call) && self.1.ends_with(suffix) =>
+            {
                 Err(io::Error::other("input/output error"))
             }
             _ => Ok(()),
@@ -40,6 +42,7 @@ impl Disk for Refusing<Directory> {
         Ok(Box::new(Refusing(self.0.open(name)?, name.into(), self.2.clone())))
     }
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Refusing((), name.into(), self.2.clone()).allow("create")?;
         Ok(Box::new(Refusing(self.0.create(name)?, name.into(), self.2.clone())))
     }
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -394,9 +397,14 @@ async fn a_record_that_cannot_be_written_does_not_shorten_the_time_to_undo_the_n
 }
 
 #[tokio::test]
-#[should_panic(expected = "it ignores the right slot")]
-async fn known_issue_n_jumps12_a_record_that_cannot_be_deleted_either_shortens_that_time() {
+async fn nor_does_one_that_cannot_be_deleted_either() {
     assert!(undoes_a_second_jump("change").await, "it ignores the right slot");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it ignores the right slot")]
+async fn known_issue_n_jumps12_a_disk_that_makes_no_file_either_shortens_that_time() {
+    assert!(undoes_a_second_jump("change or create").await, "it ignores the right slot");
 }
 
 #[tokio::test]
@@ -1049,15 +1057,13 @@ fn age_beside(unread: [&'static str; 3]) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "its lease has begun again")]
-fn known_issue_n_store40_a_block_from_before_a_file_failed_grows_old_across_restarts() {
+fn a_block_from_before_a_file_failed_grows_old_across_restarts() {
     assert_eq!(age_beside(["no file"; 3]), 121);
     assert!(age_beside(["0.custody"; 3]) >= 120, "its lease has begun again");
 }
 
 #[test]
-#[should_panic(expected = "its lease has begun again")]
-fn known_issue_n_store40_blocks_grow_old_though_each_start_fails_on_another_file() {
+fn blocks_grow_old_though_each_start_fails_on_another_file() {
     assert!(
         age_beside(["0.custody", "1.custody", "0.custody"]) >= 120,
         "its lease has begun again"

@@ -59,6 +59,8 @@ pub struct Save {
     pub sets: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
     /// Those of them whose files are looked at even if this process has written them before.
     pub unsaved: Vec<Slot>,
+    /// The sets that are lost, and that one of those follows.
+    pub gaps: Vec<Slot>,
     pub marks: Marks,
     /// Whether that completes the first merging of the directory with the builder's sets.
     pub merges: bool,
@@ -85,6 +87,8 @@ impl Save {
                 epochs.refresh(slot, description)?;
             }
         }
+        // Only an early release gains by this.
+        self.gaps.iter().for_each(|&slot| _ = epochs.leave_gap(slot));
         if self.merges {
             epochs.mark(&Marks { are_merged: true, ..Marks::default() })
         } else {
