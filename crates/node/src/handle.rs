@@ -16,8 +16,8 @@ use rayon::ThreadPool;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
 use swell_protocol::explain::Explanation;
 use swell_protocol::{
-    Absence, AheadError, Answer, Certificate, Epoch, Header, IndexSet, Input, ProposerError,
-    PublicKey, PublishError, Slot,
+    Absence, AheadError, Answer, Certificate, Epoch, Header, IndexSet, ProposerError, PublicKey,
+    PublishError, Slot,
 };
 use swell_store::{GuardError, Store};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
@@ -412,17 +412,16 @@ impl Node {
         let begin = self.ask(move |driver| {
             let is_caught_up = driver.swarm().is_caught_up();
             let (answer, is_sought) = (driver.await_verdict(root)?, driver.fetch(root));
-            driver.handle(Input::Asked(root, slot));
-            Ok::<_, Error>((answer, is_sought, is_caught_up))
+            Ok::<_, Error>((answer, is_sought, is_caught_up, driver.on_asked(root, slot)))
         });
         let Ok(begun) = timeout_at(last_moment, begin).await else {
             return Err(self.shed(Shed::Unresponsive, Error::Unresponsive));
         };
-        let (answer, was_sought, was_caught_up) = begun??;
+        let (answer, was_sought, was_caught_up, since) = begun??;
         let mut is_held = false;
         let give_up = async {
             let was_sought = self.renew_lease(root, deadline).await || was_sought;
-            let look = move |driver: &mut Driver| driver.absence(root, slot);
+            let look = move |driver: &mut Driver| driver.absence(root, slot, since);
             let mut absence = self.ask(look).await?;
             if absence == Absence::CatchingUp && was_caught_up && timeout < PEERS_TIME {
                 tokio::time::sleep_until((began + PEERS_TIME).into()).await;

@@ -502,11 +502,17 @@ impl Driver {
 
     /// What to say of a block that has not come. After a restart the slot is a guess until the chain
     /// speaks, and no block expires by a guess.
-    pub fn absence(&mut self, root: Root, slot: Option<Slot>) -> Absence {
+    pub fn absence(&mut self, root: Root, slot: Option<Slot>, since: Time) -> Absence {
         if self.may_hold(root) || self.lacks_retained_set() {
             return Absence::Held;
         }
-        self.swarm().absence(root, slot, self.reached())
+        self.swarm().absence_since(root, slot, self.reached(), since)
+    }
+
+    /// A get begins, at the time that this gives.
+    pub fn on_asked(&mut self, root: Root, slot: Option<Slot>) -> Time {
+        self.handle(Input::Asked(root, slot));
+        self.now.time
     }
 
     /// Adds a client that waits for the verdict on `root`.

@@ -132,7 +132,11 @@ impl Engine for Follower {
                     }
                 }
             }
-            _ => return self.swarm.handle(now, input),
+            _ => {
+                self.swarm.handle(now, input);
+                let inquiry = self.swarm.new_inquiry();
+                return self.inquire(inquiry);
+            }
         }
         self.forget_unasked();
     }
@@ -226,11 +230,7 @@ impl Follower {
                         self.gaps.on_all_listed(from, Slot::from_le_bytes(first));
                     }
                 }
-                Message::Optional(EXPIRED, bytes) => {
-                    if let Ok(root) = bytes[..].try_into() {
-                        self.swarm.on_called_expired(now, Root::from_bytes(root));
-                    }
-                }
+                Message::Optional(EXPIRED, bytes) => self.swarm.on_called_expired(&bytes),
                 Message::Synced { slot, .. } => self.upstreams[from].on_slot(slot),
                 _ => {}
             }
@@ -408,6 +408,12 @@ impl Follower {
         }
     }
 
+    fn inquire(&mut self, inquiries: impl IntoIterator<Item = Message>) {
+        for inquiry in inquiries {
+            self.upstreams.iter_mut().for_each(|upstream| upstream.inquire(&inquiry));
+        }
+    }
+
     /// Tells the swarm whether it has all the headers. Its slot `is_steady` unless it has just leapt.
     fn review_listing(&mut self, is_steady: bool) {
         if !(is_steady && self.swarm.is_caught_up() && self.upstreams.iter().any(Upstream::answers))
@@ -489,6 +495,8 @@ impl Follower {
             sought.iter().for_each(|&root| upstream.find(root));
             upstream.report(&mut self.swarm.upstreams_mut()[at]);
         }
+        let inquiries = self.swarm.open_inquiries();
+        self.inquire(inquiries);
         let words = self.upstreams.iter().map(|it| it.hearsay(now)).collect();
         self.swarm.compare(self.upstreams.iter().filter_map(Upstream::rosters), words);
         self.review_listing(true);

@@ -767,13 +767,23 @@ fn a_block_that_its_disk_has_lost_is_fetched_and_saved_again() {
 fn a_root_that_it_has_deleted_is_expired_only_on_an_upstreams_word() {
     let mut rig = Rig::with(Config { deleted: vec![root(1)], ..config(PeerId(99)) });
     rig.links[0].send(Message::Synced { slot: SLOT, has_blocks: true });
-    rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));
-    rig.run(ms(3000));
-    let absence = |rig: &Rig| rig.follower.swarm().absence(root(1), None, SLOT);
-    assert_eq!(absence(&rig), crate::Absence::CatchingUp);
-    rig.links[0].send(Message::Optional(EXPIRED, root(1).as_bytes().to_vec().into()));
-    rig.run(ms(10));
-    assert_eq!(absence(&rig), crate::Absence::Expired);
+    let mut stale = None;
+    for _ in 0..2 {
+        rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));
+        let since = rig.now;
+        rig.handle(Input::Asked(root(1), None));
+        let absence = |rig: &Rig| rig.follower.swarm().absence_since(root(1), None, SLOT, since);
+        stale.into_iter().for_each(|word| _ = rig.links[0].send(word));
+        rig.run(ms(3000));
+        assert_eq!(absence(&rig), crate::Absence::CatchingUp);
+        let asked =
+            pick!(rig.heard, (0, Message::Optional(crate::swarm::INQUIRY, it)) => it.clone());
+        let word = Message::Optional(EXPIRED, asked.last().unwrap().clone());
+        rig.links[0].send(word.clone());
+        rig.run(ms(10));
+        assert_eq!(absence(&rig), crate::Absence::Expired);
+        stale = Some(word);
+    }
 }
 
 #[test]

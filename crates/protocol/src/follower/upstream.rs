@@ -27,6 +27,8 @@ const BAN: Duration = Duration::from_secs(60);
 const MAX_WAITING: usize = 256;
 /// So many headers may wait for the chain's word on their slots. The oldest makes way.
 const MAX_EARLY: usize = 16;
+/// No inquiry is sent while so many messages are on their way.
+const MAX_INQUIRIES: usize = 32;
 
 /// A block that an upstream has been asked for.
 pub(super) struct Ask {
@@ -301,6 +303,13 @@ impl Upstream {
     pub fn find(&mut self, root: Root) {
         if self.answers() {
             self.send(Message::Find(root));
+        }
+    }
+
+    /// Clients may ask at any rate, and must not clog the link.
+    pub fn inquire(&mut self, inquiry: &Message) {
+        if self.connection.as_ref().is_some_and(|it| it.session.link.backlog() < MAX_INQUIRIES) {
+            self.send(inquiry.clone());
         }
     }
 

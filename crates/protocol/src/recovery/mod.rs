@@ -98,8 +98,12 @@ impl Recovery {
     }
 
     /// Whether this link has confirmed that its answer is complete.
-    pub fn is_confirmed(&self, root: Root, peer: PeerId) -> bool {
-        self.requests.is_confirmed(root, peer)
+    pub fn is_confirmed(&self, root: Root, peer: PeerId, since: Time) -> bool {
+        self.requests.is_confirmed(root, peer, since)
+    }
+
+    pub fn ask_anew(&mut self, cx: &mut Cx, root: Option<Root>) {
+        self.requests.ask_anew(cx, root);
     }
 
     pub fn on_slot_named(&mut self, root: Root, slot: Option<crate::Slot>) {

@@ -66,6 +66,9 @@ const CARRY_GAP: [Duration; 2] = [Duration::from_millis(1500), Duration::from_se
 pub(crate) const CONFIRM: u8 = 152;
 pub(crate) const CONFIRMED: u8 = 153;
 
+/// A question is put anew no more often than this, over all roots and links: as often as passes put them.
+const ANEW_GAP: Duration = Duration::from_millis(8);
+
 /// How fast strangers are dialled for a root.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Haste {
@@ -80,11 +83,14 @@ struct Question {
     has_arrived: bool,
     /// Whether its answer has been confirmed, once that has been asked for.
     is_confirmed: Option<bool>,
+    /// When it was last put and has been answered, and when it has been put anew since.
+    put_at: Time,
+    anew_at: Option<Time>,
 }
 
 impl Question {
     fn new(at: Time) -> Self {
-        Self { at, has_arrived: false, is_confirmed: None }
+        Self { at, has_arrived: false, is_confirmed: None, put_at: at, anew_at: None }
     }
 
     /// Housekeeping. One that is held up on its way counts from the next pass at the earliest.
@@ -113,6 +119,8 @@ struct Request {
     swept_at: Option<Time>,
     /// The first that each link was asked since it was last out of touch.
     questions: BTreeMap<PeerId, Question>,
+    /// When the last get began that needs the links' word.
+    needed_at: Time,
     /// The earliest slot that a client has named for it.
     slot: Option<Slot>,
     /// The peers that are known to look for it too.
@@ -172,6 +180,8 @@ pub(super) struct Requests {
     passes: usize,
     /// When a root may next be asked for without waiting for a pass.
     at_once_at: Time,
+    /// Until when the questions that were put anew have used up their budget.
+    anew_until: Time,
     shared_dial_at: Time,
 }
 
@@ -183,6 +193,7 @@ impl Requests {
             pass_at: Time::ZERO,
             passes: 0,
             at_once_at: Time::ZERO,
+            anew_until: Time::ZERO,
             shared_dial_at: Time::ZERO,
         }
     }
@@ -199,10 +210,45 @@ impl Requests {
         Some(request.swept_at?.max(question.at))
     }
 
-    /// Whether all that a peer had to say of this root, when it was asked, has come.
-    pub fn is_confirmed(&self, root: Root, peer: PeerId) -> bool {
+    /// Whether all that a peer had to say of this root, when it was asked at this time or later, has come.
+    pub fn is_confirmed(&self, root: Root, peer: PeerId, since: Time) -> bool {
         let question = self.roots.get(&root).and_then(|request| request.questions.get(&peer));
-        question.is_some_and(|it| it.is_confirmed == Some(true))
+        question.is_some_and(|it| it.is_confirmed == Some(true) && it.put_at >= since)
+    }
+
+    /// Asks again those links whose answers are older than the last get: for a `root` whose get has just
+    /// begun, or else for all that have had to wait, the longest first.
+    pub fn ask_anew(&mut self, cx: &mut Cx, root: Option<Root>) {
+        if let Some(request) = root.and_then(|root| self.roots.get_mut(&root)) {
+            request.needed_at = cx.now;
+        }
+        let is_stale = |needed_at, it: &Question| {
+            it.put_at < needed_at && it.anew_at.is_none() && it.is_confirmed != Some(false)
+        };
+        let oldest = |it: &Request| {
+            let stale = it.questions.values().filter(|question| is_stale(it.needed_at, question));
+            stale.map(|question| question.put_at).min()
+        };
+        let all = root.map_or(self.roots.range(..), |root| self.roots.range(root..=root));
+        let mut due = Vec::from_iter(all.filter_map(|(&root, it)| Some((oldest(it)?, root))));
+        due.sort_unstable();
+        for (_, root) in due {
+            if self.anew_until > cx.now + FIRST_FIND {
+                break;
+            }
+            let Request { questions, needed_at, .. } =
+                self.roots.get_mut(&root).expect("it is due");
+            for (&peer, question) in questions.iter_mut().filter(|it| is_stale(*needed_at, it.1)) {
+                self.anew_until = self.anew_until.max(cx.now) + ANEW_GAP;
+                cx.send(peer, Message::Find(root));
+                if question.is_confirmed.is_some() {
+                    question.anew_at = Some(cx.now);
+                    cx.send(peer, Message::Optional(CONFIRM, root.as_bytes().to_vec().into()));
+                } else {
+                    question.put_at = cx.now;
+                }
+            }
+        }
     }
 
     pub fn on_slot_named(&mut self, root: Root, slot: Option<Slot>) {
@@ -231,6 +277,7 @@ impl Requests {
         if let Some(question) = self.roots.get_mut(&root).and_then(|it| it.questions.get_mut(&peer))
         {
             question.is_confirmed = question.is_confirmed.and(Some(true));
+            question.put_at = question.anew_at.take().unwrap_or(question.put_at);
         }
     }
 
@@ -272,6 +319,7 @@ impl Requests {
                 is_swept: false,
                 swept_at: None,
                 questions: BTreeMap::new(),
+                needed_at: Time::ZERO,
                 slot: None,
                 seekers: IndexSet::EMPTY,
                 sent_by_others: IndexSet::EMPTY,

@@ -4,7 +4,7 @@
 //!
 //! - *Expired*: every slot that the root is known to have is past retention, and nobody is sending or
 //!   offering enough of it. Either the client has named the slot, and the promised time is over too, or else the
-//!   peers have just been asked for the root, and none knows of a later slot. The same bytes may be published again at any time.
+//!   peers have been asked for the root since the get began, and none knows of a later slot. The same bytes may be published again at any time.
 //! - *Missing*: the node has caught up, nothing of its own holds the block up, and it has never had it.
 
 use std::sync::Arc;
@@ -21,13 +21,22 @@ use crate::{Absence, BlockId, Epoch, Event, Slot, Time};
 const ANSWER_TIME: Duration = Duration::from_millis(150);
 /// They are asked again at least this often, so one that has not been heard for longer is cut off.
 const FRESH_FOR: Duration = Duration::from_secs(5);
-/// The tag of the optional message by which an upstream tells a follower that it would call a root expired.
-pub(crate) const EXPIRED: u8 = 145;
 
 impl Swarm {
     /// What to tell a client that has waited for a block in vain. `slot` is the block's if that is
     /// known, and the chain has certainly `reached` a slot of which the current one may be a guess.
     pub fn absence(&self, root: Root, slot: Option<Slot>, reached: Slot) -> Absence {
+        self.absence_since(root, slot, reached, Time::ZERO)
+    }
+
+    /// The same for a get that began at this time. What peers said before then is no evidence.
+    pub fn absence_since(
+        &self,
+        root: Root,
+        slot: Option<Slot>,
+        reached: Slot,
+        since: Time,
+    ) -> Absence {
         let reached = reached.min(self.slot());
         let may_speak = self.is_caught_up() || slot.is_some_and(|it| self.is_past_for_peers(it));
         let is_old = self.is_old(root, slot, reached);
@@ -37,13 +46,23 @@ impl Swarm {
             Absence::Held
         } else if !may_speak || self.is_held_up(root) {
             Absence::CatchingUp
-        } else if is_old && self.has_no_later_slot(root, slot, reached) {
+        } else if is_old && self.has_no_later_slot(root, slot, reached, since) {
             Absence::Expired
         } else if is_old || self.catalog.has_deleted(root) {
             Absence::CatchingUp
         } else {
             Absence::Missing
         }
+    }
+
+    /// Whether a follower may say *expired* of a block that it has once had, or whose `slot` it was given.
+    pub(super) fn may_call_expired(&self, root: Root, slot: Option<Slot>, since: Time) -> bool {
+        self.is_caught_up()
+            && self.lacks(root)
+            && !self.custody.is_unread()
+            && !self.is_held_up(root)
+            && self.are_slots_past(root, slot, self.slot())
+            && self.has_no_later_slot(root, slot, self.slot(), since)
     }
 
     /// Whether it has learnt of its peers' headers, so that one which it lacks may be called missing.
@@ -66,28 +85,31 @@ impl Swarm {
     /// A client has begun to wait. If only the peers' word is lacking for *expired*, they are asked at once.
     pub(super) fn seek_evidence(&mut self, root: Root, slot: Option<Slot>) {
         self.recovery.on_slot_named(root, slot);
-        if self.is_old(root, slot, self.slot()) && slot.is_none_or(|slot| slot >= self.aged_slot())
-        {
-            self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
-            self.recovery.confirm(&mut self.cx, root, &self.peers);
+        if !self.may_be_old(root, slot) || slot.is_some_and(|slot| slot < self.aged_slot()) {
+            return;
         }
+        if self.is_follower() {
+            return self.inquiries.add(self.cx.now, (root, slot));
+        }
+        self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
+        self.recovery.confirm(&mut self.cx, root, &self.peers);
+        self.recovery.ask_anew(&mut self.cx, Some(root));
+    }
+
+    fn may_be_old(&self, root: Root, slot: Option<Slot>) -> bool {
+        self.is_old(root, slot, self.slot())
+            || (self.inquiries.is_taken(root) && self.are_slots_past(root, slot, self.slot()))
     }
 
     /// Where a peer's silence would count as its word, it is asked to confirm that it has no more to say.
     pub(super) fn confirm_searches(&mut self) {
         for (root, slot) in Vec::from_iter(self.recovery.unconfirmed()) {
-            if self.is_old(root, slot, self.slot()) || self.is_old(root, None, self.slot()) {
+            if self.may_be_old(root, slot) || self.may_be_old(root, None) {
                 self.recovery.confirm(&mut self.cx, root, &self.peers);
             }
         }
-    }
-
-    /// An upstream has said so of a root.
-    pub(crate) fn on_called_expired(&mut self, now: Time, root: Root) {
-        self.called_expired.retain(|_, at| now - *at < FRESH_FOR);
-        if self.recovery.is_requested(root) {
-            self.called_expired.insert(root, now);
-        }
+        self.recovery.ask_anew(&mut self.cx, None);
+        self.answer_inquiries();
     }
 
     /// Tells the chain that a block has not come in its time, unless a get would say anything else.
@@ -116,12 +138,16 @@ impl Swarm {
     /// retention, for this node or for an honest peer. A stand-in's slot says only when it was asked for.
     pub(super) fn is_old(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
         let oldest = self.calendar().oldest_for_clients(reached);
-        let is_past = |slot| self.is_past(slot, reached);
+        self.are_slots_past(root, slot, reached)
+            && (slot.is_some() || self.catalog.has_had(root, oldest))
+    }
+
+    fn are_slots_past(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
         let signed = self.catalog.with_root(root).find(|record| !record.is_stand_in);
         let mut slots = (slot.into_iter())
             .chain(signed.map(|record| record.header.slot))
             .chain(self.catalog.debt(root).map(|debt| debt.slot));
-        slots.all(is_past) && (slot.is_some() || self.catalog.has_had(root, oldest))
+        slots.all(|slot| self.is_past(slot, reached))
     }
 
     fn is_past(&self, slot: Slot, reached: Slot) -> bool {
@@ -135,7 +161,13 @@ impl Swarm {
     }
 
     /// Whether there is evidence that a root which [is old](Self::is_old) as far as is known really is so.
-    fn has_no_later_slot(&self, root: Root, slot: Option<Slot>, reached: Slot) -> bool {
+    fn has_no_later_slot(
+        &self,
+        root: Root,
+        slot: Option<Slot>,
+        reached: Slot,
+        since: Time,
+    ) -> bool {
         let has_had_time = |slot| slot < self.aged_slot();
         // A peer has shown a header. Its holders have yet to answer, or it may be of a round that was missed.
         let is_open = |record: &Record| {
@@ -145,7 +177,8 @@ impl Swarm {
         };
         !self.is_coming(root)
             && (slot.is_some_and(has_had_time)
-                || (self.is_sought(root, slot) && !self.catalog.with_root(root).any(is_open)))
+                || (self.is_sought(root, slot, since)
+                    && !self.catalog.with_root(root).any(is_open)))
     }
 
     /// Whether what has come and what is on offer are enough for a verdict. Less may be passed to and fro
@@ -160,16 +193,16 @@ impl Swarm {
 
     /// Whether so many have been asked for a root, and have had their say, that one of them has signed
     /// any certificate of it. A follower has only the word of an upstream that has done so.
-    fn is_sought(&self, root: Root, slot: Option<Slot>) -> bool {
+    fn is_sought(&self, root: Root, slot: Option<Slot>, since: Time) -> bool {
         let (now, links) = (self.cx.now, &self.peers.links);
         if self.is_follower() {
-            return self.called_expired.get(&root).is_some_and(|&at| now - at < FRESH_FOR);
+            return self.inquiries.is_expired((root, slot), since);
         }
         let has_spoken = |peer| {
             let Some(link) = links.get(peer) else { return false };
             self.recovery.asked_at(root, peer, link).is_some_and(|at| {
-                (self.recovery.is_confirmed(root, peer) || links.is_of_earlier_release(peer))
-                    && link.heard_at() > at.max(now.before(FRESH_FOR))
+                (self.recovery.is_confirmed(root, peer, since) || links.is_of_earlier_release(peer))
+                    && link.heard_at() > at.max(since).max(now.before(FRESH_FOR))
                     && link.rtt().is_some_and(|rtt| now - at >= ANSWER_TIME + 2 * rtt)
             })
         };

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use swell_codec::{Root, Verdict};
 
-use super::{Hearsay, Swarm};
+use super::{Hearsay, INQUIRY, Swarm};
 use crate::catalog::{Record, Refusal};
 use crate::cx::Cx;
 use crate::egress::Pace;
@@ -46,6 +46,7 @@ impl Swarm {
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(self.cx.now, id, packet_bytes);
                 self.serving.send(id, self.agreement.message());
+                self.forget_inquiries(id);
                 self.greet(id);
                 self.serving.send(id, self.word_on_slot());
                 let live = self.catalog.in_slots(self.peers.members.live_slots());
@@ -85,6 +86,7 @@ impl Swarm {
                 }
             }
             Message::Stop(block) => self.serving.on_stop(id, block.root),
+            Message::Optional(INQUIRY, bytes) => self.on_inquiry(id, &bytes),
             Message::Find(root) => self.on_followers_find(id, root),
             Message::Sync { first, known, .. } if self.serving.may_list(self.cx.now, id) => {
                 let headers = self.headers_for_follower(first, &known);
@@ -125,15 +127,11 @@ impl Swarm {
     }
 
     /// A follower asks for a root. If this node lacks the block, it asks its own peers or its chain.
-    fn on_followers_find(&mut self, id: FollowerId, root: Root) {
+    pub(super) fn on_followers_find(&mut self, id: FollowerId, root: Root) {
         // The record of a loan that has just ended would pass for a header, and need no room.
         self.end_loans();
         // It may have been published again, and only this node's peers can say.
-        let is_deleted = self.catalog.has_deleted(root);
-        if is_deleted && self.absence(root, None, self.slot()) == crate::Absence::Expired {
-            self.serving
-                .send(id, Message::Optional(super::EXPIRED, root.as_bytes().to_vec().into()));
-        }
+        let is_old = self.catalog.has_deleted(root) || self.inquiries.is_taken(root);
         if self.lacks(root)
             && let Some(until) = self.serving.may_search(self.cx.now, id, root)
         {
@@ -145,7 +143,7 @@ impl Swarm {
             let has_room = self.catalog.has_room_for_search(others, &self.peers.members);
             let is_known =
                 self.catalog.with_root(root).any(|it| !self.catalog.is_lent(it.header.id()));
-            if is_known || (has_room && (self.is_follower() || is_deleted)) {
+            if is_known || (has_room && (self.is_follower() || is_old)) {
                 self.stop_carrying(root);
                 self.recovery.on_request(&mut self.cx, root, until);
             } else if !self.is_follower() {

@@ -6,6 +6,7 @@
 //! [`followers`], [`supplies`], [`errands`] and [`signals`]. [`report`] answers the driver's questions.
 
 mod absence;
+mod inquiries;
 mod report;
 mod standing;
 
@@ -15,7 +16,7 @@ use std::time::Duration;
 use swell_codec::{Encoded, Root, Verdict};
 use tracing::debug;
 
-pub(crate) use self::absence::EXPIRED;
+pub(crate) use self::inquiries::{EXPIRED, INQUIRY};
 pub(crate) use self::standing::{Hearsay, STANDING, Standing};
 use crate::agreement::Agreement;
 use crate::ahead::Ahead;
@@ -86,8 +87,7 @@ pub struct Swarm {
     upstreams: Vec<UpstreamStatus>,
     heard: standing::Upstreams,
     told: standing::Told,
-    /// When an upstream last called each root expired that a client waits for.
-    called_expired: std::collections::BTreeMap<Root, Time>,
+    inquiries: inquiries::Inquiries,
     /// Until when a set that has been given late may have others behind it.
     sets_settle_at: Time,
     reminder: Reminder,
@@ -304,7 +304,7 @@ impl Swarm {
             upstreams: Vec::new(),
             heard: Default::default(),
             told: Default::default(),
-            called_expired: Default::default(),
+            inquiries: Default::default(),
             sets_settle_at: now,
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,

@@ -369,7 +369,10 @@ impl Swarm {
             Message::Optional(CONFIRM, root) if root.len() == 32 => {
                 cx.send(peer, Message::Optional(CONFIRMED, root))
             }
-            Message::Optional(CONFIRMED, root) => self.recovery.on_confirmed(peer, &root),
+            Message::Optional(CONFIRMED, root) => {
+                self.recovery.on_confirmed(peer, &root);
+                self.answer_inquiries();
+            }
             Message::Optional(OUTVOTED, bytes) => self.agreement.on_outvoted(peer, &bytes),
             Message::Optional(UNSURE, why) => self.sync.on_unsure(peer, &why),
             Message::Optional(TIP, bytes) => self.sync.on_tip(peer, &bytes),

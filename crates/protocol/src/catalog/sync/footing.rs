@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::witnesses::Word;
+use super::witnesses::{Word, count_others};
 use super::{DIALS, HEARING, SYNC_GAP, Sync};
 use crate::cx::Cx;
 use crate::membership::Membership;
@@ -147,10 +147,17 @@ impl Sync {
         self.are_enough(counts, peers) || (!is_dialled && by_others())
     }
 
-    /// Whether the live links that `count` must have a signer of any certificate of this epoch.
+    /// Whether the live links that `count` must have a signer of any certificate of this epoch. A block needs
+    /// none, so even a node with most of the stake must hear somebody.
     pub fn are_most(&self, epoch: &Epoch, counts: impl Fn(PeerId) -> bool, peers: &Peers) -> bool {
-        let (some, all) = weigh_links(epoch, counts, self.witnesses.is_mesh(epoch), peers);
-        3 * some >= 2 * all
+        let (heard, linked) = weigh_links(epoch, &counts, false, peers);
+        if self.witnesses.is_mesh(epoch) {
+            let (some, all) = weigh_links(epoch, counts, true, peers);
+            return 3 * some >= 2 * all && (heard > 0 || count_others(epoch, &peers.members) == 0);
+        }
+        let is_own = epoch.first_slot() == peers.members.current_epoch().first_slot()
+            && peers.members.my_entry().is_some();
+        3 * heard >= 2 * linked && (!is_own || 3 * heard >= SAMPLE as u128)
     }
 
     /// Asks again for the words that hold the count of heights back: those that do not agree, and all

@@ -565,3 +565,33 @@ fn a_header_that_loses_its_slot_between_two_late_sets_is_in_doubt() {
     node.add_epoch(SLOT - 1, 4, PROPOSER);
     assert_eq!(state(&node), (true, false));
 }
+
+#[test]
+fn what_peers_said_before_a_get_began_does_not_make_its_root_expired() {
+    for is_recent in [false, true] {
+        let (mut node, block) = after_deletion();
+        for peer in PEERS.into_iter().filter(|_| is_recent) {
+            node.say(peer, crate::links::recent());
+        }
+        assert_eq!(after_get(&mut node, &block, None, 2000), Absence::Expired);
+        for answer in [Absence::Expired, Absence::CatchingUp] {
+            let since = node.now;
+            after_get(&mut node, &block, None, 100);
+            let swarm = node.swarm();
+            assert_eq!(swarm.absence_since(block.id().root, None, swarm.slot(), since), answer);
+            node.unreachable = PEERS.to_vec();
+        }
+    }
+}
+
+#[test]
+fn a_node_with_most_of_the_stake_must_hear_somebody_before_it_says_expired() {
+    let mut list = validators(0..4);
+    list[0].stake = 70;
+    let config = Config { deleted: vec![Sample::new(3, 32).id().root], ..config(ME) };
+    let mut node = Scripted::with(config, epoch(list), SLOT).settled();
+    assert_eq!(after_get(&mut node, &Sample::new(3, 32), None, 2000), Absence::Expired);
+    node.unreachable = PEERS.to_vec();
+    node.run(ms(6000));
+    assert_eq!(after_get(&mut node, &Sample::new(3, 32), None, 2000), Absence::CatchingUp);
+}
