@@ -14,5 +14,6 @@ again at slot 2, and it signed a second root there, though all three peers were 
 **What it cost.** Such a node signs nothing for 3 s after a restart, if the others do not answer. If they answer later than that, or it is given their set
 only afterwards, it is [W2](bug-W2-signing-twice-after-a-lost-disk.md).
 
-**What is left.** While it replays the slots in which it was alone it is ready, and says *missing*. With told slots a later set cannot show that it is behind,
-since joiners name that set's slots [before it begins](bug-N-sets3-joiners-halted-the-set-before.md). Test: `known_issue_n_again1_…`.
+**The rest.** While it replayed the slots in which it was alone it was ready, and said *missing*. Joiners name their set's first slot
+[before it begins](bug-N-sets3-joiners-halted-the-set-before.md), but a later one only if their chains have told it. So two thirds of a later set that are beyond its first slot
+now show that it is behind. Test: `a_founder_that_replays_learns_from_the_later_set_that_it_is_behind`.

@@ -10,5 +10,4 @@
 
 **Tests.** `the_slot_of_the_only_upstream_in_touch_makes_nothing_expired` and `the_slot_of_its_only_upstream_makes_nothing_expired`, in `follower/tests.rs`.
 
-**What it cost.** A follower that is far behind says `catching_up` of an expired block until it has caught up, as in `1192605`, if it has one upstream,
-or one that has not said so. It is still misled if all of its several upstreams give a false slot. Test, of the first: `known_issue_n_api3_…`.
+**What it cost.** For a while, a follower with one upstream never said *expired* while it was far behind. [That is mended](bug-N-api3-a-follower-never-says-expired.md).

@@ -7,11 +7,9 @@ their replay deleted a confirmed supply.
 
 **The cause.** One upstream that has caught up is enough for a follower, which then told its own followers that it had. In a ring that word rested on itself.
 
-**The fix.** A follower tells its own followers that it is unsure while the validators among its upstreams that have caught up are all beyond its live slots.
+**The fix.** An upstream's word names the followers that it has come through, and is void at each of them. So it always rests on a validator's.
+A first mend only compared it with the validators that the follower heard itself, which left a ring that heard none.
 
-**Test.** `followers_in_a_ring_do_not_keep_each_other_caught_up_against_their_validators`, in `follower/tests.rs`.
+**Tests.** `followers_in_a_ring_…` (two) and `heights_count_only_on_a_validators_backing_…`, in `follower/tests.rs`.
 
-**What it cost.** If the only validators that a follower hears all lie, its own followers need another upstream to be ready.
-
-**What is left.** A ring in which no member hears a validator that has caught up still backs itself. To mend that, the word must say how far it is from a
-validator's. Test: `known_issue_n_again6_…`.
+**What it cost.** A line of followers is 64 long at most. The followers of one that has lost all its upstreams are not ready.

@@ -8,6 +8,10 @@ heights. The joiner or follower deleted a confirmed supply, though the chain had
 **The cause.** A node outside the set takes its links for a sample (`Sync::weigh_links`), and once the dead ones have closed, one of one is most.
 And `Swarm::tend_followers` says "sure" while the node has caught up, which a cut never undoes.
 
-**It is open.** No mend has been tried. A joiner could weigh by stake in a mesh, and an upstream could say when its own frontier is not backed.
+**The fix.** One rule, in `sync/footing.rs`: heights count only on the word of two thirds of the stake, for members and outsiders alike. An outsider makes the links
+for that. A large network's sample must have 16 links. A follower counts only while an upstream passes on a validator's backing (`swarm/standing.rs`).
+Each word also has the peer's newest block, so a replay of all is seen by a node whose own disk does not show it.
 
-**Tests.** `known_issue_n_again7_…`, one for each half, in `swarm/tests/debts.rs`.
+**Tests.** In `swarm/tests/debts.rs`: `a_validator_that_is_cut_off_backs_its_followers_no_longer`, `a_joiner_that_reaches_half_…` and `blocks_that_are_signed_in_a_replay_of_all_…`.
+
+**What it cost.** Supplied blocks stay while over a third of the stake is away. Two optional messages. A follower of `1192605` still takes that upstream at its word.

@@ -6,6 +6,9 @@
 
 **The cause.** `Swarm::knows_headers` is true for any follower that has caught up, before its upstreams have listed their headers.
 
-**It is open.** No mend has been tried. The follower would have to note when its first round of questions has been answered.
+**The fix.** An upstream that knows its own headers says when it has listed all (AllListed). Until every retained height has been listed, the follower gives 503.
+It begins again when its slot leaps, or it is out of step or out of touch. An upstream of an earlier release has listed all after 2 s of silence.
 
-**Test.** `known_issue_n_again9_…`, in `follower/tests.rs`.
+**Tests.** `a_new_follower_knows_no_headers_until_they_are_listed` and the one after it, in `follower/tests.rs`.
+
+**What it cost.** One optional message.

@@ -6,8 +6,9 @@
 
 **The cause.** Only validators' words on the slot were looked at, and a follower has none.
 
-**The fix.** The earliest slot of its upstreams counts in the same way, so one honest upstream is enough to prevent a false answer.
+**The fix.** Each upstream passes on the slot that validators with over a third of the stake have reached, and the earliest of those counts. An upstream's own slot
+[may be false](bug-N-again2-one-upstreams-false-slot-expires-a-block.md), so it counts only from an earlier release, and if there are two.
 
-**Tests.** `one_that_is_far_behind_learns_from_all_its_upstreams_that_a_slot_has_expired`, in `follower/tests.rs`.
+**Tests.** `one_that_is_far_behind_…` (two), in `follower/tests.rs`.
 
 **What it cost.** Nothing.

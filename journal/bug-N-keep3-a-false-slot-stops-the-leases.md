@@ -7,9 +7,10 @@ was ever deleted.
 
 **The cause.** A block beyond the frontier was taken to show that all validators were replaying, so no height was counted until its slot came.
 
-**The fix.** New blocks in as many live slots as are retained end that doubt, if it rests on stand-ins alone. Without new blocks only stand-ins wait, and those
-have a bounded room. At first any one new block ended it, which [lost data](bug-N-again4-one-header-made-a-replay-count.md).
+**The fix.** New blocks in as many live slots as are retained end that doubt, if two thirds of the stake say that they have no later block. In a replay of all they have one.
+If all were told the false slot, and have only stand-ins of it, it ends after four retentions of new blocks: that is a chain, and no replay.
+At first any one new block ended it, which [lost data](bug-N-again4-one-header-made-a-replay-count.md).
 
-**Tests.** `a_supply_in_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes`, in `swarm/tests/debts.rs`.
+**Tests.** `a_block_of_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes` and the one after it, in `swarm/tests/debts.rs`.
 
-**What is left.** A block that was signed in a false slot looks just like the newest of a chain that replays, and still stops the leases. Test: `known_issue_n_keep3_…`.
+**What it cost.** If over a third of the stake have a *signed* block of the false slot, supplied blocks stay until it comes. That cannot be told from a replay, and the debt wins.

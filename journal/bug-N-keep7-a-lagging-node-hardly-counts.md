@@ -1,4 +1,4 @@
-# N-keep7: a node whose chain lags hardly counts any heights (narrowed)
+# N-keep7: a node whose chain lags hardly counts any heights
 
 **Who found it.** A tester, in the mend of L13.
 
@@ -6,10 +6,9 @@
 
 **The cause.** Its frontier moves only when a peer answers, every 1.5 s, and a step counted for two heights.
 
-**The fix.** While the node is behind, any recent word backs it, and a step counts for up to the leeway, and still no faster than time passes. Leases that begin then are two leeways longer,
-since the last heights have yet to be heard of.
+**The fix.** While the node lags, a step counts for up to the leeway, and still no faster than time passes. Leases that begin then are two leeways longer,
+since the last heights have yet to be heard of. It also asks its peers three times in a leeway, and 16 times a second at most.
 
-**Tests.** In `swarm/tests/debts.rs`: `with_short_slots_a_node_that_lags_still_counts_heights`.
+**Test.** `with_short_slots_a_node_that_lags_deletes_in_time`, in `swarm/tests/debts.rs`.
 
-**What is left.** The tester's case now refuses nothing, and levels off at 14 MB, but a block stays for 1,470 slots of 20 ms. `known_issue_n_keep7_…` shows that.
-Larger steps would count heights from before the lease began. Asking peers more often while behind has not been tried.
+**What it cost.** Those questions. In the tester's case a block now stays for 200 slots.

@@ -8,6 +8,9 @@ deleting. At a validator it is any slot before its first set.
 **The cause.** `Retention::has_had_time` knows nothing from before the start, so all rests on `Swarm::is_sought`. That needs an upstream's Expired,
 or the word of the slot's own set.
 
-**It is open.** No mend has been tried. One must not call a block expired that is still within its ten minutes elsewhere.
+**The fix.** Validators tell each other, and their followers, which slots have had their ten minutes. A young node takes that from over a third of the stake.
+For a younger slot a follower asks its upstreams, and gives them the slot (`swarm/inquiries.rs`).
 
-**Test.** `known_issue_n_last3_…`, in `swarm/tests/debts.rs`. The follower's half has none.
+**Tests.** `a_joiner_that_has_just_started_learns_…`, in `swarm/tests/debts.rs`, and `a_root_that_it_has_deleted_is_expired_only_…`, in `follower/tests.rs`.
+
+**What it cost.** A joiner still says "ask again" of a slot before its sets while that is really under ten minutes old, or all validators have just started. Those who left may owe the block.

@@ -62,10 +62,14 @@ impl Readings {
         Some(later.fold(first.saturating_add(unread), Slot::min))
     }
 
-    /// The slot that it is now, by the first reading and the time since.
+    /// The earliest slot that it is now, by any reading and the time since. The first may be the false one.
     fn steady(&self, now: Time, slot_duration: Duration) -> Option<Slot> {
-        let &(at, slot) = self.0.front()?;
-        Some(slot.saturating_add((now - at).div_duration_f64(slot_duration) as Slot))
+        let by = |(nth, &(at, slot)): (usize, &(Time, Slot))| {
+            // Among so many, some were taken as their slots ended.
+            let since = (now - at).div_duration_f64(slot_duration) as Slot + Slot::from(nth > 0);
+            slot.saturating_add(since)
+        };
+        self.0.iter().enumerate().map(by).min()
     }
 }
 

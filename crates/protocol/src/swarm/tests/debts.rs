@@ -595,3 +595,39 @@ fn a_node_with_most_of_the_stake_must_hear_somebody_before_it_says_expired() {
     node.run(ms(6000));
     assert_eq!(after_get(&mut node, &Sample::new(3, 32), None, 2000), Absence::CatchingUp);
 }
+
+#[test]
+fn custody_is_listed_through_a_leap_of_a_clock_that_was_wrong_at_the_start_too() {
+    let (mut node, block) = (start(true, Some(100), SLOT + 5000).settled(), Sample::new(SLOT, 32));
+    node.handle(Input::Slot(SLOT));
+    receive(&mut node, &block);
+    go_on(&mut node, 60, SLOT_MS);
+    node.handle(Input::Slot(SLOT + 120));
+    node.run(ms(8000));
+    assert!(node.swarm().is_promised(block.id()));
+}
+
+#[test]
+#[should_panic(expected = "it is deleted early")]
+fn known_issue_n_keep9_a_replay_does_not_run_down_a_lease_at_a_validator_that_has_left() {
+    let (mut node, block) = (told(), Sample::new(3, 32));
+    let roster = crate::Roster::new(validators(1..5)).unwrap();
+    let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
+    node.handle(Input::Epoch(node.epoch.next(SLOT + 1, roster, [1; 32], schedule).into()));
+    node.unreachable = PEERS.to_vec();
+    go_on(&mut node, 110, 10);
+    supply(&mut node, &block);
+    go_on(&mut node, 120, SLOT_MS);
+    assert!(node.swarm().commitment(block.id().root).is_some(), "it is deleted early");
+}
+
+#[test]
+#[should_panic(expected = "it is missing again")]
+fn known_issue_n_keep10_a_root_that_was_deleted_long_ago_is_not_missing() {
+    let root = |it: usize| swell_codec::Root::from_bytes(blake3::hash(&it.to_le_bytes()).into());
+    let deleted = (0..=crate::REMEMBERED_ROOTS).map(root).collect();
+    let mut node =
+        Scripted::with(Config { deleted, ..config(ME) }, epoch(validators(0..4)), SLOT).settled();
+    assert_eq!(node.answer_to_get(root(1), None), Absence::Expired);
+    assert!(node.answer_to_get(root(0), None) != Absence::Missing, "it is missing again");
+}
