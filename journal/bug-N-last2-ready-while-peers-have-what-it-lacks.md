@@ -1,4 +1,4 @@
-# N-last2: a wiped node with a long backlog is ready too early
+# N-last2, N-run15: a wiped node with a long backlog is ready too early
 
 **Who found it.** A tester, on a very busy machine.
 

@@ -103,9 +103,9 @@ pub(crate) struct Record {
     is_supplied: bool,
     /// Its proposer lacks a certificate, so this node should have all of it, and not only its lane.
     pub is_receipt_overdue: bool,
-    /// It was taken on the word of peers that owe it, and is listed to others only until then, so that
-    /// nodes which are emptied in turn do not keep it for ever.
-    pub inherited_until: Option<Time>,
+    /// It was taken on the word of peers, with this left of their leases. It is listed to others only for so long,
+    /// or nodes that are emptied in turn would keep it for ever.
+    pub inherited: Option<Lease>,
     /// Some of it has been saved, or is being saved. Only [`Retention`] may then delete it.
     pub lease: Option<Lease>,
     /// Its slot was over when its header came, and it has had no verdict. Anybody with an old slot can
@@ -468,7 +468,7 @@ impl Catalog {
             is_fetched: false,
             is_supplied: false,
             is_receipt_overdue: false,
-            inherited_until: None,
+            inherited: None,
             lease: None,
             is_hearsay: false,
             is_one_too_many: false,

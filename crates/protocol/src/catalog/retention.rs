@@ -235,18 +235,37 @@ impl Retention {
     /// The same for one that is to be fetched, since peers owe it for this part of a lease yet.
     pub fn inherit(&self, now: Time, id: BlockId, left: f64, catalog: &mut Catalog) {
         self.renew(now, id, false, catalog);
-        if let Some(record) = catalog.records.get_mut(&id) {
-            let until = now + self.span.mul_f64(left);
-            record.inherited_until = record.inherited_until.max(Some(until));
-            (record.is_hearsay, record.lacks_room) = (record.outcome.is_none(), false);
-        }
+        let Some(record) = catalog.records.get_mut(&id) else { return };
+        let left = left.max(record.inherited.map_or(0.0, |it| self.part_of(now, it)));
+        record.inherited = record.lease.map(|own| Lease {
+            ends_at: now + self.span.mul_f64(left),
+            ends_at_height: self.heights.count() + (self.lease_heights as f64 * left) as u64,
+            ..own
+        });
+        (record.is_hearsay, record.lacks_room) = (record.outcome.is_none(), false);
     }
 
-    /// For which part of a lease's time a block is yet owed, whatever its slot.
-    pub fn part_left(&self, now: Time, record: &Record) -> f64 {
-        let ends_at = record.inherited_until.or(record.lease.map(|lease| lease.ends_at));
-        let left = ends_at.filter(|&at| at > now).map(|at| (at - now).div_duration_f64(self.span));
-        left.map_or(0.0, |left| left.min(1.0))
+    /// For which part of a lease a block is yet owed by those who first had it: for that, or for its slot.
+    pub fn part_left(&self, now: Time, record: &Record, members: &Membership) -> f64 {
+        let (slot, oldest) = (record.header.slot, members.oldest_slot());
+        let heights =
+            if record.is_stand_in { 0 } else { self.calendar.distance(slot.max(oldest), oldest) };
+        let lease = record.inherited.or(record.lease).map_or(0.0, |it| self.part_of(now, it));
+        lease.max(heights as f64 / self.lease_heights as f64).min(1.0)
+    }
+
+    fn part_of(&self, now: Time, lease: Lease) -> f64 {
+        let time = (now < lease.ends_at).then(|| (lease.ends_at - now).div_duration_f64(self.span));
+        let heights = lease.ends_at_height.saturating_sub(self.heights.count());
+        let heights = (lease.is_guessed && self.readings.is_none())
+            .then(|| heights as f64 / self.lease_heights as f64);
+        time.unwrap_or(0.0).max(heights.unwrap_or(0.0)).min(1.0)
+    }
+
+    /// Whether a block was inherited, and those who first had it owe it no longer.
+    pub fn has_lapsed(&self, now: Time, record: &Record, members: &Membership) -> bool {
+        (record.is_stand_in || record.header.slot < members.oldest_slot())
+            && record.inherited.is_some_and(|lease| self.is_over(now, lease))
     }
 
     /// The same after a save, from which the disk counts again as well. One under a stand-in `is_guessed`.

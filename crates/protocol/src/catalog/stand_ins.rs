@@ -95,6 +95,8 @@ impl Catalog {
         let ids = self.stand_ins.iter().map(|&(root, slot)| BlockId { slot, root });
         let records = ids.filter(|id| !self.lent.contains(id)).map(|id| &self.records[&id]);
         let records = records.filter(|it| !it.is_fetched || it.header.slot >= self.oldest);
+        // Strays have a room of their own.
+        let records = records.filter(|it| it.inherited.is_none());
         for Record { header, .. } in records.filter(|record| counts(record)) {
             held += u64::from((self.oldest..=*members.live_slots().end()).contains(&header.slot));
             all += 1;
@@ -127,7 +129,10 @@ impl Catalog {
     pub fn add_supplied(&mut self, now: Time, header: Header) {
         let is_new = self.get(header.id()).is_none() || self.lent.contains(&header.id());
         self.add_stand_in(now, header);
-        self.records.entry(header.id()).and_modify(|record| record.is_supplied |= is_new);
+        self.records.entry(header.id()).and_modify(|record| {
+            record.is_supplied |= is_new;
+            record.inherited = None;
+        });
     }
 
     /// A record of this root in a live slot that already has its room on the disk.
@@ -168,6 +173,7 @@ impl Catalog {
     fn left_behind(&self) -> (usize, u64) {
         let old = self.records.range(..super::first_in(self.oldest)).map(|(_, record)| record);
         let old = old.filter(|it| it.lease.is_some() && it.is_stand_in && !it.is_supplied);
+        let old = old.filter(|it| it.inherited.is_none());
         let sizes = old.map(|record| record.header.commitment.layout().block_bytes());
         sizes.fold((0, 0), |(count, sum), bytes| (count + 1, sum + bytes))
     }

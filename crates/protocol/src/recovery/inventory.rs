@@ -61,11 +61,10 @@ struct Listers {
     whole: IndexSet,
 }
 
-/// A block that this node is to fetch on its peers' word.
+/// A block that this node is to fetch on its peers' word, and for which part of a lease they owe it yet.
 pub(crate) enum Inherited {
-    /// It is owed for this part of a lease yet.
     Vouched(Header, f64),
-    Stray(Header),
+    Stray(Header, f64),
 }
 
 pub(crate) struct Inventory {
@@ -98,6 +97,11 @@ impl Inventory {
     /// Whether it has had its lists, and still takes those of links that come late. They are not waited for.
     pub fn is_late(&self) -> bool {
         self.late_until.is_some()
+    }
+
+    /// How many listed blocks have yet to become gaps, at least.
+    pub fn count_waiting(&self, now: Time) -> usize {
+        if self.has_kept_disk { 0 } else { self.unjudged.len() + self.strays.count_waiting(now) }
     }
 
     /// The peers that have listed a root which this node lacked.
@@ -285,12 +289,15 @@ impl Inventory {
         let (id, peers) = (header.id(), self.lists.as_ref().map_or(1, Lists::len));
         let known = env.catalog.unexpired(id).filter(|it| !it.is_stand_in && !held.is_stand_in());
         if !self.has_kept_disk
-            && known.is_some_and(|it| it.lease.is_none() || it.inherited_until.is_some())
+            && known.is_some_and(|it| it.lease.is_none() || it.inherited.is_some())
         {
             self.judged.push((id, held.left()));
         }
         let has_room = match held.is_stand_in() {
-            true => self.has_kept_disk || self.strays.add(peer, header, MAX_STRAYS / peers),
+            true => {
+                self.has_kept_disk
+                    || self.strays.add(peer, (header, held.left()), MAX_STRAYS / peers)
+            }
             false => {
                 known.is_some() || self.add_unjudged(peer, (held, header), MAX_UNJUDGED / peers)
             }
@@ -353,7 +360,7 @@ impl Inventory {
                 inherited.push(Inherited::Vouched(header, it.left));
             } else if !self.has_kept_disk {
                 for peer in it.listers.iter().map(PeerId) {
-                    self.strays.add(peer, header, MAX_STRAYS / peers);
+                    self.strays.add(peer, (header, it.left), MAX_STRAYS / peers);
                 }
             }
         }
@@ -366,10 +373,11 @@ impl Inventory {
                 && !owed::is_seen_to(header, env)
         };
         let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
-        for (peer, header) in self.strays.take(now, room, |it| owed::has_whole(it, env), is_wanted)
+        for (peer, (header, left)) in
+            self.strays.take(now, room, |it| owed::has_whole(it, env), is_wanted)
         {
             self.roots.entry(header.id().root).or_default().all.insert(peer.0);
-            inherited.push(Inherited::Stray(header));
+            inherited.push(Inherited::Stray(header, left));
         }
         inherited
     }

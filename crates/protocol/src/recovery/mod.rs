@@ -228,8 +228,8 @@ impl Recovery {
     /// Whether some block as far as this slot lacks custody that a peer may yet give, and that cannot be spared.
     pub fn waits_for_custody(
         &self,
-        now: Time,
         last: Slot,
+        has_lapsed: impl Fn(&Record) -> bool,
         inventory: &Inventory,
         env: &Env,
     ) -> bool {
@@ -237,11 +237,6 @@ impl Recovery {
         let mut records = hopeful.filter_map(|id| env.catalog.unexpired(id));
         let is_spared = |id: BlockId| {
             env.custody.lost(id).is_empty() && inventory.can_spare(id.root, &env.peers.members)
-        };
-        let has_lapsed = |it: &Record| {
-            it.header.slot < env.peers.members.oldest_slot()
-                && !it.is_stand_in
-                && it.inherited_until.is_some_and(|until| now >= until)
         };
         records.any(|it| {
             !has_lapsed(it)

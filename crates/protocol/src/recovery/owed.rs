@@ -45,7 +45,7 @@ fn owes_block(record: &Record, env: &Env) -> bool {
         && !env.catalog.is_condemned(id.root)
         && !env.custody.has_first_k(id);
     let is_owed =
-        record.outcome.is_some() || (record.inherited_until.is_some() && !has_lanes(record, env));
+        record.outcome.is_some() || (record.inherited.is_some() && !has_lanes(record, env));
     owes_receipt || (is_owed && !has_whole(&record.header, env))
 }
 

@@ -45,6 +45,7 @@ impl Swarm {
         let is_live = |&id: &BlockId| self.transfers.live_alias(id).is_some();
         let (to_fetch, unobtainable) =
             self.recovery.count_gaps(self.transfers.ids().filter(is_live));
+        let to_fetch = to_fetch + self.inventory.count_waiting(self.cx.now);
         CustodyStatus { refilling: self.is_refilling(), to_fetch, unobtainable }
     }
 
@@ -73,7 +74,12 @@ impl Swarm {
         if let Refill::Fetching(last) = self.refill
             && (is_listed || self.inventory.is_late())
             && (!is_listed || self.inventory.is_inherited(self.cx.now))
-            && !self.recovery.waits_for_custody(self.cx.now, last, &self.inventory, env!(self))
+            && !self.recovery.waits_for_custody(
+                last,
+                |it| self.has_lapsed(it),
+                &self.inventory,
+                env!(self),
+            )
         {
             self.refill = Refill::Done;
             if self.inventory.finish(self.cx.now, |root| self.recovery.lacks(root, &self.catalog)) {
@@ -86,7 +92,7 @@ impl Swarm {
     fn inherit(&mut self, block: Inherited) {
         let (now, members) = (self.cx.now, &self.peers.members);
         let (id, left) = match block {
-            Inherited::Stray(header) => (self.stand_in_for(header), 1.0),
+            Inherited::Stray(header, left) => (self.stand_in_for(header), left),
             Inherited::Vouched(header, left) => {
                 let is_known =
                     self.catalog.unexpired(header.id()).is_some_and(|it| !it.is_stand_in);
@@ -145,18 +151,23 @@ impl Swarm {
 
     /// What to list of a block. Of a root's expired slots, the last stands for all.
     fn holding(&self, record: &Record) -> Holding {
-        let (id, left) = (record.header.id(), self.retention.part_left(self.cx.now, record));
-        let is_retained = id.slot >= self.peers.members.oldest_slot();
-        let is_owed = || {
-            (left > 0.0 || record.inherited_until.is_none() || record.is_stand_in)
-                && self.custody.saved_as(id.root).find(|&it| !self.custody.held(it).is_empty())
-                    == Some(id)
-                && self.is_promised(id)
+        let id = record.header.id();
+        let is_held =
+            |it: &Record| !self.custody.held(it.header.id()).is_empty() && !self.has_lapsed(it);
+        let is_last = || {
+            let mut saved = self.custody.saved_as(id.root).filter_map(|it| self.catalog.get(it));
+            saved.find(|it| is_held(it)).is_some_and(|it| it.header.slot == id.slot)
         };
-        if self.custody.held(id).is_empty() || !(is_retained || is_owed()) {
+        let is_retained = id.slot >= self.peers.members.oldest_slot();
+        if !is_held(record) || !(is_retained || (is_last() && self.is_promised(id))) {
             return Holding::default();
         }
+        let left = self.retention.part_left(self.cx.now, record, &self.peers.members);
         Holding::new(self.custody.can_rebuild(id), record.is_stand_in, left)
+    }
+
+    fn has_lapsed(&self, record: &Record) -> bool {
+        self.retention.has_lapsed(self.cx.now, record, &self.peers.members)
     }
 
     /// Some headers of a peer's list have come.

@@ -17,6 +17,9 @@ const TIME: Duration = Duration::from_secs(30);
 const MOMENT: Duration = Duration::from_millis(200);
 const LINK_TIMES: f64 = 4.0;
 
+/// A header, and for which part of a lease it is owed yet.
+type Stray = (Header, f64);
+
 #[derive(Default)]
 struct Queue {
     /// The newest is last.
@@ -30,15 +33,21 @@ struct Queue {
 #[derive(Default)]
 pub(super) struct Strays {
     queues: BTreeMap<PeerId, Queue>,
+    /// The most that any lister has left of each, so that a liar cannot shorten that.
+    left: BTreeMap<Root, f64>,
     ends_at: Option<Time>,
 }
 
 impl Strays {
     /// Says whether there was room among this peer's `most`.
-    pub fn add(&mut self, peer: PeerId, header: Header, most: usize) -> bool {
+    pub fn add(&mut self, peer: PeerId, (header, left): Stray, most: usize) -> bool {
         let queue = self.queues.entry(peer).or_default();
         queue.count += 1;
-        queue.waiting.extend((queue.count <= most).then_some(header));
+        if queue.count <= most {
+            queue.waiting.push(header);
+            let longest = self.left.entry(header.id().root).or_default();
+            *longest = longest.max(left);
+        }
         queue.count <= most
     }
 
@@ -49,14 +58,14 @@ impl Strays {
         (bytes, downlink): (u64, f64),
         has_come: impl Fn(&Header) -> bool,
         is_wanted: impl Fn(&Header) -> bool,
-    ) -> Vec<(PeerId, Header)> {
+    ) -> Vec<(PeerId, Stray)> {
         if self.queues.is_empty() {
             return Vec::new();
         }
         let size = |header: &Header| header.commitment.layout().block_bytes();
         let (ends_at, share) =
             (self.ends_at.get_or_insert(now + TIME), bytes / self.queues.len() as u64);
-        let mut taken: BTreeMap<Root, (PeerId, Header)> = BTreeMap::new();
+        let mut taken: BTreeMap<Root, (PeerId, Stray)> = BTreeMap::new();
         for (&peer, queue) in &mut self.queues {
             for header in queue.under_way.extract_if(.., |header| has_come(header)) {
                 let seconds = LINK_TIMES * size(&header) as f64 / downlink.max(1e5);
@@ -73,11 +82,17 @@ impl Strays {
                 {
                     queue.bytes += size(&header);
                     queue.under_way.push(header);
-                    taken.insert(root, (peer, header));
+                    taken.insert(root, (peer, (header, self.left[&root])));
                 }
             }
         }
         taken.into_values().collect()
+    }
+
+    /// How many wait, at least. Several peers may have listed the same.
+    pub fn count_waiting(&self, now: Time) -> usize {
+        let queues = self.queues.values().filter(|_| self.ends_at.is_none_or(|at| now < at));
+        queues.map(|queue| queue.waiting.len()).max().unwrap_or(0)
     }
 
     /// Whether none is left, but behind those that are under way.

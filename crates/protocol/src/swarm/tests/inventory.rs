@@ -132,14 +132,61 @@ fn but_not_on_one_peers_word() {
 #[test]
 fn blocks_that_were_supplied_to_one_node_outlast_its_disk() {
     let mut network = Network::ready(4);
-    let (blocks, config) =
-        (Vec::from_iter((1..80).map(|it| Sample::new(it, 2))), config(PeerId(3)));
-    for block in &blocks {
-        let header = Header::stand_in(&config.chain, &config.key, SLOT, block.header.commitment);
-        put(&mut network, 3, header, block);
-    }
-    network.restart(3);
+    let blocks = supplied(&mut network, &[3], 79);
     assert_eq!(roll(&mut network, &blocks), 0);
+}
+
+/// Has these nodes be supplied with so many small blocks.
+fn supplied(network: &mut Network, nodes: &[usize], count: Slot) -> Vec<Sample> {
+    let blocks = Vec::from_iter((1..=count).map(|it| Sample::new(it, 1)));
+    for &node in nodes {
+        let Config { chain, key, .. } = config(PeerId(node as u32));
+        for block in &blocks {
+            put(
+                network,
+                node,
+                Header::stand_in(&chain, &key, SLOT, block.header.commitment),
+                block,
+            );
+        }
+        network.restart(node);
+    }
+    blocks
+}
+
+#[test]
+fn they_are_not_passed_on_for_ever_either() {
+    let mut network = Network::ready(4);
+    network.settings =
+        |config| (config.retained_slots, config.slot_duration) = (Some(100), ms(500));
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    let blocks = supplied(&mut network, &[0, 1, 2, 3], 1);
+    for turn in 0..12 {
+        wipe(&mut network, turn % 4);
+        await_ready(&mut network, turn % 4);
+        assert!(turn > 3 || !chunks_at(&network, turn, &blocks[0]).is_empty());
+        for _ in 0..30 {
+            network.begin_slot(network.slot + 1);
+            network.run(ms(500));
+        }
+    }
+    assert!((0..4).all(|node| chunks_at(&network, node, &blocks[0]).is_empty()));
+}
+
+#[test]
+fn the_status_counts_them_all_and_they_take_no_room_from_what_peers_want() {
+    let mut network = Network::ready(4);
+    supplied(&mut network, &[1], 250);
+    wipe(&mut network, 0);
+    while network.disks[0].is_empty() {
+        network.run(ms(10));
+    }
+    assert!(network.swarm(0).status().custody.to_fetch > 240);
+    await_ready(&mut network, 0);
+    let node = network.swarm(0);
+    assert!(
+        node.status().custody.to_fetch < 2 && node.catalog.has_room_for_peers(&node.peers.members)
+    );
 }
 
 /// Blocks of rounds that nobody names again, on the first four disks.
@@ -172,6 +219,25 @@ fn so_they_do_at_a_validator_that_has_most_of_the_stake() {
     let mut network = Network::with(4, Arc::new(epoch));
     let blocks = unnamed(&mut network, 2, 3);
     assert_eq!(roll(&mut network, &blocks), 0);
+}
+
+#[test]
+fn and_from_a_single_holder_while_the_chain_goes_on() {
+    let (mut network, block) =
+        (Network::with(4, told_epoch()), Sample::new(HEIGHT - 5 * ROUNDS, 32));
+    network.settings =
+        |config| (config.retained_slots, config.slot_duration) = (Some(100), ms(500));
+    put(&mut network, 3, block.header, &block);
+    network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+    for node in [0, 3, 1, 2, 0] {
+        wipe(&mut network, node);
+        await_ready(&mut network, node);
+        assert!(chunks_at(&network, node, &block).len() >= 32, "node {node}");
+        for _ in 0..10 {
+            network.begin_slot(network.slot + ROUNDS);
+            network.run(ms(500));
+        }
+    }
 }
 
 #[test]
