@@ -10,7 +10,7 @@ import itertools
 from world import Debt, World, indexes_of, k_of, set_of
 
 # Failures that look like these bugs are labelled. Take a label out when its bug is mended.
-KNOWN = {"W1", "W2", "M17"}
+KNOWN = {"W1", "W2"}
 # These say that something was late, or rest on how long a step takes. A busy machine causes them.
 TIMED = {
     "a block does not come",
@@ -509,6 +509,7 @@ class Model(World):
                 sources += [other] if debts or is_kept else []
             elif any(debt.why == "receipt" for debt in debts):
                 sources.append(other)
+        # With only one holder up, no peer is left to carry its block.
         if holder is not None and self.are_hidden(number, holder):
             return []
         return [source for source in sources if holder in (None, source)]
@@ -596,5 +597,4 @@ class Model(World):
         if sources and record["status"] != 200 and record["t"] - record["t0"] > SEEK_SECONDS:
             facts = [f"last said {record['error']}", *record.get("facts", ())]
             facts += ["from a leaver"] * (not any(map(self.is_served, sources)))
-            known = self.are_hidden(record["node"], *sources) and "M17"
-            self.fail(record, "a block does not come", *facts, known=known)
+            self.fail(record, "a block does not come", *facts)

@@ -8,12 +8,15 @@
 requests for old receipts, Watch and Announce for old blocks, and NeedProof, which was repeated every 50 ms while the first still waited. Live blocks wait in the same queues,
 fall late, and add their own lookups.
 
-**Fix, of a part.** NeedProof is not repeated while it is queued.
+Two storms made it worse. Pieces of several blocks that were over brought a Stop each, 660 a second. And hundreds of small fetches sent Want and NeedProof whatever the link had waiting.
+
+**Fix, of most.** NeedProof and Stop are not repeated while they are queued. No old block is asked for on a link that has a window of messages waiting, and a capped node asks less about old blocks while
+eight have yet to leave. No answer is ever dropped, since silence counts as a peer's word. Gets were then under 2 s from 10 s after the cut, with or without loss, and the tester's case of three validators
+with a round trip of 300 ms (N-hub9), which never recovered, lost no certificate.
 
 **What failed.** Holding back custody's questions, old receipts' requests and answers to an old block's Watch, while a link's first unsent message was over 100 ms old, and making their bursts smaller.
 Without loss the network then recovered in 10 s. With 5% loss one run had none of the capped node's new blocks certified for 50 s, which is worse. Those that fall late count as old, and are held back too.
-Next to try: let a live block's messages pass those that have yet to leave.
 
-**Test.** `a_proof_is_asked_for_once_while_that_question_has_yet_to_arrive`, and `known_issue_n_core4_old_blocks_leave_a_capped_nodes_links_to_live_ones`, in `swarm/tests/congestion.rs`.
+**Tests.** Those of `swarm/tests/congestion.rs`, with `known_issue_n_core4_old_blocks_leave_a_capped_nodes_links_to_live_ones`.
 
-**Cost.** None.
+**Cost.** Catching up is slower while a node keeps proposing.

@@ -463,6 +463,11 @@ impl Links {
         self.sessions.get(&peer).is_some_and(|session| session.spare.free_at() <= now)
     }
 
+    /// Whether so many messages wait that those about old blocks, which can be sent later, must not join them.
+    pub fn is_congested(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|link| link.backlog() >= SPARE_BACKLOG[0])
+    }
+
     /// How many more messages about old blocks may be queued for a peer, for a client's sake.
     pub fn room_for_old(&self, peer: PeerId) -> usize {
         let link = self.get(peer).filter(|_| self.dial_limit.is_some());

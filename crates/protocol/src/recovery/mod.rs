@@ -426,6 +426,10 @@ impl Recovery {
 
     /// Housekeeping: ends old requests, and looks further for the roots that are getting nowhere.
     pub fn tend(&mut self, cx: &mut Cx, catalog: &Catalog, transfers: &Transfers, env: &Env) {
+        // A follower asks only now and then. What has been begun for it must not make way in between.
+        for id in transfers.ids().filter(|&id| transfers.is_under_way(id, true)) {
+            self.requests.renew_for_follower(cx.now, id.root);
+        }
         self.requests.expire(cx.now);
         self.plan(cx, catalog, transfers, env);
         let has_links = env.peers.links.live().next().is_some();

@@ -337,6 +337,12 @@ impl Requests {
         self.roots.entry(root).and_modify(|request| request.has_client = true);
     }
 
+    pub fn renew_for_follower(&mut self, now: Time, root: Root) {
+        if let Some(request) = self.roots.get_mut(&root).filter(|it| !it.has_client) {
+            request.until = request.until.max(now + LINGER);
+        }
+    }
+
     pub fn has_client(&self, root: Root) -> bool {
         self.roots.get(&root).is_some_and(|request| request.has_client)
     }

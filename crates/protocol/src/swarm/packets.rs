@@ -95,7 +95,13 @@ impl Swarm {
         }
         let payer = match (meaning, purpose) {
             (Meaning::Block(alias), None) => {
-                self.announcements.stop(cx, peer, alias, &self.catalog);
+                // Pieces of several blocks may come in turn, and each would add a Stop.
+                let link = self.peers.links.get(peer);
+                let is_told = |id| link.is_some_and(|it| it.has_queued(&Message::Stop(id)));
+                match self.catalog.id_of(alias).is_some_and(is_told) {
+                    true => cx.count_drop(Dropped::UnwantedPiece),
+                    false => self.announcements.stop(cx, peer, alias, &self.catalog),
+                }
                 None
             }
             (Meaning::Block(alias), Some(purpose)) if purpose != Purpose::Surplus => {

@@ -139,6 +139,7 @@ impl Transfers {
         for (peer, alias, group) in self.waiting.overdue_proofs(cx.now, patience) {
             if let Some(transfer) =
                 self.memory.by_alias(alias).filter(|transfer| transfer.fetcher().is_some())
+                && (transfer.is_live() || !env.peers.links.is_congested(peer))
             {
                 // A question that has yet to arrive is not overdue. Repeats would hold it up ever longer.
                 let question = Message::NeedProof(transfer.id(), group);

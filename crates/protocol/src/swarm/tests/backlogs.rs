@@ -119,6 +119,29 @@ fn a_backlog_comes_at_its_holders_pace_within_its_room_and_nothing_is_fetched_tw
     }
 }
 
+/// Each takes 5 s, and the follower asks for one of them in every 250 ms.
+#[test]
+fn the_blocks_that_a_follower_asks_for_do_not_push_each_other_out() {
+    let (mut node, blocks) = (with_little_room(), old_blocks(7));
+    let (follower, mut holder) = (crate::FollowerId(0).connection(), Holder::new(PEER, &blocks, 1));
+    node.say(PEER, Message::Headers(blocks.iter().map(|it| it.header).collect()));
+    node.connect(follower);
+    for step in 0..7 * 256 * 3 / 2 {
+        if step % 13 == 0 {
+            node.say(follower, Message::Find(blocks[step / 13 % 7].id().root));
+        }
+        node.run(STEP);
+        let seen = std::mem::take(&mut node.seen);
+        holder.step(&mut node, &seen);
+        for (id, chunks) in pick!(seen.outputs, Output::Load(id, chunks) => (*id, chunks)) {
+            let block = blocks.iter().find(|it| it.id() == id).unwrap();
+            node.handle(Input::Loaded(id, Ok(block.pieces(chunks))));
+        }
+    }
+    assert!(blocks.iter().all(|it| node.swarm().has_verdict(it.id().root)));
+    assert!(holder.sent < 8 * 256, "{} chunks", holder.sent);
+}
+
 #[test]
 fn decoys_that_are_dripped_give_up_a_place() {
     let (mut node, blocks) = (with_little_room(), old_blocks(3));

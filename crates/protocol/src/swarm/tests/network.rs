@@ -30,6 +30,8 @@ pub struct Network {
     pub slot: Slot,
     pub epochs: Vec<Arc<Epoch>>,
     pub loss: f64,
+    /// The time from any node to any other.
+    pub delay: Duration,
     /// The node that nothing reaches or leaves.
     pub cut_off: Option<usize>,
     /// How long the codec and the disk take, and how often the disk fails.
@@ -75,6 +77,7 @@ impl Network {
             now: START,
             slot: SLOT,
             loss: 0.0,
+            delay: DELAY,
             cut_off: None,
             work_time: ms(5),
             disk_errors: 0.0,
@@ -244,7 +247,11 @@ impl Network {
                 && self.has_path(node, to.index())
                 && !self.rng.random_bool(self.loss)
             {
-                self.post(DELAY, to.index(), Input::Packet(peer(node), through_the_wire(&packet)));
+                self.post(
+                    self.delay,
+                    to.index(),
+                    Input::Packet(peer(node), through_the_wire(&packet)),
+                );
             }
         }
         self.swarms[node].check_invariants();

@@ -531,7 +531,9 @@ impl Fetcher {
         held: &Verified,
         env: &Env,
     ) {
-        if chunks.is_empty() || self.is_drawn_on(peer) || self.sparing.spares(peer) {
+        let is_old = self.id().slot < *env.peers.members.live_slots().start();
+        let must_wait = is_old && env.peers.links.is_congested(peer);
+        if chunks.is_empty() || self.is_drawn_on(peer) || self.sparing.spares(peer) || must_wait {
             return;
         }
         let now = cx.now;
