@@ -19,4 +19,4 @@ Tests: `a_node_none_of_whose_links_differs_…` and `a_neighbour_with_over_a_thi
 
 **Its cost.** Where between a third and half of the stake differ, few by number, and many others are down, a node is outvoted only once it has tried enough of them: up to a minute among 1,000.
 
-**What is left.** Validators with no address cannot be polled: `known_issue_w24_…`.
+**What is left.** Validators with no address cannot be polled, and are heard only [through a link that has their set](bug-N-use10-a-node-behind-nat-was-never-outvoted.md): `known_issue_w24_…`.

@@ -9,12 +9,14 @@
 //! *polls* the others, and keeps their words. That is slow, since one liar can bring it about. It is
 //! fast while over a third of the stake differs, or most of its lane-mates and of those that it has
 //! polled, whom nobody can join by dialling. A few rich validators can outvote a node that is linked to none of them, so
-//! one that is outvoted says so, and its links then poll too.
+//! one that is outvoted says so, and its links then poll too. Those that cannot be dialled give [`pledges`].
 //!
 //! Other settings are weighed in the same way. A node that is outvoted on those may turn down its peers'
 //! blocks, so it calls none missing and is not ready. Its own blocks are as good as ever, and it signs on.
 //!
 //! A follower hears only its upstreams. One honest one is enough, so it is outvoted only by all of them.
+
+mod pledges;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +25,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 
+pub(crate) use self::pledges::PLEDGES;
+use self::pledges::Pledges;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -74,6 +78,7 @@ pub(crate) struct Agreement {
     /// The links that say that they are outvoted, and whether this node has said so.
     alarmed: BTreeSet<PeerId>,
     is_alarm_said: bool,
+    pledges: Pledges,
     status: RosterStatus,
     /// Whether the status must be worked out again.
     is_stale: bool,
@@ -108,6 +113,7 @@ impl Agreement {
             heard: BTreeMap::new(),
             alarmed: BTreeSet::new(),
             is_alarm_said: false,
+            pledges: Pledges::default(),
             status: RosterStatus::default(),
             is_stale: true,
             mesh_size: config.tuning.overlay.entries as usize,
@@ -144,7 +150,20 @@ impl Agreement {
             if bytes == [1] { self.alarmed.insert(peer) } else { self.alarmed.remove(&peer) };
     }
 
+    pub fn on_pledges(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        bytes: Bytes,
+        config: &Config,
+        peers: &Peers,
+    ) {
+        self.is_stale |= !bytes.is_empty();
+        self.pledges.on_message(cx, peer, bytes, config, &peers.members);
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
+        self.pledges.on_link_down(peer);
         // It may have been the last link that differed.
         self.is_stale |= self.heard.contains_key(&peer) | self.alarmed.remove(&peer);
         if !self.is_polling {
@@ -181,6 +200,7 @@ impl Agreement {
         let has_changed = epochs != self.own.epochs;
         if has_changed {
             self.own.epochs = epochs;
+            self.pledges.start_again();
             self.own.details.iter_mut().for_each(|it| it.told = told_of(&peers.members));
             peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
             // Those who have gone may have had the same news.
@@ -195,6 +215,15 @@ impl Agreement {
             }
         }
         self.refresh(peers);
+        if self.status.differing > 0 {
+            let links = peers
+                .links
+                .live()
+                .filter(|&it| peers.links.is_recent(it) && self.heard.contains_key(&it));
+            let (differ, agree): (Vec<_>, Vec<_>) =
+                links.partition(|&it| self.differs(it) == Some(true));
+            self.pledges.tend(cx, &agree, &differ, peers);
+        }
         let is_alarm =
             self.is_large(peers) && (self.status.outvoted || self.status.outvoted_on_settings);
         if std::mem::replace(&mut self.is_alarm_said, is_alarm) != is_alarm {
@@ -305,6 +334,11 @@ impl Agreement {
             match self.own.compare(its, &mut status) {
                 true => agreeing += stake(peer),
                 false => differing += stake(peer),
+            }
+        }
+        for (signer, link) in self.pledges.against(epoch, &peers.members) {
+            if !self.heard.contains_key(&signer) && self.differs(link) == Some(true) {
+                differing += stake(signer);
             }
         }
         status.differing_stake = differing as f64 / epoch.total_stake() as f64;

@@ -39,6 +39,10 @@ impl Names {
     }
 
     pub fn message(&self) -> Message {
+        self.message_with_tag(NAMES)
+    }
+
+    pub fn message_with_tag(&self, tag: u8) -> Message {
         let mut bytes = self.block.slot.to_be_bytes().to_vec();
         bytes.put_slice(self.block.root.as_bytes());
         bytes.put_u64(self.set.0);
@@ -47,7 +51,7 @@ impl Names {
             bytes.put_slice(&signer.0);
             bytes.put_slice(&signature.0);
         }
-        Message::Optional(NAMES, bytes.into())
+        Message::Optional(tag, bytes.into())
     }
 
     /// It checks no signature.

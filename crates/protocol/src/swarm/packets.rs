@@ -6,7 +6,7 @@ use swell_codec::Root;
 use tracing::debug;
 
 use super::{Swarm, TICK};
-use crate::agreement::{OUTVOTED, ROSTERS};
+use crate::agreement::{OUTVOTED, PLEDGES, ROSTERS};
 use crate::blob::Label;
 use crate::catalog::{Meaning, RIVALS, SPANS, TIP, UNSURE};
 use crate::dispersal::{NAMES, Names};
@@ -378,6 +378,9 @@ impl Swarm {
             Message::Optional(CONFIRMED, root) => {
                 self.recovery.on_confirmed(peer, &root);
                 self.answer_inquiries();
+            }
+            Message::Optional(PLEDGES, bytes) => {
+                self.agreement.on_pledges(cx, peer, bytes, &self.config, peers)
             }
             Message::Optional(OUTVOTED, bytes) => self.agreement.on_outvoted(peer, &bytes),
             Message::Optional(UNSURE, why) => self.sync.on_unsure(peer, &why),

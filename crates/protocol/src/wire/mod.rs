@@ -263,7 +263,7 @@ impl Message {
             Self::Optional(crate::egress::WHOM | crate::egress::REACHED, _) => 2,
             Self::Optional(crate::catalog::SPANS, _) => 2 * crate::catalog::MAX_SPANS,
             Self::Optional(crate::catalog::RIVALS | crate::recovery::CARRY, _) => 10,
-            Self::Optional(NAMES, bytes) => Names::count(bytes).max(1),
+            Self::Optional(NAMES | crate::agreement::PLEDGES, bytes) => Names::count(bytes).max(1),
             Self::Optional(crate::recovery::LIST, bytes) if !bytes.is_empty() => 20,
             Self::Optional(crate::recovery::LISTED, _) => 2,
             Self::Headers(headers) => headers.len().max(1),

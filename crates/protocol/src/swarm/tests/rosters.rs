@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::scripted::*;
-use crate::agreement::{OUTVOTED, ROSTERS};
+use crate::agreement::{OUTVOTED, PLEDGES, ROSTERS};
 use crate::fixture::*;
 use crate::wire::Message;
 use crate::{Config, Epoch, Input, Listed, NextEpoch, PeerId, Roster, RosterStatus};
@@ -268,7 +268,8 @@ fn a_node_none_of_whose_links_differs_finds_that_it_is_outvoted() {
 
 #[test]
 #[should_panic(expected = "it stays ready")]
-fn known_issue_w24_so_does_one_that_cannot_dial_those_who_differ() {
+fn known_issue_w24_so_does_one_that_can_dial_neither_those_who_differ_nor_any_that_agrees_with_them()
+ {
     assert!(is_outvoted_from_afar(false), "it stays ready");
 }
 
@@ -292,6 +293,55 @@ fn a_neighbour_with_over_a_third_outvotes_a_node_only_once_too_few_others_have_a
         }
         assert_eq!([was_outvoted, node.swarm().is_outvoted()], [!others_answer; 2]);
     }
+}
+
+/// One of four with stakes of 35, 35, 15 and 15, of which the first two have no address.
+fn among_hidden(me: PeerId, has_later_set: bool) -> Scripted {
+    let mut list = validators(0..4);
+    list[..2].iter_mut().for_each(|it| (it.stake, it.address) = (35, None));
+    list[2..].iter_mut().for_each(|it| it.stake = 15);
+    let mut node = Scripted::with(config(me), epoch(list.clone()), SLOT);
+    if has_later_set {
+        let later =
+            node.epoch.next(SLOT, Roster::new(list).unwrap(), [1; 32], Arc::new(Listed(vec![2])));
+        node.handle(Input::Epoch(later.into()));
+    }
+    node
+}
+
+#[test]
+fn a_validator_behind_nat_is_outvoted_with_the_stake_of_another_that_it_cannot_reach() {
+    let [old, new] = [false, true].map(|it| word_of(among_hidden(ME, it)));
+    let (hidden, open) = (PeerId(1), PeerId(2));
+    let pledges = |seen: Seen, peer| {
+        Vec::from_iter(
+            seen.messages(peer)
+                .into_iter()
+                .filter(|it| matches!(it, Message::Optional(PLEDGES, _))),
+        )
+    };
+    let link = |node: &mut Scripted, peer, word: &Message| {
+        node.connect(peer);
+        [crate::links::recent(), word.clone()].into_iter().for_each(|it| node.say(peer, it));
+    };
+    let (mut signer, mut between) = (among_hidden(hidden, true), among_hidden(open, true));
+    assert_eq!(pledges(between.during(ms(600), |it| link(it, hidden, &new)), hidden), []);
+    let question = pledges(between.during(ms(600), |it| link(it, ME, &old)), hidden).remove(0);
+    link(&mut signer, open, &new);
+    let answer = pledges(signer.during(ms(600), |it| it.say(open, question)), open).remove(0);
+    let passed = pledges(between.during(ms(2000), |it| it.say(hidden, answer)), ME);
+    let [Message::Optional(_, bytes)] = &passed[..] else { panic!("{passed:?}") };
+
+    let mut node = among_hidden(ME, false);
+    (2..4).for_each(|peer| link(&mut node, PeerId(peer), &new));
+    let mut forged = bytes.to_vec();
+    forged[55] ^= 1;
+    assert!(!hear(&mut node, [2], &Message::Optional(PLEDGES, forged.into())).outvoted);
+    assert!(hear(&mut node, [2], &passed[0]).outvoted);
+    // It stands only while its bearer does, and the signer's own word goes first.
+    assert!(!hear(&mut node, [2], &old).outvoted && hear(&mut node, [2], &new).outvoted);
+    link(&mut node, hidden, &old);
+    assert!(!hear(&mut node, [], &old).outvoted);
 }
 
 /// What a node says anew once it has heard this.
