@@ -11,12 +11,13 @@
 1. `publish` takes any named round of a coming live height. A node that had signed round 1 of the next height, and lost its guard and that custody, was allowed that slot again.
 2. If `slots` was stale or lost too, and the chain began its rounds again, rounds above 8 were open.
 
-**Fix.** Nothing on the node's own disk can show which rounds are unsigned, but its peers can, as they do for a node that has lost its whole disk. The guard keeps its floor, which earlier builds heed.
-Below it, it takes the current round once peers with two thirds of the stake have vouched and shown what the node signed. That round must be beyond all of those in its height, not a height's first, and over 8 beyond the slot that was first refused and the last that was told before the start.
-It does so only while its list of reservations is not full, since the floor then stands for nothing that it has forgotten. Such a node risks less than one with an empty disk: it signs again only what none who answered has seen, and only in those late rounds.
+**Tried again, and undone.** The node signed late rounds once peers with two thirds of the stake had shown what it signed. A tester made it sign twice a round that only a minority had seen (N-seal3). It also did nothing for a guard that was full and damaged (N-seal2).
 
-**Cost.** Nine rounds or more of the first height, and the first round of each of the next eight.
+**Fix.** A second file, `rounds`, has the last round that may have been signed, other than a height's first. It is synced before each such signature, so a lost guard can spare the rounds beyond it on nobody's word.
+The guard keeps its floor, which earlier builds heed. It still refuses every first round, and 8 rounds after the slot that it first refused.
 
-**What is left.** With nobody to vouch the chain still halts, which is less bad than a second signature.
+**Cost.** One more sync before a round that is not its height's first. A lost guard costs nine rounds of the first height, and the first round of each of the next eight.
 
-**Tests,** in `crates/node/tests/nodes/chain.rs`: `lost_guards_give_way_in_late_rounds_…`; `a_lost_guard_doubts_every_round_that_may_have_been_signed`, which has both ways to sign twice; and `known_issue_c26_…`, which is expected to fail.
+**What is left.** With both files lost the chain still halts, which is less bad than a second signature. An earlier release leaves `rounds` out of date, so it must be deleted on going back. The next start of this one mends it if the guard is intact.
+
+**Tests,** in `crates/node/tests/nodes/chain.rs`: `a_lost_guard_spares_the_late_rounds_…` and `a_lost_guard_halts_no_height`; `a_lost_guard_doubts_every_round_that_may_have_been_signed`; and `known_issue_c26_…`, which is expected to fail.

@@ -46,9 +46,9 @@ Tests: `what_a_collector_with_a_later_set_brings_…`, `a_word_of_a_later_set_�
 The receipt itself is unchanged, and so are certificates. A liar can drop a name, so once two thirds of the proposer's contacts are of a release that gives them, a collected receipt with none does not count.
 It is asked of other collectors, and the richest such signers are dialled. Tests: `swarm/tests/names.rs`.
 
-**Its cost.** A second signature to make, check and send for each collected receipt. Late in a rolling upgrade, a signer of `1192605` counts only if the proposer can dial it, or it has no address.
+**Its cost.** A second signature to make, check and send for each collected receipt. Late in a rolling upgrade, a signer of `1192605` must be dialled, or counts only after 3 s.
 
-**Still open.** A name can be dropped if its signer has no address, or while over a third of the contacts are of `1192605` or say so. The proposer then sees just what it does in an upgrade, in which a certificate is owed. Test: `known_issue_w1_a_collector_hides_…`.
+**Still open.** A liar can drop a name if the proposer cannot dial its signer ([N-seal1](bug-N-seal1-an-old-collector-stopped-certificates.md)), or while over a third of the contacts are of `1192605` or say so. The proposer then sees just what it does in an upgrade, in which a certificate is owed. Test: `known_issue_w1_a_collector_hides_…`.
 
 **A fifth fix,** found by random history 230013. A peer lists no set that has ended. So where sets were short, a signer that was in the next one already counted at a proposer that lacked both.
 A signer now names an ended set to the proposer too, and one whose current set the proposer lacks counts for no earlier slot. Test: `nor_does_it_matter_that_the_later_set_has_ended`.

@@ -433,7 +433,6 @@ impl Builder {
         let signed = held.iter().filter(|held| !held.header.is_stand_in(&config.chain));
         let signed = Vec::from_iter(signed.map(|held| held.header.slot));
         let course = jumps.resume(&store, signed.last().copied().unwrap_or(0));
-        config.last_told = Some(course.slot);
         // Blocks beyond the last slot that was told are of false slots, or later than the record.
         let last = *calendar.live(course.slot).end();
         let newest = signed.iter().copied().rfind(|&slot| slot <= last).unwrap_or(0);
@@ -591,6 +590,7 @@ fn open_store(
     // The next slot that is asked for may be as late as a signed one was early.
     let calendar = config.calendar();
     options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
+    options.rounds = config.rounds_per_height.get();
     options.retained_slots = calendar.span(calendar.retained());
     let disk = match disk {
         Some(disk) => disk,

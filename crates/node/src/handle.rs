@@ -333,12 +333,9 @@ impl Node {
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;
         let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
-        let facts =
-            move |it: &swell_protocol::Swarm| (it.slow_downlink(), it.is_vouched_round(slot));
-        let (rate, is_vouched) = self.ask(move |driver| facts(driver.swarm())).await?;
-        let encode = move |store: &Store| {
-            encode_and_reserve(&coding, &stock, store, (slot, is_vouched), block, rate)
-        };
+        let rate = self.ask(|driver| driver.swarm().slow_downlink()).await?;
+        let encode =
+            move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block, rate);
         let (encoded, hint) = self.on_disk(&permit, encode).await??;
         let commitment = encoded.commitment();
         // Peers may remember a block that our disk does not, and then this one must leave no trace.
@@ -686,7 +683,7 @@ fn encode_and_reserve(
     coding: &ThreadPool,
     stock: &SharedStock,
     store: &Store,
-    (slot, is_vouched): (Slot, bool),
+    slot: Slot,
     block: Bytes,
     link_bytes_per_s: f64,
 ) -> Result<(Encoded, Hint), Error> {
@@ -702,7 +699,7 @@ fn encode_and_reserve(
         scope.spawn(move |_| {
             *hint = stock.with(|stock| stock.hint(slot, block, salt, link_bytes_per_s))
         });
-        store.reserve_if(slot, is_vouched)
+        store.reserve(slot)
     })?;
     Ok((encoded.expect("a scope waits for its work")?, hint))
 }

@@ -299,6 +299,11 @@ impl Agreement {
         self.heard.get(&peer)?.later_set(members)
     }
 
+    /// The sets that a peer has last listed.
+    pub fn sets_of(&self, peer: PeerId) -> &[(Slot, u64)] {
+        self.heard.get(&peer).map_or(&[], |its| &its.epochs)
+    }
+
     /// Where each peer says that its current epoch begins.
     pub fn current_epochs(&self) -> impl Iterator<Item = Slot> {
         self.heard.values().map(|its| its.epochs[0].0)

@@ -46,8 +46,6 @@ pub struct Config {
     pub remembered: Option<LinkRates>,
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,
-    /// The last slot that the chain told an earlier process, if the disk has it.
-    pub last_told: Option<Slot>,
     /// The last [`Output::SetAside`](crate::Output::SetAside) of an earlier process, if the disk has it.
     pub set_aside: Option<crate::Aside>,
     /// All that the disk has of [`Output::Traces`](crate::Output::Traces).
@@ -90,7 +88,6 @@ impl Config {
             max_memory_bytes: None,
             remembered: None,
             last_signed: None,
-            last_told: None,
             set_aside: None,
             traces: Vec::new(),
             has_unread_traces: false,

@@ -95,6 +95,3 @@ pub use status::{CustodyStatus, NextEpoch, RosterStatus, UpstreamStatus};
 pub use swarm::Swarm;
 pub use time::Time;
 pub use tuning::{Tuning, TuningError};
-
-/// A signing guard that was lost refuses at least so many rounds after the first that it is asked for.
-pub const DOUBTED_ROUNDS: u64 = 8;

@@ -199,7 +199,16 @@ impl Membership {
     /// epoch's stakes are the wrong ones, so no certificate that is owed needs its receipt. It lists no set
     /// that has ended, so of an earlier slot it is enough that this node lacks its current one.
     pub fn disowns(&self, peer: PeerId, epoch: &Epoch, slot: Slot) -> bool {
-        let Some(sets) = self.later_sets.get(&peer) else { return false };
+        self.later_sets.get(&peer).is_some_and(|sets| self.is_disowned_by(sets, epoch, slot))
+    }
+
+    /// The peers that say they have a set which this node lacks, each with all its sets.
+    pub fn later_sets(&self) -> &BTreeMap<PeerId, Vec<(Slot, u64)>> {
+        &self.later_sets
+    }
+
+    /// The same as [`disowns`](Self::disowns), for one that has listed these `sets`.
+    pub fn is_disowned_by(&self, sets: &[(Slot, u64)], epoch: &Epoch, slot: Slot) -> bool {
         match sets.iter().rfind(|it| it.0 <= slot) {
             Some(&set) => epoch.yields_to(set),
             None => self.epoch_of(sets[0].0).is_some_and(|it| it.yields_to(sets[0])),

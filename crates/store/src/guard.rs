@@ -12,7 +12,7 @@
 //!
 //! A pair that has lost both copies may have been the newer, which puts the next turn in doubt. If one
 //! of them could not be read, the guard is *unread*: it signs and writes nothing until it has been read.
-//! With rounds the doubt takes whole heights, which no chain can wait out. So all but its first rounds give way to the peers' word.
+//! With rounds the doubt takes whole heights, which no chain can wait out. So it spares the [`rounds`] that are known to be free.
 //!
 //! Reservations that no longer fit are merged into a few spans of refused slots. One floor would do
 //! for a clock that is right, but turns taken in a false future would raise it above the present.
@@ -23,11 +23,11 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use swell_codec::Root;
-use swell_protocol::{DOUBTED_ROUNDS, Slot};
+use swell_protocol::Slot;
 
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::{Fault, locked};
+use crate::{Fault, Options, locked, rounds};
 
 pub(crate) const NAME: &str = "guard";
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -37,6 +37,9 @@ const ROOTS: u64 = 2 * PAGE;
 
 /// How many reservations are listed, so that their roots fit one page. The others are refused.
 const REMEMBERED: usize = 48;
+
+/// A doubt takes so many rounds after the first that it refuses, even if they are free.
+const DOUBTED_ROUNDS: u64 = 8;
 
 /// Beyond so many spans, the two that are closest become one.
 const MAX_SPANS: usize = 8;
@@ -73,6 +76,7 @@ pub struct Guard {
     seal: Seal,
     /// See [`Options::doubted_slots`](crate::Options::doubted_slots).
     doubted_slots: u64,
+    rounds: u64,
     state: Mutex<State>,
 }
 
@@ -85,6 +89,8 @@ struct State {
     slots: BTreeMap<Slot, Claim>,
     /// Whether the last reservation may have been lost.
     is_in_doubt: bool,
+    /// No later round than this has been signed, but for the first of a height, if that is known.
+    last_round: Option<Slot>,
     /// The pair that is older or damaged. It is overwritten next, while the other stands.
     weaker_pair: usize,
     /// Whether both pairs are intact and numbered, so that a reservation need write only one.
@@ -106,8 +112,8 @@ enum Claim {
 
 impl Guard {
     /// It refuses everything until it has been [opened](Self::open).
-    pub(crate) fn new(seal: Seal, doubted_slots: u64) -> Self {
-        Self { file: Mutex::default(), seal, doubted_slots, state: Mutex::default() }
+    pub(crate) fn new(seal: Seal, Options { doubted_slots, rounds, .. }: Options) -> Self {
+        Self { file: Mutex::default(), seal, doubted_slots, rounds, state: Mutex::default() }
     }
 
     /// Reads the file, unless that has been done. `used` says that a node has run here, so that a
@@ -132,8 +138,32 @@ impl Guard {
         } else if found.is_in_doubt {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
         }
+        if self.rounds > 1 {
+            // An earlier release may have signed since that was written.
+            let listed = found.slots.keys().next_back().copied();
+            let saved = rounds::read(disk, &self.seal);
+            found.last_round = saved.map(|it| it.max(listed.unwrap_or(0))).or(found.last_refused());
+            if let Some(last) = found.last_round.filter(|&it| Some(it) != saved) {
+                rounds::write(disk, &self.seal, last).ok();
+            }
+        }
         (*state, *locked(&self.file)) = (found, Some(file));
         Ok(())
+    }
+
+    fn is_late_round(&self, slot: Slot) -> bool {
+        !slot.is_multiple_of(self.rounds.max(1))
+    }
+
+    /// Must follow a reservation, before the slot is signed.
+    pub(crate) fn note_round(&self, disk: &dyn Disk, slot: Slot) -> io::Result<()> {
+        if !self.is_late_round(slot) {
+            return Ok(());
+        }
+        let mut state = locked(&self.state);
+        let last = state.last_round.or(state.last_refused()).unwrap_or(Slot::MAX).max(slot);
+        state.last_round = Some(last);
+        rounds::write(disk, &self.seal, last)
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -161,11 +191,6 @@ impl Guard {
     /// Makes it durable that this node may sign for `slot`. It syncs, so run it beside the encoding.
     /// Repeating it is harmless.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
-        self.reserve_if(slot, false)
-    }
-
-    /// The same. A slot that `is_vouched` for is a later round which peers know to be unsigned.
-    pub(crate) fn reserve_if(&self, slot: Slot, is_vouched: bool) -> Result<(), GuardError> {
         let mut state = locked(&self.state);
         let file = &*self.file()?;
         let Some(floor) = state.floor.filter(|_| !state.is_in_doubt) else {
@@ -177,11 +202,10 @@ impl Guard {
             self.write_reservations(file, &mut state, floor, &spans, &slots).ok();
             return Err(GuardError::MayHaveSigned(slot));
         };
-        // Until its list is full it has forgotten no reservation, so its floor stands only for a doubt.
-        let lowest = match is_vouched && state.slots.len() < REMEMBERED {
-            true => floor.saturating_sub(self.doubted_slots.saturating_sub(DOUBTED_ROUNDS)),
-            false => floor,
-        };
+        let is_free_round = self.is_late_round(slot)
+            && state.last_round.is_some_and(|last| slot > last)
+            && slot >= floor.saturating_sub(self.doubted_slots.saturating_sub(DOUBTED_ROUNDS));
+        let lowest = if is_free_round { slot } else { floor };
         match state.slots.get(&slot) {
             Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
             None if (lowest..SPANS_FOLLOW).contains(&slot)
@@ -271,6 +295,10 @@ impl Guard {
         let (floor, spans) = merge(floor, [state.spans.clone(), found.spans].concat());
         (state.floor, state.spans) = (Some(floor), spans.clone());
         let slots = state.slots.keys().copied().collect();
+        if self.rounds > 1 {
+            state.last_round = state.last_refused();
+            rounds::write(disk, &self.seal, state.last_round.unwrap_or(Slot::MAX))?;
+        }
         self.write_roots(&*file, &state)?;
         self.write_reservations(&*file, &mut state, floor, &spans, &slots)?;
         disk.sync_names()
@@ -379,6 +407,13 @@ impl Guard {
 }
 
 impl State {
+    /// No later slot can have been signed, unless the guard is in doubt.
+    fn last_refused(&self) -> Option<Slot> {
+        let floor = self.floor.filter(|_| !self.is_in_doubt)?;
+        let ends = self.spans.iter().map(|span| span.end).chain([floor]);
+        ends.chain(self.slots.keys().copied()).max()
+    }
+
     /// Refuses what one copy refuses, and gives its number.
     fn add(&mut self, payload: &[u8]) -> Option<u64> {
         let mut numbers = payload.as_chunks().0.iter().copied().map(Slot::from_le_bytes);

@@ -35,6 +35,7 @@ mod opening;
 mod place;
 mod rates;
 mod refilled;
+mod rounds;
 mod traces;
 mod volume;
 
@@ -70,11 +71,13 @@ pub struct Options {
     pub doubted_slots: u64,
     /// How many slot numbers the retention spans. It only sizes the files.
     pub retained_slots: u64,
+    /// The slots of one height. With more than one, only [`Store::reserve`] may reserve a slot.
+    pub rounds: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { doubted_slots: 8, retained_slots: swell_protocol::RETAINED_SLOTS }
+        Self { doubted_slots: 8, retained_slots: swell_protocol::RETAINED_SLOTS, rounds: 1 }
     }
 }
 
@@ -297,7 +300,7 @@ impl Store {
         let (disk, seal) = (Arc::new(Gate::new(disk)), Seal::new(chain, key));
         let store = Self {
             custody: Custody::new(disk.clone(), seal.clone(), options.retained_slots),
-            guard: Guard::new(seal.clone(), options.doubted_slots),
+            guard: Guard::new(seal.clone(), options),
             epochs: Epochs::new(disk.clone(), seal.clone()),
             ages: Mutex::default(),
             aside: Default::default(),
@@ -532,11 +535,6 @@ impl Store {
 
     /// [`Guard::reserve`], in a new directory if the old one has been deleted.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
-        self.reserve_if(slot, false)
-    }
-
-    /// The same, for a slot that may be [vouched for](swell_protocol::Swarm::is_vouched_round).
-    pub fn reserve_if(&self, slot: Slot, is_vouched: bool) -> Result<(), GuardError> {
         if !self.guard.is_open() {
             self.try_opening();
         }
@@ -547,15 +545,16 @@ impl Store {
         if locked(&self.health).unreserved.is_some() {
             self.guard.reopen(&*self.disk);
         }
-        let outcome = match self.guard.reserve_if(slot, is_vouched) {
+        let outcome = match self.guard.reserve(slot) {
             Err(GuardError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
                 self.give_up_claim();
                 self.review_segments();
                 self.reclaim().map_err(io::Error::other)?;
-                self.guard.reserve_if(slot, is_vouched)
+                self.guard.reserve(slot)
             }
             outcome => outcome,
         };
+        let outcome = outcome.and_then(|()| Ok(self.guard.note_round(&*self.disk, slot)?));
         locked(&self.health).unreserved = match &outcome {
             Err(GuardError::Io(error)) if self.guard.is_open() => {
                 Some(Fault::Unguarded(error.to_string()))

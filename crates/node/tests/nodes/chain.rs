@@ -985,81 +985,66 @@ async fn a_lost_guard_doubts_every_round_that_may_have_been_signed() {
     }
 }
 
-#[tokio::test]
-async fn lost_guards_give_way_in_late_rounds_that_no_peer_has_seen_signed() {
-    let cluster = Cluster::new(4);
-    let start = || Vec::from_iter((0..3).map(|it| with_rounds(&cluster, it).start().unwrap()));
-    let (nodes, first) = (start(), 6 * ROUNDS);
-    begin(&nodes, first + 3, 0).await;
-    ready(&nodes).await;
-    for slot in [first + 3, first + 20, first + ROUNDS + 1] {
-        for node in &nodes {
-            node.set_proposer(slot, key(0).public()).await.unwrap();
-        }
-        let publication = eventually_published(&nodes[0], slot).await;
-        publication.dispersed(PATIENCE).await.unwrap();
-    }
-    advance(&nodes, first + 30).await;
-    for (index, node) in nodes.iter().enumerate() {
-        node.shutdown().await;
-        for file in std::fs::read_dir(cluster.data_dir(index)).unwrap().map(Result::unwrap) {
-            let is_custody = file.file_name().to_string_lossy().ends_with(".custody");
-            if file.file_name() == "guard" || (index == 0 && is_custody) {
-                std::fs::remove_file(file.path()).unwrap();
-            }
+/// Stops a lone validator, deletes the files that are `lost`, and starts it again.
+async fn after_losing(cluster: &Cluster, node: &Node, lost: impl Fn(&str) -> bool) -> [Node; 1] {
+    node.shutdown().await;
+    for file in std::fs::read_dir(cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+        if lost(&file.file_name().to_string_lossy()) {
+            std::fs::remove_file(file.path()).unwrap();
         }
     }
-
-    // The rounds begin again. It had come to round 30, and had signed round 1 of the next height.
-    let mut nodes = start();
-    let turns = [(0, false), (8, false), (12, false), (20, false), (38, false), (39, true)];
-    let later = [(ROUNDS, false), (ROUNDS + 1, false), (ROUNDS + 2, true)];
-    for (round, may_sign) in turns.into_iter().chain(later) {
-        begin(&nodes, first + round, 0).await;
-        ready(&nodes).await;
-        let outcome = nodes[0].publish(first + round, "another block").await;
-        assert_eq!(outcome.is_ok(), may_sign, "round {round}");
-    }
-
-    // What it signs there is guarded as ever, though its peers have lost it.
-    for (index, node) in nodes.iter().enumerate() {
-        node.shutdown().await;
-        for file in std::fs::read_dir(cluster.data_dir(index)).unwrap().map(Result::unwrap) {
-            if !["identity", "guard"].iter().any(|kept| file.file_name() == *kept) {
-                std::fs::remove_file(file.path()).unwrap();
-            }
-        }
-    }
-    nodes = start();
-    begin(&nodes, first + ROUNDS + 2, 0).await;
-    ready(&nodes).await;
-    assert!(nodes[0].publish(first + ROUNDS + 2, "a third block").await.is_err());
+    [with_rounds(cluster, 0).start().unwrap()]
 }
 
-async fn eventually_published(node: &Node, slot: u64) -> swell_node::Publication {
-    let bytes = slot.to_be_bytes().to_vec();
-    eventually(async || node.publish(slot, bytes.clone()).await.is_ok()).await;
-    node.publish(slot, bytes).await.unwrap()
+async fn signs(nodes: &[Node], slot: u64, block: &'static str) -> bool {
+    begin(nodes, slot, 0).await;
+    nodes[0].publish(slot, block).await.is_ok()
 }
 
-/// Nobody can tell it what it has signed.
+/// Nobody has seen what it signed, and only `rounds` is left to show that.
 #[tokio::test]
-#[should_panic(expected = "the height never passes")]
-async fn known_issue_c26_a_lost_guard_halts_no_height() {
+async fn a_lost_guard_spares_the_late_rounds_beyond_the_last_that_was_signed() {
+    let is_lost = |name: &str| !["identity", "rounds"].contains(&name);
+    for signed in [6 * ROUNDS + 3, 6 * ROUNDS + 20, 7 * ROUNDS + 1] {
+        let cluster = Cluster::new(1);
+        let nodes = [with_rounds(&cluster, 0).start().unwrap()];
+        assert!(signs(&nodes, signed, "a block").await);
+        let nodes = after_losing(&cluster, &nodes[0], is_lost).await;
+        let rounds = [0, 3, 8, 9, 20, 21, ROUNDS, ROUNDS + 1, ROUNDS + 2];
+        for slot in rounds.map(|round| 6 * ROUNDS + round) {
+            let is_free = slot > signed.max(6 * ROUNDS + 8) && slot != 7 * ROUNDS;
+            assert_eq!(signs(&nodes, slot, "another block").await, is_free, "{signed}, {slot}");
+        }
+        // What it has signed there is guarded as ever, and a restart costs no further turn.
+        let nodes =
+            after_losing(&cluster, &nodes[0], |name| name != "guard" && is_lost(name)).await;
+        assert!(!signs(&nodes, 7 * ROUNDS + 2, "a third block").await);
+        assert!(signs(&nodes, 7 * ROUNDS + 3, "a third block").await);
+    }
+}
+
+async fn does_a_height_pass_without(lost: &[&str]) -> bool {
     let cluster = Cluster::new(1);
     let nodes = [with_rounds(&cluster, 0).start().unwrap()];
     begin(&nodes, 6 * ROUNDS, 0).await;
-    nodes[0].shutdown().await;
-    std::fs::remove_file(cluster.data_dir(0).join("guard")).unwrap();
-
-    let nodes = [with_rounds(&cluster, 0).start().unwrap()];
+    let nodes = after_losing(&cluster, &nodes[0], |name| lost.contains(&name)).await;
     for slot in [0, 1, 50, ROUNDS - 1].map(|round| 6 * ROUNDS + round) {
-        begin(&nodes, slot, 0).await;
-        if nodes[0].publish(slot, "a block").await.is_ok() {
-            return;
+        if signs(&nodes, slot, "a block").await {
+            return true;
         }
     }
-    panic!("the height never passes");
+    false
+}
+
+#[tokio::test]
+async fn a_lost_guard_halts_no_height() {
+    assert!(does_a_height_pass_without(&["guard"]).await, "the height never passes");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the height never passes")]
+async fn known_issue_c26_nor_does_one_that_is_lost_with_its_record_of_rounds() {
+    assert!(does_a_height_pass_without(&["guard", "rounds"]).await, "the height never passes");
 }
 
 #[tokio::test]

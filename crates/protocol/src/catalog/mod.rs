@@ -268,10 +268,6 @@ impl Catalog {
         self.ids.get(&alias).copied()
     }
 
-    pub fn has_signed_in(&self, slots: RangeInclusive<Slot>) -> bool {
-        self.own.range(slots).next().is_some()
-    }
-
     /// The root that this node is known to have signed for a slot.
     pub fn signed_here(&self, slot: Slot) -> Option<Root> {
         self.own.get(&slot).copied()

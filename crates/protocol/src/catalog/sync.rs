@@ -105,6 +105,8 @@ pub(crate) struct Sync {
     is_key_new: bool,
     /// Whether its key is not new, and its directory is.
     may_have_lost_disk: bool,
+    /// Whether its guard has a slot. A directory that was emptied has none until it may sign.
+    has_signed_before: bool,
     /// The first slot that it saw, the last, and whether another has begun since the first.
     first_slot: Slot,
     slot: Slot,
@@ -161,6 +163,7 @@ impl Sync {
             slots_follow_clock: config.slots_follow_clock,
             is_key_new: config.is_key_new && !config.has_run,
             may_have_lost_disk: !config.is_key_new && !config.has_run,
+            has_signed_before: config.last_signed.is_some(),
             first_slot: slot,
             slot,
             has_slot_begun: false,
@@ -242,7 +245,7 @@ impl Sync {
         }
         let is_in_the_dark = !self.is_key_new
             && self.vouched.is_empty()
-            && self.witnesses.are_unread(epoch, self.may_have_lost_disk, members);
+            && self.witnesses.are_unread(epoch, !self.has_signed_before, members);
         !doubt.covers(slot, members) && !self.is_contested(epoch, members) && !is_in_the_dark
     }
 

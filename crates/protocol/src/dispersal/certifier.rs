@@ -50,6 +50,8 @@ pub(super) struct Certifier {
     signers: IndexSet,
     /// The latest set that each has named.
     names: BTreeMap<PeerId, SetName>,
+    /// The sets of each link that has had a later one for this slot. That outlasts the link and the set.
+    words: BTreeMap<PeerId, Vec<SetName>>,
     /// Those that are left out only because a collector has brought their receipts with no name.
     unnamed: IndexSet,
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
@@ -78,6 +80,7 @@ impl Certifier {
             receipts: BTreeMap::new(),
             signers: IndexSet::default(),
             names: BTreeMap::new(),
+            words: peers.members.later_sets().clone(),
             unnamed: IndexSet::default(),
             asked: IndexSet::default(),
             collectors: IndexSet::default(),
@@ -94,6 +97,7 @@ impl Certifier {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
         (self.receipts, self.signers) = (old.receipts, old.signers);
         (self.names, self.unnamed) = (old.names, old.unnamed);
+        self.words.extend(old.words);
         if let Some(epoch) = peers.members.epoch_of(self.header.slot) {
             for signer in self.receipts.keys().filter_map(|key| epoch.find(key)) {
                 if !self.unnamed.contains(signer.0) && !self.has_named_later(signer, epoch) {
@@ -145,6 +149,25 @@ impl Certifier {
         self.asked.remove(peer.0);
         self.collectors.remove(peer.0);
         self.reminded.remove(peer.0);
+    }
+
+    /// A word that says nothing of this slot takes back none that did.
+    pub fn on_sets(&mut self, peer: PeerId, sets: &[SetName], peers: &Peers) {
+        let (members, slot) = (&peers.members, self.header.slot);
+        let Some((epoch, current)) = members.epoch_of(slot).zip(sets.first()) else { return };
+        if current.0 > slot && self.disowns(peer, epoch, peers) && self.words.contains_key(&peer) {
+            return;
+        }
+        match members.is_disowned_by(sets, epoch, slot) {
+            true => self.words.insert(peer, sets.to_vec()),
+            false => self.words.remove(&peer),
+        };
+    }
+
+    fn disowns(&self, peer: PeerId, epoch: &Epoch, peers: &Peers) -> bool {
+        let (members, slot) = (&peers.members, self.header.slot);
+        members.disowns(peer, epoch, slot)
+            || self.words.get(&peer).is_some_and(|sets| members.is_disowned_by(sets, epoch, slot))
     }
 
     /// Checks the names that are new. An honest collector has checked them too.
@@ -233,9 +256,7 @@ impl Certifier {
         let Some(epoch) = epoch.filter(|_| !is_over) else { return };
         let contacts = overlays.of(epoch).contacts();
         let live: Vec<_> = contacts.all_live(&peers.links).collect();
-        if !self.unnamed.is_empty() && !are_most_recent(&live, peers) {
-            self.signers.add_all(&std::mem::take(&mut self.unnamed));
-        }
+        self.review_unnamed(cx.now, &live, peers);
         let signed = live.iter().filter(|peer| self.signers.contains(peer.0)).count();
         // A third can withhold their receipts, and would have seeds go on after the cap.
         let is_safe = self.certificate.is_some() && self.age(cx.now) >= PATIENCE;
@@ -247,7 +268,7 @@ impl Certifier {
             return;
         }
         let signers = self.signers.iter().map(PeerId);
-        let signers = signers.filter(|&peer| !peers.members.disowns(peer, epoch, self.header.slot));
+        let signers = signers.filter(|&peer| !self.disowns(peer, epoch, peers));
         let stake: u128 = signers.map(|peer| u128::from(epoch.stake(peer))).sum();
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
         let needed = if can_wait { epoch.total_stake() / 2 } else { epoch.total_stake() / 3 };
@@ -256,6 +277,21 @@ impl Certifier {
         } else if cx.now >= self.ask_at || (self.attempts == 0 && 2 * signed > live.len()) {
             self.ask(cx, contacts, peers);
         }
+    }
+
+    /// Receipts count without names during an upgrade. So in the end do those of signers that cannot be
+    /// dialled, since they or their only collector may be the last to be upgraded.
+    fn review_unnamed(&mut self, now: Time, contacts: &[PeerId], peers: &Peers) {
+        let is_upgrade = !self.unnamed.is_empty() && !are_most_recent(contacts, peers);
+        let is_late = self.age(now) >= PATIENCE;
+        let is_cut_off = |peer| match peers.links.get(peer) {
+            Some(link) => link.silent_since().is_some(),
+            None => peers.links.seems_down(peer),
+        };
+        let counts = |&peer: &u32| is_upgrade || (is_late && is_cut_off(PeerId(peer)));
+        let counted = IndexSet::from_iter(self.unnamed.iter().filter(counts));
+        self.signers.add_all(&counted);
+        self.unnamed = self.unnamed.difference(&counted);
     }
 
     /// Whether over two thirds of these contacts have signed, both by count and by stake. Liars

@@ -258,6 +258,11 @@ impl Dispersal {
         }
     }
 
+    /// A peer has listed its current and coming sets.
+    pub fn on_sets(&mut self, peer: PeerId, sets: &[SetName], peers: &Peers) {
+        self.own.values_mut().for_each(|certifier| certifier.on_sets(peer, sets, peers));
+    }
+
     pub fn on_names(
         &mut self,
         cx: &mut Cx,

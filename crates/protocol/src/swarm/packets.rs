@@ -308,6 +308,9 @@ impl Swarm {
                 }
             }
             Message::WantReceipts { block, lane } => {
+                // An earlier release would pass on no name.
+                let would_hide =
+                    !peers.links.is_recent(peer) && self.agreement.differs(peer) == Some(true);
                 let is_free = peers.members.live_slots().contains(&block.slot)
                     || self.dispersal.has_been_asked(block);
                 if !is_free && !self.catalog.checks.may_sign(cx.now, peer) {
@@ -317,7 +320,7 @@ impl Swarm {
                     // may be the slot's new proposer, whose header has yet to come.
                     && record.is_scheduled
                     && (peers.members.key_of(peer) == Some(record.header.proposer)
-                        || !peers.members.epoch_of(block.slot).is_some_and(|it| peers.members.disowns(peer, it, block.slot)))
+                        || !(would_hide || peers.members.epoch_of(block.slot).is_some_and(|it| peers.members.disowns(peer, it, block.slot))))
                 {
                     self.dispersal.on_want(
                         cx,
@@ -361,6 +364,7 @@ impl Swarm {
             Message::Follow(..) => cx.count_drop(Dropped::Request),
             Message::Optional(ROSTERS, bytes) => {
                 self.agreement.on_rosters(peer, bytes);
+                self.dispersal.on_sets(peer, self.agreement.sets_of(peer), peers);
                 // Its receipts may come before the next housekeeping.
                 if let Some(sets) = self.agreement.later_set(peer, &peers.members) {
                     self.peers.members.add_later_set(peer, sets);

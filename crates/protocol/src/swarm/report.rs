@@ -180,23 +180,6 @@ impl Swarm {
         }
     }
 
-    /// Whether the peers' word on this slot may stand in for a signing guard that was lost. With rounds, a
-    /// chain cannot get past the heights that such a guard doubts unless somebody signs. It must be the current
-    /// round and not a first, and beyond all of its height that are known to have been signed or reached.
-    pub fn is_vouched_round(&self, slot: Slot) -> bool {
-        let (members, calendar) = (&self.peers.members, self.calendar());
-        let was_near = self.config.last_told.is_some_and(|told| {
-            calendar.distance(slot, told) == 0 && slot <= told.saturating_add(crate::DOUBTED_ROUNDS)
-        });
-        slot == self.slot()
-            && slot > calendar.before(slot, 0)
-            && !was_near
-            && !self.catalog.has_signed_in(calendar.until(slot, 0))
-            && members.current_epoch().roster().validators().len() > 1
-            && self.sync.is_vouched_for(members)
-            && self.may_sign(slot)
-    }
-
     /// Whether it knows enough to sign for this slot. Headers and blobs alike wait for that.
     pub(super) fn may_sign(&self, slot: Slot) -> bool {
         let (members, has_signed) = (&self.peers.members, self.catalog.signed_here(slot).is_some());

@@ -247,16 +247,16 @@ impl Witnesses {
     }
 
     /// Whether so many cannot read all that they have seen that they may have certified any slot, and one of them
-    /// is honest. One rich validator's bad sector must not halt a chain, so unless this node `has_lost_disk`
+    /// is honest. One rich validator's bad sector must not halt a chain, so unless this node's guard `is_empty`
     /// it goes on if one that vouches is honest too. In a large network it takes most of the contacts.
-    pub fn are_unread(&self, epoch: &Epoch, has_lost_disk: bool, members: &Membership) -> bool {
+    pub fn are_unread(&self, epoch: &Epoch, is_empty: bool, members: &Membership) -> bool {
         let is_unread = |word: &Word| word.own.is_some_and(|own| own.is_unread);
         let are_many = |some: Weight| 3 * some.stake > epoch.total_stake();
         let sample = self.weigh(epoch, |word| word.is_chosen).count;
         let unread = self.weigh(epoch, |word| word.is_chosen && is_unread(word)).count;
         (!self.is_mesh(epoch) && 3 * unread > 2 * sample)
             || (are_many(self.weigh(epoch, is_unread))
-                && (has_lost_disk || !are_many(self.weigh(epoch, |word| word.vouches(members)))))
+                && (is_empty || !are_many(self.weigh(epoch, |word| word.vouches(members)))))
     }
 
     /// Whether the witnesses that do not `warn` outweigh the peers that do.

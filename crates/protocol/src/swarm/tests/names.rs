@@ -42,6 +42,11 @@ fn a_collector_that_lacks_a_later_set_does_not_hide_that_its_signers_have_it() {
 #[test]
 fn nor_does_one_that_drops_their_names_or_changes_them() {
     let (mut node, later, block) = proposing();
+    // They can be dialled, and have yet to say more than this.
+    for signer in (5..9).map(PeerId) {
+        node.connect(signer);
+        node.say(signer, recent());
+    }
     assert!(certificates_in(node.during(ms(4700), |node| bring(node, 1, &block, 5..9))).is_empty());
     let mut changed = Names::sign(&config(PeerId(5)), block.id(), &later);
     changed.set = (node.epoch.first_slot(), node.epoch.fingerprint());
@@ -62,6 +67,46 @@ fn one_that_drops_names_keeps_no_certificate_from_being_made() {
         bring(node, 2, &block, 4..9);
     });
     assert_eq!(certificates_in(seen)[0].verify(&config(ME).chain, &epoch), Ok(()));
+}
+
+#[test]
+fn nor_does_an_old_collector_of_signers_that_cannot_be_dialled() {
+    let (mut node, _, block) = proposing();
+    assert!(certificates_in(node.during(ms(2500), |node| bring(node, 1, &block, 4..9))).is_empty());
+    assert_eq!(certificates_in(node.watch(ms(600))).len(), 1);
+}
+
+#[test]
+fn a_signer_gives_an_old_collector_with_another_set_no_receipt() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
+    let old = word_of(Scripted::new(4, SLOT));
+    node.add_epoch(SLOT, 4, PROPOSER);
+    receive(&mut node, &block);
+    node.say(PeerId(3), recent());
+    let mut receipts_for = |peer| {
+        let seen = node.during(ms(300), |node| {
+            node.say(peer, old.clone());
+            node.say(peer, Message::WantReceipts { block: block.id(), lane: false });
+        });
+        given(&seen, peer).1
+    };
+    assert_eq!([1, 2, 3].map(PeerId).map(&mut receipts_for), [1, 0, 1]);
+}
+
+#[test]
+fn a_word_of_a_later_set_stands_when_its_signer_goes_on_to_one_that_the_proposer_has() {
+    let ((mut node, later, [_, new]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    let mut signer = Scripted::new(9, MY_SLOT + 1);
+    signer.handle(Input::Epoch(later));
+    [&mut node, &mut signer].into_iter().for_each(|it| it.add_epoch(MY_SLOT + 1, 9, ME));
+    let next = word_of(signer);
+    (1..4).for_each(|peer| node.say(PeerId(peer), new.clone()));
+    let seen = node.during(ms(4700), |node| {
+        node.publish(&block);
+        (1..5).for_each(|peer| bring(node, peer, &block, peer..peer + 1));
+        (1..4).for_each(|peer| node.say(PeerId(peer), next.clone()));
+    });
+    assert!(certificates_in(seen).is_empty());
 }
 
 #[test]

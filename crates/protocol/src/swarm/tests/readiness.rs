@@ -1370,7 +1370,7 @@ fn liars_who_claim_a_later_set_keep_no_certificate_from_being_made() {
 }
 
 #[test]
-fn a_word_of_a_later_set_ends_with_its_link_or_with_the_next_word() {
+fn a_word_of_a_later_set_outlasts_its_link_and_ends_with_the_next_word() {
     for has_gone in [false, true] {
         let ((mut node, _, [old, new]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
         (1..4).for_each(|peer| node.say(PeerId(peer), new.clone()));
@@ -1381,7 +1381,7 @@ fn a_word_of_a_later_set_ends_with_its_link_or_with_the_next_word() {
             true => (1..4).for_each(|peer| node.disconnect(PeerId(peer))),
             false => (1..4).for_each(|peer| node.say(PeerId(peer), old.clone())),
         });
-        assert_eq!(certificates_in(seen).len(), 1);
+        assert_eq!(certificates_in(seen).len(), usize::from(!has_gone));
     }
 }
 

@@ -191,13 +191,16 @@ fn peers_whose_traces_stay_unread_keep_a_wiped_node_from_a_later_slot() {
 }
 
 /// Whether a node may sign a later slot if peer 1 has this stake of 12 and an unread disk. Peer 3 is away.
-fn signs_beside_an_unread_disk(stake: u64, has_run: bool) -> bool {
+/// Its directory has been used, though perhaps only since it was emptied.
+fn signs_beside_an_unread_disk(stake: u64, has_signed: bool) -> bool {
     let mut list = validators(0..4);
     let stakes = [1, stake, 10 - stake, 1];
     list.iter_mut().zip(stakes).for_each(|(validator, stake)| validator.stake = stake);
     let roster = crate::Roster::new(list).unwrap();
     let epoch = Epoch::first(0, roster, [1; 32], Arc::new(crate::Told));
-    let node = Scripted::with(Config { has_run, ..told() }, epoch.into(), MY_SLOT - 1);
+    let last_signed = has_signed.then_some(MY_SLOT - 20);
+    let node =
+        Scripted::with(Config { has_run: true, last_signed, ..told() }, epoch.into(), MY_SLOT - 1);
     let (mut node, said) = (started(node, 1..3), reminder(&mut with_unread_traces()));
     node.handle(Input::Slot(MY_SLOT));
     remind(&mut node, 6, &[(1, MY_SLOT, &said), (2, MY_SLOT, &[])]);
