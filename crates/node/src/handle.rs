@@ -440,9 +440,11 @@ impl Node {
         let outcome = async {
             tokio::select! {
                 biased;
-                answer = answer => match answer.map_err(|_| Error::Stopped)? {
-                    Answer::Available(bytes) => Ok(Outcome::Available(bytes)),
-                    Answer::Invalid(evidence) => Ok(Outcome::Invalid(evidence)),
+                answer = answer => match answer {
+                    Ok(Answer::Available(bytes)) => Ok(Outcome::Available(bytes)),
+                    Ok(Answer::Invalid(evidence)) => Ok(Outcome::Invalid(evidence)),
+                    // The node has stopped, or this call was not polled and another needed its place.
+                    Err(_) => self.ask(|_| Err(Error::Busy)).await?,
                 },
                 outcome = give_up => outcome,
             }
@@ -520,7 +522,8 @@ impl Node {
 
     /// The signed header of the latest retained block with this root. A block whose slot a later
     /// validator set gave to another key has none, though [`get`](Self::get) still finds it. While a
-    /// part of the disk that may have one is unread, or its slot's set is lacking, it gives a [transient](Error::is_transient) error.
+    /// part of the disk that may have one is unread, its slot's set is lacking, or the node has yet to learn
+    /// of its peers' headers, it gives a [transient](Error::is_transient) error.
     pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
         let look = move |driver: &mut Driver| {
             driver.report_losses();
@@ -528,8 +531,11 @@ impl Node {
             let saved = driver.workers.store().header(root).map(|header| header.slot);
             let lacks_set =
                 driver.lacks_retained_set() || saved.is_some_and(|slot| driver.lacks_set(slot));
-            match driver.swarm().header(root) {
+            let swarm = driver.swarm();
+            match swarm.header(root) {
                 None if driver.is_unread || lacks_set => Err(Error::Unreadable),
+                None if !swarm.knows_headers() => Err(Error::CatchingUp),
+                _ if swarm.is_header_in_doubt(root) => Err(Error::CatchingUp),
                 header => Ok(header),
             }
         };
@@ -540,7 +546,11 @@ impl Node {
     /// have more is unread, it gives a [transient](Error::is_transient) error.
     pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
         let store = self.0.store.upgrade().ok_or(Error::Stopped)?;
-        if store.may_have_more(root) { Err(Error::Unreadable) } else { Ok(store.indexes(root)) }
+        match store.may_have_more(root) {
+            true => Err(Error::Unreadable),
+            false if store.has_just_gone() => Ok(IndexSet::EMPTY),
+            false => Ok(store.indexes(root)),
+        }
     }
 
     /// Whether the disk may have the block of `root`, or its evidence, and cannot say so now.

@@ -84,6 +84,12 @@ impl Store {
         has_changed
     }
 
+    /// Whether the directory has gone from its path since the last [check](Self::check). It waits for no write.
+    pub fn has_just_gone(&self) -> bool {
+        let claim = self.claim.try_lock().ok().and_then(|claim| Some(claim.as_ref()?.directory));
+        claim.is_some_and(|directory| has_changed(&*self.disk, ".", directory))
+    }
+
     /// Whether the directory that is claimed, or its guard, is no longer at its path.
     pub(crate) fn has_moved(&self) -> bool {
         let Some(directory) = locked(&self.claim).as_ref().map(|it| it.directory) else {

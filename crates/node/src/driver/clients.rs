@@ -55,32 +55,41 @@ const EVENT_CAPACITY: usize = 1024;
 
 /// Clients that wait for a `V`, by what they asked for.
 pub struct Waiting<K, V> {
-    clients: HashMap<K, Vec<oneshot::Sender<V>>>,
+    /// With when one of them last showed that it waits.
+    clients: HashMap<K, (Instant, Vec<oneshot::Sender<V>>)>,
+    /// A full table drops those that have not for so long.
+    patience: Duration,
     count: usize,
     swept_at: Instant,
 }
 
 impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
-    fn new() -> Self {
-        Self { clients: HashMap::new(), count: 0, swept_at: Instant::now() }
+    fn new(patience: Duration) -> Self {
+        Self { clients: HashMap::new(), patience, count: 0, swept_at: Instant::now() }
     }
 
     /// Adds a client, unless `limit` others are still waiting.
     pub fn add(&mut self, key: K, limit: usize) -> Result<oneshot::Receiver<V>, Error> {
         if self.count >= limit && self.swept_at.elapsed() >= MIN_SWEEP_GAP {
+            self.clients.retain(|_, (shown_at, _)| shown_at.elapsed() < self.patience);
             self.sweep();
         }
         if self.count >= limit {
             return Err(Error::Busy);
         }
         let (sender, receiver) = oneshot::channel();
-        self.clients.entry(key).or_default().push(sender);
+        self.clients.entry(key).or_insert_with(|| (Instant::now(), Vec::new())).1.push(sender);
         self.count += 1;
         Ok(receiver)
     }
 
+    /// Notes that a client of `key` still waits.
+    pub fn renew(&mut self, key: &K) {
+        self.clients.get_mut(key).into_iter().for_each(|it| it.0 = Instant::now());
+    }
+
     pub fn answer(&mut self, key: &K, value: &V) {
-        for client in self.clients.remove(key).unwrap_or_default() {
+        for client in self.clients.remove(key).into_iter().flat_map(|it| it.1) {
             self.count -= 1;
             client.send(value.clone()).ok();
         }
@@ -92,11 +101,11 @@ impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
     }
 
     fn sweep(&mut self) {
-        self.clients.retain(|_, clients| {
+        self.clients.retain(|_, (_, clients)| {
             clients.retain(|client| !client.is_closed());
             !clients.is_empty()
         });
-        self.count = self.clients.values().map(Vec::len).sum();
+        self.count = self.clients.values().map(|it| it.1.len()).sum();
         self.swept_at = Instant::now();
     }
 }
@@ -116,8 +125,8 @@ pub struct Clients {
 impl Clients {
     pub fn new(calendar: Calendar) -> Self {
         Self {
-            verdicts: Waiting::new(),
-            certificates: Waiting::new(),
+            verdicts: Waiting::new(2 * FETCH_LEASE),
+            certificates: Waiting::new(Duration::MAX),
             events: broadcast::Sender::new(EVENT_CAPACITY),
             #[cfg(feature = "metrics")]
             metrics: Metrics::new(calendar),

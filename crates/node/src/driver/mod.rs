@@ -524,6 +524,7 @@ impl Driver {
     /// Has the protocol look for `root` for the length of one lease, and says whether it will. If it
     /// will not, a block that arrives by itself still reaches those who wait.
     pub fn fetch(&mut self, root: Root) -> bool {
+        self.clients.verdicts.renew(&root);
         let now = self.now.real;
         let is_leased =
             self.swarm().commitment(root).is_some() || self.clients.lease_search(now, root);

@@ -356,16 +356,8 @@ pub async fn block(
     )
 )]
 pub async fn header(State(node): State<Node>, root: InPath<Root>) -> Reply<Json<Header>> {
-    let root = root?.0;
-    let doubts = move |driver: &mut crate::driver::Driver| {
-        (driver.swarm().knows_headers(), driver.swarm().is_header_in_doubt(root))
-    };
-    let (knows_headers, was_in_doubt) = node.ask(doubts).await?;
-    let header = node.header(root).await?;
-    if (header.is_none() && !knows_headers) || was_in_doubt || node.ask(doubts).await?.1 {
-        return Err(crate::Error::CatchingUp.into());
-    }
-    header
+    node.header(root?.0)
+        .await?
         .map(Json)
         .ok_or_else(|| Failure::missing("no slot's proposer has announced this root here"))
 }

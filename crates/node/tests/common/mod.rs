@@ -107,6 +107,17 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     tokio::time::timeout(PATIENCE, waiting).await.expect("it never came to hold");
 }
 
+/// The first that a node says of a header once it has caught up.
+pub async fn header_of(node: &Node, root: Root) -> Option<swell_node::Header> {
+    let mut said = Err(swell_node::Error::CatchingUp);
+    eventually(async || {
+        said = node.header(root).await;
+        !matches!(said, Err(swell_node::Error::CatchingUp))
+    })
+    .await;
+    said.unwrap()
+}
+
 pub async fn next_named(events: &mut Events, name: &str) -> Event {
     let waiting = async {
         loop {

@@ -99,7 +99,7 @@ async fn expires_and_is_supplied(step: u64) {
     nodes[2].shutdown().await;
     nodes[2] = start(2);
     assert_everywhere(&nodes[2..], root, &bytes).await;
-    let header = nodes[2].header(root).await.unwrap();
+    let header = header_of(&nodes[2], root).await;
     assert_eq!(header, None, "a restart finds the block's own file again");
 }
 

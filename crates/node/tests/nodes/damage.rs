@@ -67,6 +67,7 @@ async fn a_deleted_directory_is_made_again_with_all_that_was_acknowledged() {
     let nodes = cluster.start().await;
     let (root, owed) = spread(&nodes).await;
     fs::rename(cluster.data_dir(1), cluster.data_dir(9)).unwrap();
+    assert!(nodes[1].custody(root).unwrap_or_default().is_empty());
     for node in &nodes {
         node.advance_slot(2).await.unwrap();
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::common::{Cluster, advance, assert_everywhere, block, eventually, ready};
+use crate::common::{Cluster, advance, assert_everywhere, block, eventually, header_of, ready};
 use swell_node::{Node, Turns, ValidatorSet};
 
 /// With one validator fewer there are three lanes in place of four.
@@ -43,7 +43,7 @@ async fn take_the_slot_away(
     advance(&nodes, now).await;
     let root = nodes[OLD_PROPOSER].publish(CHANGE, block(1, BLOCK_BYTES)).await.unwrap().root();
     for node in &nodes {
-        eventually(async || node.header(root).await.unwrap().is_some()).await;
+        eventually(async || header_of(node, root).await.is_some()).await;
     }
     let set = Cluster::set(CHANGE, &cluster.validators[..members]);
     let set = set.taking(Turns::Listed(vec![NEW_PROPOSER]));

@@ -547,6 +547,19 @@ async fn calls_that_are_kept_and_not_polled_leave_the_network_thread_to_others()
 }
 
 #[tokio::test]
+async fn gets_that_are_kept_and_not_polled_give_up_their_places() {
+    let Holder { node, .. } = &holder().await;
+    let mut kept = Vec::new();
+    for number in 0..3100 {
+        kept.push(Box::pin(tokio::task::unconstrained(node.get(absent(number), Duration::MAX))));
+        kept.last_mut().unwrap().now_or_never();
+        node.explain_slot(0).await.unwrap();
+    }
+    eventually(async || node.get(absent(5000), Duration::ZERO).await.is_ok()).await;
+    assert!(kept.swap_remove(0).await.unwrap_err().is_transient());
+}
+
+#[tokio::test]
 async fn calls_that_are_kept_and_not_polled_leave_the_blocking_jobs_to_others() {
     let Holder { node, root, _cluster: cluster, .. } = &holder().await;
     let index = node.custody(*root).unwrap().iter().next().unwrap();

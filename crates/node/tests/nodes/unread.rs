@@ -111,7 +111,7 @@ async fn fault(node: &Node) -> Option<String> {
 /// Waits until all is read, and the node has a header of `root`.
 async fn wait_until_read(node: &Node, root: Root) {
     let has_header = async || match node.header(root).await {
-        Err(Error::Unreadable) => false,
+        Err(Error::Unreadable | Error::CatchingUp) => false,
         header => header.unwrap().is_some(),
     };
     eventually(async || has_header().await && fault(node).await.is_none()).await;

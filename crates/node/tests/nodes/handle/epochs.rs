@@ -8,7 +8,9 @@ use swell_node::{
     Answer, Error, Node, Outcome, PublishError, Roster, Schedule, Slot, Turns, ValidatorSet,
 };
 
-use crate::common::{Cluster, PATIENCE, advance, assert_everywhere, block, eventually, ready};
+use crate::common::{
+    Cluster, PATIENCE, advance, assert_everywhere, block, eventually, header_of, ready,
+};
 
 async fn announce(nodes: &[Node], set: &ValidatorSet) {
     for node in nodes {
@@ -256,7 +258,7 @@ async fn a_block_that_is_held_whole_is_not_missing_once_a_late_epoch_has_taken_i
         Ok(outcome) => assert!(outcome == Outcome::Available(bytes), "it is called missing"),
         Err(error) => assert!(error.is_transient()),
     }
-    assert_eq!(node.header(root).await.unwrap(), None, "it is not its slot's block");
+    assert_eq!(header_of(&node, root).await, None, "it is not its slot's block");
 }
 
 #[tokio::test]
