@@ -99,8 +99,9 @@ async fn expires_and_is_supplied(step: u64) {
     nodes[2].shutdown().await;
     nodes[2] = start(2);
     assert_everywhere(&nodes[2..], root, &bytes).await;
-    let header = header_of(&nodes[2], root).await;
-    assert_eq!(header, None, "a restart finds the block's own file again");
+    // It has not been told the slot, so it may not know that there is no header.
+    let header = nodes[2].header(root).await;
+    assert!(matches!(header, Ok(None) | Err(Error::CatchingUp)), "a restart finds {header:?}");
 }
 
 /// The node has these chunks, and gives the block, with nobody to ask.

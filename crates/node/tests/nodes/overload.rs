@@ -193,14 +193,14 @@ async fn gets_of_absent_roots_do_not_crowd_out_a_block_on_the_disk() {
     }
 }
 
-#[tokio::test]
-async fn supplies_that_wait_for_the_disk_are_not_closed_for_a_later_one() {
-    let Holder { node, controls, .. } = &holder().await;
+/// Serves the node's API. Gives what posts a largest block to a path, and gives the answer's status.
+fn poster(node: &Node) -> impl Fn(&str, u8) -> tokio::task::JoinHandle<Option<u16>> + use<> {
     let server = Server::bind("127.0.0.1:0".parse().unwrap(), "a-token-for-tests").unwrap();
-    let url = format!("http://{}/v1/blocks", server.local_addr().unwrap());
+    let address = server.local_addr().unwrap();
     tokio::spawn(server.serve(node.clone()));
-    let supply = |seed| {
-        let (url, bytes) = (url.clone(), block(seed, MAX_BLOCK_BYTES as usize));
+    move |path, seed| {
+        let (url, bytes) =
+            (format!("http://{address}/v1/{path}"), block(seed, MAX_BLOCK_BYTES as usize));
         tokio::task::spawn_blocking(move || {
             let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
             let request = agent.build().new_agent().post(url);
@@ -208,7 +208,14 @@ async fn supplies_that_wait_for_the_disk_are_not_closed_for_a_later_one() {
                 request.header("Authorization", "Bearer a-token-for-tests").send(&bytes[..]);
             answer.ok().map(|answer| answer.status().as_u16())
         })
-    };
+    }
+}
+
+#[tokio::test]
+async fn supplies_that_wait_for_the_disk_are_not_closed_for_a_later_one() {
+    let Holder { node, controls, .. } = &holder().await;
+    let post = poster(node);
+    let supply = |seed| post("blocks", seed);
     controls.syncs_hang.store(true, SeqCst);
     // Eleven of them fill the 32 MiB, so one is refused.
     let mut waiting = Vec::from_iter((10..22).map(supply));
@@ -223,6 +230,24 @@ async fn supplies_that_wait_for_the_disk_are_not_closed_for_a_later_one() {
         assert_eq!(answer.await.unwrap(), Some(200));
     }
     assert_eq!(later.await.unwrap(), Some(429));
+}
+
+#[tokio::test]
+async fn a_request_that_needs_the_memory_of_a_supply_spares_the_one_at_the_disk() {
+    let Holder { node, controls, .. } = &holder().await;
+    let post = poster(node);
+    controls.syncs_hang.store(true, SeqCst);
+    let first = post("blocks", 9);
+    eventually(async || controls.hanging_syncs.load(SeqCst) > 0).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let mut others = Vec::from_iter((10..21).map(|seed| post("blocks", seed)));
+    eventually(async || others.iter().any(|it| it.is_finished())).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    others.retain(|it| !it.is_finished());
+    let _publish = post("slots/10/block", 30);
+    eventually(async || others.iter().chain([&first]).any(|it| it.is_finished())).await;
+    controls.syncs_hang.store(false, SeqCst);
+    assert_eq!(first.await.unwrap(), Some(200));
 }
 
 #[tokio::test]
