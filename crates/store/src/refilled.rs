@@ -1,6 +1,7 @@
 //! The note that this very directory has had all of its custody, which tells an absence from a restored backup.
 //!
-//! The file is one frame, with the inode of `identity` and the time of its last change. No copy has those. It is only
+//! The file is one frame, with the inode of `identity` and the time of its last change. No copy has those. A tool that
+//! restores only the files that differ leaves those, but shows by setting the others' times back. The note is only
 //! a hint: without it, a node waits for every block that it lacks, and not only for those that few others have.
 
 use std::io;
@@ -27,6 +28,15 @@ impl Store {
     pub fn is_refilled(&self) -> bool {
         let noted = || self.seal.read(&*self.disk.open(NAME).ok()?, NAME, 0).ok()?;
         self.mark().is_some_and(|mark| noted().is_some_and(|noted| noted[..] == mark[..]))
+            && self.is_untouched() == Some(true)
+    }
+
+    /// Whether every file has only been written since the note was.
+    fn is_untouched(&self) -> Option<bool> {
+        let stat = |name: &str| self.disk.stat(name).ok().flatten();
+        let noted_at = stat(NAME).filter(|it| it.changed_at == it.written_at)?.changed_at;
+        let mut files = self.disk.list().ok()?.into_iter().filter_map(|name| stat(&name));
+        Some(files.all(|it| it.changed_at == it.written_at || it.changed_at < noted_at))
     }
 
     fn mark(&self) -> Option<Vec<u8>> {
@@ -63,5 +73,19 @@ mod tests {
             fs::copy(file.path(), copy.join(file.file_name())).unwrap();
         }
         assert_eq!([moved, copy].map(|path| open(&path).is_refilled()), [true, false]);
+    }
+
+    #[test]
+    fn nor_does_a_directory_in_which_one_file_has_been_restored() {
+        let folder = tempfile::tempdir().unwrap();
+        open(folder.path()).note_refilled();
+        let guard = fs::File::open(folder.path().join(crate::guard::NAME)).unwrap();
+        guard.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
+        // The clock of a file system is coarse.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let store = open(folder.path());
+        assert!(!store.is_refilled());
+        store.note_refilled();
+        assert!(store.is_refilled());
     }
 }

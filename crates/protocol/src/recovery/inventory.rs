@@ -5,9 +5,9 @@
 //! that were not named again, or over a limit that has been lowered. Such a header is *vouched for* if so many list it
 //! that one is honest, and is then as good as one from this node's own disk. What is left are [strays].
 //!
-//! A node that has kept its disk has lost nothing. So it takes no strays, and does not wait for a block that is *safe*:
+//! A node that has kept its disk has lost nothing. So it takes nothing on the word of few, and does not wait for a block that is *safe*:
 //! over two thirds of the validators and of the stake have all of it. If it is wrong about its disk, and others are in
-//! turn, the block stops being safe long before it is lost.
+//! turn, a published block stops being safe long before it is lost.
 
 mod lists;
 mod pages;
@@ -27,6 +27,7 @@ use self::strays::Strays;
 use super::owed;
 use crate::cx::Cx;
 use crate::membership::Membership;
+use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::transfers::Env;
 use crate::wire::Message;
@@ -38,6 +39,8 @@ const PANEL: usize = 32;
 const LINKS_TIME: Duration = Duration::from_secs(4);
 /// The last lists have so much longer than the others: at a node that has lost its disk, and at one that has not.
 const GRACE: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(3)];
+/// The first waits so long for a lister that has gone, which is time for a restart.
+pub(super) const ABSENCE: Duration = Duration::from_secs(60);
 /// A node that may have lost its disk asks the links that come later too, for as long as they may owe what it had.
 const LATE_LINKS_TIME: Duration = Duration::from_secs(600);
 /// All peers together may list so many headers that cannot be judged, and have so many strays.
@@ -150,18 +153,19 @@ impl Inventory {
     }
 
     /// What has been listed is out of date.
-    pub fn begin_again(&mut self) {
+    pub fn begin_again(&mut self, now: Time) {
+        self.late_until.take_if(|_| !self.strays.are_over(now));
         self.end(|_| false);
         self.lists = Some(Lists::default());
     }
 
     /// The lists have been worked off. Says whether the disk now has all that it should.
-    pub fn finish(&mut self, now: Time, is_lacked: impl Fn(Root) -> bool) -> bool {
+    pub fn finish(&mut self, now: Time, peers: &Peers, is_lacked: impl Fn(Root) -> bool) -> bool {
         match self.lists.as_mut().filter(|lists| lists.has_lister && !self.has_kept_disk) {
             Some(_) if self.late_until.is_some() => {}
             Some(lists) => {
-                lists.close_the_late();
-                (self.late_until, self.strays) = (Some(now + LATE_LINKS_TIME), Strays::default());
+                lists.close_the_late(peers);
+                self.late_until = Some(now + LATE_LINKS_TIME);
             }
             None => self.end(is_lacked),
         }
@@ -201,7 +205,7 @@ impl Inventory {
 
     /// Sends the questions that are due, and says whether every list has ended.
     pub fn ask(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        if self.late_until.is_some_and(|at| cx.now >= at) {
+        if self.late_until.is_some_and(|at| cx.now >= at) && self.strays.are_over(cx.now) {
             self.end(|_| false);
         }
         for peer in env.peers.links.live() {
@@ -220,7 +224,9 @@ impl Inventory {
             && !(self.has_kept_disk && self.unjudged.is_empty())
             && lists.age(cx.now) < LINKS_TIME
             && self.seek_links(cx, &lists, env);
-        let are_over = lists.are_over(cx.now, GRACE[usize::from(self.has_kept_disk)], env.peers);
+        let absence = if self.has_kept_disk { Duration::ZERO } else { ABSENCE };
+        let are_over =
+            lists.are_over(cx.now, [GRACE[usize::from(self.has_kept_disk)], absence], env.peers);
         self.lists = Some(lists);
         are_over && !lacks_links
     }
@@ -275,7 +281,7 @@ impl Inventory {
     pub fn on_end(&mut self, cx: &mut Cx, peer: PeerId, bytes: &[u8], env: &Env) {
         let Some(lists) = &mut self.lists else { return };
         if let &[has_blocks] = bytes {
-            lists.on_greeted_back(peer, has_blocks != 0);
+            lists.on_greeted_back(cx.now, peer, has_blocks != 0);
         } else if let Some(End { salt, next, known: held }) = End::read(bytes) {
             let known = lists.on_end(peer, salt, next).unwrap_or_default();
             for listed in held.into_iter().zip(known).filter(|(held, _)| held.is_any()) {
@@ -296,12 +302,20 @@ impl Inventory {
         let has_room = match held.is_stand_in() {
             true => {
                 self.has_kept_disk
-                    || self.strays.add(peer, (header, held.left()), MAX_STRAYS / peers)
+                    || self.strays.add(
+                        peer,
+                        (header, held.left()),
+                        held.is_whole(),
+                        MAX_STRAYS / peers,
+                    )
             }
             false => {
                 known.is_some() || self.add_unjudged(peer, (held, header), MAX_UNJUDGED / peers)
             }
         };
+        if has_room && held.is_stand_in() && !self.has_kept_disk {
+            self.lists.iter_mut().for_each(Lists::on_new_header);
+        }
         if !has_room {
             cx.count_drop(Dropped::Claim);
         } else if !held.is_stand_in() && !owed::has_whole(&header, env) {
@@ -338,6 +352,10 @@ impl Inventory {
             if rivals.iter().all(|it| !it.listers.contains(peer.0)) {
                 let listers = IndexSet::from_iter([peer.0]);
                 rivals.push(Unjudged { header, listers, left: held.left() });
+                self.lists
+                    .iter_mut()
+                    .filter(|_| !self.has_kept_disk)
+                    .for_each(Lists::on_new_header);
             }
         }
         *brought <= most
@@ -356,11 +374,13 @@ impl Inventory {
                 continue;
             }
             // The chain may yet name a slot that is not over, and must then hear of its header as a new one.
-            if header.slot < members.slot() && self.is_vouched_for(&it, members) {
+            let is_vouched_for = self.is_vouched_for(&it, members);
+            if header.slot < members.slot() && is_vouched_for {
                 inherited.push(Inherited::Vouched(header, it.left));
-            } else if !self.has_kept_disk {
-                for peer in it.listers.iter().map(PeerId) {
-                    self.strays.add(peer, (header, it.left), MAX_STRAYS / peers);
+            } else if is_vouched_for || !self.has_kept_disk {
+                for peer in it.listers.iter() {
+                    let is_whole = self.roots.get(&root).is_some_and(|it| it.whole.contains(peer));
+                    self.strays.add(PeerId(peer), (header, it.left), is_whole, MAX_STRAYS / peers);
                 }
             }
         }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Inventory;
+use super::inventory::{ABSENCE, Inventory};
 use super::owed::{can_be_filled, reachable_goal};
 use crate::catalog::Record;
 use crate::cx::Cx;
@@ -99,7 +99,13 @@ impl Prospects {
                 let unlinked = || unlinked(cx.now, epoch, env);
                 strangers.entry(epoch.first_slot()).or_insert_with(unlinked).len()
             });
-            let patience = if fetches == 0 && !is_listed { PATIENCE } else { LONG_PATIENCE };
+            let has_lister_gone =
+                inventory.is_recovering() && inventory.listers(id.root).count() > listers().count();
+            let patience = match fetches {
+                _ if has_lister_gone => ABSENCE,
+                0 if !is_listed => PATIENCE,
+                _ => LONG_PATIENCE,
+            };
             let since = *self.stuck.entry(id).or_insert(cx.now);
             if cx.now - since >= patience + DIAL_GAP * dials.min(MAX_DIALS) as u32 {
                 self.hopeless.insert(id);

@@ -52,7 +52,7 @@ impl Swarm {
     pub(super) fn review_refill(&mut self) {
         if self.peers.members.is_out_of_step() {
             self.survey_from(*self.peers.members.live_slots().start());
-            self.inventory.begin_again();
+            self.inventory.begin_again(self.cx.now);
         }
         if !(self.is_refilling() || self.inventory.is_late()) || !self.is_caught_up() {
             return;
@@ -82,7 +82,10 @@ impl Swarm {
             )
         {
             self.refill = Refill::Done;
-            if self.inventory.finish(self.cx.now, |root| self.recovery.lacks(root, &self.catalog)) {
+            if self
+                .inventory
+                .finish(self.cx.now, &self.peers, |root| self.recovery.lacks(root, &self.catalog))
+            {
                 self.cx.output(Output::Refilled);
             }
         }
@@ -204,7 +207,7 @@ impl Swarm {
             self.refill = Refill::new();
         } else if has_leapt && ((was_guess && !self.config.slots_follow_clock) || has_new_set) {
             self.survey_from(was);
-            self.inventory.begin_again();
+            self.inventory.begin_again(self.cx.now);
         } else if has_leapt && self.refill.survey().is_some() {
             self.survey_from(was);
         }

@@ -17,6 +17,8 @@ use crate::{BlockId, Header, PeerId, Time};
 /// A greeting is waited for so long, and a page so long.
 const GREETING_TIME: Duration = Duration::from_secs(3);
 const PAGE_TIME: Duration = Duration::from_secs(15);
+/// The last call is put off by this for each header that is new, of which a peer can bring only so many.
+const HEADER_TIME: Duration = Duration::from_millis(5);
 /// So many questions are open at once. An older one than this takes no place, or liars could have them all.
 const MAX_OPEN: usize = 16;
 const FRESH: Duration = Duration::from_secs(1);
@@ -48,6 +50,8 @@ pub(super) struct Open {
 pub(super) struct Lists {
     /// Each greeted peer's state, and how many pages it has been asked for.
     peers: BTreeMap<PeerId, (State, u32)>,
+    /// When each that has blocks last went on with its list.
+    spoke_at: BTreeMap<PeerId, Time>,
     /// Whether any peer has shown that it gives lists, and whether any has something to list.
     pub has_lister: bool,
     pub has_blocks: bool,
@@ -81,9 +85,10 @@ impl Lists {
         })
     }
 
-    pub fn on_greeted_back(&mut self, peer: PeerId, has_blocks: bool) {
+    pub fn on_greeted_back(&mut self, now: Time, peer: PeerId, has_blocks: bool) {
         if let Some((state @ State::Greeted(..), _)) = self.peers.get_mut(&peer) {
             *state = if has_blocks { State::Due(FIRST) } else { State::Over };
+            self.spoke_at.extend(has_blocks.then_some((peer, now)));
             self.has_lister = true;
             self.has_blocks |= has_blocks;
         }
@@ -103,10 +108,10 @@ impl Lists {
         }
     }
 
-    /// The lists that have missed the last call are over, and those of new links will have another.
-    pub fn close_the_late(&mut self) {
-        self.last_call = None;
-        for (state, _) in self.peers.values_mut() {
+    /// The lists that have missed the last call are over, and those of links that come later will have another.
+    pub fn close_the_late(&mut self, peers: &Peers) {
+        (self.last_call, self.spoke_at) = Default::default();
+        for (_, (state, _)) in self.peers.iter_mut().filter(|(it, _)| peers.links.is_live(**it)) {
             if matches!(state, State::Due(_) | State::Asked(_)) {
                 *state = State::Over;
             }
@@ -120,7 +125,12 @@ impl Lists {
         }
     }
 
+    pub fn on_new_header(&mut self) {
+        self.last_call = self.last_call.map(|at| at + HEADER_TIME);
+    }
+
     pub fn on_asked(&mut self, peer: PeerId, open: Open) {
+        self.spoke_at.insert(peer, open.at);
         self.peers.entry(peer).and_modify(|it| *it = (State::Asked(open), it.1 + 1));
     }
 
@@ -157,14 +167,17 @@ impl Lists {
             .collect()
     }
 
-    /// Whether no list is waited for. The last third has as long again as the others took, and this `grace`.
-    pub fn are_over(&mut self, now: Time, grace: Duration, peers: &Peers) -> bool {
+    /// Whether no list is waited for. The last third has as long again as the others took, and this `grace`. One that
+    /// is broken off is waited for during this `absence`.
+    pub fn are_over(&mut self, now: Time, [grace, absence]: [Duration; 2], peers: &Peers) -> bool {
+        let may_return = |peer| self.spoke_at.get(&peer).is_some_and(|&at| now - at < absence);
         let is_awaited = |&(&peer, (state, _)): &(&PeerId, &(State, u32))| match state {
-            _ if !peers.links.is_live(peer) => false,
+            State::Over => false,
+            State::Unlinked => may_return(peer),
+            _ if !peers.links.is_live(peer) => may_return(peer),
             State::Greeted(at, _) => self.has_blocks && now - *at < GREETING_TIME,
             State::Due(_) => true,
             State::Asked(open) => now - open.at < PAGE_TIME,
-            State::Over | State::Unlinked => false,
         };
         let awaited = self.peers.iter().filter(is_awaited).count();
         let is_over = |(state, _): &&(State, u32)| matches!(state, State::Over);

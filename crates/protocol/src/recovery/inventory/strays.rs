@@ -3,7 +3,7 @@
 //! They may be the last copies, or a liar's junk. So they are fetched under stand-ins, which claim nothing, and each
 //! peer's have a share of the room. Only a few of one peer's are under way at once, so junk holds up only its own list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -12,8 +12,9 @@ use crate::{Header, PeerId, Time};
 
 /// So many of one peer's are fetched at once.
 const WINDOW: usize = 16;
-/// They are taken for this long. Each that comes adds a moment, and some times what the downlink needs for it.
-const TIME: Duration = Duration::from_secs(30);
+/// A slow lister looks like a liar that drips its junk, so they are taken for as long as a block is promised. Each
+/// that comes adds a moment, and some times what the downlink needs for it.
+const TIME: Duration = Duration::from_secs(600);
 const MOMENT: Duration = Duration::from_millis(200);
 const LINK_TIMES: f64 = 4.0;
 
@@ -22,8 +23,8 @@ type Stray = (Header, f64);
 
 #[derive(Default)]
 struct Queue {
-    /// The newest is last.
-    waiting: Vec<Header>,
+    /// The next is last: the newest that its lister has all of.
+    waiting: VecDeque<Header>,
     under_way: Vec<Header>,
     /// How many have been added, and the bytes of those that were taken.
     count: usize,
@@ -40,11 +41,21 @@ pub(super) struct Strays {
 
 impl Strays {
     /// Says whether there was room among this peer's `most`.
-    pub fn add(&mut self, peer: PeerId, (header, left): Stray, most: usize) -> bool {
+    pub fn add(
+        &mut self,
+        peer: PeerId,
+        (header, left): Stray,
+        is_whole: bool,
+        most: usize,
+    ) -> bool {
         let queue = self.queues.entry(peer).or_default();
         queue.count += 1;
         if queue.count <= most {
-            queue.waiting.push(header);
+            if is_whole {
+                queue.waiting.push_back(header)
+            } else {
+                queue.waiting.push_front(header)
+            }
             let longest = self.left.entry(header.id().root).or_default();
             *longest = longest.max(left);
         }
@@ -73,7 +84,7 @@ impl Strays {
             }
             while queue.under_way.len() < WINDOW
                 && now < *ends_at
-                && let Some(header) = queue.waiting.pop()
+                && let Some(header) = queue.waiting.pop_back()
             {
                 let root = header.id().root;
                 if is_wanted(&header)
@@ -93,6 +104,12 @@ impl Strays {
     pub fn count_waiting(&self, now: Time) -> usize {
         let queues = self.queues.values().filter(|_| self.ends_at.is_none_or(|at| now < at));
         queues.map(|queue| queue.waiting.len()).max().unwrap_or(0)
+    }
+
+    /// Whether every one has come, or their time is over.
+    pub fn are_over(&self, now: Time) -> bool {
+        let is_empty = |queue: &Queue| queue.waiting.is_empty() && queue.under_way.is_empty();
+        self.ends_at.is_some_and(|at| now >= at) || self.queues.values().all(is_empty)
     }
 
     /// Whether none is left, but behind those that are under way.

@@ -189,6 +189,48 @@ fn the_status_counts_them_all_and_they_take_no_room_from_what_peers_want() {
     );
 }
 
+#[test]
+fn their_lister_is_waited_for_if_it_goes_and_they_come_when_it_is_back() {
+    for (absence, is_ready_meanwhile) in [(ms(25_000), false), (ms(90_000), true)] {
+        let mut network = Network::ready(4);
+        let blocks = supplied(&mut network, &[1], 80);
+        wipe(&mut network, 0);
+        while network.disks[0].is_empty() {
+            network.run(ms(10));
+        }
+        network.cut_off = Some(1);
+        network.restart(1);
+        network.run(absence);
+        assert_eq!(network.swarm(0).is_ready(), is_ready_meanwhile);
+        network.cut_off = None;
+        network.run(ms(20_000));
+        assert!(blocks.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+    }
+}
+
+#[test]
+fn they_all_come_though_the_node_is_paused() {
+    let mut network = Network::ready(4);
+    let blocks = supplied(&mut network, &[1], 40);
+    wipe(&mut network, 0);
+    while network.disks[0].is_empty() {
+        network.run(ms(10));
+    }
+    // The node is paused.
+    network.now += ms(45_000);
+    await_ready(&mut network, 0);
+    assert!(blocks.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+}
+
+#[test]
+#[should_panic(expected = "it is on no disk")]
+fn known_issue_n_list2_they_are_lost_if_snapshots_put_every_directory_back() {
+    let mut network = Network::ready(4);
+    network.settings = |config| config.has_kept_disk = true;
+    let blocks = supplied(&mut network, &[0, 1, 2, 3], 1);
+    assert_eq!(roll(&mut network, &blocks), 0, "it is on no disk");
+}
+
 /// Blocks of rounds that nobody names again, on the first four disks.
 fn unnamed(network: &mut Network, heights: u64, rounds: u64) -> Vec<Sample> {
     let slots =
@@ -253,10 +295,13 @@ fn and_when_most_of_their_set_has_left() {
 
 #[test]
 fn a_block_of_a_round_that_the_nodes_own_chain_has_yet_to_reach_comes_back() {
-    let (mut network, block) = (Network::with(4, told_epoch()), Sample::new(HEIGHT + 2, 32));
-    (0..4).for_each(|node| put(&mut network, node, block.header, &block));
-    network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
-    assert_eq!(roll(&mut network, &[block]), 0);
+    for settings in [|_| (), |config| config.has_kept_disk = true] as [fn(&mut Config); 2] {
+        let (mut network, block) = (Network::with(4, told_epoch()), Sample::new(HEIGHT + 2, 32));
+        network.settings = settings;
+        (0..4).for_each(|node| put(&mut network, node, block.header, &block));
+        network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+        assert_eq!(roll(&mut network, &[block]), 0);
+    }
 }
 
 #[test]
