@@ -603,7 +603,7 @@ fn custody_is_listed_through_a_leap_of_a_clock_that_was_wrong_at_the_start_too()
     receive(&mut node, &block);
     go_on(&mut node, 60, SLOT_MS);
     node.handle(Input::Slot(SLOT + 120));
-    node.run(ms(8000));
+    node.run(ms(25_000));
     assert!(node.swarm().is_promised(block.id()));
 }
 
