@@ -360,6 +360,11 @@ impl Membership {
         self.slots_follow_clock
     }
 
+    /// Whether this node has been in a set since it started, and the last of those has expired.
+    pub fn has_left(&self) -> bool {
+        self.me.is_some_and(|me| self.epochs().iter().all(|it| it.validator(me).is_none()))
+    }
+
     /// Whether this peer may connect.
     pub fn admits(&self, peer: PeerId) -> bool {
         Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())

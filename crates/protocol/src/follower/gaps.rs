@@ -20,6 +20,8 @@ pub(crate) const LISTED: u8 = 148;
 const PAUSE: Duration = Duration::from_secs(2);
 /// An upstream is not asked about a height again for this long after it has listed that.
 const MEMORY: Duration = Duration::from_secs(60);
+/// The same until all have been listed, which can take three minutes where none can be admitted.
+const FIRST_MEMORY: Duration = Duration::from_secs(600);
 /// A gap is tried again after this long, and after twice as long each time, up to the second.
 const RETRY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
 
@@ -46,6 +48,8 @@ pub(super) struct Gaps {
     open: Option<RangeInclusive<Slot>>,
     /// All headers from this slot on have been listed, since the follower last may have missed any.
     complete_from: Option<Slot>,
+    /// Whether that was all of them at the last look.
+    was_complete: bool,
 }
 
 impl Gaps {
@@ -58,6 +62,7 @@ impl Gaps {
         answering: &[usize],
     ) -> Option<(usize, RangeInclusive<Slot>)> {
         let (oldest, is_complete) = (calendar.oldest(slot), self.is_complete(calendar, slot));
+        self.was_complete = is_complete;
         let live = if is_complete { *calendar.live(slot).start() } else { slot };
         if !std::mem::take(&mut self.has_news) {
             let first = answering.first().filter(|_| now >= self.look_at)?;
@@ -68,7 +73,8 @@ impl Gaps {
         if calendar.before(live, self.window * WINDOW) <= oldest {
             self.window = 0;
         }
-        if now - self.forgotten_at >= MEMORY && self.window == 0 {
+        let memory = if is_complete { MEMORY } else { FIRST_MEMORY };
+        if now - self.forgotten_at >= memory && self.window == 0 {
             (self.listed, self.forgotten_at) = (BTreeSet::new(), now);
         }
         self.look_at = now + PAUSE;
@@ -150,7 +156,8 @@ impl Gaps {
 
     /// An upstream has sent a header of this retained height.
     pub fn on_listed(&mut self, upstream: usize, height: u64, is_admitted: bool) {
-        self.has_news |= self.listed.insert((upstream, height)) && is_admitted;
+        self.has_news |=
+            self.listed.insert((upstream, height)) && (is_admitted || !self.was_complete);
     }
 
     /// Whether this root is a gap that has been asked for.

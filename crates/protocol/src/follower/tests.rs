@@ -860,3 +860,35 @@ fn no_wait_makes_the_blocks_of_a_fast_chain_expired() {
     assert!(rig.follower.swarm().is_caught_up());
     assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), tip), crate::Absence::CatchingUp);
 }
+
+#[test]
+fn the_bare_slot_of_an_earlier_release_neither_backs_a_replay_nor_is_passed_on_as_proven() {
+    for has_standing in [false, true] {
+        let mut rig = Rig::with(Config { slots_follow_clock: false, ..config(PeerId(99)) });
+        rig.links[0].send(Message::Synced { slot: SLOT, has_blocks: true });
+        if has_standing {
+            rig.links[1]
+                .send(Standing { backed: Some(SLOT + 400), ..Standing::default() }.message());
+        }
+        rig.links[1].send(Message::Synced { slot: SLOT + 400, has_blocks: true });
+        rig.run(ms(600));
+        let standing = rig.follower.swarm().standing();
+        assert!(standing.backed != Some(SLOT) && standing.proven == 0);
+        assert_eq!(rig.follower.swarm().frontier(), SLOT + 400);
+    }
+}
+
+#[test]
+fn headers_that_it_cannot_admit_do_not_hold_up_the_first_listing() {
+    let mut rig = Rig::new();
+    hear(&mut rig, SLOT, Standing::default());
+    let asked = |rig: &Rig| pick!(rig.heard, (to, Message::Sync { .. }) => *to);
+    for slot in SLOT - 20..SLOT - 10 {
+        let before = asked(&rig);
+        let out_of_turn =
+            Header::sign(&config(ME).chain, &key(PeerId(7)), slot, header(slot).commitment);
+        rig.links[*before.last().unwrap()].send(Message::Headers(vec![out_of_turn]));
+        rig.run(HOUSEKEEPING + ms(20));
+        assert!(asked(&rig).len() > before.len(), "it pauses");
+    }
+}

@@ -309,6 +309,13 @@ impl Serving {
         seat.map(|seat| seat.may_list_at = now + LIST_GAP).is_some()
     }
 
+    /// Lets a root be looked for again at the follower's next turn.
+    pub fn end_rest(&mut self, now: Time, id: FollowerId, root: Root) {
+        if self.seat(id).is_some_and(|seat| now >= seat.may_search_at) {
+            self.searches.retain(|&(searched, _)| searched != root);
+        }
+    }
+
     /// The roots that it was lately allowed to look for.
     pub fn searched(&self) -> impl Iterator<Item = Root> {
         self.searches.iter().map(|&(root, _)| root)

@@ -48,7 +48,7 @@ impl Swarm {
             Absence::CatchingUp
         } else if is_old && self.has_no_later_slot(root, slot, reached, since) {
             Absence::Expired
-        } else if is_old || self.catalog.has_deleted(root) {
+        } else if is_old || self.catalog.has_deleted(root) || self.has_left() {
             Absence::CatchingUp
         } else {
             Absence::Missing
@@ -71,7 +71,12 @@ impl Swarm {
             true => self.heard.has_headers,
             false => !matches!(self.refill, Refill::Surveying(_)),
         };
-        self.is_caught_up() && is_listed
+        self.is_caught_up() && is_listed && !self.has_left()
+    }
+
+    /// Whether no validator lets it in any more, so that it hears of no block.
+    pub(super) fn has_left(&self) -> bool {
+        !self.is_follower() && self.peers.members.has_left()
     }
 
     /// Whether a root's latest header has lost its slot to a validator set that may not be the last word.

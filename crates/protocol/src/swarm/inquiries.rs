@@ -116,6 +116,10 @@ impl Swarm {
             && theirs().all(|it| it.1.subject != inquiry.subject)
         {
             taken.push((from, inquiry, self.cx.now));
+            // Searches rest so that followers cannot keep each other's going. A validator is in no ring.
+            if !self.is_follower() && self.commitment(root).is_none() {
+                self.serving.end_rest(self.cx.now, from, root);
+            }
             self.on_followers_find(from, root);
             self.seek_evidence(root, slot);
             self.route();

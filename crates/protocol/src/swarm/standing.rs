@@ -77,10 +77,8 @@ impl Hearsay {
         (self.is_connected && !self.is_unsure).then_some(self.slot)
     }
 
-    /// An earlier release can only be taken at its word.
     fn backed(&self) -> Option<Slot> {
-        let backed = self.standing.as_ref().map_or(self.sure_slot(), |it| it.backed);
-        backed.filter(|_| self.is_fresh)
+        self.standing.as_ref()?.backed.filter(|_| self.is_fresh)
     }
 
     fn via(&self) -> &[[u8; 8]] {
@@ -119,10 +117,10 @@ impl Swarm {
     /// Takes what each of a follower's upstreams has said.
     pub(crate) fn hear(&mut self, mut words: Vec<Hearsay>) {
         let (key, last_live) = (self.key(), *self.peers.members.live_slots().end());
-        // A bare slot may be a false one that its chain has told, so it takes two.
-        let are_several = words.len() > 1;
         let is_in_touch = words.iter().any(|it| it.is_connected);
         words.retain(|word| word.standing.as_ref().is_none_or(|it| it.is_of_use_to(key)));
+        // A bare slot may be a false one that its chain has told, so it takes two.
+        let are_several = words.len() > 1;
         let proven = |word: &Hearsay| match &word.standing {
             Some(standing) => standing.proven,
             None => word.slot * u64::from(are_several),
@@ -140,12 +138,15 @@ impl Swarm {
         was.proven = words.iter().map(proven).min().unwrap_or(0);
         let standings = words.iter().filter(|it| it.is_connected).flat_map(|it| &it.standing);
         was.aged = standings.map(|it| it.aged).min().unwrap_or(was.aged);
-        was.backed = words.iter().filter_map(Hearsay::backed).min();
-        was.denies_later_block =
-            best.is_some_and(|it| it.standing.is_some() && it.backed().is_some());
+        // Earlier releases do not say that they replay, so the furthest counts, and only if there are no others.
+        let fresh = || words.iter().filter(|it| it.is_fresh);
+        let are_all_bare = fresh().all(|it| it.standing.is_none());
+        let bare = fresh().filter_map(Hearsay::sure_slot).max().filter(|_| are_all_bare);
+        was.backed = fresh().filter_map(Hearsay::backed).min().or(bare);
+        was.denies_later_block = best.is_some_and(|it| it.backed().is_some());
         was.relayed = Standing {
-            backed: best.and_then(Hearsay::backed),
-            proven: best.map_or(0, proven),
+            backed: best.and_then(Hearsay::backed).or(bare),
+            proven: best.and_then(|it| it.standing.as_ref()).map_or(was.proven, |it| it.proven),
             aged: best.and_then(|it| it.standing.as_ref()).map_or(0, |it| it.aged),
             via: [best.map_or(&[][..], Hearsay::via), &[mark(key)]].concat(),
         };
@@ -181,9 +182,13 @@ impl Swarm {
     /// Begins the answer to a peer's Sync.
     pub(super) fn send_tip(&mut self, peer: PeerId) {
         if !self.config.slots_follow_clock {
-            let is_backed =
-                self.retention.footing().is_backed && self.sync.is_backed_by_links(&self.peers);
-            let tip = Tip { newest: self.catalog.tip(), aged: self.aged_slot(), is_backed };
+            let Footing { frontier, is_backed, lag } = self.retention.footing();
+            // What is backed is the frontier, and the peer is about to hear this node's own slot.
+            let is_backed = is_backed
+                && lag <= self.calendar().leeway
+                && self.sync.is_backed_by_links(&self.peers);
+            let newest = self.catalog.tip().max(frontier);
+            let tip = Tip { newest, aged: self.aged_slot(), is_backed };
             self.cx.send(peer, tip.message());
         }
     }
@@ -194,7 +199,7 @@ impl Swarm {
         own.max(self.sync.aged_slot(&self.peers.members)).max(self.heard.aged)
     }
 
-    fn standing(&self) -> Standing {
+    pub(crate) fn standing(&self) -> Standing {
         if self.is_follower() {
             return self.heard.relayed.clone();
         }
@@ -203,9 +208,9 @@ impl Swarm {
         Standing { backed: is_backed.then_some(frontier), proven, aged, via: Vec::new() }
     }
 
-    /// A follower that has lost its upstreams has nobody's word to pass on.
+    /// A follower that has lost its upstreams has nobody's word to pass on, and nor has a validator that has left.
     fn may_reassure(&self) -> bool {
-        self.is_caught_up() && (!self.is_follower() || self.heard.is_in_touch)
+        self.is_caught_up() && !self.has_left() && (self.heard.is_in_touch || !self.is_follower())
     }
 
     /// Tells a follower that has just connected what the others have been told.
@@ -232,6 +237,16 @@ impl Swarm {
         if std::mem::replace(&mut told.is_sure, is_sure) != is_sure {
             self.serving.send_to_all(unsure(!is_sure));
         }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn frontier(&self) -> Slot {
+        self.retention.footing().frontier
+    }
+
+    #[cfg(test)]
+    pub(super) fn reassures_followers(&self) -> bool {
+        self.told.is_sure
     }
 
     #[cfg(test)]

@@ -31,7 +31,7 @@ const POLLED: usize = 4;
 /// What a validator says of a chain that tells the slots, beside its own slot.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Tip {
-    /// The slot of its newest block.
+    /// The slot of its newest block, or its frontier if that is later.
     pub newest: Slot,
     /// The slots before this one have had the time that is promised.
     pub aged: Slot,
@@ -66,7 +66,7 @@ impl Sync {
 
     /// A slot that the chain has reached whatever this node was told, unless its own word is enough.
     pub fn proven_slot(&self, peers: &Peers) -> Slot {
-        let is_enough = self.are_enough(|_| false, peers);
+        let is_enough = self.are_enough(|_| false, true, peers);
         if is_enough { self.frontier(&peers.members) } else { self.proven_slot.unwrap_or(0) }
     }
 
@@ -86,8 +86,8 @@ impl Sync {
     /// node whose last validator set has expired has nobody to ask.
     pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
-        if has_left(members) || peers.links.live().next().is_none() {
-            return (has_left(members) || self.is_backed_by_links(peers))
+        if members.has_left() || peers.links.live().next().is_none() {
+            return (members.has_left() || self.is_backed_by_links(peers))
                 && !members.is_out_of_step();
         }
         let is_recent = |peer| {
@@ -95,17 +95,23 @@ impl Sync {
         };
         peers.links.live().any(is_recent)
             && (self.has_heard_enough(members) || self.is_behind(peers))
-            && self.are_enough_with_hidden(agrees, peers)
+            && self.do_enough_agree(peers)
     }
 
     pub fn is_backed_by_links(&self, peers: &Peers) -> bool {
-        self.are_enough(self.agrees(&peers.members), peers)
+        self.are_enough(self.agrees(&peers.members), true, peers)
     }
 
-    /// Whether enough have said in so many words that they have no later block. Earlier releases do not.
+    /// Whether enough others have said in so many words that they have no later block. Earlier releases do not.
     pub fn is_later_block_denied(&self, peers: &Peers) -> bool {
         let agrees = self.agrees(&peers.members);
-        self.are_enough_with_hidden(|word| word.tip.is_some() && agrees(word), peers)
+        let denies = |word: &Word| word.tip.is_some() && agrees(word);
+        self.are_enough(denies, false, peers) || self.are_backed_for_it(denies, peers)
+    }
+
+    /// The set that the frontier is of. That of a slot which is being replayed may have left.
+    fn epoch_in_force<'a>(&self, members: &'a Membership) -> &'a Epoch {
+        members.epoch_of(self.frontier(members)).unwrap_or(members.current_epoch())
     }
 
     fn agrees(&self, members: &Membership) -> impl Fn(&Word) -> bool + Copy {
@@ -116,35 +122,38 @@ impl Sync {
         }
     }
 
-    /// Whether the live links whose words `count` speak for the current epoch. Of a large one's sample
-    /// a third will do, since many links are too new to have a word.
-    fn are_enough(&self, counts: impl Fn(&Word) -> bool, peers: &Peers) -> bool {
-        let epoch = peers.members.current_epoch();
+    /// Whether the live links whose words `count`, perhaps `with_own` stake, speak for the set in force. Of a
+    /// large one's sample a third will do, since many links are too new to have a word.
+    fn are_enough(&self, counts: impl Fn(&Word) -> bool, with_own: bool, peers: &Peers) -> bool {
+        let epoch = self.epoch_in_force(&peers.members);
         let counts = |peer| self.witnesses.words.get(&peer).is_some_and(&counts);
         let (some, all) = weigh_links(epoch, counts, true, peers);
-        3 * some >= 2 * all
+        let own = peers.members.me().filter(|_| !with_own).map_or(0, |me| epoch.stake(me));
+        3 * (some - u128::from(own)) >= 2 * all
             || (!self.witnesses.is_mesh(epoch) && {
                 let (some, all) = weigh_links(epoch, counts, false, peers);
                 3 * some >= all.max(SAMPLE as u128)
             })
     }
 
-    /// The same, where a node that is behind NAT or outside the set has no link to those behind NAT. It goes
-    /// by the others, if over a third of their stake is backed by links of its own.
-    fn are_enough_with_hidden(&self, counts: impl Fn(&Word) -> bool + Copy, peers: &Peers) -> bool {
-        let (epoch, me) = (peers.members.current_epoch(), peers.members.me());
-        let by_others = || {
-            let is_backed = |word: &Word| counts(word) && word.tip.is_some_and(|it| it.is_backed);
-            let backed =
-                peers.links.live().filter(|it| self.witnesses.words.get(it).is_some_and(is_backed));
-            let backed: u128 = backed.map(|peer| u128::from(epoch.stake(peer))).sum();
-            let open = epoch.roster().validators().iter().filter(|it| it.address.is_some());
-            let open: u128 = open.map(|it| u128::from(it.stake)).sum();
-            open < epoch.total_stake() && 3 * backed > open
-        };
-        let is_dialled =
-            me.and_then(|me| epoch.validator(me)).is_some_and(|it| it.address.is_some());
-        self.are_enough(counts, peers) || (!is_dialled && by_others())
+    /// A node that is behind NAT or outside the set has no link to those behind NAT. It goes by the
+    /// others, if over a third of their stake is backed by links of its own.
+    fn are_backed_for_it(&self, counts: impl Fn(&Word) -> bool, peers: &Peers) -> bool {
+        let (epoch, me) = (self.epoch_in_force(&peers.members), peers.members.me());
+        if me.and_then(|me| epoch.validator(me)).is_some_and(|it| it.address.is_some()) {
+            return false;
+        }
+        let is_backed = |word: &Word| counts(word) && word.tip.is_some_and(|it| it.is_backed);
+        let backed =
+            peers.links.live().filter(|it| self.witnesses.words.get(it).is_some_and(is_backed));
+        let backed: u128 = backed.map(|peer| u128::from(epoch.stake(peer))).sum();
+        let open = epoch.roster().validators().iter().filter(|it| it.address.is_some());
+        let open: u128 = open.map(|it| u128::from(it.stake)).sum();
+        open < epoch.total_stake() && 3 * backed > open
+    }
+
+    fn do_enough_agree(&self, peers: &Peers) -> bool {
+        self.is_backed_by_links(peers) || self.are_backed_for_it(self.agrees(&peers.members), peers)
     }
 
     /// Whether the live links that `count` must have a signer of any certificate of this epoch. A block needs
@@ -164,14 +173,14 @@ impl Sync {
     /// while the frontier moves only as they come.
     pub(super) fn tend_footing(&mut self, cx: &mut Cx, peers: &Peers) {
         let (members, now) = (&peers.members, cx.now);
-        if self.slots_follow_clock || !self.is_synced || has_left(members) {
+        if self.slots_follow_clock || !self.is_synced || members.has_left() {
             return;
         }
         self.link_from_outside(cx, peers);
         let (agrees, calendar) = (self.agrees(members), members.calendar());
         let lags = calendar.distance(members.slot(), self.frontier(members)) >= members.leeway();
         let gap = SYNC_GAP.min(members.slot_duration() * members.leeway() as u32 / 3);
-        let is_short = !self.are_enough_with_hidden(agrees, peers);
+        let is_short = !self.do_enough_agree(peers);
         let is_firm = |word: &Word| agrees(word) && word.tip.is_none_or(|it| it.is_backed);
         let is_due = |word: Option<&Word>| match word {
             Some(word) if lags && word.slot > members.slot() => now - word.at >= gap,
@@ -185,10 +194,12 @@ impl Sync {
         due.into_iter().take(POLLED).for_each(|(_, peer)| _ = self.late.insert(peer.0));
     }
 
-    /// A joiner or a leaver has too few links to the current set for its word, so it makes more.
+    /// A joiner, a leaver or a node in an old set has too few links to the set in force, so it makes more.
     fn link_from_outside(&self, cx: &mut Cx, peers: &Peers) {
-        let (epoch, now) = (peers.members.current_epoch(), cx.now);
-        if peers.members.me().is_none_or(|me| epoch.validator(me).is_some()) {
+        let (members, now) = (&peers.members, cx.now);
+        let epoch = self.epoch_in_force(members);
+        let is_current = epoch.first_slot() == members.current_epoch().first_slot();
+        if members.me().is_none_or(|me| is_current && epoch.validator(me).is_some()) {
             return;
         }
         let all = || epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key));
@@ -198,10 +209,6 @@ impl Sync {
         let dialled = others.choose_multiple(&mut cx.rng, DIALS.min(most - kept.len()));
         kept.into_iter().chain(dialled).for_each(|peer| cx.raise(Signal::Connect(peer, HEARING)));
     }
-}
-
-fn has_left(members: &Membership) -> bool {
-    members.me().is_some_and(|me| members.epochs().iter().all(|it| it.validator(me).is_none()))
 }
 
 /// The stake of the live links that `count` and of this node, and that of the epoch. Unless it is `by_stake`,

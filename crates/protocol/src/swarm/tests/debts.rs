@@ -607,15 +607,51 @@ fn custody_is_listed_through_a_leap_of_a_clock_that_was_wrong_at_the_start_too()
     assert!(node.swarm().is_promised(block.id()));
 }
 
-#[test]
-#[should_panic(expected = "it is deleted early")]
-fn known_issue_n_keep9_a_replay_does_not_run_down_a_lease_at_a_validator_that_has_left() {
-    let (mut node, block) = (told(), Sample::new(3, 32));
+/// A validator whose last set has expired.
+fn leaver() -> Scripted {
+    let mut node = told();
     let roster = crate::Roster::new(validators(1..5)).unwrap();
     let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
     node.handle(Input::Epoch(node.epoch.next(SLOT + 1, roster, [1; 32], schedule).into()));
-    node.unreachable = PEERS.to_vec();
-    go_on(&mut node, 110, 10);
+    go_on(&mut node, 110, 50);
+    node.run(ms(500));
+    node
+}
+
+#[test]
+fn a_validator_that_has_left_does_not_tell_its_followers_that_it_has_caught_up() {
+    assert!(told().swarm().reassures_followers() && !leaver().swarm().reassures_followers());
+    assert_eq!(after_get(&mut leaver(), &Sample::new(3, 32), None, 2000), Absence::CatchingUp);
+}
+
+#[test]
+fn a_validator_that_lags_does_not_give_its_own_slot_as_backed() {
+    let mut node = told();
+    let frontier = fall_behind(&mut node, 400);
+    let question = Message::Sync { first: SLOT, known: set(0..256), own: false };
+    let seen = node.during(ms(50), |node| node.say(PEER, question));
+    assert!(
+        seen.messages(PEER)
+            .contains(&Tip { newest: frontier, aged: Slot::MAX, is_backed: false }.message())
+    );
+}
+
+#[test]
+#[should_panic(expected = "it counts no height")]
+fn known_issue_n_age6_a_validator_behind_nat_counts_heights_among_peers_of_an_earlier_release() {
+    let mut list = validators(0..4);
+    list[..3].iter_mut().for_each(|it| it.address = None);
+    let mut node =
+        Scripted::with(Config { slots_follow_clock: false, ..config(ME) }, epoch(list), SLOT);
+    node.connect(PeerId(3));
+    node.run(ms(8000));
+    assert!(node.swarm().is_at_frontier(), "it counts no height");
+}
+
+#[test]
+#[should_panic(expected = "it is deleted early")]
+fn known_issue_n_keep9_a_replay_does_not_run_down_a_lease_at_a_validator_that_has_left() {
+    let (mut node, block) = (leaver(), Sample::new(3, 32));
     supply(&mut node, &block);
     go_on(&mut node, 120, SLOT_MS);
     assert!(node.swarm().commitment(block.id().root).is_some(), "it is deleted early");
@@ -630,4 +666,29 @@ fn known_issue_n_keep10_a_root_that_was_deleted_long_ago_is_not_missing() {
         Scripted::with(Config { deleted, ..config(ME) }, epoch(validators(0..4)), SLOT).settled();
     assert_eq!(node.answer_to_get(root(1), None), Absence::Expired);
     assert!(node.answer_to_get(root(0), None) != Absence::Missing, "it is missing again");
+}
+
+#[test]
+fn a_nodes_own_stake_does_not_deny_its_own_later_block() {
+    let mut node = told();
+    node.peers_tip = Some(Tip::default());
+    node.unreachable = vec![PeerId(3)];
+    node.handle(Input::Restored { header: header(SLOT + 400).into(), chunks: set(0..1) });
+    for _ in 0..110 {
+        go_on(&mut node, 1, 100);
+        node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
+    }
+    node.run(ms(1000));
+    assert!(!node.swarm().is_at_frontier());
+}
+
+#[test]
+fn a_node_that_replays_an_old_set_goes_by_the_one_in_force() {
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..5)), SLOT).settled();
+    node.add_epoch(SLOT + 200, 3, PROPOSER);
+    node.unreachable = vec![PeerId(3), PeerId(4)];
+    node.peers_slot = SLOT + 400;
+    node.run(ms(15_000));
+    assert!(node.swarm().is_behind() && node.swarm().backs_followers());
 }
