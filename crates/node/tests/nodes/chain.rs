@@ -101,7 +101,8 @@ async fn expires_and_is_supplied(step: u64) {
     assert_everywhere(&nodes[2..], root, &bytes).await;
     // It has not been told the slot, so it may not know that there is no header.
     let header = nodes[2].header(root).await;
-    assert!(matches!(header, Ok(None) | Err(Error::CatchingUp)), "a restart finds {header:?}");
+    let is_absent = matches!(header, Ok(None) | Err(Error::CatchingUp));
+    assert!(is_absent, "a restart finds the block's own file again");
 }
 
 /// The node has these chunks, and gives the block, with nobody to ask.
