@@ -5,7 +5,8 @@
 //! none, the node really is busy, and the new request is refused.
 //!
 //! A body that has all come waits for the node, and not for its client. A supply queues for the disk
-//! behind such bodies, so it closes none of them. Other requests must not wait for the disk, and do.
+//! behind such bodies, so it closes none of them. Other requests must not wait for the disk. They close
+//! the supply that came last, so that the queue still moves.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -52,8 +53,8 @@ type Key = u64;
 struct Charge {
     bytes: usize,
     holders: Vec<(Arc<Connection>, Instant)>,
-    /// Whether it is a body that has all come.
-    is_whole: bool,
+    /// Its request's turn, if it is a body that has all come.
+    whole: Option<Turn>,
 }
 
 /// One connection's use of one buffer, until this is dropped.
@@ -142,7 +143,9 @@ impl Budget {
 
 impl Hold {
     fn whole(self) -> Self {
-        locked(&self.budget.buffers).entry(self.key).and_modify(|charge| charge.is_whole = true);
+        locked(&self.budget.buffers)
+            .entry(self.key)
+            .and_modify(|charge| charge.whole = Some(self.turn));
         self
     }
 
@@ -159,12 +162,17 @@ impl Hold {
                 return Ok(());
             }
             shed.count(*reason);
-            let held = others()
-                .filter(|(_, it)| it.bytes > 0 && (self.turn == Turn::First || !it.is_whole));
-            let last_taken =
-                held.filter_map(|(key, charge)| Some((charge.holders.last()?.1, *key)));
-            let stalest = last_taken.min().filter(|(since, _)| since.elapsed() > FAIR_HOLD);
-            let (_, key) = stalest.ok_or_else(Failure::busy)?;
+            let held = |is_it: fn(Option<Turn>) -> bool| {
+                let held = others().filter(move |(_, it)| it.bytes > 0 && is_it(it.whole));
+                held.filter_map(|(key, charge)| Some((charge.holders.last()?.1, *key)))
+            };
+            let is_stale = |(since, _): &(Instant, Key)| since.elapsed() > FAIR_HOLD;
+            let (_, key) = match self.turn {
+                Turn::First => (held(|it| it != Some(Turn::Last)).min().filter(is_stale))
+                    .or_else(|| held(|it| it == Some(Turn::Last)).max()),
+                Turn::Last => held(|it| it.is_none()).min().filter(is_stale),
+            }
+            .ok_or_else(Failure::busy)?;
             for (connection, _) in buffers.remove(&key).unwrap_or_default().holders {
                 connection.evict();
             }
