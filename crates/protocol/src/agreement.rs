@@ -146,8 +146,17 @@ impl Agreement {
     }
 
     pub fn on_outvoted(&mut self, peer: PeerId, bytes: &[u8]) {
-        self.is_stale |=
-            if bytes == [1] { self.alarmed.insert(peer) } else { self.alarmed.remove(&peer) };
+        if bytes == [1] {
+            self.is_stale |= self.alarmed.insert(peer);
+        } else if self.alarmed.remove(&peer) {
+            // Those who differed may have come round, so they are due again.
+            let is_at_odds =
+                |it: &PeerId| self.heard.get(it).is_some_and(|its| self.is_at_odds(its));
+            for suspect in Vec::from_iter(self.polled.keys().copied().filter(is_at_odds)) {
+                self.polled.remove(&suspect);
+            }
+            self.is_stale = true;
+        }
     }
 
     pub fn on_pledges(
@@ -229,9 +238,11 @@ impl Agreement {
         if std::mem::replace(&mut self.is_alarm_said, is_alarm) != is_alarm {
             peers.links.linked().iter().for_each(|&peer| cx.send(peer, alarm(is_alarm)));
         }
-        if self.is_in_doubt && !self.is_decided {
+        let is_hurried = self.is_in_doubt && !self.is_decided;
+        if is_hurried {
             self.dial_more(cx, peers);
-        } else if self.is_polling && cx.now >= self.poll_at {
+        }
+        if self.is_polling && cx.now >= self.poll_at && (is_alarm || !is_hurried) {
             self.poll_one(cx, peers);
         }
         has_changed

@@ -213,7 +213,8 @@ impl Sync {
     }
 
     fn is_contested(&self, epoch: &Epoch, members: &Membership) -> bool {
-        self.witnesses.contest(epoch, |peer| self.warnings.has_shown(peer), members)
+        let first = *members.live_slots().start();
+        self.witnesses.contest(epoch, |peer| self.warnings.has_traced(peer, first), members)
     }
 
     /// Whether it may sign any slot of the current epoch.

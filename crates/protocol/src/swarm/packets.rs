@@ -291,10 +291,6 @@ impl Swarm {
             Message::Synced { slot, has_blocks } => {
                 let from = (peer, self.overlays.is_chosen(peer, peers.members.current_epoch()));
                 let is_juror = self.sync.is_juror(peer);
-                // It would have shown any that it has.
-                if peers.links.is_recent(peer) && self.sync.awaits_own(peer) {
-                    self.sync.on_spans(peer, Vec::new());
-                }
                 if self.sync.on_synced(cx.now, from, (slot, has_blocks), &peers.members) {
                     if is_juror {
                         self.peers.links.release(cx.now, peer);

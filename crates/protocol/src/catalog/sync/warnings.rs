@@ -27,9 +27,9 @@ impl Warnings {
         kept.drain(..kept.len().saturating_sub(MAX_KEPT));
     }
 
-    /// Whether a peer has shown its spans, be they none.
-    pub fn has_shown(&self, peer: PeerId) -> bool {
-        self.0.contains_key(&peer)
+    /// Whether a peer's trace of this node reaches back to this slot. An earlier release kept none.
+    pub fn has_traced(&self, peer: PeerId, slot: Slot) -> bool {
+        self.0.get(&peer).is_some_and(|spans| spans.iter().any(|span| span[0] <= slot))
     }
 
     pub fn forbid(

@@ -217,7 +217,7 @@ impl Witnesses {
     /// Whether the contacts leave this node's slot or set in doubt. It is no witness to its own slot. So
     /// if any is ahead, those that are not must be so many that one of them is honest. It is enough
     /// that they outweigh those ahead if each of those has told all that this node signed: before it was ahead, or
-    /// in spans, which it `shows`. Otherwise one peer could stop a node that never hears a third, as behind NAT.
+    /// in spans that it `shows` from before now. Otherwise one peer could stop a node that never hears a third, as behind NAT.
     pub fn contest(
         &self,
         epoch: &Epoch,
@@ -248,15 +248,16 @@ impl Witnesses {
 
     /// Whether so many cannot read all that they have seen that they may have certified any slot, and one of them
     /// is honest. One rich validator's bad sector must not halt a chain, so unless this node's guard `is_empty`
-    /// it goes on if one that vouches is honest too. In a large network it takes most of the contacts.
+    /// it goes on if it and those that vouch hold as much. In a large network it takes most of the contacts.
     pub fn are_unread(&self, epoch: &Epoch, is_empty: bool, members: &Membership) -> bool {
         let is_unread = |word: &Word| word.own.is_some_and(|own| own.is_unread);
-        let are_many = |some: Weight| 3 * some.stake > epoch.total_stake();
+        let are_many = |stake: u128| 3 * stake > epoch.total_stake();
+        let own = epoch.total_stake() - Weight::of_others(epoch, members).stake;
+        let sure = own + self.weigh(epoch, |word| word.vouches(members)).stake;
         let sample = self.weigh(epoch, |word| word.is_chosen).count;
         let unread = self.weigh(epoch, |word| word.is_chosen && is_unread(word)).count;
         (!self.is_mesh(epoch) && 3 * unread > 2 * sample)
-            || (are_many(self.weigh(epoch, is_unread))
-                && (is_empty || !are_many(self.weigh(epoch, |word| word.vouches(members)))))
+            || (are_many(self.weigh(epoch, is_unread).stake) && (is_empty || !are_many(sure)))
     }
 
     /// Whether the witnesses that do not `warn` outweigh the peers that do.

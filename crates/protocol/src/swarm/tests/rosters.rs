@@ -274,6 +274,18 @@ fn known_issue_w24_so_does_one_that_can_dial_neither_those_who_differ_nor_any_th
 }
 
 #[test]
+fn it_asks_them_again_as_soon_as_one_link_is_outvoted_no_longer() {
+    let ((mut node, same), other) = (beside_the_rich(600, true), other_word(400));
+    let (links, alarm) = (node.providers(), |it: u8| Message::Optional(OUTVOTED, vec![it].into()));
+    links.iter().for_each(|&link| node.say(link, alarm(1)));
+    poll(&mut node, 5, |peer| if peer == 399 { other.clone() } else { same.clone() });
+    assert!(node.swarm().is_outvoted());
+    node.say(links[0], alarm(0));
+    poll(&mut node, 3, |_| same.clone());
+    assert!(!node.swarm().is_outvoted());
+}
+
+#[test]
 fn a_neighbour_with_over_a_third_outvotes_a_node_only_once_too_few_others_have_answered() {
     for others_answer in [true, false] {
         let (mut node, same) = beside_the_rich(300, true);

@@ -214,9 +214,15 @@ fn a_third_cannot_do_that_and_more_do_not_stop_a_node_with_a_disk_while_as_many_
         [true, false, false]
     );
     assert_eq!(
-        [4, 5, 6].map(|stake| signs_beside_an_unread_disk(stake, true)),
-        [true, true, false]
+        [4, 5, 6, 7].map(|stake| signs_beside_an_unread_disk(stake, true)),
+        [true, true, true, false]
     );
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_n_seal7_one_rich_validators_unread_disk_takes_no_turn_from_a_wiped_node() {
+    assert!(signs_beside_an_unread_disk(5, false), "it loses its turn");
 }
 
 /// Only that peer saw the block of the false future. A liar can say just the same.
@@ -284,15 +290,20 @@ fn a_liar_and_the_node_itself_do_not_outweigh_an_honest_peer_that_is_ahead() {
 /// It is one of seven, and can reach only three.
 #[test]
 fn one_peer_with_a_false_slot_does_not_stop_a_node_behind_nat() {
-    for (is_recent, was_right, goes_on) in
-        [(false, true, true), (true, false, true), (false, false, false)]
-    {
+    let span = warning([own(MY_SLOT - 50), own(MY_SLOT - 9)]);
+    // The last may have pruned any header before it was upgraded, and the one before it up to that span.
+    let cases = [
+        (&[][..], true, true),
+        (&span, false, true),
+        (&warning([own(FAR - 9); 2]), false, false),
+        (&[], false, false),
+    ];
+    for (shown, was_right, goes_on) in cases {
         let mut node = started(Scripted::with(told(), named(7), MY_SLOT - 1), 1..4);
         node.handle(Input::Slot(MY_SLOT));
-        if is_recent {
-            node.say(LIAR, crate::links::recent());
-        }
-        answer(&mut node, 6, |peer| Some(if peer == 3 && !was_right { FAR } else { MY_SLOT }));
+        node.say(LIAR, crate::links::recent());
+        let slot = if was_right { MY_SLOT } else { FAR };
+        remind(&mut node, 6, &[(1, MY_SLOT, &[]), (2, MY_SLOT, &[]), (3, slot, shown)]);
         answer(&mut node, 30, |peer| Some(if peer == 3 { FAR } else { MY_SLOT }));
         assert_eq!(take_turn(&mut node, MY_SLOT + 5).is_ok(), goes_on);
         assert_eq!(node.swarm().is_caught_up(), goes_on);
