@@ -11,3 +11,4 @@
 **Tests.** `a_nodes_own_stake_does_not_deny_its_own_later_block`, in `swarm/tests/debts.rs`.
 
 **What it cost.** A node with over a third of the stake keeps its supplied blocks until a false slot comes, if it has a signed block of that.
+So do all, if the node that has it and those that are down hold over a third.

@@ -100,6 +100,8 @@ pub(crate) struct HolderLookup {
     lead_at: Time,
     /// Those whose claims failed while enough was on offer, and that have not spoken since.
     doubted: IndexSet,
+    /// When one of those last failed, or showed the header again. One that has deleted the block is silent.
+    doubted_at: Time,
     /// The peers whose claims had no room.
     unheard: IndexSet,
     /// Whether it has room for every claim, when it may next get that, and how often it has given it up.
@@ -135,6 +137,7 @@ impl HolderLookup {
             answered: IndexSet::EMPTY,
             lead_at: now,
             doubted: IndexSet::EMPTY,
+            doubted_at: now,
             unheard: IndexSet::EMPTY,
             is_roomy: false,
             room_at: Time::NEVER,
@@ -182,8 +185,8 @@ impl HolderLookup {
     }
 
     /// Whether enough was on offer from a peer that may only have been slow, or behind a full link.
-    pub fn has_offer_in_doubt(&self) -> bool {
-        !self.doubted.is_empty()
+    pub fn has_offer_in_doubt(&self, now: Time) -> bool {
+        !self.doubted.is_empty() && now - self.doubted_at < LINGER
     }
 
     /// Whether this peer's answer stands, or it has had the question and gives none, since it does not know the root.
@@ -410,6 +413,9 @@ impl Holders {
     ) {
         let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
         let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
+        if lookup.doubted.contains(peer.0) {
+            lookup.doubted_at = cx.now;
+        }
         if lookup.leads.insert(peer.0) {
             lookup.lead_at = cx.now;
         }
@@ -479,9 +485,10 @@ impl Holders {
     pub fn on_claim_failed(&mut self, now: Time, root: Root, peer: PeerId) {
         let Some(lookup) = self.lookups.get_mut(&root) else { return };
         let was_enough =
-            lookup.offered.len() >= lookup.first_k.len() || lookup.has_offer_in_doubt();
+            lookup.offered.len() >= lookup.first_k.len() || lookup.has_offer_in_doubt(now);
         if was_enough && lookup.claims().any(|(holder, _)| holder == peer) {
             lookup.doubted.insert(peer.0);
+            lookup.doubted_at = now;
         }
         lookup.forget(peer);
         lookup.unheard.insert(peer.0);

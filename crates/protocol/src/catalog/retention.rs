@@ -80,8 +80,9 @@ impl Recent {
     /// Notes the slot, once in a [`REVIEW`] at most, and gives one that had begun `span` ago, or else
     /// the first of this process.
     fn take(&mut self, now: Time, slot: Slot, span: Duration) -> Slot {
-        match self.0.back_mut() {
-            Some((_, last)) if slot <= *last => *last = slot,
+        self.0.iter_mut().rev().take_while(|it| it.1 > slot).for_each(|it| it.1 = slot);
+        match self.0.back() {
+            Some((_, last)) if slot == *last => {}
             Some((at, _)) if now - *at < REVIEW => {}
             _ => self.0.push_back((now, slot)),
         }
@@ -201,12 +202,12 @@ impl Retention {
     }
 
     /// The slots before this one are known to have had the time that is promised, if any is.
-    pub fn aged_slot(&self, now: Time) -> Slot {
-        let Some(span) = self.promised else { return Slot::MAX };
-        match self.readings {
+    pub fn aged_slot(&self, now: Time) -> Option<Slot> {
+        let span = self.promised?;
+        Some(match self.readings {
             Some(_) => self.calendar.before(self.footing().frontier, self.promised_slots()),
             None => self.reached.begun(now, span).map_or(0, |it| *self.calendar.live(it).start()),
-        }
+        })
     }
 
     /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that

@@ -44,6 +44,8 @@ pub(super) struct Gaps {
     /// The heights that each upstream has listed since `forgotten_at`.
     listed: BTreeSet<(usize, u64)>,
     forgotten_at: Time,
+    /// The retained heights of which a listed header was not admitted.
+    refused: BTreeSet<u64>,
     /// The slots of the last look, until the upstream has listed them all.
     open: Option<RangeInclusive<Slot>>,
     /// All headers from this slot on have been listed, since the follower last may have missed any.
@@ -79,6 +81,7 @@ impl Gaps {
         }
         self.look_at = now + PAUSE;
         self.by_root.retain(|_, gap| gap.slot >= oldest);
+        self.refused = self.refused.split_off(&calendar.height(oldest));
         let end = match self.complete_from {
             _ if is_complete => calendar.before(live, self.window * WINDOW),
             from => from.unwrap_or(calendar.before(live, 0)),
@@ -100,6 +103,15 @@ impl Gaps {
             self.look_at = Time::ZERO;
         }
         self.open = None;
+    }
+
+    /// The chain has said whose these heights are. Headers that were refused for them must be listed again.
+    pub fn on_scheduled(&mut self, heights: RangeInclusive<u64>) {
+        for height in Vec::from_iter(self.refused.extract_if(heights, |_| true)) {
+            (0..super::Follower::MAX_UPSTREAMS)
+                .for_each(|it| _ = self.listed.remove(&(it, height)));
+            self.on_missed();
+        }
     }
 
     /// The upstream that was asked last, if it has had its time and has listed nothing new.
@@ -156,6 +168,7 @@ impl Gaps {
 
     /// An upstream has sent a header of this retained height.
     pub fn on_listed(&mut self, upstream: usize, height: u64, is_admitted: bool) {
+        self.refused.extend((!is_admitted).then_some(height));
         self.has_news |=
             self.listed.insert((upstream, height)) && (is_admitted || !self.was_complete);
     }

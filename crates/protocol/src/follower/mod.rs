@@ -123,7 +123,17 @@ impl Engine for Follower {
                 self.swarm.handle(now, Input::Fetch(root, now + GIVE_UP));
             }
             Input::Slot(_) | Input::Proposer(..) | Input::Epoch(_) => {
-                let live = self.swarm.calendar().live(self.swarm.slot());
+                let calendar = self.swarm.calendar();
+                let live = calendar.live(self.swarm.slot());
+                match &input {
+                    Input::Proposer(slot, _) => {
+                        self.gaps.on_scheduled(calendar.height(*slot)..=calendar.height(*slot))
+                    }
+                    Input::Epoch(it) => {
+                        self.gaps.on_scheduled(calendar.height(it.first_slot())..=u64::MAX)
+                    }
+                    _ => {}
+                }
                 self.swarm.handle(now, input);
                 self.review_listing(live.contains(&self.swarm.slot()));
                 for from in 0..count {

@@ -892,3 +892,38 @@ fn headers_that_it_cannot_admit_do_not_hold_up_the_first_listing() {
         assert!(asked(&rig).len() > before.len(), "it pauses");
     }
 }
+
+#[test]
+fn a_header_that_was_refused_is_asked_for_again_once_its_slot_is_scheduled() {
+    let (mut rig, slot) = (Rig::new(), SLOT - 20);
+    let asked = |rig: &Rig| pick!(rig.heard, (to, Message::Sync { first, known, .. }) => (*to, *first, known.clone()));
+    hear(&mut rig, SLOT, Standing::default());
+    let early = Header::sign(&config(ME).chain, &key(PeerId(7)), slot, header(slot).commitment);
+    rig.links.iter_mut().for_each(|link| _ = link.send(Message::Headers(vec![early])));
+    rig.run(ms(600));
+    let (to, first, _) = asked(&rig).pop().unwrap();
+    rig.links[to].send(Message::Optional(LISTED, first.to_le_bytes().to_vec().into()));
+    rig.run(ms(600));
+    assert!(rig.follower.swarm().knows_headers());
+    let (roster, turns) = (crate::Roster::new(validators(0..40)).unwrap(), crate::Listed(vec![7]));
+    rig.handle(Input::Epoch(
+        epoch(validators(0..40)).next(slot, roster, [1; 32], Arc::new(turns)).into(),
+    ));
+    rig.run(ms(600));
+    let (_, first, known) = asked(&rig).pop().unwrap();
+    assert!(!rig.follower.swarm().knows_headers() && !known.contains((slot - first) as u32));
+}
+
+#[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_age15_a_young_follower_of_an_earlier_release_calls_an_old_slot_expired() {
+    let config = Config { slots_follow_clock: false, retained_slots: None, ..config(PeerId(99)) };
+    let (mut rig, tip) = (Rig::with(config), SLOT + 5000);
+    rig.handle(Input::Slot(tip));
+    rig.links[0].send(Message::Synced { slot: tip, has_blocks: true });
+    rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));
+    rig.handle(Input::Asked(root(1), Some(SLOT)));
+    rig.run(ms(3000));
+    let absence = rig.follower.swarm().absence(root(1), Some(SLOT), tip);
+    assert!(absence == crate::Absence::Expired, "it says to ask again");
+}

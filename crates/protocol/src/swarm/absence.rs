@@ -193,7 +193,7 @@ impl Swarm {
         self.transfers.held(root).inspect(|held| chunks.add_all(held.chunks()));
         self.holders.get(root).inspect(|lookup| chunks.add_all(lookup.offered()));
         self.commitment(root).is_some_and(|it| chunks.len() >= it.layout().k())
-            || self.holders.get(root).is_some_and(|it| it.has_offer_in_doubt())
+            || self.holders.get(root).is_some_and(|it| it.has_offer_in_doubt(self.cx.now))
     }
 
     /// Whether so many have been asked for a root, and have had their say, that one of them has signed

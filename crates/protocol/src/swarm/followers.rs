@@ -93,18 +93,24 @@ impl Swarm {
                 for batch in headers.chunks(Message::MAX_BATCH) {
                     self.serving.send(id, Message::Headers(batch.to_vec()));
                 }
-                // An upstream that lags has yet to hear of the last heights.
                 let last = (0..WINDOW).rfind(|&ahead| !known.contains(ahead as u32)).unwrap_or(0);
                 let last = first.saturating_add(self.calendar().span(last));
-                let has_all =
-                    self.knows_headers() && last <= *self.peers.members.live_slots().end();
-                if has_all && headers.len() < MAX_LISTED.0 {
+                if self.has_all_headers(last) && headers.len() < MAX_LISTED.0 {
                     self.serving
                         .send(id, Message::Optional(LISTED, first.to_le_bytes().to_vec().into()));
                 }
             }
             _ => {}
         }
+    }
+
+    /// Whether a follower may rely on its list up to this slot: it neither lags nor is cut off.
+    pub(super) fn has_all_headers(&self, last: Slot) -> bool {
+        let members = &self.peers.members;
+        let is_in_touch = self.is_follower()
+            || self.peers.links.live().next().is_some()
+            || members.current_epoch().roster().validators().len() == 1;
+        self.knows_headers() && is_in_touch && last <= *members.live_slots().end()
     }
 
     /// The newest headers of the heights from that of `first` on that a follower does not call `known`.

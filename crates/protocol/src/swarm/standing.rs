@@ -188,14 +188,16 @@ impl Swarm {
                 && lag <= self.calendar().leeway
                 && self.sync.is_backed_by_links(&self.peers);
             let newest = self.catalog.tip().max(frontier);
-            let tip = Tip { newest, aged: self.aged_slot(), is_backed };
+            // Only what it has seen for itself, or a wrong value would go to and fro for good.
+            let aged = self.retention.aged_slot(self.cx.now).unwrap_or(0);
+            let tip = Tip { newest, aged, is_backed };
             self.cx.send(peer, tip.message());
         }
     }
 
     /// The slots before this one have had the time that is promised. A young process has that from others.
     pub(super) fn aged_slot(&self) -> Slot {
-        let own = self.retention.aged_slot(self.cx.now);
+        let Some(own) = self.retention.aged_slot(self.cx.now) else { return Slot::MAX };
         own.max(self.sync.aged_slot(&self.peers.members)).max(self.heard.aged)
     }
 
@@ -204,7 +206,8 @@ impl Swarm {
             return self.heard.relayed.clone();
         }
         let Footing { frontier, is_backed, .. } = self.retention.footing();
-        let (proven, aged) = (self.sync.proven_slot(&self.peers), self.aged_slot());
+        let proven = self.sync.proven_slot(&self.peers);
+        let aged = self.config.retained_for().map_or(0, |_| self.aged_slot());
         Standing { backed: is_backed.then_some(frontier), proven, aged, via: Vec::new() }
     }
 

@@ -542,7 +542,7 @@ fn a_fast_chains_block_is_not_expired_while_a_peer_that_has_shown_it_is_slow() {
         if has_offered {
             node.say(PEER, Message::Holding(block.id(), set(0..32)));
         }
-        for _ in 0..if has_offered { 20 } else { 2 } {
+        for _ in 0..if has_offered { 12 } else { 2 } {
             assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::CatchingUp);
         }
         node.say(PEER, Message::Holding(block.id(), set(0..0)));
@@ -632,7 +632,7 @@ fn a_validator_that_lags_does_not_give_its_own_slot_as_backed() {
     let seen = node.during(ms(50), |node| node.say(PEER, question));
     assert!(
         seen.messages(PEER)
-            .contains(&Tip { newest: frontier, aged: Slot::MAX, is_backed: false }.message())
+            .contains(&Tip { newest: frontier, aged: 0, is_backed: false }.message())
     );
 }
 
@@ -691,4 +691,36 @@ fn a_node_that_replays_an_old_set_goes_by_the_one_in_force() {
     node.peers_slot = SLOT + 400;
     node.run(ms(15_000));
     assert!(node.swarm().is_behind() && node.swarm().backs_followers());
+}
+
+#[test]
+fn a_block_is_expired_once_a_peer_that_offered_it_has_fallen_silent() {
+    let (mut node, block) = (told(), Sample::new(SLOT, 32));
+    go_on(&mut node, 110, 10);
+    node.handle(Input::Fetch(block.id().root, node.now + ms(1000)));
+    node.say(PEER, Message::Headers(vec![block.header]));
+    node.run(ms(50));
+    node.say(PEER, Message::Holding(block.id(), set(0..32)));
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::CatchingUp);
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 15_000), Absence::Expired);
+}
+
+#[test]
+fn a_validator_does_not_echo_which_slots_its_peers_call_aged() {
+    let mut node = start(false, None, SLOT);
+    node.peers_tip = Some(Tip { aged: SLOT + 5000, ..Tip::default() });
+    let question = Message::Sync { first: SLOT, known: set(0..256), own: false };
+    let seen = node.settled().during(ms(50), |node| node.say(PEER, question));
+    assert!(
+        seen.messages(PEER).contains(&Tip { newest: SLOT, aged: 0, is_backed: true }.message())
+    );
+}
+
+#[test]
+fn an_upstream_that_is_cut_off_does_not_say_that_it_has_listed_all() {
+    let mut node = told();
+    assert!(node.swarm().has_all_headers(SLOT));
+    node.unreachable = PEERS.to_vec();
+    node.run(ms(6000));
+    assert!(!node.swarm().has_all_headers(SLOT));
 }
