@@ -6,6 +6,6 @@
 
 **Cause.** Such a node went on only if those that vouched held over a third, and its own stake did not count.
 
-**Fix.** It counts, if the node's guard has a slot. Test: `a_third_cannot_do_that_and_more_do_not_stop_a_node_with_a_disk_…`.
+**Fix.** It counts, if the node's directory has signed or been refilled. An emptied one is not marked as refilled meanwhile. Test: `a_third_cannot_do_that_and_more_do_not_stop_a_node_with_a_disk_…`.
 
-**What is left.** A node with an empty guard may have been wiped, and that one validator may have certified any slot of its. It waits, which is less bad than a second signature. Test: `known_issue_n_seal7_…`.
+**What is left.** Any other node may have been wiped, and that one validator may have certified any slot of its. It waits, which is less bad than a second signature. Test: `known_issue_n_seal7_…`.

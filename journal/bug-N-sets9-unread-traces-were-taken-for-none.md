@@ -11,7 +11,7 @@
 **Tests.** `traces_that_are_unread_are_a_fault_and_a_write_of_them_that_fails_is_repeated`, in the lab's `storage/failures.rs`, and `a_peer_whose_traces_are_unread_does_not_vouch_…`, in `swarm/tests/signing.rs`.
 
 **A second fix.** While the files stayed unread, the signer withheld only the slots of its start. Unsure now says whether a disk is unread. If over a third of the stake say so, one of them is honest, and a node that has not been vouched for signs nothing new.
-One whose guard has a slot goes on if it and those that vouch hold over a third, or one rich validator's bad sector would stop every node that restarts. Tests: `peers_whose_traces_stay_unread_…` and the one after it.
+One whose directory has signed or been refilled goes on if it and those that vouch hold over a third, or one rich validator's bad sector would stop every node that restarts. Tests: `peers_whose_traces_stay_unread_…` and the one after it.
 
 It first asked only whether the directory had been used, which a second start undid (N-seal4, found by a tester).
 

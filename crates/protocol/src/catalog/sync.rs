@@ -105,8 +105,8 @@ pub(crate) struct Sync {
     is_key_new: bool,
     /// Whether its key is not new, and its directory is.
     may_have_lost_disk: bool,
-    /// Whether its guard has a slot. A directory that was emptied has none until it may sign.
-    has_signed_before: bool,
+    /// Whether its directory has signed, or been refilled. One that was emptied does neither in the dark.
+    has_past: bool,
     /// The first slot that it saw, the last, and whether another has begun since the first.
     first_slot: Slot,
     slot: Slot,
@@ -163,7 +163,7 @@ impl Sync {
             slots_follow_clock: config.slots_follow_clock,
             is_key_new: config.is_key_new && !config.has_run,
             may_have_lost_disk: !config.is_key_new && !config.has_run,
-            has_signed_before: config.last_signed.is_some(),
+            has_past: config.last_signed.is_some() || config.has_kept_disk,
             first_slot: slot,
             slot,
             has_slot_begun: false,
@@ -244,10 +244,16 @@ impl Sync {
             }
             doubt.slot = doubt.slot.max(theirs);
         }
-        let is_in_the_dark = !self.is_key_new
+        !doubt.covers(slot, members)
+            && !self.is_contested(epoch, members)
+            && !self.is_in_the_dark(epoch, members)
+    }
+
+    /// Whether it may have signed any slot, since so many of its peers cannot read their disks.
+    pub fn is_in_the_dark(&self, epoch: &Epoch, members: &Membership) -> bool {
+        !self.is_key_new
             && self.vouched.is_empty()
-            && self.witnesses.are_unread(epoch, !self.has_signed_before, members);
-        !doubt.covers(slot, members) && !self.is_contested(epoch, members) && !is_in_the_dark
+            && self.witnesses.are_unread(epoch, !self.has_past, members)
     }
 
     /// Whether so many of its live slots after this one are signed that peers may have left it out.

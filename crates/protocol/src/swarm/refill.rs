@@ -85,6 +85,9 @@ impl Swarm {
             if self
                 .inventory
                 .finish(self.cx.now, &self.peers, |root| self.recovery.lacks(root, &self.catalog))
+                && !self
+                    .sync
+                    .is_in_the_dark(self.peers.members.current_epoch(), &self.peers.members)
             {
                 self.cx.output(Output::Refilled);
             }

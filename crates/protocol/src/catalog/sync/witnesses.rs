@@ -247,7 +247,7 @@ impl Witnesses {
     }
 
     /// Whether so many cannot read all that they have seen that they may have certified any slot, and one of them
-    /// is honest. One rich validator's bad sector must not halt a chain, so unless this node's guard `is_empty`
+    /// is honest. One rich validator's bad sector must not halt a chain, so unless this node's disk `is_empty`
     /// it goes on if it and those that vouch hold as much. In a large network it takes most of the contacts.
     pub fn are_unread(&self, epoch: &Epoch, is_empty: bool, members: &Membership) -> bool {
         let is_unread = |word: &Word| word.own.is_some_and(|own| own.is_unread);

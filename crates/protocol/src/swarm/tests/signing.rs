@@ -208,6 +208,31 @@ fn signs_beside_an_unread_disk(stake: u64, has_signed: bool) -> bool {
 }
 
 #[test]
+fn a_directory_that_has_never_signed_counts_as_kept_once_it_is_refilled_but_not_in_the_dark() {
+    let said = reminder(&mut with_unread_traces());
+    for (has_kept_disk, unread) in [(false, 2), (true, 2), (true, 3)] {
+        let config = Config { has_run: true, has_kept_disk, ..told() };
+        let mut node = started(Scripted::with(config, named(4), MY_SLOT - 1), 1..4);
+        node.handle(Input::Slot(MY_SLOT));
+        let mut is_refilled = false;
+        for _ in 0..200 {
+            let seen = node.watch(ms(100));
+            is_refilled |= seen.outputs.iter().any(|it| matches!(it, Output::Refilled));
+            for peer in seen.told(|it| matches!(it, Message::Sync { .. })) {
+                said.iter().filter(|_| peer.0 <= unread).for_each(|it| node.say(peer, it.clone()));
+                node.say(peer, Message::Synced { slot: MY_SLOT, has_blocks: true });
+            }
+        }
+        let goes_on = has_kept_disk && unread < 3;
+        assert_eq!(
+            [is_refilled, take_turn(&mut node, MY_SLOT + 50).is_ok()],
+            [goes_on; 2],
+            "{has_kept_disk} {unread}"
+        );
+    }
+}
+
+#[test]
 fn a_third_cannot_do_that_and_more_do_not_stop_a_node_with_a_disk_while_as_many_vouch() {
     assert_eq!(
         [4, 5, 6].map(|stake| signs_beside_an_unread_disk(stake, false)),
