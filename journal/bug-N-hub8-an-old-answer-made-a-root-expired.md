@@ -1,6 +1,6 @@
 # N-hub8: what peers had said earlier made a republished block expired
 
-**Who found it.** A tester.
+**Who found it.** Two testers (it is N-seal10 too).
 
 **How it showed.** A client polled for an expired block. The node was cut off, and the same bytes were certified again. For half a second, new gets still said *expired*.
 

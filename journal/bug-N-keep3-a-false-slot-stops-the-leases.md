@@ -13,4 +13,5 @@ At first any one new block ended it, which [lost data](bug-N-again4-one-header-m
 
 **Tests.** `a_block_of_a_false_slot_does_not_stop_the_leases_of_a_chain_that_publishes` and the one after it, in `swarm/tests/debts.rs`.
 
-**What it cost.** If over a third of the stake have a *signed* block of the false slot, supplied blocks stay until it comes. That cannot be told from a replay, and the debt wins.
+**What is left.** If over a third of the stake are down or have a *signed* block of the false slot, supplied blocks stay until it comes. That cannot be told from a replay, and the debt wins.
+Test: `known_issue_n_keep3_…`.

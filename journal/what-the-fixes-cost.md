@@ -42,4 +42,4 @@ The same command, with 12 seeds in every row: 1192605 beside 739d7f1.
 No block was late or lost. One block of `tidewater-storm`, with 1,000 validators, took 1.744 s before and 1.742 s after. Catching up beside live blocks with short pauses is somewhat worse (M5).
 
 The other costs are in each bug's file. Every supply is written and synced, so a live block that is supplied is on the disk twice. A start waits for its peers' word on every retained height,
-a third of a second for each 256, and is not ready until it has its custody back. A node that lacks the evidence for *expired* says "ask again" (N-keep8, N-api3). Validator sets stay on the disk, the last 4,096.
+a third of a second for each 256, and is not ready until it has its custody back. A node that lacks the evidence for *expired* says "ask again" (N-keep8). Validator sets stay on the disk, the last 4,096.

@@ -724,3 +724,10 @@ fn an_upstream_that_is_cut_off_does_not_say_that_it_has_listed_all() {
     node.run(ms(6000));
     assert!(!node.swarm().has_all_headers(SLOT));
 }
+
+#[test]
+#[should_panic(expected = "it counts no height")]
+fn known_issue_n_keep3_a_block_that_over_a_third_have_of_a_false_slot_does_not_stop_the_leases() {
+    let node = after_blocks(header(SLOT + 5000), Some(SLOT + 5000), 105);
+    assert!(node.swarm().is_at_frontier(), "it counts no height");
+}
