@@ -506,10 +506,15 @@ async fn a_restart_finds_a_block_of_a_true_slot_that_was_saved_after_a_false_jum
     let start = |index| cluster.builder_in(index, told(&cluster)).retained_slots(100).slot(140);
     let nodes = [0, 1].map(|index| start(index).start().unwrap());
     ready(&nodes).await;
-    begin(&nodes, 145, 0).await;
-    nodes[1].advance_slot(230).await.unwrap();
+    // The proposer would not sign once it had heard of the jump. So the block waits for its name instead.
+    begin(&nodes[..1], 145, 0).await;
+    nodes[1].advance_slot(145).await.unwrap();
     let bytes = block(1, 1000);
     let root = nodes[0].publish(145, bytes.clone()).await.unwrap().root();
+    nodes[1].advance_slot(230).await.unwrap();
+    assert!(nodes[1].custody(root).unwrap().is_empty());
+    nodes[1].set_proposer(145, key(0).public()).await.unwrap();
+    eventually(async || nodes[1].header(root).await.is_ok_and(|it| it.is_some())).await;
     assert_everywhere(&nodes, root, &bytes).await;
     eventually(async || nodes[1].custody(root).is_ok_and(|it| !it.is_empty())).await;
     for slot in [245, 260] {

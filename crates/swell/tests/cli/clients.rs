@@ -197,6 +197,19 @@ fn a_get_ends_when_its_client_hangs_up_though_another_was_sent_ahead() {
 }
 
 #[test]
+#[should_panic(expected = "the get goes on")]
+fn known_issue_n_age14_a_get_ends_though_its_client_had_sent_more_than_the_socket_holds() {
+    let node = Alone::start();
+    let mut stream = node.begin(&format!("GET /v1/blocks/{:064x}?timeout_ms=3600000", 1), "");
+    stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    while stream.write_all(&b"GET /healthz HTTP/1.1\r\n\r\n".repeat(1000)).is_ok() {}
+    stream.shutdown(std::net::Shutdown::Write).ok();
+    stream.set_read_timeout(Some(Duration::from_secs(8))).unwrap();
+    let end = stream.read(&mut [0]).map_err(|error| error.kind());
+    assert!(end != Err(std::io::ErrorKind::WouldBlock), "the get goes on");
+}
+
+#[test]
 fn the_soft_limit_on_descriptors_is_raised() {
     let limits = Alone::with_limit("-S -n 256").proc_numbers("limits", "Max open files");
     assert!(limits[0] > 256, "{limits:?}");
