@@ -470,6 +470,15 @@ mod tests {
     }
 
     #[test]
+    fn slots_that_were_taken_back_have_not_begun() {
+        let (mut recent, span) = (Recent([(Time::ZERO, 10)].into()), SLOT * 10);
+        for (at, slot) in (1..).zip([5000, 5001, 5002].into_iter().chain(14..40)) {
+            recent.take(Time::ZERO + SLOT * at, slot, span);
+            assert!(recent.begun(Time::ZERO + SLOT * at, span).is_none_or(|it| it < 40));
+        }
+    }
+
+    #[test]
     fn a_right_clock_is_confirmed_even_across_a_pause() {
         assert_eq!(clock(102, |_| 0), None);
         assert_eq!(clock(500, |_| 0), Some(1397));
