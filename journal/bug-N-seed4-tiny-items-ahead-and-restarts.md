@@ -5,9 +5,11 @@ Its proposer sent 501 kB, where the checker allows 470. `702784d` keeps the cap 
 
 **Cause.** Not the restarts. The cap began only once the cache had taken the first items, 2 ms after the call, and a train on a link of 1 Gbps sent 86 kB meanwhile.
 
-**Fix.** The first call of `ahead` for a slot begins the cap at once. The proposer now sends 420 kB.
+**Fix.** The first call of `ahead` for a slot stops trains at once, and the cap is kept.
 
-**Tests:** `the_cap_begins_with_the_first_call_…` in `items/planner/tests.rs`, and `crates/lab/tests/regressions/a-train-just-after-the-first-item-9501195.toml`.
+**Tried first.** The whole cap began with that call. Those 2 ms moved the draws of `scenarios/attacks/late-on-items.toml`, whose block 3 then spent its allowance and took 6.5 s. So that attack can succeed: one run in eight did. It was not traced further.
+
+**Tests:** `the_engine_hears_of_the_first_call_…` in `items/planner/tests.rs`, and `crates/lab/tests/regressions/a-train-just-after-the-first-item-9501195.toml`.
 
 **The same search.** Of 1,973 scenarios from seed 9500000 on, four more broke a promise of time, and none of the five does at `702784d`. They were not traced either.
 By their ingredients, 9500424 and 9501801 are X5's lost turn, and 9500500 is N-conf3. In 9500905 a follower took 4.0 s, where the lab allows 3.6 and no deadline is promised.

@@ -105,6 +105,7 @@ pub enum Input {
     },
     /// The driver has taken items of this length for a slot, and none of them before. It has had
     /// [`Swarm::may_send_ahead`] agree, and keeps them until it is asked to [pack](Output::Pack) them.
+    /// With no length, it is only about to take a slot's first.
     Waiting {
         /// The slot whose block may have them.
         slot: Slot,

@@ -167,7 +167,7 @@ impl<D> Planner<D> {
     }
 
     /// Takes a client's items for one of this node's slots, all of them or none. The engine must be told of the
-    /// first at once: their cap runs from this call, and a train could pass it before the cache has taken them.
+    /// first at once: a train could pass their cap before the cache has taken them.
     pub fn ahead(
         &mut self,
         swarm: &Swarm,

@@ -72,6 +72,9 @@ const PROVOKED_SHARE: f64 = 0.02;
 /// A block that a restart has held back is still leaving after a pause this long: a round trip behind a full queue.
 const RESUMED_GAP: Duration = Duration::from_secs(1);
 
+/// The cache takes a call's items within this long.
+const CACHE_TIME: Duration = Duration::from_millis(250);
+
 /// How hard a piece may press on the uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pace {
@@ -132,6 +135,8 @@ pub(crate) struct Egress {
     young_until: Time,
     /// No train leaves before this time.
     quiet_until: Time,
+    /// Nor before this, since items are about to begin their cap.
+    items_due_by: Time,
     /// Until when a block that a restart has held back counts as leaving.
     resumed_until: Time,
     /// The same, but only from its first piece on.
@@ -276,7 +281,7 @@ impl Egress {
         let room_at = self.ceiling.map_or(Time::ZERO, |_| {
             self.ceiling_queue.free_at().before(millis(self.tuning.queue_ms) / 2)
         });
-        room_at.max(self.quiet_until)
+        room_at.max(self.quiet_until).max(self.items_due_by)
     }
 
     /// What a block has left of its allowance, if it has one.
@@ -311,6 +316,7 @@ impl Egress {
             has_published: false,
             young_until: Time::ZERO,
             quiet_until: Time::ZERO,
+            items_due_by: Time::ZERO,
             resumed_until: Time::ZERO,
             pressed_until: Time::ZERO,
             draws: Draws::default(),
@@ -348,6 +354,11 @@ impl Egress {
     /// A client has begun to publish a block of this length, so the cap is in force.
     pub fn on_publishing(&mut self, now: Time, block_bytes: u64) {
         self.overhead.cap(now, block_bytes);
+    }
+
+    /// A client has called with a slot's first items, and the cache has yet to take them.
+    pub fn expect_items(&mut self, now: Time) {
+        self.items_due_by = now + CACHE_TIME;
     }
 
     /// The block that is about to be published waits for peers' answers, so nothing is kept back from handshakes.

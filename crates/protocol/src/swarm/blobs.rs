@@ -26,7 +26,9 @@ pub(super) struct Hint {
 /// This node's own blobs.
 impl Swarm {
     pub(super) fn on_waiting(&mut self, slot: Slot, item_bytes: u64) {
-        if self.may_send_ahead(slot, item_bytes).is_ok() {
+        if item_bytes == 0 {
+            self.egress.expect_items(self.cx.now);
+        } else if self.may_send_ahead(slot, item_bytes).is_ok() {
             self.ahead.hold(slot, item_bytes);
             self.release_items();
         }

@@ -137,7 +137,7 @@ fn calls_are_queued_together_and_packed_only_when_the_engine_asks() {
 }
 
 #[test]
-fn the_cap_begins_with_the_first_call_and_not_when_its_items_are_queued() {
+fn the_engine_hears_of_the_first_call_before_its_items_are_queued() {
     let mut rig = Rig::new();
     let mut call = |items| rig.planner.ahead(&rig.swarm, SLOT, items).unwrap();
     let [none, first, second] = [Vec::new(), items(1, 100), items(1, 100)].map(&mut call);
