@@ -250,6 +250,12 @@ impl Catalog {
         self.in_slots(slot..=slot).filter(|record| record.is_scheduled)
     }
 
+    /// Whether this is a proposer's header for a slot that has all the roots which are taken unasked.
+    pub fn is_further_root(&self, header: &Header, members: &Membership) -> bool {
+        members.proposer(header.slot) == Some(header.proposer)
+            && self.blocks_of(header.slot).count() >= UNASKED_ROOTS
+    }
+
     /// The blocks with this root, newest first. There are several if its bytes were published again.
     pub fn with_root(&self, root: Root) -> impl Iterator<Item = &Record> {
         let slots = self.roots.range((root, 0)..=(root, Slot::MAX)).rev();

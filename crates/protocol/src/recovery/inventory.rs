@@ -23,11 +23,10 @@ use swell_codec::Root;
 use self::lists::{Lists, Open};
 use self::pages::{END, End, MAX_HEADERS, MAX_PRINTS, read_listed};
 pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question};
-use self::strays::Strays;
+use self::strays::{Stray, Strays};
 use super::owed;
 use crate::cx::Cx;
 use crate::membership::Membership;
-use crate::peers::Peers;
 use crate::signal::Signal;
 use crate::transfers::Env;
 use crate::wire::Message;
@@ -43,9 +42,10 @@ const GRACE: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(3)];
 pub(super) const ABSENCE: Duration = Duration::from_secs(60);
 /// A node that may have lost its disk asks the links that come later too, for as long as they may owe what it had.
 const LATE_LINKS_TIME: Duration = Duration::from_secs(600);
-/// All peers together may list so many headers that cannot be judged, and have so many strays.
+/// The sets that a fast chain has outrun are in use again within this long, and their members can then be dialled.
+const SETS_TIME: Duration = Duration::from_millis(1500);
+/// All peers together may list so many headers that cannot be judged, and as many strays.
 const MAX_UNJUDGED: usize = 1 << 16;
-const MAX_STRAYS: usize = 1 << 14;
 /// A pass decides on so many of those headers, since each costs the check of a signature.
 const MAX_DECIDED: usize = 256;
 
@@ -67,17 +67,19 @@ struct Listers {
 /// A block that this node is to fetch on its peers' word, and for which part of a lease they owe it yet.
 pub(crate) enum Inherited {
     Vouched(Header, f64),
-    Stray(Header, f64),
+    Stray(PeerId, Header, f64),
 }
 
 pub(crate) struct Inventory {
     /// Whether this node has all that it ever had, as far as it can tell.
     has_kept_disk: bool,
+    slots_follow_clock: bool,
     mesh_size: usize,
     max_block_bytes: u64,
     /// Absent once they have been worked off.
     lists: Option<Lists>,
-    /// They have been, and those of later links are taken until this time.
+    /// Whether the node has stopped waiting for them, and since the first time, until when it takes those of later links.
+    is_late: bool,
     late_until: Option<Time>,
     unjudged: BTreeMap<BlockId, Vec<Unjudged>>,
     /// How many of those each peer has brought.
@@ -90,16 +92,16 @@ pub(crate) struct Inventory {
 
 /// Questions that other parts ask.
 impl Inventory {
-    /// Whether it is getting back what it may have lost, and some peer has said that there is anything.
+    /// Whether it is getting back what it may have lost, and some peer gives lists.
     pub fn is_recovering(&self) -> bool {
         !self.has_kept_disk
             && !self.is_late()
-            && self.lists.as_ref().is_some_and(|lists| lists.has_blocks)
+            && self.lists.as_ref().is_some_and(|lists| lists.has_lister)
     }
 
     /// Whether it has had its lists, and still takes those of links that come late. They are not waited for.
     pub fn is_late(&self) -> bool {
-        self.late_until.is_some()
+        self.is_late
     }
 
     /// How many listed blocks have yet to become gaps, at least.
@@ -140,9 +142,11 @@ impl Inventory {
     pub fn new(config: &Config) -> Self {
         Self {
             has_kept_disk: config.has_kept_disk || (config.is_key_new && !config.has_run),
+            slots_follow_clock: config.slots_follow_clock,
             mesh_size: config.tuning.overlay.entries as usize,
             max_block_bytes: config.max_block_bytes,
             lists: Some(Lists::default()),
+            is_late: false,
             late_until: None,
             unjudged: BTreeMap::new(),
             brought: BTreeMap::new(),
@@ -153,29 +157,53 @@ impl Inventory {
     }
 
     /// What has been listed is out of date.
-    pub fn begin_again(&mut self, now: Time) {
-        self.late_until.take_if(|_| !self.strays.are_over(now));
+    pub fn begin_again(&mut self) {
         self.end(|_| false);
         self.lists = Some(Lists::default());
     }
 
-    /// The lists have been worked off. Says whether the disk now has all that it should.
-    pub fn finish(&mut self, now: Time, peers: &Peers, is_lacked: impl Fn(Root) -> bool) -> bool {
-        match self.lists.as_mut().filter(|lists| lists.has_lister && !self.has_kept_disk) {
-            Some(_) if self.late_until.is_some() => {}
-            Some(lists) => {
-                lists.close_the_late(peers);
-                self.late_until = Some(now + LATE_LINKS_TIME);
-            }
-            None => self.end(is_lacked),
+    /// The node waits for nothing more. Says whether the disk is now known to have all that it should.
+    pub fn finish(&mut self, now: Time, is_lacked: impl Fn(Root) -> bool, env: &Env) -> bool {
+        let Some(mut lists) = self.lists.take() else { return self.has_kept_disk };
+        if !self.is_late {
+            lists.close_the_late(env.peers);
         }
-        self.has_kept_disk || self.is_late()
+        let members = &env.peers.members;
+        let has_heard_all = self.fellows(members).all(|(_, peer)| lists.is_over(peer))
+            && (self.is_mesh(members.current_epoch()) || lists.len() >= PANEL);
+        let is_time = now >= *self.late_until.get_or_insert(now + LATE_LINKS_TIME);
+        if self.has_kept_disk || ((has_heard_all || is_time) && self.strays.are_over(now)) {
+            self.has_kept_disk |= lists.has_lister;
+            self.end(is_lacked);
+        } else {
+            (self.lists, self.is_late) = (Some(lists), true);
+        }
+        self.has_kept_disk
     }
 
     fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
-        self.has_kept_disk |= self.late_until.take().is_some();
-        (self.lists, self.unjudged, self.brought, self.strays) = Default::default();
+        (self.lists, self.is_late, self.unjudged, self.brought, self.strays) = Default::default();
         self.roots.retain(|&root, _| is_lacked(root));
+    }
+
+    /// The others of each set that has begun with this node in it, and in which all are linked.
+    fn fellows<'a>(
+        &self,
+        members: &'a Membership,
+    ) -> impl Iterator<Item = (&'a Arc<Epoch>, PeerId)> {
+        let is_ours = move |it: &&Arc<Epoch>| {
+            it.first_slot() <= members.current_epoch().first_slot()
+                && it.find(&members.key()).is_some()
+                && self.is_mesh(it)
+        };
+        let all = members.epochs().iter().filter(is_ours).flat_map(|epoch| {
+            epoch
+                .roster()
+                .validators()
+                .iter()
+                .filter_map(move |it| Some((epoch, epoch.find(&it.key)?)))
+        });
+        all.filter(move |&(_, peer)| Some(peer) != members.me())
     }
 
     /// What to send first, if this peer's list is wanted and it has not been greeted.
@@ -205,9 +233,6 @@ impl Inventory {
 
     /// Sends the questions that are due, and says whether every list has ended.
     pub fn ask(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        if self.late_until.is_some_and(|at| cx.now >= at) && self.strays.are_over(cx.now) {
-            self.end(|_| false);
-        }
         for peer in env.peers.links.live() {
             self.greet(cx.now, peer, false, env).into_iter().for_each(|it| cx.send(peer, it));
         }
@@ -220,10 +245,7 @@ impl Inventory {
             );
             lists.on_asked(peer, Open { at: cx.now, salt, from, known, room: MAX_HEADERS });
         }
-        let lacks_links = lists.has_blocks
-            && !(self.has_kept_disk && self.unjudged.is_empty())
-            && lists.age(cx.now) < LINKS_TIME
-            && self.seek_links(cx, &lists, env);
+        let lacks_links = self.seek_links(cx, &lists, env);
         let absence = if self.has_kept_disk { Duration::ZERO } else { ABSENCE };
         let are_over =
             lists.are_over(cx.now, [GRACE[usize::from(self.has_kept_disk)], absence], env.peers);
@@ -231,21 +253,27 @@ impl Inventory {
         are_over && !lacks_links
     }
 
-    /// Says whether more links may yet come. Those who have shared an earlier set with this node are dialled.
+    /// Says whether to wait for more links. Those who have shared an earlier set with this node are dialled.
     fn seek_links(&self, cx: &mut Cx, lists: &Lists, env: &Env) -> bool {
-        let (members, links) = (&env.peers.members, &env.peers.links);
+        let (members, links, age) = (&env.peers.members, &env.peers.links, lists.age(cx.now));
         let current = members.current_epoch();
-        let mut lacks_any = !self.is_mesh(current) && lists.len() < PANEL;
-        let is_ours = |it: &&Arc<Epoch>| {
-            it.first_slot() <= current.first_slot() && it.find(&members.key()).is_some()
+        let may_lack = match self.has_kept_disk {
+            true => !self.unjudged.is_empty(),
+            false => {
+                lists.has_blocks
+                    || (lists.has_lister && members.has_epoch_before(current.first_slot()))
+            }
         };
-        for epoch in members.epochs().iter().filter(is_ours).filter(|it| self.is_mesh(it)) {
-            let all = epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key));
-            for peer in all.filter(|&it| Some(it) != members.me() && !links.seems_down(it)) {
-                lacks_any |= !lists.has_greeted(peer);
-                if current.validator(peer).is_none() && env.peers.can_dial(cx.now, epoch, peer) {
-                    cx.raise(Signal::Scout(peer, LINKS_TIME));
-                }
+        if !may_lack || age >= LINKS_TIME {
+            return false;
+        }
+        let is_outrun = !self.slots_follow_clock && members.has_epoch_before(members.oldest_slot());
+        let mut lacks_any = (!self.is_mesh(current) && lists.len() < PANEL)
+            || (!self.has_kept_disk && is_outrun && age < SETS_TIME);
+        for (epoch, peer) in self.fellows(members).filter(|&(_, it)| !links.seems_down(it)) {
+            lacks_any |= !lists.has_greeted(peer);
+            if current.validator(peer).is_none() && env.peers.can_dial(cx.now, epoch, peer) {
+                cx.raise(Signal::Scout(peer, LINKS_TIME));
             }
         }
         lacks_any
@@ -306,7 +334,7 @@ impl Inventory {
                         peer,
                         (header, held.left()),
                         held.is_whole(),
-                        MAX_STRAYS / peers,
+                        MAX_UNJUDGED / peers,
                     )
             }
             false => {
@@ -361,8 +389,13 @@ impl Inventory {
         *brought <= most
     }
 
-    /// Once the lists have ended: the next blocks to fetch beyond those that were judged.
-    pub fn inherit(&mut self, now: Time, env: &Env) -> Vec<Inherited> {
+    /// Once the lists have ended: the next blocks to fetch beyond those that were judged, and that are not `seen_to`.
+    pub fn inherit(
+        &mut self,
+        now: Time,
+        is_seen_to: impl Fn(Root, f64) -> bool,
+        env: &Env,
+    ) -> Vec<Inherited> {
         let (members, peers) = (&env.peers.members, self.lists.as_ref().map_or(1, Lists::len));
         let mut inherited = Vec::new();
         let next = std::iter::from_fn(|| self.unjudged.pop_first()).take(MAX_DECIDED);
@@ -377,10 +410,17 @@ impl Inventory {
             let is_vouched_for = self.is_vouched_for(&it, members);
             if header.slot < members.slot() && is_vouched_for {
                 inherited.push(Inherited::Vouched(header, it.left));
-            } else if is_vouched_for || !self.has_kept_disk {
+            } else if is_vouched_for
+                || !(self.has_kept_disk || env.catalog.is_further_root(&header, members))
+            {
                 for peer in it.listers.iter() {
                     let is_whole = self.roots.get(&root).is_some_and(|it| it.whole.contains(peer));
-                    self.strays.add(PeerId(peer), (header, it.left), is_whole, MAX_STRAYS / peers);
+                    self.strays.add(
+                        PeerId(peer),
+                        (header, it.left),
+                        is_whole,
+                        MAX_UNJUDGED / peers,
+                    );
                 }
             }
         }
@@ -388,16 +428,16 @@ impl Inventory {
             return inherited;
         }
         // A proposer must not get a chain to vote for a block over the limit.
-        let is_wanted = |header: &Header| {
+        let is_wanted = |&(header, left): &Stray| {
             header.commitment.layout().block_bytes() <= self.max_block_bytes
-                && !owed::is_seen_to(header, env)
+                && !is_seen_to(header.id().root, left)
         };
         let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
         for (peer, (header, left)) in
             self.strays.take(now, room, |it| owed::has_whole(it, env), is_wanted)
         {
             self.roots.entry(header.id().root).or_default().all.insert(peer.0);
-            inherited.push(Inherited::Stray(header, left));
+            inherited.push(Inherited::Stray(peer, header, left));
         }
         inherited
     }

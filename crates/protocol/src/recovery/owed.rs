@@ -4,6 +4,8 @@
 //! that has had its verdict, whose proposer waits for a receipt, or that it has inherited with no lanes to go by.
 //! For an invalid root those are the evidence.
 
+use swell_codec::Root;
+
 use super::k_of;
 use crate::catalog::Record;
 use crate::holders::HolderLookup;
@@ -19,7 +21,9 @@ pub(super) fn is_open(record: &Record, env: &Env) -> bool {
 /// Whether the block is safe with this node all the same, since other slots have what it lacks.
 pub(super) fn is_covered(record: &Record, env: &Env) -> bool {
     let held = env.custody.held_of(record.header.id().root);
-    held.len() >= k_of(record)
+    // A stray is taken because those would go too soon.
+    let is_stray = record.is_stand_in && record.inherited.is_some();
+    (held.len() >= k_of(record) && !is_stray)
         || (missing(record, env).is_subset(&held) && !owes_block(record, env))
 }
 
@@ -44,9 +48,10 @@ fn owes_block(record: &Record, env: &Env) -> bool {
         && record.is_for_all()
         && !env.catalog.is_condemned(id.root)
         && !env.custody.has_first_k(id);
-    let is_owed =
-        record.outcome.is_some() || (record.inherited.is_some() && !has_lanes(record, env));
-    owes_receipt || (is_owed && !has_whole(&record.header, env))
+    let is_inherited = record.inherited.is_some() && !has_lanes(record, env);
+    owes_receipt
+        || (is_inherited && !env.custody.can_rebuild(id))
+        || (record.outcome.is_some() && !has_whole(&record.header, env))
 }
 
 /// Whether it is known who keeps which part of a block. A node outside that set keeps none.
@@ -59,10 +64,14 @@ pub(super) fn has_whole(header: &Header, env: &Env) -> bool {
     env.custody.held_of(header.id().root).len() >= header.commitment.layout().k()
 }
 
-/// Whether this node has its part of this header's root, or seeks it, under any slot.
-pub(crate) fn is_seen_to(header: &Header, env: &Env) -> bool {
-    let mut records = env.catalog.with_root(header.id().root).take(super::TWINS_IN_VIEW);
-    has_whole(header, env) || records.any(|it| has_lanes(it, env) || owes_block(it, env))
+/// Whether this node has its part of a root, or seeks it, under a slot that `lasts`. Outside that slot's set it has no part.
+pub(crate) fn is_seen_to(root: Root, lasts: impl Fn(&Record) -> bool, env: &Env) -> bool {
+    env.catalog.with_root(root).take(super::TWINS_IN_VIEW).any(|it| {
+        let duty = env.peers.members.duty(it.header.slot, it.header.commitment.layout());
+        let is_kept =
+            has_lanes(it, env) || it.inherited.is_some() || env.custody.can_rebuild(it.header.id());
+        (is_kept && lasts(it)) || (has_lanes(it, env) && duty.is_empty())
+    })
 }
 
 /// Whether the disk and the holders' claims have k chunks between them.

@@ -7,13 +7,15 @@
 //! It learns of them in two ways. Its peers list what they owe, in the [inventory](crate::recovery::Inventory).
 //! And a [survey](Survey) brings the headers of the retained slots, also from peers of an earlier release.
 
+use swell_codec::Root;
+
 use super::Swarm;
-use crate::catalog::{Record, Survey};
+use crate::catalog::{Record, Retention, Survey};
 use crate::recovery::{Holding, Inherited, LIST_END, Question, is_seen_to};
 use crate::signal::Signal;
 use crate::transfers::Env;
 use crate::wire::Message;
-use crate::{BlockId, CustodyStatus, Header, Output, PeerId, Slot};
+use crate::{BlockId, CustodyStatus, Header, Output, PeerId, Slot, Time};
 
 pub(super) enum Refill {
     Surveying(Survey),
@@ -30,6 +32,12 @@ impl Refill {
     pub fn survey(&mut self) -> Option<&mut Survey> {
         if let Self::Surveying(survey) = self { Some(survey) } else { None }
     }
+}
+
+/// Whether this node keeps its part of a root for as long as peers have `left`, but for the rounding and the spare heights.
+fn lasts_here(now: Time, (root, left): (Root, f64), retention: &Retention, env: &Env) -> bool {
+    let lasts = |it: &Record| retention.part_left(now, it, &env.peers.members) + 1.0 / 32.0 >= left;
+    is_seen_to(root, lasts, env)
 }
 
 impl Swarm {
@@ -52,7 +60,7 @@ impl Swarm {
     pub(super) fn review_refill(&mut self) {
         if self.peers.members.is_out_of_step() {
             self.survey_from(*self.peers.members.live_slots().start());
-            self.inventory.begin_again(self.cx.now);
+            self.inventory.begin_again();
         }
         if !(self.is_refilling() || self.inventory.is_late()) || !self.is_caught_up() {
             return;
@@ -66,28 +74,34 @@ impl Swarm {
         self.route();
         let is_listed = self.inventory.ask(&mut self.cx, env!(self));
         if is_listed {
-            for block in self.inventory.inherit(self.cx.now, env!(self)) {
+            let (now, env) = (self.cx.now, env!(self));
+            let is_seen_to = |root, left| lasts_here(now, (root, left), &self.retention, env);
+            for block in self.inventory.inherit(now, is_seen_to, env) {
                 self.inherit(block);
             }
             self.route();
         }
-        if let Refill::Fetching(last) = self.refill
-            && (is_listed || self.inventory.is_late())
-            && (!is_listed || self.inventory.is_inherited(self.cx.now))
-            && !self.recovery.waits_for_custody(
-                last,
-                |it| self.has_lapsed(it),
-                &self.inventory,
-                env!(self),
-            )
-        {
+        let is_done = match self.refill {
+            Refill::Surveying(_) => false,
+            Refill::Fetching(last) => {
+                let has_lapsed = |record: &Record| self.has_lapsed(record);
+                (is_listed || self.inventory.is_late())
+                    && (!is_listed || self.inventory.is_inherited(self.cx.now))
+                    && !self.recovery.waits_for_custody(
+                        last,
+                        has_lapsed,
+                        &self.inventory,
+                        env!(self),
+                    )
+            }
+            Refill::Done => is_listed && self.inventory.is_inherited(self.cx.now),
+        };
+        if is_done {
             self.refill = Refill::Done;
-            if self
-                .inventory
-                .finish(self.cx.now, &self.peers, |root| self.recovery.lacks(root, &self.catalog))
-                && !self
-                    .sync
-                    .is_in_the_dark(self.peers.members.current_epoch(), &self.peers.members)
+            let is_lacked = |root| self.recovery.lacks(root, &self.catalog);
+            let members = &self.peers.members;
+            if self.inventory.finish(self.cx.now, is_lacked, env!(self))
+                && !self.sync.is_in_the_dark(members.current_epoch(), members)
             {
                 self.cx.output(Output::Refilled);
             }
@@ -98,12 +112,19 @@ impl Swarm {
     fn inherit(&mut self, block: Inherited) {
         let (now, members) = (self.cx.now, &self.peers.members);
         let (id, left) = match block {
-            Inherited::Stray(header, left) => (self.stand_in_for(header), left),
+            Inherited::Stray(lister, header, left) => {
+                // Few have it, so a search would be long.
+                let id = self.stand_in_for(header);
+                if let Some(record) = self.catalog.get(id) {
+                    self.holders.ask_lead(&mut self.cx, lister, &record.header, &mut self.peers);
+                }
+                (id, left)
+            }
             Inherited::Vouched(header, left) => {
                 let is_known =
                     self.catalog.unexpired(header.id()).is_some_and(|it| !it.is_stand_in);
-                let is_needless =
-                    header.slot < members.oldest_slot() && is_seen_to(&header, env!(self));
+                let is_needless = header.slot < members.oldest_slot()
+                    && lasts_here(now, (header.id().root, left), &self.retention, env!(self));
                 // A peer may call a stand-in anything.
                 if is_known
                     || is_needless
@@ -210,7 +231,7 @@ impl Swarm {
             self.refill = Refill::new();
         } else if has_leapt && ((was_guess && !self.config.slots_follow_clock) || has_new_set) {
             self.survey_from(was);
-            self.inventory.begin_again(self.cx.now);
+            self.inventory.begin_again();
         } else if has_leapt && self.refill.survey().is_some() {
             self.survey_from(was);
         }

@@ -68,6 +68,10 @@ impl Lists {
         self.peers.contains_key(&peer)
     }
 
+    pub fn is_over(&self, peer: PeerId) -> bool {
+        matches!(self.peers.get(&peer), Some((State::Over, _)))
+    }
+
     /// For how long it has been able to ask for pages.
     pub fn age(&self, now: Time) -> Duration {
         self.began_at.map_or(Duration::ZERO, |at| now - at)

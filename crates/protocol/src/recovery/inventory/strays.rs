@@ -12,6 +12,8 @@ use crate::{Header, PeerId, Time};
 
 /// So many of one peer's are fetched at once.
 const WINDOW: usize = 16;
+/// A peer may also list so many that others have, which is twice what a chain may supply.
+const MAX_REPEATED: usize = 8192;
 /// A slow lister looks like a liar that drips its junk, so they are taken for as long as a block is promised. Each
 /// that comes adds a moment, and some times what the downlink needs for it.
 const TIME: Duration = Duration::from_secs(600);
@@ -19,28 +21,30 @@ const MOMENT: Duration = Duration::from_millis(200);
 const LINK_TIMES: f64 = 4.0;
 
 /// A header, and for which part of a lease it is owed yet.
-type Stray = (Header, f64);
+pub(super) type Stray = (Header, f64);
 
 #[derive(Default)]
 struct Queue {
     /// The next is last: the newest that its lister has all of.
-    waiting: VecDeque<Header>,
+    waiting: VecDeque<Root>,
     under_way: Vec<Header>,
-    /// How many have been added, and the bytes of those that were taken.
-    count: usize,
-    bytes: u64,
+    /// How many it has added that were new, and how many that were not.
+    counts: [usize; 2],
+    /// The bytes of all those, and of those that were taken.
+    listed_bytes: u64,
+    taken_bytes: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Strays {
+    /// Each has the most that any lister has left, so that a liar cannot shorten that.
+    all: BTreeMap<Root, Stray>,
     queues: BTreeMap<PeerId, Queue>,
-    /// The most that any lister has left of each, so that a liar cannot shorten that.
-    left: BTreeMap<Root, f64>,
     ends_at: Option<Time>,
 }
 
 impl Strays {
-    /// Says whether there was room among this peer's `most`.
+    /// Says whether there was room. This peer may bring the `most` new ones.
     pub fn add(
         &mut self,
         peer: PeerId,
@@ -48,18 +52,21 @@ impl Strays {
         is_whole: bool,
         most: usize,
     ) -> bool {
-        let queue = self.queues.entry(peer).or_default();
-        queue.count += 1;
-        if queue.count <= most {
-            if is_whole {
-                queue.waiting.push_back(header)
-            } else {
-                queue.waiting.push_front(header)
-            }
-            let longest = self.left.entry(header.id().root).or_default();
-            *longest = longest.max(left);
+        let (queue, root) = (self.queues.entry(peer).or_default(), header.id().root);
+        let kind = usize::from(self.all.contains_key(&root));
+        if queue.counts[kind] >= [most, MAX_REPEATED][kind] {
+            return false;
         }
-        queue.count <= most
+        queue.counts[kind] += 1;
+        queue.listed_bytes += size(&header);
+        if is_whole {
+            queue.waiting.push_back(root)
+        } else {
+            queue.waiting.push_front(root)
+        }
+        let (_, longest) = self.all.entry(root).or_insert((header, left));
+        *longest = longest.max(left);
+        true
     }
 
     /// The next to fetch, with their listers. All together may have so many `bytes`.
@@ -68,36 +75,46 @@ impl Strays {
         now: Time,
         (bytes, downlink): (u64, f64),
         has_come: impl Fn(&Header) -> bool,
-        is_wanted: impl Fn(&Header) -> bool,
+        is_wanted: impl Fn(&Stray) -> bool,
     ) -> Vec<(PeerId, Stray)> {
         if self.queues.is_empty() {
             return Vec::new();
         }
-        let size = |header: &Header| header.commitment.layout().block_bytes();
-        let (ends_at, share) =
-            (self.ends_at.get_or_insert(now + TIME), bytes / self.queues.len() as u64);
-        let mut taken: BTreeMap<Root, (PeerId, Stray)> = BTreeMap::new();
+        let (share, ends_at) = (self.share(bytes), self.ends_at.get_or_insert(now + TIME));
+        let mut taken = BTreeMap::new();
         for (&peer, queue) in &mut self.queues {
             for header in queue.under_way.extract_if(.., |header| has_come(header)) {
                 let seconds = LINK_TIMES * size(&header) as f64 / downlink.max(1e5);
-                *ends_at = *ends_at + MOMENT + Duration::from_secs_f64(seconds);
+                *ends_at += MOMENT + Duration::from_secs_f64(seconds);
             }
             while queue.under_way.len() < WINDOW
                 && now < *ends_at
-                && let Some(header) = queue.waiting.pop_back()
+                && let Some(root) = queue.waiting.pop_back()
             {
-                let root = header.id().root;
-                if is_wanted(&header)
-                    && !taken.contains_key(&root)
-                    && queue.bytes + size(&header) <= share
-                {
-                    queue.bytes += size(&header);
+                let stray @ (header, _) = self.all[&root];
+                let taken_bytes = queue.taken_bytes + size(&header);
+                if !taken.contains_key(&root) && taken_bytes <= share && is_wanted(&stray) {
+                    queue.taken_bytes = taken_bytes;
                     queue.under_way.push(header);
-                    taken.insert(root, (peer, (header, self.left[&root])));
+                    taken.insert(root, (peer, stray));
                 }
             }
         }
         taken.into_values().collect()
+    }
+
+    /// The most that one peer's may have of this room. What the shorter lists do not need goes to the others.
+    fn share(&self, mut room: u64) -> u64 {
+        let mut needs = Vec::from_iter(self.queues.values().map(|queue| queue.listed_bytes));
+        needs.sort_unstable();
+        let mut sharers = needs.len() as u64;
+        for need in needs {
+            if sharers == 1 || need > room / sharers {
+                break;
+            }
+            (room, sharers) = (room - need, sharers - 1);
+        }
+        room / sharers
     }
 
     /// How many wait, at least. Several peers may have listed the same.
@@ -118,4 +135,8 @@ impl Strays {
             |queue: &Queue| queue.waiting.is_empty() || queue.under_way.len() == WINDOW;
         self.ends_at.is_some_and(|at| now >= at) || self.queues.values().all(is_held_up)
     }
+}
+
+fn size(header: &Header) -> u64 {
+    header.commitment.layout().block_bytes()
 }

@@ -231,6 +231,86 @@ fn known_issue_n_list2_they_are_lost_if_snapshots_put_every_directory_back() {
     assert_eq!(roll(&mut network, &blocks), 0, "it is on no disk");
 }
 
+#[test]
+fn one_long_list_has_the_room_that_short_ones_leave() {
+    let mut network = Network::ready(4);
+    network.settings = |it| it.max_block_bytes = Sample::new(1, 1).layout().block_bytes();
+    supplied(&mut network, &[2, 3], 1);
+    let blocks = supplied(&mut network, &[1], 150);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), blocks.len());
+}
+
+#[test]
+fn a_supply_of_a_block_that_is_still_retained_lasts_from_its_own_slot() {
+    let (mut network, block) = (Network::ready(4), Sample::new(SLOT - 90, 1));
+    network.settings =
+        |config| (config.retained_slots, config.slot_duration) = (Some(100), ms(500));
+    for node in 0..4 {
+        let Config { chain, key, .. } = config(PeerId(node as u32));
+        let own = Header::stand_in(&chain, &key, SLOT, block.header.commitment);
+        [block.header, own].into_iter().for_each(|header| put(&mut network, node, header, &block));
+    }
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    assert_eq!(roll(&mut network, std::slice::from_ref(&block)), 0);
+    for _ in 0..60 {
+        network.begin_slot(network.slot + 1);
+        network.run(ms(500));
+    }
+    assert!((0..4).all(|node| !chunks_at(&network, node, &block).is_empty()));
+}
+
+#[test]
+fn a_node_that_has_yet_to_hear_a_peer_notes_no_refill_and_asks_it_after_a_lag_too() {
+    let mut network = Network::ready(4);
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    let blocks = supplied(&mut network, &[1], 3);
+    network.run(ms(5000));
+    network.cut_off = Some(1);
+    wipe(&mut network, 0);
+    network.refilled.clear();
+    await_ready(&mut network, 0);
+    (1..4).for_each(|node| network.handle(node, Input::Slot(SLOT + 20)));
+    network.run(ms(8000));
+    assert!(network.swarm(0).is_behind());
+    network.begin_slot(SLOT + 20);
+    await_ready(&mut network, 0);
+    assert!(!network.refilled.contains(&0));
+    network.cut_off = None;
+    network.run(ms(15_000));
+    assert!(network.refilled.contains(&0) && network.disks[0].len() == blocks.len());
+}
+
+#[test]
+fn leavers_keep_what_a_fast_chain_has_outrun_though_the_new_set_has_nothing() {
+    let (mut network, block) =
+        (Network::with(8, epoch(validators(0..4))), Sample::new(SLOT - 9, 32));
+    network.add_epoch(SLOT + 1, 4..8, 1);
+    (0..4).for_each(|node| put(&mut network, node, block.header, &block));
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.run(ms(5000));
+    for slot in SLOT + 1..SLOT + 130 {
+        network.run(ms(50));
+        network.begin_slot(slot);
+    }
+    wipe(&mut network, 0);
+    network.run(ms(10_000));
+    assert!(chunks_at(&network, 0, &block).len() >= 32);
+}
+
+#[test]
+fn a_proposers_further_roots_are_not_taken_on_its_own_word() {
+    let mut network = Network::ready(4);
+    for block in (1..9).map(|it| Sample::new(it, 1).signed_for(SLOT - 9)) {
+        put(&mut network, 1, block.header, &block);
+    }
+    network.restart(1);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), 2);
+}
+
 /// Blocks of rounds that nobody names again, on the first four disks.
 fn unnamed(network: &mut Network, heights: u64, rounds: u64) -> Vec<Sample> {
     let slots =
