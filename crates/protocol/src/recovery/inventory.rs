@@ -162,12 +162,10 @@ impl Inventory {
         self.lists = Some(Lists::default());
     }
 
-    /// The node waits for nothing more. Says whether the disk is now known to have all that it should.
+    /// The lists have ended, and the node waits for nothing more. Says whether the disk is now known to have all that it should.
     pub fn finish(&mut self, now: Time, is_lacked: impl Fn(Root) -> bool, env: &Env) -> bool {
         let Some(mut lists) = self.lists.take() else { return self.has_kept_disk };
-        if !self.is_late {
-            lists.close_the_late(env.peers);
-        }
+        lists.close_the_late(env.peers);
         let members = &env.peers.members;
         let has_heard_all = self.fellows(members).all(|(_, peer)| lists.is_over(peer))
             && (self.is_mesh(members.current_epoch()) || lists.len() >= PANEL);

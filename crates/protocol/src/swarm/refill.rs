@@ -76,10 +76,14 @@ impl Swarm {
         if is_listed {
             let (now, env) = (self.cx.now, env!(self));
             let is_seen_to = |root, left| lasts_here(now, (root, left), &self.retention, env);
-            for block in self.inventory.inherit(now, is_seen_to, env) {
-                self.inherit(block);
-            }
+            let blocks = self.inventory.inherit(now, is_seen_to, env);
+            let has_vouched = blocks.iter().any(|it| matches!(it, Inherited::Vouched(..)));
+            blocks.into_iter().for_each(|block| self.inherit(block));
             self.route();
+            // The disk hides a block of an expired slot until it is told that this is spared.
+            if has_vouched {
+                self.delete_old();
+            }
         }
         let is_done = match self.refill {
             Refill::Surveying(_) => false,
@@ -99,8 +103,9 @@ impl Swarm {
         if is_done {
             self.refill = Refill::Done;
             let is_lacked = |root| self.recovery.lacks(root, &self.catalog);
+            let is_lacked = |root| self.recovery.lacks(root, &self.catalog);
             let members = &self.peers.members;
-            if self.inventory.finish(self.cx.now, is_lacked, env!(self))
+            if is_listed && self.inventory.finish(self.cx.now, is_lacked, env!(self))
                 && !self.sync.is_in_the_dark(members.current_epoch(), members)
             {
                 self.cx.output(Output::Refilled);

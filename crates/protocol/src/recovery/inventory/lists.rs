@@ -179,7 +179,10 @@ impl Lists {
             State::Over => false,
             State::Unlinked => may_return(peer),
             _ if !peers.links.is_live(peer) => may_return(peer),
-            State::Greeted(at, _) => self.has_blocks && now - *at < GREETING_TIME,
+            // An earlier release never answers.
+            State::Greeted(at, _) => {
+                (self.has_blocks || peers.links.is_recent(peer)) && now - *at < GREETING_TIME
+            }
             State::Due(_) => true,
             State::Asked(open) => now - open.at < PAGE_TIME,
         };

@@ -52,6 +52,8 @@ impl Strays {
         is_whole: bool,
         most: usize,
     ) -> bool {
+        // A peer that links late has its own time.
+        self.ends_at.take_if(|_| !self.queues.contains_key(&peer));
         let (queue, root) = (self.queues.entry(peer).or_default(), header.id().root);
         let kind = usize::from(self.all.contains_key(&root));
         if queue.counts[kind] >= [most, MAX_REPEATED][kind] {

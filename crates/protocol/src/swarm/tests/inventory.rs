@@ -311,6 +311,35 @@ fn a_proposers_further_roots_are_not_taken_on_its_own_word() {
     assert_eq!(network.disks[0].len(), 2);
 }
 
+#[test]
+fn every_peer_that_links_late_is_asked() {
+    let mut network = Network::ready(7);
+    let blocks = supplied(&mut network, &[2], 2);
+    put(&mut network, 1, Sample::new(SLOT - 9, 1).header, &Sample::new(SLOT - 9, 1));
+    network.down = [1, 2].into();
+    (1..3).for_each(|node| network.restart(node));
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    for node in 1..3 {
+        network.down.remove(&node);
+        network.run(ms(60_000));
+    }
+    assert!(blocks.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+}
+
+#[test]
+fn a_node_that_is_told_its_slot_late_waits_for_the_lists_though_no_retained_slot_has_a_block() {
+    let (mut network, block) = outrun(4, |_| ());
+    let slot = std::mem::replace(&mut network.slot, 0);
+    wipe(&mut network, 0);
+    network.run(ms(2000));
+    network.begin_slot(slot);
+    await_ready(&mut network, 0);
+    assert!(on_disk(&network, 0, &block).len() >= 32);
+    // The disk shows it from the first moment.
+    assert!(network.spared[0].contains(&block.id()));
+}
+
 /// Blocks of rounds that nobody names again, on the first four disks.
 fn unnamed(network: &mut Network, heights: u64, rounds: u64) -> Vec<Sample> {
     let slots =

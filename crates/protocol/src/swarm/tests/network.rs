@@ -34,6 +34,10 @@ pub struct Network {
     pub delay: Duration,
     /// The node that nothing reaches or leaves.
     pub cut_off: Option<usize>,
+    /// Further such nodes.
+    pub down: BTreeSet<usize>,
+    /// The blocks of expired slots that each disk was last told to keep.
+    pub spared: Vec<Vec<BlockId>>,
     /// How long the codec and the disk take, and how often the disk fails.
     pub work_time: Duration,
     pub disk_errors: f64,
@@ -79,6 +83,8 @@ impl Network {
             loss: 0.0,
             delay: DELAY,
             cut_off: None,
+            down: BTreeSet::new(),
+            spared: vec![Vec::new(); size],
             work_time: ms(5),
             disk_errors: 0.0,
             disks: vec![Disk::new(); size],
@@ -260,7 +266,8 @@ impl Network {
     }
 
     fn has_path(&self, one: usize, other: usize) -> bool {
-        other < self.swarms.len() && self.cut_off.is_none_or(|node| node != one && node != other)
+        other < self.swarms.len()
+            && self.cut_off.iter().chain(&self.down).all(|&node| node != one && node != other)
     }
 
     fn post(&mut self, after: Duration, node: usize, input: Input) {
@@ -315,7 +322,8 @@ impl Network {
                 self.post(self.work_time, node, Input::Loaded(id, result));
             }
             Output::Delete { before, spared } => {
-                self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id))
+                self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id));
+                self.spared[node] = spared;
             }
             Output::Discard(blocks) => self.disks[node].retain(|id, _| !blocks.contains(id)),
             Output::Look => self.swarms[node].handle(self.now, Input::Looked),
