@@ -168,7 +168,7 @@ impl Inventory {
         lists.close_the_late(env.peers);
         let members = &env.peers.members;
         let has_heard_all = self.fellows(members).all(|(_, peer)| lists.is_over(peer))
-            && (self.is_mesh(members.current_epoch()) || lists.len() >= PANEL);
+            && (self.is_mesh(members.current_epoch()) || lists.len() >= PANEL || !lists.has_lister);
         let is_time = now >= *self.late_until.get_or_insert(now + LATE_LINKS_TIME);
         if self.has_kept_disk || ((has_heard_all || is_time) && self.strays.are_over(now)) {
             self.has_kept_disk |= lists.has_lister;
