@@ -318,7 +318,8 @@ impl Inventory {
 
     /// A peer holds this block.
     pub fn add(&mut self, cx: &mut Cx, peer: PeerId, (held, header): (Holding, Header), env: &Env) {
-        let (id, peers) = (header.id(), self.lists.as_ref().map_or(1, Lists::len));
+        let Some(peers) = self.lists.as_ref().map(|lists| lists.len().max(1)) else { return };
+        let id = header.id();
         let known = env.catalog.unexpired(id).filter(|it| !it.is_stand_in && !held.is_stand_in());
         if !self.has_kept_disk
             && known.is_some_and(|it| it.lease.is_none() || it.inherited.is_some())
@@ -394,7 +395,8 @@ impl Inventory {
         is_seen_to: impl Fn(Root, f64) -> bool,
         env: &Env,
     ) -> Vec<Inherited> {
-        let (members, peers) = (&env.peers.members, self.lists.as_ref().map_or(1, Lists::len));
+        let (members, peers) =
+            (&env.peers.members, self.lists.as_ref().map_or(1, Lists::len).max(1));
         let mut inherited = Vec::new();
         let next = std::iter::from_fn(|| self.unjudged.pop_first()).take(MAX_DECIDED);
         for it in Vec::from_iter(next.flat_map(|(_, rivals)| rivals)) {

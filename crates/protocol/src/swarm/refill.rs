@@ -68,6 +68,13 @@ impl Swarm {
         if let Some(survey) = self.refill.survey()
             && survey.tend(&mut self.cx, &mut self.sync, &self.catalog, &self.peers)
         {
+            // A peer of an earlier release gives no other list.
+            for (peer, header) in survey.left_over() {
+                if !self.peers.links.is_recent(peer) {
+                    let listed = (Holding::new(false, false, 1.0), header);
+                    self.inventory.add(&mut self.cx, peer, listed, env!(self));
+                }
+            }
             self.refill = Refill::Fetching(self.slot());
         }
         // A greeting must not seem to have gone before a Sync that still waits to.
@@ -103,9 +110,9 @@ impl Swarm {
         if is_done {
             self.refill = Refill::Done;
             let is_lacked = |root| self.recovery.lacks(root, &self.catalog);
-            let is_lacked = |root| self.recovery.lacks(root, &self.catalog);
             let members = &self.peers.members;
-            if is_listed && self.inventory.finish(self.cx.now, is_lacked, env!(self))
+            if is_listed
+                && self.inventory.finish(self.cx.now, is_lacked, env!(self))
                 && !self.sync.is_in_the_dark(members.current_epoch(), members)
             {
                 self.cx.output(Output::Refilled);

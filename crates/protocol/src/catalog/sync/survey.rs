@@ -160,6 +160,11 @@ impl Survey {
         is_taken
     }
 
+    /// The headers of unnamed rounds that too little of the stake has sent, each with one who has.
+    pub fn left_over(&self) -> Vec<(PeerId, Header)> {
+        self.unnamed.pending().collect()
+    }
+
     /// A peer has sent a header of this slot, known or not.
     pub fn on_sent(&mut self, peer: PeerId, slot: Slot) {
         let has_room = |it: &&mut Question| it.past.contains(&slot) && it.listed.len() < MAX_LISTED;

@@ -373,6 +373,27 @@ fn so_they_do_at_a_validator_that_has_most_of_the_stake() {
 }
 
 #[test]
+fn also_if_its_peers_run_a_release_that_gives_no_lists() {
+    let mut validators = validators(0..3);
+    validators[0].stake = 9;
+    let epoch = Epoch::first(0, Roster::new(validators).unwrap(), [1; 32], Arc::new(Told));
+    let rounds_per_height = NonZeroU64::new(ROUNDS).unwrap();
+    let config = Config { rounds_per_height, slots_follow_clock: false, ..config(ME) };
+    let (mut node, old) =
+        (Scripted::with(config, Arc::new(epoch), HEIGHT), header(HEIGHT - ROUNDS + 1));
+    node.answers_sync = false;
+    (1..3).for_each(|peer| node.connect(PeerId(peer)));
+    node.run(ms(300));
+    for peer in (1..3).map(PeerId) {
+        node.say(peer, Message::Headers(vec![old]));
+        node.say(peer, Message::Synced { slot: HEIGHT, has_blocks: true });
+    }
+    node.answers_sync = true;
+    node.run(ms(4000));
+    assert_eq!(node.swarm().header(old.id().root), Some(old));
+}
+
+#[test]
 fn and_from_a_single_holder_while_the_chain_goes_on() {
     let (mut network, block) =
         (Network::with(4, told_epoch()), Sample::new(HEIGHT - 5 * ROUNDS, 32));

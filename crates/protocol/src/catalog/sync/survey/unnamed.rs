@@ -4,7 +4,7 @@
 //! with over a third of the stake have listed is as good as one from this node's own disk. Links have that much
 //! stake only where all validators are linked, and only there could a few emptied disks lose a block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::super::SPAN;
@@ -15,10 +15,13 @@ use crate::{BlockId, Header, IndexSet, PeerId, PublicKey, Slot};
 /// Each peer's word stands for so many headers at once, which is several answers.
 const MAX_WORDS: usize = 1024;
 
+/// Each has its own copy, since the signatures have not been checked.
+type Listers = BTreeMap<PeerId, Header>;
+
 #[derive(Default)]
 pub(super) struct Unnamed {
     /// Who has listed each header that too few have.
-    listed: BTreeMap<Slot, BTreeMap<(BlockId, PublicKey), BTreeSet<PeerId>>>,
+    listed: BTreeMap<Slot, BTreeMap<(BlockId, PublicKey), Listers>>,
     words: BTreeMap<PeerId, usize>,
 }
 
@@ -31,21 +34,28 @@ impl Unnamed {
         }
         let of_slot = self.listed.entry(header.slot).or_default();
         let peers = of_slot.entry((header.id(), header.proposer)).or_default();
-        let is_news = peers.insert(peer);
+        let is_news = peers.insert(peer, *header).is_none();
         *words += usize::from(is_news);
         let epoch = members.current_epoch();
-        let stake: u128 = peers.iter().map(|&peer| u128::from(epoch.stake(peer))).sum();
+        let stake: u128 = peers.keys().map(|&peer| u128::from(epoch.stake(peer))).sum();
         is_news && 3 * stake > epoch.total_stake()
     }
 
     pub fn on_taken(&mut self, header: &Header) {
         let of_slot = self.listed.entry(header.slot).or_default();
-        for peer in of_slot.remove(&(header.id(), header.proposer)).unwrap_or_default() {
+        for peer in of_slot.remove(&(header.id(), header.proposer)).unwrap_or_default().into_keys()
+        {
             self.words.entry(peer).and_modify(|words| *words -= 1);
         }
         if of_slot.is_empty() {
             self.listed.remove(&header.slot);
         }
+    }
+
+    /// The headers that too few have listed, each with one who has.
+    pub fn pending(&self) -> impl Iterator<Item = (PeerId, Header)> {
+        let listers = self.listed.values().flat_map(BTreeMap::values).flatten();
+        listers.map(|(&peer, &header)| (peer, header))
     }
 
     /// Whether a header of these slots waits for more peers' word.
