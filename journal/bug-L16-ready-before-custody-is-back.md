@@ -21,4 +21,4 @@ within a share for each peer. A listed block gets a lease at once, or the chain 
 
 **Its tests** are in `swarm/tests/inventory.rs`, from `what_a_fast_chain_has_outrun_within_its_ten_minutes_comes_back` on.
 
-**Its cost.** Three optional messages, and at each start five bytes for each block and link. An emptied node also takes its peers' supplied blocks, for one retention. A liar's endless list keeps it unready for under a minute, unless the liar also delivers blocks.
+**Its cost.** Three optional messages, and at each start five bytes for each block and link. An emptied node also takes its peers' supplied blocks, for one retention. A liar's endless list keeps it unready for a few minutes at most, or [for ten and more](bug-N-list4-strays-were-thrown-away.md) if the liar also delivers blocks.

@@ -11,3 +11,4 @@
 **Test.** `the_status_counts_them_all_and_they_take_no_room_from_what_peers_want`, in `swarm/tests/inventory.rs`.
 
 **What it cost.** Nothing. Small blocks still come at about 40 a second, as in any refill, so those 700 take 18 s.
+And a node whose directory is replaced waits for the strays that it had, though their listers may have deleted them since. Giving up 240 such took 28 s (history 38019, `--with rolls --also extras`), where the histories allow 25.
