@@ -731,3 +731,11 @@ fn known_issue_n_keep3_a_block_that_over_a_third_have_of_a_false_slot_does_not_s
     let node = after_blocks(header(SLOT + 5000), Some(SLOT + 5000), 105);
     assert!(node.swarm().is_at_frontier(), "it counts no height");
 }
+
+#[test]
+#[should_panic(expected = "it is never deleted")]
+fn known_issue_n_keep3_a_supply_in_a_false_slot_stops_the_leases_for_one_retention_at_most() {
+    let (mut node, block) = (after_blocks(supplied_in(SLOT + 5000), None, 105), Sample::new(3, 32));
+    supply(&mut node, &block);
+    lasts_a_retention(&mut node, &block);
+}
