@@ -198,6 +198,8 @@ fn a_node_that_falls_behind_learns_so_in_a_network_of_any_size_and_when_it_no_lo
         assert_eq!(may_sign(&node, MY_SLOT), Ok(()), "{size}");
         answer(&mut node, seconds, |_| Some(FAR));
         assert!(may_sign(&node, MY_SLOT) == CATCHING_UP && calls_expired(&node, MY_SLOT), "{size}");
+        let absence = node.swarm().absence(root(1), Some(MY_SLOT), MY_SLOT);
+        assert_eq!(absence, crate::Absence::Expired, "{size}");
         // It was their clocks that had leapt.
         answer(&mut node, 2 * seconds, |_| Some(MY_SLOT));
         assert_eq!(may_sign(&node, MY_SLOT), Ok(()), "{size}");
