@@ -7,7 +7,7 @@ Its proposer sent 501 kB, where the checker allows 470. `702784d` keeps the cap 
 
 **Fix.** The first call of `ahead` for a slot stops trains at once, and the cap is kept.
 
-**Tried first.** The whole cap began with that call. Those 2 ms moved the draws of `scenarios/attacks/late-on-items.toml`, whose block 3 then spent its allowance and took 6.5 s. So that attack can succeed: one run in eight did. It was not traced further.
+**Tried first.** The whole cap began with that call. Those 2 ms moved the draws of `scenarios/attacks/late-on-items.toml`, whose block 3 then spent its allowance and took 6.5 s. So that attack can succeed: 3 of 20 runs broke a promise, and 1 of 22 at `a4e5b291`. That is too few to tell the builds apart, and it was not traced further.
 
 **Tests:** `the_engine_hears_of_the_first_call_…` in `items/planner/tests.rs`, and `crates/lab/tests/regressions/a-train-just-after-the-first-item-9501195.toml`.
 
