@@ -80,7 +80,7 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
   12 blocks of 180 were late, the worst with 3.3 s (simulated). Test: `scenarios/known-issues/T6-three-of-nine-where-no-link-has-room.toml`.
   If they also subscribe to everybody and never say stop, most blocks are late, and with false losses the worst of 240 seeds took 12.5 s. On 25 Mbps, one block of 36 took 3.0 s.
   Tests, in `scenarios/known-issues`: `T6-three-of-nine-draw-all-they-can.toml` and `T6-three-of-nine-subscribe-and-never-say-stop.toml`.
-  Among 48, a third on thin links that talk such a proposer down and lose its seeds make one seed's block take 2.9 s. None of 20 other seeds misses, where 3 did at `702784d`, by up to 1.8 s. Test: `scenarios/attacks/found-thin-entries.toml`.
+  Among 48, a third on thin links that talk such a proposer down and lose its seeds made one seed's block take 2.9 s at `1192605`. None of 20 other seeds missed, where 3 did at `702784d`, by up to 1.8 s. That seed and eleven others now hold, though nothing was aimed at it, so `scenarios/attacks/found-thin-entries.toml` must pass.
   A third of 250 that knows the deal, and fills lanes, made the first block take 3.1 s on one seed of five (simulated). Test: `scenarios/known-issues/T6-a-third-that-knows-the-deal.toml`.
   The [threat model](../docs/guarantees.md#threat-model) has two more attacks that once took 2.9 and 3.2 s, with junk and by withholding trains. They have no test, since they [were on time when tried again](bug-T6-liars-slow-the-proposer.md#the-other-attacks).
 - **N-tests1: one proposer that equivocates can make the next honest blocks late.** Among 100, two roots of 4 MB made an honest 2 MB take 3.1 to 4.0 s on three seeds of three, and `702784d` did no better (simulated).

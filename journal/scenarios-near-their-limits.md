@@ -9,3 +9,12 @@ Four led to mends: [N-seed5](bug-N-seed5-seeds-that-had-arrived-go-again.md) and
 | `attacks/found-proofless-entries`, seed 1003 | one pair took 2.91 s, and 2.8 are promised | 0 and 0 of 28 | The test is right, and passes again. A part of [N-core4](bug-N-core4-a-healed-cut-stalls-new-blocks.md)'s fix had put off a question for a proof by a whole wait, if the one before was still unacknowledged |
 
 No limit was changed.
+
+Later fixes moved four more:
+
+| check | what changed | what was done |
+|---|---|---|
+| seed 2000380 of the search | It passed at `1192605`, and now breaks P5c. Its proposer signs 6 s late in both, which is X5. The check saw that only once the block came half a second sooner, before the one client that counts gave up | The search expects just that failure, and the seed is `known-issues/X5-a-restarted-proposer-waits-for-a-rich-peer` |
+| `attacks/found-thin-entries` | Its expected failure no longer shows, nor on eleven other seeds | It must pass, with the same seed |
+| `known-issues/N-trace4-outages-spoil-the-only-bursts` | It shows on about 15 seeds of 100 | It has the seed of `1192605` again |
+| `known-issues/N-trace4-outages-spoil-all-the-bursts` | It shows on 3 seeds of 48, and no longer on its own | It has one of those |

@@ -72,7 +72,7 @@ pub(crate) enum Signal {
     Seeding(f64),
     /// Most contacts hold this node's own block, so further seeds would be wasted.
     Spread(BlockId),
-    /// This node's own block has lately spread under another slot, so few peers need seeds.
+    /// This node's own block has lately been seeded under another slot, so askers need its allowance more.
     Repeated(BlockId),
     /// A peer has itself sent its receipt for this node's block.
     Signed(BlockId, PeerId),

@@ -109,7 +109,7 @@ impl Certifier {
         self.wanted_at = old.wanted_at;
     }
 
-    fn age(&self, now: Time) -> Duration {
+    pub fn age(&self, now: Time) -> Duration {
         now - self.started_at
     }
 
@@ -119,9 +119,8 @@ impl Certifier {
         self.certificate.is_none() && (self.is_possible || (self.is_owed && !self.has_spread))
     }
 
-    /// Whether its block has spread, and was first published within this `span`.
-    pub fn has_spread_within(&self, now: Time, span: Duration) -> bool {
-        self.has_spread && self.age(now) < span
+    pub fn has_spread(&self) -> bool {
+        self.has_spread
     }
 
     /// Whether it is time to ask for receipts.

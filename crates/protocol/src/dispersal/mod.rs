@@ -21,9 +21,11 @@ pub(crate) use self::names::{NAMES, Names, SetName};
 use crate::catalog::Record;
 use crate::custody::Custody;
 use crate::cx::Cx;
+use crate::egress::WINDOW;
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::signal::Signal;
+use crate::transfers::OVERDUE;
 use crate::wire::Message;
 use crate::{
     BlockId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Signature, Slot, Time,
@@ -128,19 +130,30 @@ impl Dispersal {
 
     /// Starts to seek a certificate, or reports again the one that there is.
     pub fn on_publish(&mut self, cx: &mut Cx, header: Header, peers: &Peers) {
-        let (now, id) = (cx.now, header.id());
-        let epoch_of = |slot| peers.members.epoch_of(slot).map(|epoch| epoch.first_slot());
-        let is_twin =
-            |other: &BlockId| other.root == id.root && epoch_of(other.slot) == epoch_of(id.slot);
-        if self.own.iter().any(|(other, it)| is_twin(other) && it.has_spread_within(now, LIFETIME))
-        {
-            cx.raise(Signal::Repeated(id));
+        let now = cx.now;
+        if self.is_repeated(now, header.id(), peers) {
+            cx.raise(Signal::Repeated(header.id()));
         }
         self.own
             .entry(header.id())
             .or_insert_with(|| Certifier::new(now, header, peers))
             .on_publish(cx);
         self.on_awaited(now, header.id());
+    }
+
+    /// Whether these bytes have lately spread under another slot. Or else they have been seeded in vain, under caps
+    /// that leave no gap, so those who lack them are behind, and can only ask.
+    fn is_repeated(&self, now: Time, id: BlockId, peers: &Peers) -> bool {
+        let epoch_of = |slot| peers.members.epoch_of(slot).map(|epoch| epoch.first_slot());
+        let is_twin = |other: &BlockId| {
+            other.root == id.root
+                && other.slot != id.slot
+                && epoch_of(other.slot) == epoch_of(id.slot)
+        };
+        let twins = self.own.iter().filter(|(other, it)| is_twin(other) && it.age(now) < LIFETIME);
+        let ages = || twins.clone().map(|(_, it)| it.age(now));
+        twins.clone().any(|(_, it)| it.has_spread())
+            || (ages().any(|age| age >= OVERDUE) && ages().any(|age| age < WINDOW))
     }
 
     /// A client still waits for this block's certificate.

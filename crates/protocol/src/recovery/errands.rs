@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use swell_codec::Root;
 
-use super::carriers;
+use super::carriers::Carriers;
 use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::transfers::Env;
@@ -21,12 +21,17 @@ use crate::{Dropped, FollowerId, IndexSet, PeerId, Time};
 pub(crate) const CARRY: u8 = 170;
 pub(crate) const CARRYING: u8 = 171;
 
-/// An asker has so many errands. Its oldest that is not under way then makes way.
+/// An asker has so many errands. One that has had all its answers then makes way, or else the new one is dropped.
 const MAX_EACH: usize = 8;
 /// The questions each second for all errands, and for how long that is saved up: about 20 kB a second.
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_millis(500));
 /// An errand ends this long after its last question, unless its block is under way.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A question has been answered, and a fetch has begun, after this long.
+const ANSWER_TIME: Duration = Duration::from_millis(500);
+/// So many of an asker's blocks are fetched at a time, since they share their holder's uplink. One that has taken
+/// this long no longer counts: its holder may be dripping it.
+const AT_ONCE: (usize, Duration) = (2, Duration::from_secs(8));
 /// A follower's begins after this long, since the header is usually on its way.
 const FOLLOWERS_WAIT: Duration = Duration::from_millis(500);
 
@@ -73,8 +78,8 @@ pub(crate) struct Errand {
     pub root: Root,
     /// The links that have sent a header of it.
     pub leads: IndexSet,
-    /// Whether its fetch has begun.
-    pub is_under_way: bool,
+    /// When its fetch began.
+    pub began_at: Option<Time>,
     reach: Reach,
     /// The links that have yet to be asked, once its turn has first come, and those that have been.
     unasked: Option<Vec<PeerId>>,
@@ -84,6 +89,15 @@ pub(crate) struct Errand {
 }
 
 impl Errand {
+    pub fn is_under_way(&self) -> bool {
+        self.began_at.is_some()
+    }
+
+    /// Whether it has a lead that has yet to disappoint, so that its further questions can wait.
+    fn is_promising(&self, now: Time) -> bool {
+        !self.leads.is_empty() && now - self.began_at.unwrap_or(self.asked_at) < PATIENCE
+    }
+
     fn has_questions(&self) -> bool {
         self.unasked.as_ref().is_none_or(|links| !links.is_empty())
     }
@@ -94,7 +108,7 @@ impl Errand {
     }
 
     /// Asks one link, or begins, and gives the number of messages.
-    fn ask(&mut self, cx: &mut Cx, asker: PeerId, env: &Env) -> usize {
+    fn ask(&mut self, cx: &mut Cx, asker: PeerId, carriers: &mut Carriers, env: &Env) -> usize {
         self.asked_at = cx.now;
         let Some(unasked) = &mut self.unasked else {
             self.unasked.insert(self.reach.links(asker, env)).shuffle(&mut cx.rng);
@@ -102,8 +116,7 @@ impl Errand {
             if self.reach == Reach::All {
                 let contacts = env.overlays.of(env.peers.members.current_epoch()).contacts();
                 let reach = if contacts.is_full_mesh() { Reach::Hidden } else { Reach::Lane };
-                let lanes = carriers::lanes_to_cover(reach, env);
-                carriers::send(cx, (self.root, reach), &lanes, &mut sent, env);
+                sent = carriers.send(cx, self.root, reach, env);
             }
             self.asked.add_all(&sent);
             return 1 + sent.len() as usize;
@@ -124,12 +137,19 @@ pub(crate) struct Errands {
     /// How many there are of each root.
     roots: BTreeMap<Root, usize>,
     questions: Bucket,
+    /// Those that are sent on for followers.
+    carriers: Carriers,
 }
 
 impl Errands {
     pub fn new() -> Self {
         let questions = Bucket::new(QUESTIONS.0, QUESTIONS.1);
-        Self { askers: VecDeque::new(), roots: BTreeMap::new(), questions }
+        Self {
+            askers: VecDeque::new(),
+            roots: BTreeMap::new(),
+            questions,
+            carriers: Carriers::default(),
+        }
     }
 
     pub fn has(&self, root: Root) -> bool {
@@ -149,21 +169,16 @@ impl Errands {
         }
         if errands.len() >= MAX_EACH {
             cx.count_drop(Dropped::Request);
-            let idle = errands.iter().enumerate().filter(|(_, it)| !it.is_under_way);
-            let Some((at, _)) = idle.min_by_key(|(_, it)| it.has_questions()) else { return };
+            let is_over = |it: &Errand| {
+                !it.is_under_way() && !it.has_questions() && cx.now - it.asked_at >= ANSWER_TIME
+            };
+            let over = errands.iter().enumerate().filter(|(_, it)| is_over(it));
+            let Some((at, _)) = over.min_by_key(|(_, it)| !it.leads.is_empty()) else { return };
             forget(&mut self.roots, errands.remove(at).root);
         }
         let wait = if FollowerId::of(asker).is_some() { FOLLOWERS_WAIT } else { Duration::ZERO };
         let (leads, asked, asked_at) = (IndexSet::EMPTY, IndexSet::EMPTY, cx.now + wait);
-        errands.push(Errand {
-            root,
-            leads,
-            is_under_way: false,
-            reach,
-            unasked: None,
-            asked,
-            asked_at,
-        });
+        errands.push(Errand { root, leads, began_at: None, reach, unasked: None, asked, asked_at });
         *self.roots.entry(root).or_default() += 1;
     }
 
@@ -176,12 +191,15 @@ impl Errands {
 
     /// Housekeeping: each asker in turn has one question asked, for as long as the budget lasts.
     pub fn ask(&mut self, cx: &mut Cx, env: &Env) {
+        let mut errands = self.askers.iter().flat_map(|(_, errands)| errands);
+        self.carriers.review(cx.now, errands.any(|it| it.reach == Reach::All && it.is_under_way()));
         let mut passed = 0;
         while passed < self.askers.len() && self.questions.free_at() <= cx.now {
             let (asker, errands) = &mut self.askers[0];
-            match errands.iter_mut().find(|it| it.has_questions() && it.asked_at <= cx.now) {
+            let due = errands.iter_mut().filter(|it| it.has_questions() && it.asked_at <= cx.now);
+            match due.min_by_key(|it| it.is_promising(cx.now)) {
                 Some(errand) => {
-                    let count = errand.ask(cx, *asker, env);
+                    let count = errand.ask(cx, *asker, &mut self.carriers, env);
                     self.questions.spend(cx.now, count);
                     passed = 0;
                 }
@@ -191,13 +209,19 @@ impl Errands {
         }
     }
 
-    /// Ends those that have found nothing in their time, and those that `pursue` does not keep.
-    pub fn retain(&mut self, now: Time, mut pursue: impl FnMut(PeerId, &mut Errand) -> bool) {
+    /// Ends those that have found nothing in their time, and those that `pursue` does not keep. That is told
+    /// whether the errand's fetch may begin.
+    pub fn retain(&mut self, now: Time, mut pursue: impl FnMut(PeerId, &mut Errand, bool) -> bool) {
         self.askers.retain_mut(|(asker, errands)| {
+            let counts =
+                |it: &Errand| usize::from(it.began_at.is_some_and(|at| now - at < AT_ONCE.1));
+            let mut fetches: usize = errands.iter().map(counts).sum();
             errands.retain_mut(|it| {
+                fetches -= counts(it);
                 let has_time =
-                    it.is_under_way || it.has_questions() || now - it.asked_at < PATIENCE;
-                let stays = has_time && pursue(*asker, it);
+                    it.is_under_way() || it.has_questions() || now - it.asked_at < PATIENCE;
+                let stays = has_time && pursue(*asker, it, fetches < AT_ONCE.0);
+                fetches += if stays { counts(it) } else { 0 };
                 if !stays {
                     forget(&mut self.roots, it.root);
                 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::seq::{IteratorRandom, SliceRandom};
 use swell_codec::Root;
 
-use super::carriers;
+use super::carriers::{self, Carriers};
 use super::errands::Reach;
 use super::wanted::ROOTS_PER_PASS;
 use crate::cx::Cx;
@@ -58,8 +58,11 @@ const STRANGER_LINGER: Duration = Duration::from_secs(2);
 const FINDS_BEFORE_CARRYING: u32 = 4;
 const FIRST_CARRY: Duration = Duration::from_secs(1);
 const CARRIES_PER_PASS: usize = 2;
-/// Others are sent after this long. While links are gaining, or once the root is [`LATE`], it is the second.
-const CARRY_GAP: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(4)];
+/// They are sent for it again once they may have changed, or after this long once the root is [`LATE`].
+const LATE_CARRY_GAP: Duration = Duration::from_secs(4);
+/// While they bring something, they are sent for so many of the oldest roots, and for one other in so many passes.
+const CARRIED_AHEAD: usize = 4;
+const PASSES_PER_OTHER: usize = 8;
 
 /// The tags of the optional messages that ask a peer to confirm that it has answered a Find, and that do so.
 /// It sends nothing for a root that it lacks, and that looks just like an answer that has yet to be resent.
@@ -133,9 +136,9 @@ struct Request {
     is_forlorn: bool,
     /// Whether most contacts look for it too, in such a network.
     is_shared: bool,
-    /// When carriers are next sent, and those that have been.
+    /// When carriers are next sent, and whether any have been.
     carry_at: Time,
-    carriers: IndexSet,
+    is_carried: bool,
 }
 
 impl Request {
@@ -183,6 +186,7 @@ pub(super) struct Requests {
     /// Until when the questions that were put anew have used up their budget.
     anew_until: Time,
     shared_dial_at: Time,
+    carriers: Carriers,
 }
 
 impl Requests {
@@ -195,6 +199,7 @@ impl Requests {
             at_once_at: Time::ZERO,
             anew_until: Time::ZERO,
             shared_dial_at: Time::ZERO,
+            carriers: Carriers::default(),
         }
     }
 
@@ -327,7 +332,7 @@ impl Requests {
                 is_forlorn: false,
                 is_shared: false,
                 carry_at: cx.now + FIRST_CARRY,
-                carriers: IndexSet::EMPTY,
+                is_carried: false,
             },
         );
         true
@@ -422,7 +427,6 @@ impl Requests {
             request.is_forlorn = haste == Some(Haste::Hurried) && now - request.since >= LATE;
             request.is_shared = haste == Some(Haste::Shared);
         }
-        send_carriers(cx, &mut stuck, env);
         stuck.retain(|(_, request)| now >= request.find_at);
         let due = in_turn(stuck, self.passes);
         self.passes += 1;
@@ -441,6 +445,39 @@ impl Requests {
             let doublings =
                 if request.is_swept { request.finds.min(MAX_FIND_DOUBLINGS) } else { 0 };
             request.find_at = now + FIRST_FIND * (1 << doublings);
+        }
+        self.send_carriers(cx, coming, env);
+    }
+
+    /// Has the roots that are not `coming` sought where this node cannot dial. One that most seek is left to its
+    /// holder's own links.
+    fn send_carriers(&mut self, cx: &mut Cx, coming: &BTreeSet<Root>, env: &Env) {
+        let now = cx.now;
+        let gains = |root: &Root| {
+            let lookup = env.holders.get(*root);
+            lookup.is_some_and(|it| {
+                it.is_growing(now) || (coming.contains(root) && !it.offered().is_empty())
+            })
+        };
+        let is_busy = self.roots.iter().any(|(root, request)| request.is_carried && gains(root));
+        self.carriers.review(now, is_busy);
+        let mut line = Vec::from_iter(&mut self.roots);
+        line.sort_by_key(|(_, request)| request.since);
+        let is_open = !is_busy || self.passes.is_multiple_of(PASSES_PER_OTHER);
+        let is_due = |(place, (root, it)): &(usize, Due)| {
+            let is_asked = it.is_swept || it.finds >= FINDS_BEFORE_CARRYING;
+            let is_stuck = is_asked && !it.is_shared && !coming.contains(root);
+            is_stuck && now >= it.carry_at && (is_open || *place < CARRIED_AHEAD)
+        };
+        let mut due = Vec::from_iter(line.into_iter().enumerate().filter(is_due));
+        due.sort_by_key(|(_, (_, request))| request.carry_at);
+        let count = if is_busy && is_open { 1 } else { CARRIES_PER_PASS };
+        for (_, (&root, request)) in due.into_iter().take(count) {
+            let is_late = now - request.since >= LATE && !is_busy;
+            request.carry_at = now + if is_late { LATE_CARRY_GAP } else { carriers::PATIENCE };
+            let is_wide = env.peers.links.has_few_dials() && now - request.since >= OVERDUE;
+            let reach = if is_wide { Reach::Lane } else { Reach::Hidden };
+            request.is_carried |= !self.carriers.send(cx, root, reach, env).is_empty();
         }
     }
 
@@ -491,25 +528,6 @@ fn in_turn(mut due: Vec<Due>, pass: usize) -> Vec<Due> {
         (!due.is_empty()).then(|| due.remove(position))
     };
     (pass..pass + FINDS_PER_PASS).map_while(next).collect()
-}
-
-/// Has the roots that have waited longest for it sought where this node cannot dial. One that most seek is
-/// left to its holder's own links.
-fn send_carriers(cx: &mut Cx, stuck: &mut [Due], env: &Env) {
-    let now = cx.now;
-    let is_due = |it: &Request| {
-        now >= it.carry_at && !it.is_shared && (it.is_swept || it.finds >= FINDS_BEFORE_CARRYING)
-    };
-    let mut due = Vec::from_iter(stuck.iter_mut().filter(|it| is_due(it.1)));
-    due.sort_by_key(|it| it.1.carry_at);
-    for (root, request) in due.into_iter().take(CARRIES_PER_PASS) {
-        let is_growing = env.holders.get(**root).is_some_and(|it| it.is_growing(now));
-        request.carry_at = now + CARRY_GAP[usize::from(is_growing || now - request.since >= LATE)];
-        let is_wide = env.peers.links.has_few_dials() && now - request.since >= OVERDUE;
-        let reach = if is_wide { Reach::Lane } else { Reach::Hidden };
-        let lanes = carriers::lanes_to_cover(reach, env);
-        carriers::send(cx, (**root, reach), &lanes, &mut request.carriers, env);
-    }
 }
 
 /// Fills so many places from two kinds of root in turn, so that no number of one kind crowds out the other.

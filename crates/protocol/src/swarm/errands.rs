@@ -45,14 +45,16 @@ impl Swarm {
 
     pub(super) fn tend_errands(&mut self) {
         let mut errands = std::mem::replace(&mut self.errands, Errands::new());
-        errands.retain(self.cx.now, |asker, errand| self.pursue_errand(asker, errand));
+        errands.retain(self.cx.now, |asker, errand, may_begin| {
+            self.pursue_errand(asker, errand, may_begin)
+        });
         errands.ask(&mut self.cx, env!(self));
         self.errands = errands;
         self.end_loans();
     }
 
     /// Starts the fetch once something is on offer, and says whether the errand goes on.
-    fn pursue_errand(&mut self, asker: PeerId, errand: &mut Errand) -> bool {
+    fn pursue_errand(&mut self, asker: PeerId, errand: &mut Errand, may_begin: bool) -> bool {
         let root = errand.root;
         let is_there = match FollowerId::of(asker) {
             Some(id) => self.serving.ids().any(|it| it == id),
@@ -71,18 +73,18 @@ impl Swarm {
             errand.leads.iter().for_each(|peer| self.cx.send(PeerId(peer), carrying(root)));
         }
         let Some(id) = self.catalog.with_root(root).next().map(|it| it.header.id()) else {
-            return !errand.is_under_way;
+            return !errand.is_under_way();
         };
         let is_coming = |swarm: &Self| swarm.transfers.is_under_way(id, true);
         errand.leads.iter().for_each(|peer| self.ask_lead(PeerId(peer), root));
-        if errand.is_under_way {
+        if errand.is_under_way() {
             if FollowerId::of(asker).is_none() {
                 self.cx.raise(Signal::Keep(asker, self.peers.links.linger()));
             }
             return is_coming(self);
         }
-        if is_coming(self) || (!errand.leads.is_empty() && self.fetch_for(asker, id)) {
-            errand.is_under_way = true;
+        if is_coming(self) || (may_begin && !errand.leads.is_empty() && self.fetch_for(asker, id)) {
+            errand.began_at = Some(self.cx.now);
             self.route();
             self.show(asker, root);
         }

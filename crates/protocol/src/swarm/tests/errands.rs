@@ -333,6 +333,72 @@ fn links_that_a_liar_sends_to_ask_for_a_root_do_not_call_off_the_search_for_it()
 }
 
 #[test]
+fn a_backlog_goes_to_one_carrier_while_that_brings_something_and_the_oldest_roots_go_first() {
+    let mut node = Scripted::with(config(ME), with_hidden(16, &[HOLDER.0]), SLOT).settled();
+    let blocks = Vec::from_iter((0..12).map(|number| Sample::new(number, 640)));
+    node.disconnect(HOLDER);
+    for block in &blocks {
+        node.handle(Input::Fetch(block.id().root, node.now + ms(20_000)));
+        node.run(ms(2));
+    }
+    let carriers = |seen: &Seen| seen.told(|it| matches!(it, Message::Optional(CARRY, _)));
+    let is_first = |it: &Message| *it == carry(blocks[0].id().root);
+    let carrier =
+        std::iter::repeat_with(|| node.watch(STEP).told(is_first)).flatten().next().unwrap();
+    let header = stand_in(carrier, &blocks[0]);
+    node.say(carrier, Message::Headers(vec![header]));
+    let seen = node.during(ms(0), |node| {
+        for held in 0..50 {
+            node.say(carrier, Message::Holding(header.id(), set(0..held)));
+            node.run(ms(100));
+        }
+    });
+    assert_eq!(carriers(&seen), [carrier]);
+    let is_sent = |it: &&Sample| seen.messages(carrier).contains(&carry(it.id().root));
+    assert!(
+        blocks[..4].iter().all(|it| is_sent(&it)) && blocks.iter().filter(is_sent).count() <= 7
+    );
+    let seen = node.during(ms(0), |node| {
+        for held in 50..80 {
+            node.say(carrier, Message::Holding(header.id(), set(0..held)));
+            node.run(ms(100));
+        }
+    });
+    assert!(carriers(&seen).iter().any(|&it| it != carrier), "it may be a liar");
+}
+
+#[test]
+fn a_carrier_fetches_two_of_an_askers_blocks_at_a_time() {
+    let mut node = carrier();
+    let blocks = Vec::from_iter((0..5).map(|number| Sample::new(number, 64)));
+    let held = Vec::from_iter(blocks.iter().map(|it| (stand_in(HOLDER, it), it)));
+    blocks.iter().for_each(|block| node.say(ASKER, carry(block.id().root)));
+    hold(&mut node, &held, 10, ms(1200));
+    let fetched = blocks.iter().map(|it| node.swarm().transfers.held(it.id().root).is_some());
+    assert!(fetched.eq([true, true, false, false, false]));
+}
+
+/// The follower asks for one of its roots in every 250 ms, which is more than the upstream has questions for.
+#[test]
+fn a_followers_errands_do_not_push_each_other_out() {
+    let (mut node, follower) = (Scripted::ready(100, SLOT), FollowerId(0).connection());
+    let blocks = Vec::from_iter((0..24).map(|number| Sample::new(number, 1)));
+    let held = Vec::from_iter(blocks.iter().map(|it| (stand_in(HOLDER, it), it)));
+    node.connect(follower);
+    let mut lacked = std::collections::VecDeque::from_iter(blocks.iter().map(|it| it.id().root));
+    for _ in 0..80 {
+        let Some(&root) = lacked.front() else { break };
+        node.say(follower, Message::Find(root));
+        lacked.rotate_left(1);
+        let seen = hold(&mut node, &held, 32, ms(250));
+        for root in pick!(seen.outputs, Output::Rebuild(id, ..) => id.root) {
+            lacked.retain(|&other| other != root);
+        }
+    }
+    assert_eq!(lacked.len(), 0, "some have not come in 20 s");
+}
+
+#[test]
 fn a_carrier_tells_its_holder_that_it_draws_for_another() {
     let (mut node, block) = (carrier(), Sample::new(5, 64));
     node.say(ASKER, carry(block.id().root));

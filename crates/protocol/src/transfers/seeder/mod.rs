@@ -270,7 +270,7 @@ impl Seeder {
         self.lanes.iter().map(|lane| lane.sent).sum()
     }
 
-    /// No more than k chunks are placed, whatever the limit.
+    /// No more than k chunks are placed, whatever the limit, and askers do not wait for those.
     pub fn seed_once(&mut self) {
         self.is_once = true;
     }
@@ -295,7 +295,7 @@ impl Seeder {
     /// have the allowance to themselves only while there is one, since a liar can take seeds for ever.
     pub fn busy_until(&self) -> Time {
         let until = (self.last_seed_at + 2 * ORPHAN_AFTER).min(self.started_at + WINDOW);
-        if self.has_work() { until } else { Time::ZERO }
+        if self.has_work() && !self.is_once { until } else { Time::ZERO }
     }
 
     /// An entry that refused the block may be used again.
