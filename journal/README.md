@@ -46,6 +46,7 @@ lost can be run from [bench/experiments/](../bench/experiments).
 
 **How we know**
 
+- [The known issues, in figures](known-issues-in-figures.md).
 - [Scenarios near their limits](scenarios-near-their-limits.md), and what was done when their seeds failed.
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
 - [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
@@ -81,7 +82,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 *Wrong answers*
 
 - [W1: a node certified by the stakes of an old set (open)](bug-W1-certificate-by-an-old-set.md)
-- [W2, the guard's part: a guard that could not be read was taken for a lost one](bug-W2-an-unread-guard-is-overwritten.md)
+- [W2, the guard's part: a guard that could not be read was taken for a lost one (open)](bug-W2-an-unread-guard-is-overwritten.md)
 - [W2: a node signed two roots for a slot, after it lost its disk (open)](bug-W2-signing-twice-after-a-lost-disk.md)
 - [W3: a fresh block was called expired, on a few peers' word](bug-W3-expired-on-a-few-peers-word.md)
 - [W4: a later twin hid a block from a node that was behind](bug-W4-a-later-twin-hides-a-block.md)
@@ -142,7 +143,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [X2: three simulated tests depended on their seed (open)](bug-X2-tests-that-depend-on-their-seed.md)
 - [X3: nothing ran most of the scenarios](bug-X3-scenarios-that-nothing-ran.md)
 - [X4: a new proposer behind TCP's queue signs late (open)](bug-X4-a-new-proposer-behind-tcp.md)
-- [X4: the checker blamed honest nodes, and the guard's syncs were free](bug-X4-errors-of-the-checker.md)
+- [X4: the checker blamed honest nodes, and the guard's syncs were free (open)](bug-X4-errors-of-the-checker.md)
 - [X5: the search fails some seeds, and cannot see some bugs (open)](bug-X5-what-the-search-misses.md)
 
 *Where the documents promised less than the brief*
@@ -258,7 +259,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-seed1: a restarted proposer loses its turn while over a third of the stake is down (open)](bug-N-seed1-a-new-proposer-with-a-third-away.md)
 - [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink (open)](bug-N-seed2-a-followers-upstream-beside-tcp.md)
 - [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
-- [N-seed4: a small block of tiny items passes its cap if nodes restart while they go ahead (open)](bug-N-seed4-tiny-items-ahead-and-restarts.md)
+- [N-seed4: a small block of tiny items passes its cap if nodes restart while they go ahead](bug-N-seed4-tiny-items-ahead-and-restarts.md)
 - [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
 - [N-seek2: roots that nobody has took every question (open)](bug-N-seek2-hopeless-roots-take-every-question.md)
 - [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
@@ -284,7 +285,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-store33: a header was called missing while its slot's validator set was unread](bug-N-store33-a-header-of-an-unread-set.md)
 - [N-store34: chunks that were never synced counted as held, if a failed read overtook one that had worked](bug-N-store34-a-loss-overtakes-a-read.md)
 - [N-store35: a skipped validator set left no trace if its file could not be synced](bug-N-store35-a-skipped-set-leaves-no-trace.md)
-- [N-store40: no block grew old across restarts while one file of custody was unread (open)](bug-N-store40-nothing-grows-old-beside-an-unread-file.md)
+- [N-store40: no block grew old across restarts while one file of custody was unread](bug-N-store40-nothing-grows-old-beside-an-unread-file.md)
 - [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
 - [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
 - [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
@@ -307,7 +308,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [L13: a replay runs down the leases](bug-L13-a-replay-runs-down-leases.md)
 - [L14: a restart dropped a confirmed set once the roster had a later epoch](bug-L14-a-later-epoch-hides-a-confirmed-set.md)
 - [L15: an epoch that was taken at a start was never written](bug-L15-an-epoch-taken-at-a-start.md)
-- [L16: a rolling restart with empty directories lost certified blocks (open)](bug-L16-ready-before-custody-is-back.md)
+- [L16: a rolling restart with empty directories lost certified blocks](bug-L16-ready-before-custody-is-back.md)
 - [L17: a directory that was replaced under a running node was still acknowledged](bug-L17-a-replaced-directory-is-acknowledged.md)
 - [L18: a supply was confirmed after the directory had gone](bug-L18-a-supply-into-a-directory-that-has-gone.md)
 - [L19: a wiped node never got back blocks of slots with two roots](bug-L19-a-wiped-node-misses-a-second-root.md)
@@ -357,24 +358,24 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [M15: a block whose header would not be accepted today could not be fetched](bug-M15-a-refused-header-hides-its-block.md)
 - [M16: while the same bytes kept coming, a missed slot got no certificate](bug-M16-repeated-bytes-starve-a-slot.md)
 - [M17: a holder behind NAT is not found (open)](bug-M17-holders-behind-nat.md)
-- [M18: parts at strangers are never put together, and a capped node cannot dial a holder (open)](bug-M18-strangers-and-scarce-dials.md)
+- [M18: parts at strangers are never put together, and a capped node cannot dial a holder](bug-M18-strangers-and-scarce-dials.md)
 - [M19: one bad sector cost a whole block](bug-M19-one-bad-sector-costs-a-block.md)
 - [M20: receipts from behind NAT do not reach the proposer](bug-M20-receipts-from-behind-nat.md)
 - [M21: a restarted proposer could never publish its block again](bug-M21-no-witness-of-an-old-set.md)
 - [M22: followers do not get their blocks](bug-M22-followers-do-not-get-their-blocks.md)
-- [N-again1: a founder that had lost its disk asked nobody what it had signed (open)](bug-N-again1-a-founder-asked-nobody.md)
+- [N-again1: a founder that had lost its disk asked nobody what it had signed](bug-N-again1-a-founder-asked-nobody.md)
 - [N-again2: one upstream's false slot makes a follower call the current block expired](bug-N-again2-one-upstreams-false-slot-expires-a-block.md)
 - [N-again3: a follower that is asked for many blocks at once calls most of them expired](bug-N-again3-many-gets-at-a-follower-are-called-expired.md)
 - [N-again4: one header made a replay of all validators count](bug-N-again4-one-header-made-a-replay-count.md)
 - [N-again5: when a short cut heals, a validator calls a fresh block expired](bug-N-again5-a-healed-cut-makes-fresh-blocks-expired.md)
-- [N-again6: two followers kept each other caught up (open)](bug-N-again6-followers-vouched-for-each-other.md)
-- [N-again7: on a site that is cut off, a replay runs down a joiner's or a follower's leases (open)](bug-N-again7-a-cut-off-site-runs-down-leases.md)
-- [N-again8: a wiped node does not get back blocks over a lowered limit (open)](bug-N-again8-a-refill-skips-blocks-over-a-lowered-limit.md)
-- [N-again9: a new follower calls retained headers missing (open)](bug-N-again9-a-new-follower-calls-headers-missing.md)
+- [N-again6: two followers kept each other caught up](bug-N-again6-followers-vouched-for-each-other.md)
+- [N-again7: on a site that is cut off, a replay runs down a joiner's or a follower's leases](bug-N-again7-a-cut-off-site-runs-down-leases.md)
+- [N-again8: a wiped node does not get back blocks over a lowered limit](bug-N-again8-a-refill-skips-blocks-over-a-lowered-limit.md)
+- [N-again9: a new follower calls retained headers missing](bug-N-again9-a-new-follower-calls-headers-missing.md)
 - [N-again10: custody was deleted before its header's trace was written](bug-N-again10-custody-went-before-its-trace.md)
 - [N-api1: the CometBFT example halts when its archives replay](bug-N-api1-archives-that-replay.md)
 - [N-api2: an outvoted follower says *missing* when its links drop](bug-N-api2-a-follower-forgets-that-it-is-outvoted.md)
-- [N-api3: a follower that is far behind never says expired (open)](bug-N-api3-a-follower-never-says-expired.md)
+- [N-api3: a follower that is far behind never says expired](bug-N-api3-a-follower-never-says-expired.md)
 - [N-api4: `swell get` takes any server's bytes for the block](bug-N-api4-another-programs-answer.md)
 - [N-api5: a timeout of over ten minutes is cut in silence](bug-N-api5-long-timeouts-are-cut.md)
 - [N-api6: a process with no token holds up `/metrics`](bug-N-api6-strangers-hold-up-scrapes.md)
@@ -404,11 +405,11 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-keep4: a follower calls a fresh block expired](bug-N-keep4-a-follower-calls-a-fresh-block-expired.md)
 - [N-keep5: a new set's silence makes a block of the old one expired](bug-N-keep5-a-new-sets-silence-is-taken-for-expiry.md)
 - [N-keep6: a slow fetch of a full block was thrown out by every other](bug-N-keep6-one-place-for-full-blocks.md)
-- [N-keep7: a node whose chain lags hardly counts any heights (narrowed) (open)](bug-N-keep7-a-lagging-node-hardly-counts.md)
+- [N-keep7: a node whose chain lags hardly counts any heights (narrowed)](bug-N-keep7-a-lagging-node-hardly-counts.md)
 - [N-keep8: a validator that has left never says expired (open)](bug-N-keep8-a-leaver-never-says-expired.md)
 - [N-last1: leavers answered for the slots of the new set](bug-N-last1-leavers-answer-for-the-new-set.md)
 - [N-last2: a wiped node with a long backlog is ready too early](bug-N-last2-ready-while-peers-have-what-it-lacks.md)
-- [N-last3: for ten minutes after a start, a follower or a joiner does not say *expired* (open)](bug-N-last3-a-young-node-never-says-expired.md)
+- [N-last3: for ten minutes after a start, a follower or a joiner does not say *expired*](bug-N-last3-a-young-node-never-says-expired.md)
 - [N-last4: a restarted node was not ready if the last block expired during its survey](bug-N-last4-a-quiet-chain-keeps-a-node-unready.md)
 - [N-last5: an upgrade that also raises `max_block_bytes` stops at the first node](bug-N-last5-an-upgrade-that-raises-the-limit.md)
 - [N-lobby1: the lobby can wait for itself for ever](bug-N-lobby1-a-lobby-that-waits-for-itself.md)
@@ -416,7 +417,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-ops2: a volume that was mounted after the start had a segment overwritten](bug-N-ops2-a-late-volume-is-overwritten.md)
 - [N-ops3: a reload on a full disk took no epoch](bug-N-ops3-a-reload-on-a-full-disk.md)
 - [N-ops4: a start as a follower emptied a confirmed set](bug-N-ops4-an-intact-set-was-emptied.md)
-- [N-ops5: after going back to `702784d`, a damaged set hides all later ones (open)](bug-N-ops5-a-damaged-set-and-going-back.md)
+- [N-ops5: after going back to `702784d`, a damaged set hides all later ones](bug-N-ops5-a-damaged-set-and-going-back.md)
 - [N-ops6: `doctor` failed a validator that was leaving](bug-N-ops6-the-doctor-fails-a-leaver.md)
 - [N-ops7: a restart in a chain's first heights walked every round before them](bug-N-ops7-a-restart-walks-the-rounds.md)
 - [N-ops8: withdrawing an epoch stopped an upgraded node from signing](bug-N-ops8-doubt-outlasted-a-withdrawn-epoch.md)
@@ -439,5 +440,89 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-sets9: peers vouched over traces that they had failed to read or write (open)](bug-N-sets9-unread-traces-were-taken-for-none.md)
 - [N-sets10: a spare file kept an epoch that had been withdrawn](bug-N-sets10-a-spare-file-kept-a-withdrawn-epoch.md)
 - [N-sets11: a failed listing stayed in the status after the disk had recovered](bug-N-sets11-a-failed-listing-stayed-a-fault.md)
-- [N-store40: a new segment took the number and the age of a deleted one (open)](bug-N-store40-a-number-is-used-twice.md)
+- [N-store40: a new segment took the number and the age of a deleted one](bug-N-store40-a-number-is-used-twice.md)
 - [N-trace6: a proposer's refusal after a burst is taken for a slow link](bug-N-trace6-a-refusal-after-a-burst.md)
+
+*Found since, by testers and random histories*
+
+- [N-age1: a lagging peer backed the replay of a validator behind NAT](bug-N-age1-a-lagging-peer-backed-a-replay.md)
+- [N-age2: a follower passed one false slot on as proven](bug-N-age2-one-false-slot-was-passed-on.md)
+- [N-age3: on a slow disk, each small request evicted the supply that was being saved](bug-N-age3-a-name-evicted-the-supply-at-the-disk.md)
+- [N-age4: a follower's first listing never ended](bug-N-age4-a-first-listing-never-ended.md)
+- [N-age5: an upstream of 1192605 backed a follower's replay (open)](bug-N-age5-an-old-upstream-backed-a-replay.md)
+- [N-age6: in a mixed network some nodes delete no supplied block (narrowed) (open)](bug-N-age6-nothing-is-deleted-in-a-mixed-network.md)
+- [N-age7: the follower of a validator that had left stayed ready](bug-N-age7-a-leavers-follower-stayed-ready.md)
+- [N-age8: a node that replayed an old set counted no height](bug-N-age8-a-replay-of-an-old-set-counted-nothing.md)
+- [N-age9: a node counted itself among those who had no later block](bug-N-age9-a-node-denied-its-own-block.md)
+- [N-age10: a block that expired during its fetch was never called so](bug-N-age10-a-doubt-never-ended.md)
+- [N-age11: validators echoed a wrong age for good](bug-N-age11-an-age-was-echoed.md)
+- [N-age12: an upstream that was cut off said that it had listed all](bug-N-age12-a-cut-off-upstream-listed-all.md)
+- [N-age13: a follower did not ask again for headers that it had refused](bug-N-age13-refused-headers-were-not-listed-again.md)
+- [N-age14: a dead client's get goes on if it had sent more ahead than the socket holds (open)](bug-N-age14-a-hang-up-behind-a-full-socket.md)
+- [N-age15: a young follower of 1192605 does not say expired (open)](bug-N-age15-a-young-follower-of-an-old-release.md)
+- [N-carry1: a backlog from behind NAT came at a quarter of the link's pace](bug-N-carry1-carriers-choke-the-holder.md)
+- [N-carry2: a block that was proposed again and again, and had no certificate, never reached those who were behind](bug-N-carry2-a-repeated-block-with-no-certificate.md)
+- [N-carry3: a follower's errands pushed each other out](bug-N-carry3-a-followers-errands-push-each-other-out.md)
+- [N-carry4: under a ceiling, an overdue block lacks its quarter of the downlink (open)](bug-N-carry4-an-old-block-under-a-ceiling.md)
+- [N-doctor1: `doctor` blamed the firewall for a peer that had just started](bug-N-doctor1-a-capped-peer-failed-the-doctor.md)
+- [N-fetch25: a follower got only blocks of which an upstream had a header](bug-N-fetch25-a-follower-needs-its-upstreams-header.md)
+- [N-hist1: a header from the disk was judged for good while its set was unread](bug-N-hist1-a-header-was-judged-while-its-set-was-unread.md)
+- [N-hist2: a block never came from a peer whose announcement had been pushed out](bug-N-hist2-a-pushed-out-announcement-was-never-refused.md)
+- [N-hist3: emptied nodes renewed each other's supplied blocks](bug-N-hist3-emptied-nodes-renewed-supplied-blocks.md)
+- [N-hist4: the status hid the supplied blocks that were still to be fetched (open)](bug-N-hist4-the-status-hid-strays.md)
+- [N-hub1, N-run2: old rounds were weighed by the new set](bug-N-hub1-old-rounds-were-weighed-by-the-new-set.md)
+- [N-hub2: a validator that was behind waited 25 s for a block that its peers kept proposing](bug-N-hub2-seeds-of-a-repeated-block-took-the-allowance.md)
+- [N-hub3: blocks of a backlog were called expired while they came](bug-N-hub3-a-backlog-was-called-expired.md)
+- [N-hub4, N-use11: a height of many rounds was only partly refilled](bug-N-hub4-a-long-height-was-not-refilled.md)
+- [N-hub5: no certificate if the peers were told whose round it was over 4 s late](bug-N-hub5-a-late-name-stalls-the-certificate.md)
+- [N-hub6, N-run10: with short slots and long paths, a restarted node was never ready](bug-N-hub6-late-blocks-spoilt-every-survey.md)
+- [N-hub7: a validator with two thirds of the stake said expired on its own word (open)](bug-N-hub7-a-rich-validator-asked-nobody.md)
+- [N-hub8: what peers had said earlier made a republished block expired](bug-N-hub8-an-old-answer-made-a-root-expired.md)
+- [N-keep9: a validator that has left counts every height (open)](bug-N-keep9-a-leaver-has-nobody-to-ask.md)
+- [N-keep10: a root that was deleted long ago is missing again (open)](bug-N-keep10-deleted-roots-are-forgotten.md)
+- [N-keep11: /header gave an earlier slot while late sets came](bug-N-keep11-a-header-between-two-late-sets.md)
+- [N-keep12: a clock that was wrong at the start hid its next leap](bug-N-keep12-a-false-first-reading-hid-a-leap.md)
+- [N-list2: a backup that was restored in place passed for a kept disk (open)](bug-N-list2-a-backup-restored-in-place.md)
+- [N-list3: blocks whose slots expired during a refill were dropped](bug-N-list3-blocks-expired-during-a-refill.md)
+- [N-list4: an emptied node threw away the strays that it had not begun](bug-N-list4-strays-were-thrown-away.md)
+- [N-list5: emptied leavers asked only the new set](bug-N-list5-leavers-asked-only-the-new-set.md)
+- [N-list6: an emptied node forgot the supply of a block that it also had under its slot](bug-N-list6-a-supply-of-a-retained-block-was-forgotten.md)
+- [N-list7: the time for peers that link late ended too soon](bug-N-list7-late-peers-were-not-always-asked.md)
+- [N-list8: a peer's share of the strays was too small](bug-N-list8-the-shares-of-strays-were-too-small.md)
+- [N-list9: a node that was told its slot late waited for no list](bug-N-list9-a-greeting-was-not-waited-for.md)
+- [N-list10: for a moment the disk hid the blocks that had just come back](bug-N-list10-the-disk-hid-inherited-blocks.md)
+- [N-list11: only the first peer that linked late was asked](bug-N-list11-only-the-first-late-peer-was-asked.md)
+- [N-list12: peers of an earlier release had too little stake to be believed](bug-N-list12-old-peers-had-too-little-stake.md)
+- [N-ready40: a node that had only been away was unready until it had every block](bug-N-ready40-an-absence-was-taken-for-a-lost-disk.md)
+- [N-run1: a wiped founder never refilled](bug-N-run1-a-wiped-founder-never-refilled.md)
+- [N-run3, N-use3: the peers of an emptied node had too little stake to be believed](bug-N-run3-too-little-stake-listed-old-rounds.md)
+- [N-run4: an emptied node that was given only the set in force lost the earlier set's blocks, and refused that set for good](bug-N-run4-an-emptied-node-refused-an-earlier-set.md)
+- [N-run4: an emptied node did not get back the blocks of a set that it was not given](bug-N-run4-blocks-of-a-set-that-was-not-given.md)
+- [N-run5: an emptied node with a fast clock was ready with nothing](bug-N-run5-a-fast-clock-refilled-nothing.md)
+- [N-run6: a reload took no epoch if the roster also raised `max_block_bytes`](bug-N-run6-a-reload-took-no-epoch.md)
+- [N-run7: peers whose chains had stopped ended a survey](bug-N-run7-stopped-chains-ended-the-survey.md)
+- [N-run8: a lane that only its proposer had was never refilled](bug-N-run8-a-lane-that-only-its-proposer-had.md)
+- [N-run9: among twelve or more, a joiner or a leaver was never ready](bug-N-run9-a-joiner-or-leaver-was-never-ready.md)
+- [N-run11: a later round of the current height was not refilled](bug-N-run11-a-later-round-was-not-refilled.md)
+- [N-run12: a second upgrade met a stale set](bug-N-run12-a-second-upgrade-met-a-stale-set.md)
+- [N-run13: a node was ready while its disk refused every supply](bug-N-run13-ready-while-every-supply-failed.md)
+- [N-run14: an emptied node with one link gave up the old rounds for good](bug-N-run14-late-links-were-never-asked.md)
+- [N-seal1: in an upgrade, an old collector or old signers could stop every certificate](bug-N-seal1-an-old-collector-stopped-certificates.md)
+- [N-seal5: a signer with a later set counted as soon as its link or that set had ended](bug-N-seal5-a-word-of-a-later-set-was-forgotten.md)
+- [N-seal6: a wiped node signed again because an upgraded peer showed no spans](bug-N-seal6-no-spans-were-taken-for-all.md)
+- [N-seal7: one bad sector at a rich validator took every turn from nodes that restarted (open)](bug-N-seal7-one-bad-sector-took-every-turn.md)
+- [N-seal8: nodes stayed outvoted for 20 s after every validator had the set](bug-N-seal8-an-alarm-outlasted-its-cause.md)
+- [N-seal9: a refill took every root of a slot](bug-N-seal9-a-refill-took-every-root-of-a-slot.md)
+- [N-sign1: a node withholds slots that it never signed (open)](bug-N-sign1-unsigned-slots-in-a-span.md)
+- [N-sign2: a lost answer to a search counted as the peer's word that it lacks the block](bug-N-sign2-a-lost-answer-counted-as-a-word.md)
+- [N-sign3: a node that lacked a late set gave its proposer a receipt under the old set's header](bug-N-sign3-a-receipt-under-an-old-sets-header.md)
+- [N-sign4: a block was called missing while it waited for the codec](bug-N-sign4-missing-while-it-is-decoded.md)
+- [N-store50: a receipt was repeated for a directory that had just been replaced](bug-N-store50-a-receipt-was-repeated-from-memory.md)
+- [N-use2: a get went on after its client had gone, if that had sent another ahead](bug-N-use2-an-abandoned-get-went-on.md)
+- [N-use4: a validator behind NAT never deleted a supplied block](bug-N-use4-behind-nat-nothing-was-deleted.md)
+- [N-use5: one validator with a false slot stopped every validator behind NAT](bug-N-use5-one-false-slot-stopped-nodes-behind-nat.md)
+- [N-use6: on a slow disk, supplies evicted each other](bug-N-use6-supplies-evicted-each-other.md)
+- [N-use7: the blocks that an upstream fetched for a follower pushed each other out](bug-N-use7-a-followers-blocks-push-each-other-out.md)
+- [N-use8: `Node::header` said that there was none at a node that had not caught up](bug-N-use8-the-handle-said-no-header.md)
+- [N-use9: 3,072 gets that were kept and not polled held up every other of an unannounced root](bug-N-use9-kept-gets-held-every-place.md)
+- [N-use10: a validator behind NAT was never outvoted by another that it could not reach](bug-N-use10-a-node-behind-nat-was-never-outvoted.md)

@@ -11,3 +11,4 @@
 **Tests.** `the_bare_slot_of_an_earlier_release_…`, in `follower/tests.rs`.
 
 **What it cost.** A follower whose upstreams all run `1192605`, and all replay with it, still counts those heights, as it did under that release.
+`known_issue_n_age5_…` shows that.

@@ -14,3 +14,4 @@
 
 The random history 92118 is what no rule can mend. That node was alone in the last set that its chain had given it, though the chain had gone on to another, and it was cut off.
 It saw just what the only validator of a chain sees.
+`known_issue_n_hub7_…` shows that.

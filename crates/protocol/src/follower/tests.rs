@@ -862,6 +862,17 @@ fn no_wait_makes_the_blocks_of_a_fast_chain_expired() {
 }
 
 #[test]
+#[should_panic(expected = "its heights count")]
+fn known_issue_n_age5_a_replay_with_upstreams_of_an_earlier_release_counts_no_height() {
+    let mut rig = Rig::with(Config { slots_follow_clock: false, ..config(PeerId(99)) });
+    for link in &mut rig.links {
+        link.send(Message::Synced { slot: SLOT, has_blocks: true });
+    }
+    rig.run(ms(600));
+    assert!(!rig.follower.swarm().is_at_frontier(), "its heights count");
+}
+
+#[test]
 fn the_bare_slot_of_an_earlier_release_neither_backs_a_replay_nor_is_passed_on_as_proven() {
     for has_standing in [false, true] {
         let mut rig = Rig::with(Config { slots_follow_clock: false, ..config(PeerId(99)) });

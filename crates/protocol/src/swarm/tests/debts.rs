@@ -585,6 +585,15 @@ fn what_peers_said_before_a_get_began_does_not_make_its_root_expired() {
 }
 
 #[test]
+#[should_panic(expected = "on its own word")]
+fn known_issue_n_hub7_a_node_that_lacks_the_set_after_its_own_does_not_say_expired() {
+    let config = Config { deleted: vec![Sample::new(3, 32).id().root], ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..1)), SLOT).settled();
+    let answer = after_get(&mut node, &Sample::new(3, 32), None, 2000);
+    assert!(answer != Absence::Expired, "on its own word");
+}
+
+#[test]
 fn a_node_with_most_of_the_stake_must_hear_somebody_before_it_says_expired() {
     let mut list = validators(0..4);
     list[0].stake = 70;
