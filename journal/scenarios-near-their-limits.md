@@ -10,7 +10,7 @@ Four led to mends: [N-seed5](bug-N-seed5-seeds-that-had-arrived-go-again.md) and
 
 No limit was changed.
 
-Later fixes moved four more:
+Later fixes moved five more:
 
 | check | what changed | what was done |
 |---|---|---|
@@ -18,3 +18,4 @@ Later fixes moved four more:
 | `attacks/found-thin-entries` | Its expected failure no longer shows, nor on eleven other seeds | It must pass, with the same seed |
 | `known-issues/N-trace4-outages-spoil-the-only-bursts` | It shows on about 15 seeds of 100 | It has the seed of `1192605` again |
 | `known-issues/N-trace4-outages-spoil-all-the-bursts` | It shows on 3 seeds of 48, and no longer on its own | It has one of those |
+| `known-issues/X5-a-block-that-never-leaves-among-four` | It also breaks P5c, for its next block. That was not traced. Of 200 other seeds, 24 break P5c at `1192605`, and 26 now | It has the same seed, and is expected to break both |
