@@ -458,7 +458,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-age11: validators echoed a wrong age for good](bug-N-age11-an-age-was-echoed.md)
 - [N-age12: an upstream that was cut off said that it had listed all](bug-N-age12-a-cut-off-upstream-listed-all.md)
 - [N-age13: a follower did not ask again for headers that it had refused](bug-N-age13-refused-headers-were-not-listed-again.md)
-- [N-age14: a dead client's get goes on if it had sent more ahead than the socket holds (open)](bug-N-age14-a-hang-up-behind-a-full-socket.md)
+- [N-age14: a dead client's get goes on if it had sent more ahead than the socket holds](bug-N-age14-a-hang-up-behind-a-full-socket.md)
 - [N-age15: a young follower of 1192605 does not say expired (open)](bug-N-age15-a-young-follower-of-an-old-release.md)
 - [N-carry1: a backlog from behind NAT came at a quarter of the link's pace](bug-N-carry1-carriers-choke-the-holder.md)
 - [N-carry2: a block that was proposed again and again, and had no certificate, never reached those who were behind](bug-N-carry2-a-repeated-block-with-no-certificate.md)

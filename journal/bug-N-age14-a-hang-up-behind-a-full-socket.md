@@ -6,6 +6,10 @@
 
 **Cause.** The end of the stream waits in the client's kernel behind what the node has not read. The node sees just what it would of a live client.
 
-**Fix.** None has been tried. The node could close a connection that has sent that much ahead of a waiting request, at a cost to live clients that do.
+**Fix.** While a request with no body waits, and 32 kB or more are unread behind it, the node writes `100 Continue` every 2 s. A dead client's kernel
+answers that with a reset. HTTP has live clients pass over it.
 
-**Test.** `known_issue_n_age14_…` in `crates/swell/tests/cli/clients.rs`, which is expected to fail.
+**Tests.** `a_get_ends_though_its_dead_client_had_sent_more_than_the_socket_holds` and `a_live_client_that_has_sent_more_than_the_socket_holds_gets_its_answers`
+in `crates/swell/tests/cli/clients.rs`.
+
+**Cost.** A client that sends so far ahead must read interim answers.

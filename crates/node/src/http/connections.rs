@@ -62,6 +62,12 @@ const TRUSTED_IDLE: Duration = Duration::from_secs(11 * 60);
 /// How often a client whose request waits is looked for.
 const LOOK: Duration = Duration::from_secs(2);
 
+/// A client that has sent this much ahead of a request that waits may have filled the socket.
+const FAR_AHEAD_BYTES: u64 = 32 << 10;
+
+/// HTTP lets this come before any answer, and has clients pass over it.
+const INTERIM: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+
 /// Requests to this API have a few short headers.
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
@@ -96,6 +102,8 @@ struct Activity {
     is_streaming: bool,
     /// Whether a request with the token waits for its answer.
     is_waiting: bool,
+    /// Whether its last request has a body. If not, whatever is unread was sent ahead.
+    has_body: bool,
     /// Whether its last request had a body and was refused, perhaps before all of that had come.
     is_refused: bool,
     /// When it was accepted, or last took some of an answer. Bytes that it sends do not count, or a
@@ -185,13 +193,26 @@ impl Connection {
     }
 
     /// Returns once the client has hung up on a request that waits. hyper sees that by itself only if it
-    /// has no further request in its buffer.
+    /// has no further request in its buffer. If the socket is full of those, the end of the stream cannot
+    /// come either. The client is then written to, which a dead one's kernel answers with a reset.
     async fn abandoned(&self, stream: &Mutex<TcpStream>) {
         loop {
             sleep(LOOK).await;
-            let readiness = locked(stream).ready(Interest::READABLE).now_or_never();
-            let is_closed = readiness.is_some_and(|it| it.is_ok_and(|it| it.is_read_closed()));
-            if is_closed && locked(&self.activity).is_waiting {
+            let (stream, activity) = (locked(stream), locked(&self.activity));
+            if !activity.is_waiting {
+                continue;
+            }
+            let readiness = stream.ready(Interest::READABLE).now_or_never();
+            if readiness.is_some_and(|it| it.is_ok_and(|it| it.is_read_closed())) {
+                return;
+            }
+            let is_far_ahead = !activity.has_body
+                && rustix::io::ioctl_fionread(&*stream).is_ok_and(|it| it >= FAR_AHEAD_BYTES);
+            let is_between_answers = activity.blocked_since.is_none();
+            if is_far_ahead
+                && is_between_answers
+                && stream.try_write(INTERIM).is_ok_and(|written| written < INTERIM.len())
+            {
                 return;
             }
         }
@@ -347,6 +368,7 @@ async fn converse(socket: Socket, router: Router, node: Node) {
         // A turn is for one request, however many have been sent ahead.
         let must_wait = requests.fetch_add(1, Ordering::Relaxed) > 0 && !connection.is_trusted();
         let (has_body, connection) = (!request.body().is_end_stream(), &connection);
+        locked(&connection.activity).has_body = has_body;
         let answer = router.call(request);
         async move {
             if must_wait {
@@ -401,6 +423,7 @@ impl Socket {
             is_trusted: false,
             is_streaming: false,
             is_waiting: false,
+            has_body: false,
             is_refused: false,
             active_at: Instant::now(),
             blocked_since: None,

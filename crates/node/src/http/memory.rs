@@ -6,7 +6,7 @@
 //!
 //! A body that has all come waits for the node, and not for its client. A supply queues for the disk
 //! behind such bodies, so it closes none of them. Other requests must not wait for the disk. They close
-//! the supply that came last, so that the queue still moves.
+//! the supply that came last, so that the queue still moves, and only when none is left a publish that waits.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -162,15 +162,17 @@ impl Hold {
                 return Ok(());
             }
             shed.count(*reason);
-            let held = |is_it: fn(Option<Turn>) -> bool| {
-                let held = others().filter(move |(_, it)| it.bytes > 0 && is_it(it.whole));
+            let held = |whole: Option<Turn>| {
+                let held = others().filter(move |(_, it)| it.bytes > 0 && it.whole == whole);
                 held.filter_map(|(key, charge)| Some((charge.holders.last()?.1, *key)))
             };
             let is_stale = |(since, _): &(Instant, Key)| since.elapsed() > FAIR_HOLD;
+            let stalest = |whole| held(whole).min().filter(is_stale);
             let (_, key) = match self.turn {
-                Turn::First => (held(|it| it != Some(Turn::Last)).min().filter(is_stale))
-                    .or_else(|| held(|it| it == Some(Turn::Last)).max()),
-                Turn::Last => held(|it| it.is_none()).min().filter(is_stale),
+                Turn::First => stalest(None)
+                    .or_else(|| held(Some(Turn::Last)).max())
+                    .or_else(|| stalest(Some(Turn::First))),
+                Turn::Last => stalest(None),
             }
             .ok_or_else(Failure::busy)?;
             for (connection, _) in buffers.remove(&key).unwrap_or_default().holders {

@@ -251,6 +251,23 @@ async fn a_request_that_needs_the_memory_of_a_supply_spares_the_one_at_the_disk(
 }
 
 #[tokio::test]
+async fn a_request_that_needs_memory_takes_a_supplys_before_that_of_a_publish() {
+    let Holder { node, controls, .. } = &holder().await;
+    let post = poster(node);
+    controls.syncs_hang.store(true, SeqCst);
+    let publish = post("slots/10/block", 9);
+    eventually(async || controls.hanging_syncs.load(SeqCst) > 0).await;
+    let mut supplies = Vec::from_iter((10..21).map(|seed| post("blocks", seed)));
+    eventually(async || supplies.iter().any(|it| it.is_finished())).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    supplies.retain(|it| !it.is_finished());
+    let _later = post("slots/11/block", 30);
+    eventually(async || supplies.iter().chain([&publish]).any(|it| it.is_finished())).await;
+    controls.syncs_hang.store(false, SeqCst);
+    assert_eq!(publish.await.unwrap(), Some(200));
+}
+
+#[tokio::test]
 async fn a_fetch_is_a_short_lease_that_only_a_waiting_client_renews() {
     let Holder { node, controls, .. } = &holder().await;
     let leases = |root| {

@@ -4,8 +4,9 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::{Network, Running, eventually};
 use serde_json::Value;
@@ -196,17 +197,44 @@ fn a_get_ends_when_its_client_hangs_up_though_another_was_sent_ahead() {
     assert!(matches!(end, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{end:?}");
 }
 
-#[test]
-#[should_panic(expected = "the get goes on")]
-fn known_issue_n_age14_a_get_ends_though_its_client_had_sent_more_than_the_socket_holds() {
-    let node = Alone::start();
-    let mut stream = node.begin(&format!("GET /v1/blocks/{:064x}?timeout_ms=3600000", 1), "");
+/// Asks for a root that does not exist, and sends further requests until the socket takes no more.
+fn get_and_send_far_ahead(node: &Alone, timeout_ms: u64) -> TcpStream {
+    let mut stream = node.begin(&format!("GET /v1/blocks/{:064x}?timeout_ms={timeout_ms}", 1), "");
     stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
     while stream.write_all(&b"GET /healthz HTTP/1.1\r\n\r\n".repeat(1000)).is_ok() {}
-    stream.shutdown(std::net::Shutdown::Write).ok();
-    stream.set_read_timeout(Some(Duration::from_secs(8))).unwrap();
-    let end = stream.read(&mut [0]).map_err(|error| error.kind());
-    assert!(end != Err(std::io::ErrorKind::WouldBlock), "the get goes on");
+    stream
+}
+
+#[test]
+fn a_get_ends_though_its_dead_client_had_sent_more_than_the_socket_holds() {
+    let node = Alone::start();
+    let stream = get_and_send_far_ahead(&node, 3_600_000);
+    let ends = [node.network.port, stream.local_addr().unwrap().port()];
+    let ends = format!(":{:04X} 0100007F:{:04X} ", ends[0], ends[1]);
+    let inode = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let inode = inode.lines().find(|it| it.contains(&ends)).unwrap().split_whitespace().nth(9);
+    let socket = PathBuf::from(format!("socket:[{}]", inode.unwrap()));
+    let is_open = || {
+        let mut open = std::fs::read_dir(format!("/proc/{}/fd", node.process.id())).unwrap();
+        open.any(|it| it.unwrap().path().read_link().is_ok_and(|it| it == socket))
+    };
+    assert!(is_open());
+    drop(stream);
+    let deadline = Instant::now() + Duration::from_secs(8);
+    while is_open() {
+        assert!(Instant::now() < deadline, "the get goes on");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_live_client_that_has_sent_more_than_the_socket_holds_gets_its_answers() {
+    let node = Alone::start();
+    node.publish(1, 1000);
+    let answers = BufReader::new(get_and_send_far_ahead(&node, 7000)).lines().map(Result::unwrap);
+    let statuses = answers.filter_map(|it| Some(it.split_once("HTTP/1.1 ")?.1[..3].to_owned()));
+    let statuses = Vec::from_iter(statuses.skip_while(|it| it == "100").take(3));
+    assert_eq!(statuses, ["404", "200", "200"]);
 }
 
 #[test]
