@@ -740,6 +740,9 @@ fn heights_do_not_count_while_no_upstream_has_caught_up() {
         let mut rig = Rig::with(config);
         for link in &mut rig.links {
             link.send(Message::Optional(UNSURE, vec![u8::from(is_unsure)].into()));
+            if !is_unsure {
+                link.send(Standing { backed: Some(SLOT), ..Standing::default() }.message());
+            }
             link.send(Message::Synced { slot: SLOT, has_blocks: true });
         }
         rig.run(ms(2000));
@@ -861,15 +864,40 @@ fn no_wait_makes_the_blocks_of_a_fast_chain_expired() {
     assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), tip), crate::Absence::CatchingUp);
 }
 
-#[test]
-#[should_panic(expected = "its heights count")]
-fn known_issue_n_age5_a_replay_with_upstreams_of_an_earlier_release_counts_no_height() {
+/// The chain tells the slots, and each upstream has said only this.
+fn after_bare_word(word: Message) -> Rig {
     let mut rig = Rig::with(Config { slots_follow_clock: false, ..config(PeerId(99)) });
-    for link in &mut rig.links {
-        link.send(Message::Synced { slot: SLOT, has_blocks: true });
-    }
+    rig.links.iter_mut().for_each(|link| _ = link.send(word.clone()));
     rig.run(ms(600));
-    assert!(!rig.follower.swarm().is_at_frontier(), "its heights count");
+    rig
+}
+
+#[test]
+fn upstreams_of_an_earlier_release_back_no_height_for_a_follower_or_for_its_own() {
+    let sets = crate::agreement::Agreement::new(&config(ME), &World::new(40).peers.members);
+    for word in [Message::Synced { slot: SLOT, has_blocks: true }, sets.message()] {
+        let rig = after_bare_word(word);
+        assert!(rig.follower.swarm().is_ready());
+        assert!(!rig.follower.swarm().is_at_frontier(), "its heights count");
+        assert_eq!(rig.follower.swarm().standing().backed, None);
+    }
+}
+
+#[test]
+fn nor_do_they_once_the_upstream_that_was_further_has_gone() {
+    let mut rig = after_bare_word(Message::Synced { slot: SLOT, has_blocks: true });
+    rig.links[1].send(Standing { backed: Some(SLOT + 400), ..Standing::default() }.message());
+    rig.run(ms(600));
+    rig.handle(Input::Disconnected(PeerId(1)));
+    rig.run(ms(600));
+    assert!(!rig.follower.swarm().is_at_frontier());
+}
+
+#[test]
+#[should_panic(expected = "it counts no height")]
+fn known_issue_n_age6_a_follower_of_an_earlier_release_counts_heights() {
+    let rig = after_bare_word(Message::Synced { slot: SLOT, has_blocks: true });
+    assert!(rig.follower.swarm().is_at_frontier(), "it counts no height");
 }
 
 #[test]

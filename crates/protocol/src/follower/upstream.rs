@@ -206,10 +206,8 @@ impl Upstream {
             slot: self.slot,
             standing: self.standing.clone(),
             is_connected: connection.is_some(),
-            is_fresh: connection.is_some_and(|it| {
-                (it.has_greeted || !it.rosters.is_empty())
-                    && now - it.session.link.heard_at() < BACKED_FOR
-            }),
+            is_fresh: connection
+                .is_some_and(|it| it.has_greeted && now - it.session.link.heard_at() < BACKED_FOR),
             is_unsure: connection.is_some_and(|it| it.is_unsure),
         }
     }

@@ -138,14 +138,11 @@ impl Swarm {
         was.proven = words.iter().map(proven).min().unwrap_or(0);
         let standings = words.iter().filter(|it| it.is_connected).flat_map(|it| &it.standing);
         was.aged = standings.map(|it| it.aged).min().unwrap_or(was.aged);
-        // Earlier releases do not say that they replay, so the furthest counts, and only if there are no others.
-        let fresh = || words.iter().filter(|it| it.is_fresh);
-        let are_all_bare = fresh().all(|it| it.standing.is_none());
-        let bare = fresh().filter_map(Hearsay::sure_slot).max().filter(|_| are_all_bare);
-        was.backed = fresh().filter_map(Hearsay::backed).min().or(bare);
+        // A bare slot backs nothing, since earlier releases do not say that they replay.
+        was.backed = words.iter().filter_map(Hearsay::backed).min();
         was.denies_later_block = best.is_some_and(|it| it.backed().is_some());
         was.relayed = Standing {
-            backed: best.and_then(Hearsay::backed).or(bare),
+            backed: best.and_then(Hearsay::backed),
             proven: best.and_then(|it| it.standing.as_ref()).map_or(was.proven, |it| it.proven),
             aged: best.and_then(|it| it.standing.as_ref()).map_or(0, |it| it.aged),
             via: [best.map_or(&[][..], Hearsay::via), &[mark(key)]].concat(),
