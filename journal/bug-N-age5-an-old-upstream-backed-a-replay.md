@@ -6,9 +6,8 @@
 
 **The cause.** That release does not say that it is behind, and the earliest slot of any upstream counted.
 
-**The fix.** Bare slots count only if no upstream in touch gives more, and then the furthest does.
+**The fix.** A bare slot backs no height. At first it still did where no upstream gave more, which left [N-more2](bug-N-more2-a-bare-slot-was-passed-on-as-backed.md) and [N-more4](bug-N-more4-a-follower-of-702784d-counted-its-own-replay.md).
 
-**Tests.** `the_bare_slot_of_an_earlier_release_…`, in `follower/tests.rs`.
+**Tests.** `the_bare_slot_of_an_earlier_release_…` and `upstreams_of_an_earlier_release_back_no_height_…`, in `follower/tests.rs`.
 
-**What it cost.** A follower whose upstreams all run `1192605`, and all replay with it, still counts those heights, as it did under that release.
-`known_issue_n_age5_…` shows that.
+**What it cost.** Disk at a follower whose upstreams all run that release: [N-age6](bug-N-age6-nothing-is-deleted-in-a-mixed-network.md).

@@ -1,4 +1,4 @@
-# N-age6: in a mixed network some nodes delete no supplied block (narrowed)
+# N-age6: in a mixed network some nodes delete no supplied block (open)
 
 **Who found it.** A tester.
 
@@ -6,8 +6,10 @@
 
 **The cause.** The follower waited for a slot that such an upstream never tells. The validator waits for a Tip.
 
-**The fix.** The follower takes its upstream's Rosters for a greeting. The validator is left: on bare slots from under two thirds of the stake it would [lose data](bug-N-age1-a-lagging-peer-backed-a-replay.md).
+**The fix.** None. Counting on bare slots was tried for both, and lost data: at the [validator](bug-N-age1-a-lagging-peer-backed-a-replay.md), and at the [follower](bug-N-more4-a-follower-of-702784d-counted-its-own-replay.md).
+So a follower of `1192605` now keeps them too. An earlier release says the same whether it replays or not, and the debt wins.
 
-**Tests.** `known_issue_n_age6_…`, in `swarm/tests/debts.rs`.
+**Tests.** `known_issue_n_age6_…`, in `swarm/tests/debts.rs` and `follower/tests.rs`.
 
-**What it cost.** Disk, until the validators with addresses are upgraded.
+**What it cost.** Disk, until the validators with addresses, or one of the follower's upstreams, are upgraded. Until then it keeps each block that was supplied, or fetched without its proposer's header.
+Supplies of blocks that are not live get 409 once their room is used up. Other blocks go as usual, and slots by the clock are not affected.

@@ -2,6 +2,9 @@
 //!
 //! It goes over the retained heights again and again. An upstream is asked for the headers of those that
 //! have none, and a header with no block is a gap. So nothing depends on how the block came to be missed.
+//!
+//! Where heights have rounds, one header does not show that the others have come. A height that may have
+//! been half heard is *doubted*, and each upstream is asked for it until that one has said that it has listed all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -15,6 +18,7 @@ use crate::{BlockId, Calendar, IndexSet, Slot, Time};
 /// So many heights are looked at together. A question about them fits a packet.
 pub(crate) const WINDOW: u64 = 4096;
 /// The tag of the optional message by which an upstream says that it has listed all from this slot on.
+/// With no slot it comes before an answer, and says that the upstream may lack headers itself.
 pub(crate) const LISTED: u8 = 148;
 /// The time between two looks, unless the last has brought headers.
 const PAUSE: Duration = Duration::from_secs(2);
@@ -33,6 +37,8 @@ struct Gap {
     pause: Duration,
 }
 
+const _: () = assert!(super::Follower::MAX_UPSTREAMS <= u16::BITS as usize);
+
 #[derive(Default)]
 pub(super) struct Gaps {
     by_root: BTreeMap<Root, Gap>,
@@ -42,8 +48,15 @@ pub(super) struct Gaps {
     look_at: Time,
     has_news: bool,
     /// The heights that each upstream has listed since `forgotten_at`.
-    listed: BTreeSet<(usize, u64)>,
+    listed: BTreeSet<(u64, usize)>,
     forgotten_at: Time,
+    /// The upstreams that have listed while they lacked headers themselves.
+    partial: BTreeSet<usize>,
+    /// The doubted heights, with a bit for each upstream that has yet to list all.
+    doubted: BTreeMap<u64, u16>,
+    /// The first live height when it was last in step and in touch, and whether it has been so since.
+    heard_from: u64,
+    is_steady: bool,
     /// The retained heights of which a listed header was not admitted.
     refused: BTreeSet<u64>,
     /// The slots of the last look, until the upstream has listed them all.
@@ -82,9 +95,10 @@ impl Gaps {
         self.look_at = now + PAUSE;
         self.by_root.retain(|_, gap| gap.slot >= oldest);
         self.refused = self.refused.split_off(&calendar.height(oldest));
+        self.doubted = self.doubted.split_off(&calendar.height(oldest));
         let end = match self.complete_from {
             _ if is_complete => calendar.before(live, self.window * WINDOW),
-            from => from.unwrap_or(calendar.before(live, 0)),
+            from => from.unwrap_or(calendar.after(slot, has_rounds(calendar).into())),
         };
         let first = calendar.before(end, WINDOW).max(oldest);
         self.open = (first < end).then(|| first..=end - 1);
@@ -102,16 +116,42 @@ impl Gaps {
         if self.complete_from.take().is_some() {
             self.look_at = Time::ZERO;
         }
-        self.open = None;
+        (self.open, self.is_steady) = (None, false);
+    }
+
+    /// It is neither. An absence that has just ended may have begun or ended between two rounds of a height.
+    pub fn on_steady(&mut self, calendar: Calendar, slot: Slot) {
+        let (oldest, live) = (calendar.oldest(slot), calendar.live(slot));
+        let [oldest, first, last] =
+            [oldest, *live.start(), *live.end()].map(|it| calendar.height(it));
+        let since = std::mem::replace(&mut self.heard_from, first).min(first);
+        if !std::mem::replace(&mut self.is_steady, true) && has_rounds(calendar) {
+            (since.saturating_sub(1).max(oldest)..=last).for_each(|it| self.list_again(it));
+            (self.open, self.look_at) = (None, Time::ZERO);
+        }
+    }
+
+    /// A header of this height has come and has not been admitted. It may be once the chain has said more.
+    pub fn on_refused(&mut self, height: u64) {
+        self.refused.insert(height);
     }
 
     /// The chain has said whose these heights are. Headers that were refused for them must be listed again.
     pub fn on_scheduled(&mut self, heights: RangeInclusive<u64>) {
         for height in Vec::from_iter(self.refused.extract_if(heights, |_| true)) {
-            (0..super::Follower::MAX_UPSTREAMS)
-                .for_each(|it| _ = self.listed.remove(&(it, height)));
+            self.list_again(height);
             self.on_missed();
         }
+    }
+
+    fn list_again(&mut self, height: u64) {
+        self.doubted.insert(height, u16::MAX);
+        self.listed.extract_if((height, 0)..=(height, usize::MAX), |_| true).for_each(drop);
+    }
+
+    /// What an upstream has listed so far may have been only a part of each height.
+    pub fn on_partial(&mut self, upstream: usize) {
+        self.partial.insert(upstream);
     }
 
     /// The upstream that was asked last, if it has had its time and has listed nothing new.
@@ -121,11 +161,18 @@ impl Gaps {
     }
 
     /// An upstream has no more headers for the question that began with this slot.
-    pub fn on_all_listed(&mut self, upstream: usize, first: Slot) {
+    pub fn on_all_listed(&mut self, calendar: Calendar, upstream: usize, first: Slot) {
         let is_answer = |open: &mut RangeInclusive<Slot>| *open.start() == first;
         let Some(open) = self.open.take_if(|it| upstream == self.upstream && is_answer(it)) else {
             return;
         };
+        if self.partial.remove(&upstream) {
+            self.listed.retain(|&(_, by)| by != upstream);
+            self.has_news = true;
+            return;
+        }
+        let heights = calendar.height(first)..=calendar.height(*open.end());
+        self.doubted.range_mut(heights).for_each(|(_, bits)| *bits &= !(1 << upstream));
         if self.complete_from.is_none_or(|from| from == open.end() + 1) {
             (self.complete_from, self.has_news) = (Some(first), true);
         }
@@ -148,29 +195,32 @@ impl Gaps {
         }
         let (first, last) = (calendar.height(*slots.start()), calendar.height(*slots.end()));
         let had = BTreeSet::from_iter(blocks.iter().map(|(id, _)| calendar.height(id.slot)));
-        // An absence may have begun or ended between two rounds of one height.
+        // An absence may have gone unnoticed, or have been the upstream's.
+        for height in (first..=last).filter(|it| has_rounds(calendar) && !had.contains(it)) {
+            let near = height.saturating_sub(1)..=height.saturating_add(1);
+            self.doubted.extend(near.map(|it| (it, u16::MAX)));
+        }
         let is_whole = |height: u64| {
-            let near = u64::from(calendar.span(1) > 1);
-            let heights = height.saturating_sub(near).max(first)..=(height + near).min(last);
-            heights.into_iter().all(|height| had.contains(&height))
+            let is_doubted =
+                self.doubted.get(&height).is_some_and(|it| it >> self.upstream & 1 != 0);
+            had.contains(&height) && !is_doubted && !self.refused.contains(&height)
         };
         let is_known =
-            |&it: &u64| it > last || is_whole(it) || self.listed.contains(&(self.upstream, it));
+            |&it: &u64| it > last || is_whole(it) || self.listed.contains(&(it, self.upstream));
         let heights = first..first + WINDOW;
         let known: IndexSet = heights.filter(is_known).map(|it| (it - first) as u32).collect();
-        let question = Message::Sync { first: *slots.start(), known: known.clone(), own: false };
-        let is_needed = u64::from(known.len()) < WINDOW;
+        let is_needed = !(first..=last).all(is_whole);
         if !is_needed {
-            self.on_all_listed(self.upstream, *slots.start());
+            self.on_all_listed(calendar, self.upstream, *slots.start());
         }
-        is_needed.then_some(question)
+        is_needed.then_some(Message::Sync { first: *slots.start(), known, own: false })
     }
 
     /// An upstream has sent a header of this retained height.
     pub fn on_listed(&mut self, upstream: usize, height: u64, is_admitted: bool) {
         self.refused.extend((!is_admitted).then_some(height));
         self.has_news |=
-            self.listed.insert((upstream, height)) && (is_admitted || !self.was_complete);
+            self.listed.insert((height, upstream)) && (is_admitted || !self.was_complete);
     }
 
     /// Whether this root is a gap that has been asked for.
@@ -200,4 +250,8 @@ impl Gaps {
         };
         due.into_iter().take(count).map(take).collect()
     }
+}
+
+fn has_rounds(calendar: Calendar) -> bool {
+    calendar.span(1) > 1
 }

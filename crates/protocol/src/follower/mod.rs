@@ -102,7 +102,8 @@ impl Engine for Follower {
                 self.upstreams[peer.index()].on_connected(cx, packet_bytes)
             }
             Input::Disconnected(peer) if peer.index() < count => {
-                self.upstreams[peer.index()].on_disconnected(now)
+                self.upstreams[peer.index()].on_disconnected(now);
+                self.gaps.on_partial(peer.index());
             }
             Input::Malformed(peer) if peer.index() < count => {
                 self.upstreams[peer.index()].ban(cx, Offence::Malformed)
@@ -236,8 +237,9 @@ impl Follower {
                 }
                 Message::Optional(STANDING, bytes) => self.upstreams[from].on_standing(&bytes),
                 Message::Optional(LISTED, bytes) => {
-                    if let Ok(first) = bytes[..].try_into() {
-                        self.gaps.on_all_listed(from, Slot::from_le_bytes(first));
+                    match bytes[..].try_into().map(Slot::from_le_bytes) {
+                        Ok(first) => self.gaps.on_all_listed(self.swarm.calendar(), from, first),
+                        Err(_) => self.gaps.on_partial(from),
                     }
                 }
                 Message::Optional(EXPIRED, bytes) => self.swarm.on_called_expired(&bytes),
@@ -261,14 +263,16 @@ impl Follower {
     /// An upstream lists blocks that this node may have missed.
     fn on_headers(&mut self, now: Time, from: usize, headers: Vec<Header>) {
         let (calendar, slot) = (self.swarm.calendar(), self.swarm.slot());
-        for header in
-            headers.into_iter().filter(|it| (calendar.oldest(slot)..slot).contains(&it.slot))
-        {
+        let retained = calendar.oldest(slot)..calendar.after(slot, 1);
+        for header in headers.into_iter().filter(|it| retained.contains(&it.slot)) {
             match self.swarm.judge(PeerId(from as u32), header, false) {
                 Err(Refusal::Forged) => {
                     return self.upstreams[from].ban(self.swarm.cx(now), Offence::BadHeader);
                 }
-                judged => self.gaps.on_listed(from, calendar.height(header.slot), judged.is_ok()),
+                _ => {
+                    let is_admitted = self.swarm.has_admitted(&header);
+                    self.gaps.on_listed(from, calendar.height(header.slot), is_admitted)
+                }
             }
         }
     }
@@ -276,18 +280,16 @@ impl Follower {
     fn on_announce(&mut self, now: Time, from: usize, alias: Alias, header: Header) {
         let id = header.id();
         let judged = self.swarm.judge(PeerId(from as u32), header, self.gaps.is_sought(id.root));
-        let is_pending = judged.is_ok() && self.swarm.is_pending(&header);
-        let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
-        upstream.on_alias(alias, id, judged == Ok(true));
-        if is_pending {
-            upstream.keep_early(cx, alias, header);
+        self.upstreams[from].on_alias(alias, id, judged == Ok(true));
+        if judged != Err(Refusal::Forged) && !self.swarm.has_admitted(&header) {
+            self.on_unadmitted(now, from, (alias, header), judged);
         }
+        let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
         match judged {
             Ok(true) if upstream.is_asked_for(id.root) => return upstream.ask_again(id.root),
             Ok(true) if upstream.is_connected() => {}
-            Ok(_) => return,
+            Ok(_) | Err(Refusal::Early) => return,
             Err(Refusal::Forged) => return upstream.ban(cx, Offence::BadHeader),
-            Err(Refusal::Early) => return upstream.keep_early(cx, alias, header),
             Err(Refusal::Unwanted(reason)) => return cx.count_drop(reason),
         }
         let Some(position) = self.arrival(id.root).or_else(|| self.open(now, from, header)) else {
@@ -316,6 +318,26 @@ impl Follower {
             waiting: Vec::new(),
         });
         self.forget_unasked();
+    }
+
+    /// An announced header may wait for the chain's word on its slot. If it cannot, it must be listed then.
+    fn on_unadmitted(
+        &mut self,
+        now: Time,
+        from: usize,
+        (alias, header): (Alias, Header),
+        judged: Result<bool, Refusal>,
+    ) {
+        let (calendar, slot) = (self.swarm.calendar(), self.swarm.slot());
+        let waits = judged == Err(Refusal::Early) || (judged.is_ok() && header.slot >= slot);
+        let (cx, live) = (self.swarm.cx(now), calendar.live(slot));
+        let dropped = waits.then(|| self.upstreams[from].keep_early(cx, alias, header)).flatten();
+        let passed = (!waits || header.slot < *live.start()).then_some(header);
+        for lost in dropped.into_iter().chain(passed) {
+            if (calendar.oldest(slot)..=*live.end()).contains(&lost.slot) {
+                self.gaps.on_refused(calendar.height(lost.slot));
+            }
+        }
     }
 
     fn open(&mut self, now: Time, from: usize, header: Header) -> Option<usize> {
@@ -426,11 +448,13 @@ impl Follower {
 
     /// Tells the swarm whether it has all the headers. Its slot `is_steady` unless it has just leapt.
     fn review_listing(&mut self, is_steady: bool) {
-        if !(is_steady && self.swarm.is_caught_up() && self.upstreams.iter().any(Upstream::answers))
-        {
+        let (calendar, slot) = (self.swarm.calendar(), self.swarm.slot());
+        if is_steady && self.swarm.is_caught_up() && self.upstreams.iter().any(Upstream::answers) {
+            self.gaps.on_steady(calendar, slot);
+        } else {
             self.gaps.on_missed();
         }
-        self.swarm.set_has_headers(self.gaps.is_complete(self.swarm.calendar(), self.swarm.slot()));
+        self.swarm.set_has_headers(self.gaps.is_complete(calendar, slot));
     }
 
     /// Looks for gaps if it is time, and gives those to ask for now.
@@ -439,7 +463,7 @@ impl Follower {
             && self.upstreams[from].answers()
             && self.upstreams[from].is_of_earlier_release()
         {
-            self.gaps.on_all_listed(from, first);
+            self.gaps.on_all_listed(self.swarm.calendar(), from, first);
         }
         let answering = (0..self.upstreams.len()).filter(|&at| self.upstreams[at].answers());
         let (answering, calendar) = (Vec::from_iter(answering), self.swarm.calendar());

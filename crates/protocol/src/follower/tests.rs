@@ -1,3 +1,5 @@
+mod rounds;
+
 use super::*;
 use crate::capacity::Intake;
 use crate::fixture::*;
@@ -14,6 +16,8 @@ struct Rig {
     now: Time,
     links: Vec<Link>,
     heard: Vec<(usize, Message)>,
+    /// What it has sent to its own followers.
+    served: Vec<Packet>,
     outputs: Vec<Output>,
 }
 
@@ -32,7 +36,8 @@ impl Rig {
         let epoch = epoch(validators(0..40));
         let follower = Follower::new(config, &keys, epoch, SLOT, START);
         let links = (0..3).map(|_| Link::new(START, PACKET_BYTES)).collect();
-        let mut rig = Self { follower, now: START, links, heard: Vec::new(), outputs: Vec::new() };
+        let (heard, served, outputs) = Default::default();
+        let mut rig = Self { follower, now: START, links, heard, served, outputs };
         rig.run(ms(10));
         (0..3).for_each(|from| rig.connect(from));
         rig
@@ -60,7 +65,10 @@ impl Rig {
                 }
             }
             while let Some((to, packet)) = self.follower.poll_transmit(self.now) {
-                let Some(link) = self.links.get_mut(to.index()) else { continue };
+                let Some(link) = self.links.get_mut(to.index()) else {
+                    self.served.push(packet);
+                    continue;
+                };
                 packet.ack.and_then(|ack| link.acknowledged(self.now, &ack, &mut Vec::new()));
                 let taken =
                     packet.stamp.and_then(|it| link.receive(self.now, it, 0, packet.messages));

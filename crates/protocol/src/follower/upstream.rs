@@ -313,14 +313,16 @@ impl Upstream {
         }
     }
 
-    pub fn keep_early(&mut self, cx: &mut Cx, alias: Alias, header: Header) {
-        let Some(Connection { early, .. }) = &mut self.connection else { return };
+    /// Gives the header that has made way, if one has.
+    pub fn keep_early(&mut self, cx: &mut Cx, alias: Alias, header: Header) -> Option<Header> {
+        let early = &mut self.connection.as_mut()?.early;
         early.retain(|&(_, kept)| kept != header);
         early.push_back((alias, header));
-        if early.len() > MAX_EARLY {
-            early.pop_front();
-            cx.count_drop(Dropped::FutureHeader);
+        if early.len() <= MAX_EARLY {
+            return None;
         }
+        cx.count_drop(Dropped::FutureHeader);
+        early.pop_front().map(|(_, header)| header)
     }
 
     pub fn take_early(&mut self) -> VecDeque<(Alias, Header)> {

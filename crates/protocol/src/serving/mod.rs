@@ -22,7 +22,7 @@ use crate::links::{Link, Requests};
 use crate::signal::{Alias, Shipment};
 use crate::transfers::Verified;
 use crate::wire::{Hop, Message, Packet, Piece, Stripe};
-use crate::{BlockId, Dropped, IndexSet, Output, PeerId, Time};
+use crate::{BlockId, Dropped, IndexSet, Output, PeerId, Slot, Time};
 
 /// The most blocks that a follower may be asking one upstream for.
 pub(crate) const MAX_FEEDS: usize = 16;
@@ -126,6 +126,8 @@ struct Seat {
     waits_for: Option<Root>,
     may_search_at: Time,
     may_list_at: Time,
+    /// The last answer to its Sync ended at this slot, and left out the earlier rounds of that height.
+    unlisted: Option<Slot>,
     /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
     /// for a block that came after it connected, and after the last such block, so a lie gains little.
     precedence: u32,
@@ -210,6 +212,7 @@ impl Serving {
             waits_for: None,
             may_search_at: now + SEARCH_GAP,
             may_list_at: now,
+            unlisted: None,
             precedence: 0,
             precedence_since: now,
             is_starved: true,
@@ -307,6 +310,11 @@ impl Serving {
             .seat(id)
             .filter(|it| now >= it.may_list_at && it.session.link.backlog_bytes() == 0);
         seat.map(|seat| seat.may_list_at = now + LIST_GAP).is_some()
+    }
+
+    /// Notes where an answer was cut short, and gives the last such note.
+    pub fn replace_unlisted(&mut self, id: FollowerId, slot: Option<Slot>) -> Option<Slot> {
+        std::mem::replace(&mut self.seat(id)?.unlisted, slot)
     }
 
     /// Lets a root be looked for again at the follower's next turn.

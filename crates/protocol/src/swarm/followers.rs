@@ -89,18 +89,30 @@ impl Swarm {
             Message::Optional(INQUIRY, bytes) => self.on_inquiry(id, &bytes),
             Message::Find(root) => self.on_followers_find(id, root),
             Message::Sync { first, known, .. } if self.serving.may_list(self.cx.now, id) => {
-                let headers = self.headers_for_follower(first, &known);
-                for batch in headers.chunks(Message::MAX_BATCH) {
-                    self.serving.send(id, Message::Headers(batch.to_vec()));
-                }
-                let last = (0..WINDOW).rfind(|&ahead| !known.contains(ahead as u32)).unwrap_or(0);
-                let last = first.saturating_add(self.calendar().span(last));
-                if self.has_all_headers(last) && headers.len() < MAX_LISTED.0 {
-                    self.serving
-                        .send(id, Message::Optional(LISTED, first.to_le_bytes().to_vec().into()));
-                }
+                self.list_for_follower(id, first, &known)
             }
             _ => {}
+        }
+    }
+
+    /// Answers a follower's Sync. The rest of a height that was too long for the last answer goes first.
+    fn list_for_follower(&mut self, id: FollowerId, first: Slot, known: &IndexSet) {
+        let calendar = self.calendar();
+        let unknown = (0..WINDOW).rev().filter(|&ahead| !known.contains(ahead as u32));
+        let mut heights =
+            unknown.map(|ahead| calendar.until(calendar.after(first, ahead), 0)).peekable();
+        let has_all = self.has_all_headers(heights.peek().map_or(first, |it| *it.start()));
+        let rest = self.serving.replace_unlisted(id, None).map(|it| calendar.before(it, 0)..=it);
+        let headers = self.headers_for_follower(rest.into_iter().chain(heights));
+        self.serving.replace_unlisted(id, headers.get(MAX_LISTED.1 - 1).map(|it| it.slot));
+        if !has_all && !headers.is_empty() {
+            self.serving.send(id, Message::Optional(LISTED, Bytes::new()));
+        }
+        for batch in headers.chunks(Message::MAX_BATCH) {
+            self.serving.send(id, Message::Headers(batch.to_vec()));
+        }
+        if has_all && headers.len() < MAX_LISTED.0 {
+            self.serving.send(id, Message::Optional(LISTED, first.to_le_bytes().to_vec().into()));
         }
     }
 
@@ -113,17 +125,15 @@ impl Swarm {
         self.knows_headers() && is_in_touch && last <= *members.live_slots().end()
     }
 
-    /// The newest headers of the heights from that of `first` on that a follower does not call `known`.
-    fn headers_for_follower(&self, first: Slot, known: &IndexSet) -> Vec<Header> {
-        let (calendar, mut headers) = (self.calendar(), Vec::new());
-        let first = calendar.before(first.min(self.slot()), 0);
-        for ahead in (0..WINDOW).rev().filter(|&ahead| !known.contains(ahead as u32)) {
-            let records = self
-                .catalog
-                .in_slots(calendar.until(first.saturating_add(calendar.span(ahead)), 0));
-            let records = records
-                .rev()
-                .filter(|it| it.is_for_all() && it.header.slot >= calendar.oldest(self.slot()));
+    /// As many headers of these heights as one answer takes, the newest of each first.
+    fn headers_for_follower(
+        &self,
+        heights: impl Iterator<Item = RangeInclusive<Slot>>,
+    ) -> Vec<Header> {
+        let (oldest, mut headers) = (self.calendar().oldest(self.slot()), Vec::new());
+        for slots in heights {
+            let records = self.catalog.in_slots(slots).rev();
+            let records = records.filter(|it| it.is_for_all() && it.header.slot >= oldest);
             headers.extend(records.map(|it| it.header).take(MAX_LISTED.1 - headers.len()));
             if headers.len() >= MAX_LISTED.0 {
                 break;
@@ -336,9 +346,9 @@ impl Swarm {
         }
     }
 
-    /// Whether this header has not been admitted, and may be once the chain has said more.
-    pub(crate) fn is_pending(&self, header: &Header) -> bool {
-        header.slot >= self.slot() && self.catalog.get(header.id()).is_none_or(|it| it.is_stand_in)
+    /// Whether a header's block has a record, and not only a stand-in.
+    pub(crate) fn has_admitted(&self, header: &Header) -> bool {
+        self.catalog.get(header.id()).is_some_and(|it| !it.is_stand_in)
     }
 
     /// A block is no longer being gathered. The chain hears once that it is missing, unless the node has

@@ -98,6 +98,8 @@ pub(super) struct Upstreams {
     pub has_headers: bool,
     aged: Slot,
     is_in_touch: bool,
+    /// The furthest slot of those in touch, if all run an earlier release. A debt is owed as of that.
+    bare: Option<Slot>,
     backed: Option<Slot>,
     /// Whether that comes from one that has looked at the validators' newest blocks.
     denies_later_block: bool,
@@ -140,6 +142,9 @@ impl Swarm {
         was.aged = standings.map(|it| it.aged).min().unwrap_or(was.aged);
         // A bare slot backs nothing, since earlier releases do not say that they replay.
         was.backed = words.iter().filter_map(Hearsay::backed).min();
+        let fresh = || words.iter().filter(|it| it.is_fresh);
+        let are_all_bare = fresh().all(|it| it.standing.is_none());
+        was.bare = fresh().filter_map(Hearsay::sure_slot).max().filter(|_| are_all_bare);
         was.denies_later_block = best.is_some_and(|it| it.backed().is_some());
         was.relayed = Standing {
             backed: best.and_then(Hearsay::backed),
@@ -152,7 +157,7 @@ impl Swarm {
     /// Tells the leases how far the chain is known to have come. A clock is its own witness.
     pub(super) fn review_footing(&mut self) {
         let (now, calendar, heard) = (self.cx.now, self.calendar(), &self.heard);
-        let theirs = heard.sure_slot.max(heard.slot).max(heard.backed).unwrap_or(0);
+        let theirs = heard.sure_slot.max(heard.slot).max(heard.backed).max(heard.bare).unwrap_or(0);
         let frontier = self.sync.frontier(&self.peers.members).max(theirs);
         let is_backed = self.config.slots_follow_clock || {
             let is_backed = match self.is_follower() {
