@@ -75,6 +75,10 @@ pub(crate) struct Membership {
     confirmed_epoch: Option<Slot>,
     /// The first slots and fingerprints of each peer's sets, if this node lacked one when it last looked.
     later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>,
+    /// The last such word of each peer, which outlasts its link and lists sets that have ended since.
+    claims: BTreeMap<PeerId, Vec<(Slot, u64)>>,
+    /// Where each peer has last said that its current set begins.
+    current_sets: BTreeMap<PeerId, Slot>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -100,6 +104,8 @@ impl Membership {
             is_out_of_step: false,
             confirmed_epoch: None,
             later_sets: BTreeMap::new(),
+            claims: BTreeMap::new(),
+            current_sets: BTreeMap::new(),
             far_turn: OnceCell::new(),
         }
     }
@@ -171,7 +177,12 @@ impl Membership {
     pub fn prune(&mut self, oldest: Slot) {
         self.told = self.told.split_off(&oldest);
         let oldest = self.outrun.map_or(oldest, |outrun| outrun.min(oldest));
-        self.epochs.drain(..self.position(oldest).unwrap_or(0));
+        if self.epochs.drain(..self.position(oldest).unwrap_or(0)).count() > 0 {
+            let is_held =
+                |peer: &PeerId| self.epochs.iter().any(|it| it.validator(*peer).is_some());
+            self.claims.retain(|peer, _| is_held(peer));
+            self.current_sets.retain(|peer, _| is_held(peer));
+        }
     }
 
     /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.
@@ -215,7 +226,23 @@ impl Membership {
         }
     }
 
+    /// Whether any peer has said, at any time, that the slot has a set which this node still lacks.
+    pub fn is_disputed(&self, epoch: &Epoch, slot: Slot) -> bool {
+        self.claims.values().any(|sets| self.is_disowned_by(sets, epoch, slot))
+    }
+
+    /// Whether the peer is in a set that begins after `slot`, so that its word says nothing of that slot.
+    pub fn has_moved_on(&self, peer: PeerId, slot: Slot) -> bool {
+        self.current_sets.get(&peer).is_some_and(|&first| first > slot)
+    }
+
+    /// A peer has listed its current and coming sets.
+    pub fn on_sets(&mut self, peer: PeerId, sets: &[(Slot, u64)]) {
+        self.current_sets.extend(sets.first().map(|set| (peer, set.0)));
+    }
+
     pub fn add_later_set(&mut self, peer: PeerId, sets: Vec<(Slot, u64)>) {
+        self.claims.insert(peer, sets.clone());
         self.later_sets.insert(peer, sets);
     }
 

@@ -139,10 +139,8 @@ impl Guard {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
         }
         if self.rounds > 1 {
-            // An earlier release may have signed since that was written.
-            let listed = found.slots.keys().next_back().copied();
             let saved = rounds::read(disk, &self.seal);
-            found.last_round = saved.map(|it| it.max(listed.unwrap_or(0))).or(found.last_refused());
+            found.last_round = found.last_round_beside(saved);
             if let Some(last) = found.last_round.filter(|&it| Some(it) != saved) {
                 rounds::write(disk, &self.seal, last).ok();
             }
@@ -282,23 +280,30 @@ impl Guard {
         let file: Arc<dyn File> = disk.create(NAME)?.into();
         let found = self.read(&*file)?;
         *locked(&self.file) = Some(file.clone());
-        // With no floor every slot is in doubt, which is what an empty file says too.
         (state.weaker_pair, state.is_paired) = (found.weaker_pair, false);
         state.serial = state.serial.max(found.serial);
-        let ours = state.floor.filter(|_| !state.is_in_doubt);
-        let Some(floor) = ours.map(|ours| ours.max(found.floor.unwrap_or(0))) else {
-            return Ok(());
-        };
+        if self.rounds > 1 {
+            // What is left of a damaged file counts too.
+            let saved = rounds::read(disk, &self.seal);
+            let theirs = found.last_round_beside(saved).or(found.last_listed_or_refused());
+            let ours = state.last_round.or(state.last_refused());
+            state.last_round = ours.map(|ours| ours.max(theirs.unwrap_or(0)));
+        }
         for (slot, claim) in found.slots {
             state.slots.entry(slot).or_insert(claim);
         }
+        state.is_in_doubt |= state.floor.is_none();
+        let floor = state.floor.max(found.floor).unwrap_or(0);
         let (floor, spans) = merge(floor, [state.spans.clone(), found.spans].concat());
         (state.floor, state.spans) = (Some(floor), spans.clone());
-        let slots = state.slots.keys().copied().collect();
-        if self.rounds > 1 {
-            state.last_round = state.last_refused();
-            rounds::write(disk, &self.seal, state.last_round.unwrap_or(Slot::MAX))?;
+        if let Some(last) = state.last_round {
+            rounds::write(disk, &self.seal, last)?;
         }
+        // The doubt is not written until it has a floor. An empty file says the same.
+        if state.is_in_doubt {
+            return Ok(());
+        }
+        let slots = state.slots.keys().copied().collect();
         self.write_roots(&*file, &state)?;
         self.write_reservations(&*file, &mut state, floor, &spans, &slots)?;
         disk.sync_names()
@@ -409,9 +414,19 @@ impl Guard {
 impl State {
     /// No later slot can have been signed, unless the guard is in doubt.
     fn last_refused(&self) -> Option<Slot> {
-        let floor = self.floor.filter(|_| !self.is_in_doubt)?;
-        let ends = self.spans.iter().map(|span| span.end).chain([floor]);
+        self.last_listed_or_refused().filter(|_| !self.is_in_doubt)
+    }
+
+    fn last_listed_or_refused(&self) -> Option<Slot> {
+        let ends = self.spans.iter().map(|span| span.end).chain(self.floor);
         ends.chain(self.slots.keys().copied()).max()
+    }
+
+    /// The last late round that may have been signed, if the file `rounds` has `saved`. An earlier release may
+    /// have signed since that was written.
+    fn last_round_beside(&self, saved: Option<Slot>) -> Option<Slot> {
+        let listed = self.slots.keys().next_back().copied();
+        saved.map(|it| it.max(listed.unwrap_or(0))).or(self.last_refused())
     }
 
     /// Refuses what one copy refuses, and gives its number.

@@ -126,6 +126,72 @@ fn a_save_or_a_supply_notices_a_restore_by_itself() {
     }
 }
 
+/// A store whose heights have 100 rounds. It has signed round 20 of the first, and then lost its guard.
+fn with_rounds_and_a_lost_guard(path: &Path) -> Store {
+    assert!(sign(&with_rounds(path), 20, 1));
+    fs::remove_file(path.join("guard")).unwrap();
+    with_rounds(path)
+}
+
+fn with_rounds(path: &Path) -> Store {
+    let options = Options { rounds: 100, doubted_slots: 800, ..Options::default() };
+    Store::open(Arc::new(Directory::new(path).unwrap()), &chain(), &key(), options).unwrap()
+}
+
+#[test]
+fn a_guard_that_is_lost_again_under_the_store_leaves_the_free_rounds_free() {
+    let losses: [fn(&Path); 3] = [
+        |path| fs::remove_file(path.join("guard")).unwrap(),
+        |path| fs::remove_dir_all(path).unwrap(),
+        |path| {
+            fs::copy(path.join("guard"), path.join("copy")).unwrap();
+            fs::rename(path.join("copy"), path.join("guard")).unwrap();
+        },
+    ];
+    for (lose, has_had_turn) in losses.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("data");
+        let store = with_rounds_and_a_lost_guard(&path);
+        assert!(!(has_had_turn && sign(&store, 0, 2)));
+        lose(&path);
+        assert!(!sign(&store, 0, 2));
+        drop(store);
+        let store = with_rounds(&path);
+        assert_eq!([20, 21, 100].map(|slot| sign(&store, slot, 2)), [false, true, false]);
+    }
+}
+
+#[test]
+fn what_a_directory_that_turns_up_has_signed_is_refused_even_by_a_guard_in_doubt() {
+    for (has_had_turn, has_rounds) in [(false, false), (false, true), (true, false), (true, true)] {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, late] = ["data", "late"].map(|name| folder.path().join(name));
+        let other = with_rounds(&late);
+        assert!((30..90).chain([5000]).all(|slot| sign(&other, slot, 1)));
+        drop(other);
+        if !has_rounds {
+            fs::remove_file(late.join("rounds")).unwrap();
+        }
+        let store = with_rounds_and_a_lost_guard(&path);
+        assert!(!(has_had_turn && sign(&store, 0, 2)));
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(late, &path).unwrap();
+        assert!((0..90).chain([5000]).all(|slot| !sign(&store, slot, 2)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the height never passes")]
+fn known_issue_c26_a_lost_guard_leaves_a_round_of_a_height_that_has_only_eight() {
+    let disk = MemoryDisk::default();
+    let options = Options { rounds: 8, doubted_slots: 64, ..Options::default() };
+    let open = || Store::open(Arc::new(disk.clone()), &chain(), &key(), options).unwrap();
+    assert!(sign(&open(), 1, 1));
+    disk.remove("guard").unwrap();
+    let store = open();
+    assert!((8..16).any(|slot| sign(&store, slot, 1)), "the height never passes");
+}
+
 #[test]
 fn a_supply_into_a_deleted_directory_writes_the_whole_block() {
     let site = Site::new();

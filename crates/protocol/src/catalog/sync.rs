@@ -249,11 +249,19 @@ impl Sync {
             && !self.is_in_the_dark(epoch, members)
     }
 
-    /// Whether it may have signed any slot, since so many of its peers cannot read their disks.
-    pub fn is_in_the_dark(&self, epoch: &Epoch, members: &Membership) -> bool {
+    /// Whether it may have signed any slot of the epoch, since so many of its peers cannot read their disks.
+    /// Those who have vouched for another epoch may have seen none of this one's blocks.
+    fn is_in_the_dark(&self, epoch: &Epoch, members: &Membership) -> bool {
         !self.is_key_new
-            && self.vouched.is_empty()
+            && !self.vouched.contains_key(&epoch.first_slot())
             && self.witnesses.are_unread(epoch, !self.has_past, members)
+    }
+
+    /// Whether that is so of the current epoch, or of a coming one.
+    pub fn has_dark_epoch(&self, members: &Membership) -> bool {
+        let current = members.current_epoch().first_slot();
+        let mut open = members.epochs().iter().filter(|epoch| epoch.first_slot() >= current);
+        open.any(|epoch| self.is_in_the_dark(epoch, members))
     }
 
     /// Whether so many of its live slots after this one are signed that peers may have left it out.

@@ -54,6 +54,8 @@ pub(super) struct Certifier {
     words: BTreeMap<PeerId, Vec<SetName>>,
     /// Those that are left out only because a collector has brought their receipts with no name.
     unnamed: IndexSet,
+    /// The links that had gone on to a later set when their receipts came. An earlier release then names none.
+    moved_on: IndexSet,
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
     collectors: IndexSet,
@@ -82,6 +84,7 @@ impl Certifier {
             names: BTreeMap::new(),
             words: peers.members.later_sets().clone(),
             unnamed: IndexSet::default(),
+            moved_on: IndexSet::default(),
             asked: IndexSet::default(),
             collectors: IndexSet::default(),
             reminded: IndexSet::default(),
@@ -96,7 +99,7 @@ impl Certifier {
     pub fn start_again(&mut self, now: Time, peers: &Peers) {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
         (self.receipts, self.signers) = (old.receipts, old.signers);
-        (self.names, self.unnamed) = (old.names, old.unnamed);
+        (self.names, self.unnamed, self.moved_on) = (old.names, old.unnamed, old.moved_on);
         self.words.extend(old.words);
         if let Some(epoch) = peers.members.epoch_of(self.header.slot) {
             for signer in self.receipts.keys().filter_map(|key| epoch.find(key)) {
@@ -230,6 +233,9 @@ impl Certifier {
             self.receipts.insert(signer, signature);
             if validator == peer {
                 cx.raise(Signal::Signed(self.header.id(), peer));
+                if peers.members.has_moved_on(peer, self.header.slot) {
+                    self.moved_on.insert(peer.0);
+                }
             }
             // One with no address cannot be asked, and may be of an earlier release.
             let is_unnamed = validator != peer
@@ -266,16 +272,29 @@ impl Certifier {
         if self.certificate.is_some() || !peers.members.is_my_slot(self.header.slot) {
             return;
         }
-        let signers = self.signers.iter().map(PeerId);
-        let signers = signers.filter(|&peer| !self.disowns(peer, epoch, peers));
-        let stake: u128 = signers.map(|peer| u128::from(epoch.stake(peer))).sum();
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
+        let stake = self.signed_stake(can_wait, epoch, peers);
         let needed = if can_wait { epoch.total_stake() / 2 } else { epoch.total_stake() / 3 };
         if stake > needed && peers.members.trusts_stakes(epoch) {
             self.certify(cx, epoch);
         } else if cx.now >= self.ask_at || (self.attempts == 0 && 2 * signed > live.len()) {
             self.ask(cx, contacts, peers);
         }
+    }
+
+    /// A signer that has moved on and names no set may have had any for this slot. It counts once the other contacts
+    /// have had their say, unless anybody has had another.
+    fn signed_stake(&self, can_wait: bool, epoch: &Epoch, peers: &Peers) -> u128 {
+        let is_disputed = || {
+            peers.members.is_disputed(epoch, self.header.slot)
+                || self.words.keys().any(|&peer| self.disowns(peer, epoch, peers))
+                || self.names.values().any(|&set| epoch.yields_to(set))
+        };
+        let needs_names = !self.moved_on.is_empty() && (can_wait || is_disputed());
+        let is_vague = |it: PeerId| self.moved_on.contains(it.0) && !self.names.contains_key(&it);
+        let counts =
+            |&it: &PeerId| !(self.disowns(it, epoch, peers) || (needs_names && is_vague(it)));
+        self.signers.iter().map(PeerId).filter(counts).map(|it| u128::from(epoch.stake(it))).sum()
     }
 
     /// Receipts count without names during an upgrade. So in the end do those of signers that cannot be

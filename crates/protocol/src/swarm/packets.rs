@@ -365,6 +365,7 @@ impl Swarm {
                 if let Some(sets) = self.agreement.later_set(peer, &peers.members) {
                     self.peers.members.add_later_set(peer, sets);
                 }
+                self.peers.members.on_sets(peer, self.agreement.sets_of(peer));
             }
             Message::Optional(RECENT, _) => self.peers.links.on_recent(peer),
             Message::Optional(NAMES, bytes) => {

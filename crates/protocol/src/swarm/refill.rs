@@ -113,7 +113,7 @@ impl Swarm {
             let members = &self.peers.members;
             if is_listed
                 && self.inventory.finish(self.cx.now, is_lacked, env!(self))
-                && !self.sync.is_in_the_dark(members.current_epoch(), members)
+                && !self.sync.has_dark_epoch(members)
             {
                 self.cx.output(Output::Refilled);
             }

@@ -171,6 +171,46 @@ fn nor_does_it_matter_that_the_later_set_has_ended() {
     }
 }
 
+/// Peers 1 to 4 are of a release that names no set, and sign from the set after the block's. The proposer has that
+/// one. It says whether there is a certificate. Peer 5 may speak before that, or after.
+fn certifies_from_the_next_set(
+    before: impl Fn(&mut Scripted, Message),
+    after: impl Fn(&mut Scripted, &Sample, &Epoch),
+) -> bool {
+    let ((mut node, later, [_, new]), block) = (lacking_a_set(), Sample::new(MY_SLOT, 32));
+    let mut signer = Scripted::new(9, MY_SLOT + 1);
+    signer.handle(Input::Epoch(later.clone()));
+    [&mut node, &mut signer].into_iter().for_each(|it| it.add_epoch(MY_SLOT + 1, 9, ME));
+    let next = word_of(signer);
+    node.connect(PeerId(5));
+    before(&mut node, new);
+    (1..6).for_each(|peer| node.say(PeerId(peer), next.clone()));
+    node.during(ms(300), |node| node.publish(&block));
+    let seen = node.during(ms(4700), |node| {
+        (1..5).for_each(|peer| bring(node, peer, &block, peer..peer + 1));
+        node.run(ms(1000));
+        after(node, &block, &later);
+    });
+    !certificates_in(seen).is_empty()
+}
+
+#[test]
+fn signers_that_do_not_name_an_ended_set_count_unless_anybody_has_had_another_for_the_slot() {
+    assert!(certifies_from_the_next_set(|_, _| (), |_, _, _| ()));
+    assert!(!certifies_from_the_next_set(
+        |_, _| (),
+        |it, block, set| name(it, 5, block, 5..6, set)
+    ));
+    assert!(!certifies_from_the_next_set(|it, word| it.say(PeerId(5), word), |_, _, _| ()));
+}
+
+/// All that it hears is what it would if there were no such set.
+#[test]
+#[should_panic(expected = "it certifies by the old set")]
+fn known_issue_w1_old_signers_alone_know_of_a_set_that_has_ended() {
+    assert!(!certifies_from_the_next_set(|_, _| (), |_, _, _| ()), "it certifies by the old set");
+}
+
 #[test]
 fn a_signer_names_a_set_that_has_ended_to_the_proposer_too() {
     let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));

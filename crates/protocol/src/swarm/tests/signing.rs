@@ -232,6 +232,27 @@ fn a_directory_that_has_never_signed_counts_as_kept_once_it_is_refilled_but_not_
     }
 }
 
+/// Peers 1 and 2 have unread disks, and only one of the two sets has them. That one alone is in the dark.
+#[test]
+fn another_set_that_is_vouched_for_does_not_end_the_dark() {
+    let said = reminder(&mut with_unread_traces());
+    let roster = |has_unread: bool| {
+        let mut list = validators(0..4);
+        list[1..3].iter_mut().for_each(|it| it.stake *= u64::from(has_unread));
+        crate::Roster::new(list).unwrap()
+    };
+    for is_first_dark in [true, false] {
+        let first = Epoch::first(0, roster(is_first_dark), [1; 32], Arc::new(crate::Told));
+        let next = first.next(MY_SLOT + 60, roster(!is_first_dark), [1; 32], Arc::new(crate::Told));
+        let mut node = started(Scripted::with(told(), first.into(), MY_SLOT - 1), 1..4);
+        node.handle(Input::Epoch(next.into()));
+        node.handle(Input::Slot(MY_SLOT));
+        remind(&mut node, 6, &[(1, MY_SLOT, &said), (2, MY_SLOT, &said), (3, MY_SLOT, &[])]);
+        let signs = [50, 70].map(|it| take_turn(&mut node, MY_SLOT + it).is_ok());
+        assert_eq!(signs, [!is_first_dark, is_first_dark]);
+    }
+}
+
 #[test]
 fn a_third_cannot_do_that_and_more_do_not_stop_a_node_with_a_disk_while_as_many_vouch() {
     assert_eq!(
