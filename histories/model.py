@@ -10,7 +10,7 @@ import itertools
 from world import Debt, World, indexes_of, k_of, set_of
 
 # Failures that look like these bugs are labelled. Take a label out when its bug is mended.
-KNOWN = {"W1", "W2"}
+KNOWN = {"W1", "W2", "N-keep9"}
 # These say that something was late, or rest on how long a step takes. A busy machine causes them.
 TIMED = {
     "a block does not come",
@@ -122,7 +122,8 @@ class Model(World):
         if record.get("is_quiet") and self.now - self.touched_at > 1.6 * self.retention * self.pace:
             self.counts["judged disks"] += 1
             if record["custody_blocks"] or record["custody_bytes"]:
-                self.fail(record, "old blocks are not deleted")
+                has_left = not self.is_clock and not self.is_served(record["node"])
+                self.fail(record, "old blocks are not deleted", known=has_left and "N-keep9")
         for slot in {*record["sets"]} & {*node.filed}:
             node.sets.setdefault(slot, record["t"])
         slot, is_sure = record["slot"], self.is_clock or record["run"] in node.told

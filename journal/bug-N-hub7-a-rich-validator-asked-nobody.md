@@ -13,5 +13,6 @@
 **What it cost.** Such a node says "ask again" while it is cut off.
 
 The random history 92118 is what no rule can mend. That node was alone in the last set that its chain had given it, though the chain had gone on to another, and it was cut off.
-It saw just what the only validator of a chain sees.
+It saw just what the only validator of a chain sees: the same set, the same slots, and no packet. That one must say *expired* of a block that it once had, and this one must not.
+"Ask again" for both would leave every chain of one validator without that answer for good. So a chain must give a node each set, also one that leaves it out.
 `known_issue_n_hub7_…` shows that.

@@ -6,8 +6,15 @@
 
 **The cause.** It remembers that many.
 
-**The fix.** None is possible. A node must say *missing* of a root that it never had, and bounded memory and disk cannot tell all those from all that it had.
-A filter would only trade one wrong answer for the other. A get that names the slot is not affected.
+**The fix.** None is possible. Three promises meet: *expired* of every root that the node once had, *missing* of one that it never had, and bounded memory and disk.
+A node with b bits has 2^b states, and there are more histories of deleted roots than that. So two histories end in one state, and some root is in only one of them. One of its two answers is wrong.
+Its peers are bounded too, so asking them does not help. Each way round gives up one of the three:
+
+- Keeping every root takes 40 bytes a block for ever: 0.2 GB a year with slots of 6 s, and 13 GB with slots of 100 ms.
+- A filter fills up, and then calls roots expired that never were.
+- "Ask again" for every unknown root, once any has been forgotten, ends *missing* after two days. A chain needs that answer for its votes.
+
+A longer list only moves the limit. A get that names the slot is not affected.
 
 **Tests.** `known_issue_n_keep10_…`, in `swarm/tests/debts.rs`.
 

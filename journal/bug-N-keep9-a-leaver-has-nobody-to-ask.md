@@ -1,15 +1,16 @@
-# N-keep9: a validator that has left counts every height (open)
+# N-keep9: a validator that had left counted every height (the loss is mended; disk is left)
 
 **Who found it.** Reading the code, and a random history (92064) that showed the other side.
 
-**How it showed.** A validator's last set expires while it runs. If its chain then replays, a supplied block goes after a retention of old heights.
-Its follower did the opposite, and kept its blocks for good.
+**How it showed.** A validator's last set expired while it ran. If its chain then replayed, a supplied block went after a retention of old heights, there and at its followers.
 
-**The cause.** No validator lets it in, so nothing shows whether its heights are the chain's.
+**The cause.** No validator lets it in, so nothing shows whether its heights are the chain's. It counted all, so that its disk would empty.
 
-**The fix.** None for the replay. If it counted nothing, no leaver's disk would ever empty. Its followers now go by its word.
-A node that *starts* in no set counts nothing, since it may be a joiner that replays. Its supplied blocks stay, within their room, and so do its followers'.
+**The fix.** It counts only heights beyond the last frontier that its peers backed, and only while every lease is older than that. Those heights cannot be history.
+So a leaver that was in step empties its disk. After a later supply or a restart it counts nothing. It backs no follower, since it does not know of their leases.
 
-**Tests.** `known_issue_n_keep9_…`, in `swarm/tests/debts.rs`.
+**Tests.** `a_replay_does_not_run_down_a_lease_at_a_validator_that_has_left` and the two after it, in `swarm/tests/debts.rs`.
 
-**What it cost.** Nothing.
+**What it cost.** Such a node, and a follower that has no other upstream, keep their supplied blocks within their room, and then refuse more with 409.
+A chain that goes on and one that replays tell it the same slots at the same times, so no rule can delete in the one and keep in the other. The debt wins.
+`known_issue_n_keep9_…` shows that, and the random histories label it.

@@ -5,6 +5,9 @@
 //! [back it](super::sync).
 //! A replay moves no frontier, and neither does a chain that stands still, however often the node restarts.
 //! Whatever peers say, heights are counted no faster than time passes.
+//!
+//! A validator whose last set has expired has no peers. Heights beyond the last frontier that was backed are
+//! still later than every lease that had begun by then. So it counts those, until it begins another lease.
 
 use std::time::Duration;
 
@@ -36,6 +39,8 @@ pub(super) struct Heights {
     /// The least time that a height counts for.
     pace: Duration,
     last: Footing,
+    /// The last frontier that was backed, unless a lease that counts heights has begun since.
+    anchor: Option<Slot>,
     /// The heights so far in this process, and the time that they have used up.
     count: u64,
     counted_until: Time,
@@ -44,7 +49,7 @@ pub(super) struct Heights {
 impl Heights {
     pub fn new(now: Time, slot: Slot, calendar: Calendar, pace: Duration) -> Self {
         let last = Footing { frontier: slot, is_backed: false, lag: 0 };
-        Self { calendar, pace, last, count: 0, counted_until: now }
+        Self { calendar, pace, last, anchor: None, count: 0, counted_until: now }
     }
 
     pub fn count(&self) -> u64 {
@@ -55,9 +60,20 @@ impl Heights {
         self.last
     }
 
+    /// A lease that counts heights begins.
+    pub fn on_lease(&mut self) {
+        self.anchor = None;
+    }
+
+    /// Whether the heights from this slot on are known to have begun after every lease that counts them.
+    pub fn is_after_leases(&self, slot: Slot) -> bool {
+        self.anchor.is_some_and(|anchor| slot >= anchor)
+    }
+
     /// Counts the step since the last call, if both of its ends are backed.
     pub fn observe(&mut self, now: Time, footing: Footing) {
         let (last, calendar) = (std::mem::replace(&mut self.last, footing), self.calendar);
+        self.anchor = footing.is_backed.then_some(footing.frontier).or(self.anchor);
         if !(last.is_backed && footing.is_backed) {
             self.counted_until = now;
             return;

@@ -196,6 +196,11 @@ impl Retention {
         self.heights.footing()
     }
 
+    /// Whether a node with nobody to ask may count the heights from this slot on.
+    pub fn is_after_leases(&self, slot: Slot) -> bool {
+        self.heights.is_after_leases(slot)
+    }
+
     /// How many of a clock's slots the promised time takes.
     fn promised_slots(&self) -> u64 {
         self.promised.map_or(0, |span| span.div_duration_f64(self.slot_duration).ceil() as u64)
@@ -212,29 +217,33 @@ impl Retention {
 
     /// Begins a block's lease again. Unless slots are short, it ends before the slot of a block that
     /// came on time expires. If its record was a loan's, it no longer goes with that.
-    pub fn renew(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+    pub fn renew(&mut self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         catalog.keep(id);
         let Some(record) = catalog.records.get_mut(&id) else { return };
         // Behind its peers, it has yet to hear of the last heights from before now.
         let uncounted = if self.footing().is_hearsay() { 2 * self.calendar.leeway } else { 0 };
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
+        let is_guessed = is_guessed || was_guessed || record.is_stand_in;
+        if is_guessed {
+            self.heights.on_lease();
+        }
         record.lease = Some(Lease {
             ends_at: now + self.span,
             ends_at_height: self.heights.count() + self.lease_heights + uncounted,
-            is_guessed: is_guessed || was_guessed || record.is_stand_in,
+            is_guessed,
             is_restored: record.lease.is_some_and(|lease| lease.is_restored),
         });
     }
 
     /// The same for a block that has been found on the disk.
-    pub fn on_restored(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+    pub fn on_restored(&mut self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         self.renew(now, id, is_guessed, catalog);
         let lease = catalog.records.get_mut(&id).and_then(|record| record.lease.as_mut());
         lease.into_iter().for_each(|lease| lease.is_restored = true);
     }
 
     /// The same for one that is to be fetched, since peers owe it for this part of a lease yet.
-    pub fn inherit(&self, now: Time, id: BlockId, left: f64, catalog: &mut Catalog) {
+    pub fn inherit(&mut self, now: Time, id: BlockId, left: f64, catalog: &mut Catalog) {
         self.renew(now, id, false, catalog);
         let Some(record) = catalog.records.get_mut(&id) else { return };
         let left = left.max(record.inherited.map_or(0.0, |it| self.part_of(now, it)));
@@ -270,7 +279,7 @@ impl Retention {
     }
 
     /// The same after a save, from which the disk counts again as well. One under a stand-in `is_guessed`.
-    pub fn on_saved(&self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
+    pub fn on_saved(&mut self, now: Time, id: BlockId, is_guessed: bool, catalog: &mut Catalog) {
         self.renew(now, id, is_guessed, catalog);
         if let Some(record) = catalog.records.get_mut(&id) {
             record.lacks_room = false;

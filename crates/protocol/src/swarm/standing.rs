@@ -162,6 +162,9 @@ impl Swarm {
         let is_backed = self.config.slots_follow_clock || {
             let is_backed = match self.is_follower() {
                 true => heard.backed.is_some(),
+                false if self.has_left() => {
+                    self.retention.is_after_leases(frontier) && !self.peers.members.is_out_of_step()
+                }
                 false => self.sync.is_frontier_backed(now, &self.peers),
             };
             is_backed && !self.has_later_block(frontier)
@@ -210,7 +213,9 @@ impl Swarm {
         let Footing { frontier, is_backed, .. } = self.retention.footing();
         let proven = self.sync.proven_slot(&self.peers);
         let aged = self.config.retained_for().map_or(0, |_| self.aged_slot());
-        Standing { backed: is_backed.then_some(frontier), proven, aged, via: Vec::new() }
+        // What a leaver counts is right for its own leases alone.
+        let backed = (is_backed && !self.has_left()).then_some(frontier);
+        Standing { backed, proven, aged, via: Vec::new() }
     }
 
     /// A follower that has lost its upstreams has nobody's word to pass on, and nor has a validator that has left.

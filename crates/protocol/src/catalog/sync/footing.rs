@@ -82,13 +82,11 @@ impl Sync {
         }
     }
 
-    /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier). A
-    /// node whose last validator set has expired has nobody to ask.
+    /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier).
     pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
-        if members.has_left() || peers.links.live().next().is_none() {
-            return (members.has_left() || self.is_backed_by_links(peers))
-                && !members.is_out_of_step();
+        if peers.links.live().next().is_none() {
+            return self.is_backed_by_links(peers) && !members.is_out_of_step();
         }
         let is_recent = |peer| {
             self.witnesses.words.get(&peer).is_some_and(|it| agrees(it) && now - it.at < BACKED_FOR)

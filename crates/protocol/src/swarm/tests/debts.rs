@@ -617,11 +617,17 @@ fn custody_is_listed_through_a_leap_of_a_clock_that_was_wrong_at_the_start_too()
 }
 
 /// A validator whose last set has expired.
-fn leaver() -> Scripted {
+/// A validator that is not in the next slot's set.
+fn about_to_leave() -> Scripted {
     let mut node = told();
     let roster = crate::Roster::new(validators(1..5)).unwrap();
     let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
     node.handle(Input::Epoch(node.epoch.next(SLOT + 1, roster, [1; 32], schedule).into()));
+    node
+}
+
+fn leaver() -> Scripted {
+    let mut node = about_to_leave();
     go_on(&mut node, 110, 50);
     node.run(ms(500));
     node
@@ -657,13 +663,40 @@ fn known_issue_n_age6_a_validator_behind_nat_counts_heights_among_peers_of_an_ea
     assert!(node.swarm().is_at_frontier(), "it counts no height");
 }
 
+/// Whether a block that is supplied now outlasts so many slots.
+fn outlasts(node: &mut Scripted, slots: u64) -> bool {
+    let block = Sample::new(3, 32);
+    supply(node, &block);
+    go_on(node, slots, SLOT_MS);
+    assert!(node.swarm().has_left());
+    node.swarm().commitment(block.id().root).is_some()
+}
+
 #[test]
-#[should_panic(expected = "it is deleted early")]
-fn known_issue_n_keep9_a_replay_does_not_run_down_a_lease_at_a_validator_that_has_left() {
-    let (mut node, block) = (leaver(), Sample::new(3, 32));
-    supply(&mut node, &block);
-    go_on(&mut node, 120, SLOT_MS);
-    assert!(node.swarm().commitment(block.id().root).is_some(), "it is deleted early");
+fn a_replay_does_not_run_down_a_lease_at_a_validator_that_has_left() {
+    assert!(outlasts(&mut leaver(), 120), "it is deleted early");
+    assert!(!leaver().swarm().backs_followers());
+}
+
+#[test]
+fn nor_does_one_in_which_its_last_set_expires() {
+    let mut node = about_to_leave();
+    node.unreachable = PEERS.to_vec();
+    node.run(ms(6000));
+    assert!(outlasts(&mut node, 300), "it is deleted early");
+}
+
+#[test]
+fn a_validator_that_has_left_deletes_what_it_was_supplied_while_its_peers_backed_it() {
+    let mut node = about_to_leave();
+    go_on(&mut node, 60, SLOT_MS);
+    assert!(!outlasts(&mut node, 112), "it is never deleted");
+}
+
+#[test]
+#[should_panic(expected = "it is never deleted")]
+fn known_issue_n_keep9_a_validator_deletes_what_it_is_supplied_after_it_has_left() {
+    assert!(!outlasts(&mut leaver(), 300), "it is never deleted");
 }
 
 #[test]
