@@ -8,6 +8,6 @@
 
 **The fix.** Bytes also count as repeated once they have been proposed for 3 s under caps that leave no gap. Askers do not wait for the seeds of repeated bytes.
 
-**Test.** `so_do_bytes_that_nobody_signs_for`, in `swarm/tests/publishing.rs`.
+**Test.** `so_do_bytes_that_nobody_signs_for`, in `swarm/tests/publishing.rs`. At first it passed without the fix too, since no peer took seeds and the asker did not wait for an offer. Now it fails without it.
 
 **What it cost.** Such a block has only k seeds, and askers can draw on its allowance before they have gone. The next round has a new one.

@@ -25,7 +25,55 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
 const BUSY_PATIENCE: Duration = Duration::from_secs(6);
 const MAX_DOUBLINGS: u32 = 3;
 
-/// The same links are sent for every root, so that the holder serves one at a time, and in order.
+/// A root goes to one of so many teams. While one brings a backlog, the other seeks what that one does not find.
+pub(super) const TEAMS: usize = 2;
+
+/// Which team has a root, and what it has said of it.
+pub(super) struct Commission {
+    pub team: usize,
+    /// When it is next sent, and whether it has been.
+    pub due_at: Time,
+    pub is_carried: bool,
+    /// Those of this team that were last sent for it, and those of them that have it in hand.
+    sent: IndexSet,
+    in_hand: IndexSet,
+}
+
+impl Commission {
+    pub fn new(due_at: Time) -> Self {
+        Self { team: 0, due_at, is_carried: false, sent: IndexSet::EMPTY, in_hand: IndexSet::EMPTY }
+    }
+
+    pub fn on_sent(&mut self, sent: IndexSet, due_at: Time) {
+        self.is_carried |= !sent.is_empty();
+        (self.sent, self.in_hand, self.due_at) = (sent, IndexSet::EMPTY, due_at);
+    }
+
+    pub fn on_carrying(&mut self, peer: PeerId) {
+        if self.sent.contains(peer.0) {
+            self.in_hand.insert(peer.0);
+        }
+    }
+
+    /// A peer that asks for the root has said Carrying for another's errand.
+    pub fn on_asked(&mut self, peer: PeerId) {
+        self.in_hand.remove(peer.0);
+    }
+
+    /// Whether a carrier is fetching it, or has found it and first fetches others from the same holder.
+    pub fn is_in_hand(&self) -> bool {
+        !self.in_hand.is_empty()
+    }
+
+    /// Gives it to the next team, if this one has had its time and has not found it.
+    pub fn pass_on(&mut self, now: Time) {
+        if now >= self.due_at && !self.sent.is_empty() && !self.is_in_hand() {
+            (self.team, self.sent) = ((self.team + 1) % TEAMS, IndexSet::EMPTY);
+        }
+    }
+}
+
+/// A team. The same links are sent for all its roots, so that the holder serves one at a time, and in order.
 #[derive(Default)]
 pub(super) struct Carriers {
     /// One for each lane at most.

@@ -4,6 +4,7 @@
 //! client's request. It has no header admitted that would not be otherwise, and dials nobody. Each asker has a
 //! few, and their questions share one budget, in turn.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ const QUESTIONS: (f64, Duration) = (128.0, Duration::from_millis(500));
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A question has been answered, and a fetch has begun, after this long.
 const ANSWER_TIME: Duration = Duration::from_millis(500);
-/// So many of an asker's blocks are fetched at a time, since they share their holder's uplink. One that has taken
+/// So many of an asker's blocks are fetched from a holder at a time, since they share its uplink. One that has taken
 /// this long no longer counts: its holder may be dripping it.
 const AT_ONCE: (usize, Duration) = (2, Duration::from_secs(8));
 /// A follower's begins after this long, since the header is usually on its way.
@@ -78,6 +79,8 @@ pub(crate) struct Errand {
     pub root: Root,
     /// The links that have sent a header of it.
     pub leads: IndexSet,
+    /// Those that have offered some of it.
+    pub holders: IndexSet,
     /// When its fetch began.
     pub began_at: Option<Time>,
     reach: Reach,
@@ -89,6 +92,11 @@ pub(crate) struct Errand {
 }
 
 impl Errand {
+    fn new(root: Root, reach: Reach, asked_at: Time) -> Self {
+        let [leads, holders, asked] = [IndexSet::EMPTY; 3];
+        Self { root, leads, holders, began_at: None, reach, unasked: None, asked, asked_at }
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.began_at.is_some()
     }
@@ -173,12 +181,15 @@ impl Errands {
                 !it.is_under_way() && !it.has_questions() && cx.now - it.asked_at >= ANSWER_TIME
             };
             let over = errands.iter().enumerate().filter(|(_, it)| is_over(it));
-            let Some((at, _)) = over.min_by_key(|(_, it)| !it.leads.is_empty()) else { return };
+            let Some((at, _)) =
+                over.min_by_key(|(at, it)| (!it.leads.is_empty()).then_some(Reverse(*at)))
+            else {
+                return;
+            };
             forget(&mut self.roots, errands.remove(at).root);
         }
         let wait = if FollowerId::of(asker).is_some() { FOLLOWERS_WAIT } else { Duration::ZERO };
-        let (leads, asked, asked_at) = (IndexSet::EMPTY, IndexSet::EMPTY, cx.now + wait);
-        errands.push(Errand { root, leads, began_at: None, reach, unasked: None, asked, asked_at });
+        errands.push(Errand::new(root, reach, cx.now + wait));
         *self.roots.entry(root).or_default() += 1;
     }
 
@@ -210,23 +221,25 @@ impl Errands {
     }
 
     /// Ends those that have found nothing in their time, and those that `pursue` does not keep. That is told
-    /// whether the errand's fetch may begin.
-    pub fn retain(&mut self, now: Time, mut pursue: impl FnMut(PeerId, &mut Errand, bool) -> bool) {
+    /// which holders are busy with the asker's other blocks.
+    pub fn retain(
+        &mut self,
+        now: Time,
+        mut pursue: impl FnMut(PeerId, &mut Errand, &IndexSet) -> bool,
+    ) {
         self.askers.retain_mut(|(asker, errands)| {
-            let counts =
-                |it: &Errand| usize::from(it.began_at.is_some_and(|at| now - at < AT_ONCE.1));
-            let mut fetches: usize = errands.iter().map(counts).sum();
-            errands.retain_mut(|it| {
-                fetches -= counts(it);
+            let mut at = 0;
+            while at < errands.len() {
+                let busy = busy_holders(errands, now);
+                let it = &mut errands[at];
                 let has_time =
                     it.is_under_way() || it.has_questions() || now - it.asked_at < PATIENCE;
-                let stays = has_time && pursue(*asker, it, fetches < AT_ONCE.0);
-                fetches += if stays { counts(it) } else { 0 };
-                if !stays {
-                    forget(&mut self.roots, it.root);
+                if has_time && pursue(*asker, it, &busy) {
+                    at += 1;
+                } else {
+                    forget(&mut self.roots, errands.remove(at).root);
                 }
-                stays
-            });
+            }
             !errands.is_empty()
         });
     }
@@ -238,7 +251,15 @@ impl Errands {
     }
 }
 
-/// Tells a peer that this node does not want the root itself.
+/// Those from whom [`AT_ONCE`] of these errands' blocks are being fetched.
+fn busy_holders(errands: &[Errand], now: Time) -> IndexSet {
+    let fetches = || errands.iter().filter(|it| it.began_at.is_some_and(|at| now - at < AT_ONCE.1));
+    let is_busy =
+        |&peer: &u32| fetches().filter(|it| it.holders.contains(peer)).count() >= AT_ONCE.0;
+    fetches().flat_map(|it| it.holders.iter()).filter(is_busy).collect()
+}
+
+/// Tells a peer that this node does not want the root itself, or an asker that its errand is in hand.
 pub(crate) fn carrying(root: Root) -> Message {
     Message::Optional(CARRYING, root.as_bytes().to_vec().into())
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::seq::{IteratorRandom, SliceRandom};
 use swell_codec::Root;
 
-use super::carriers::{self, Carriers};
+use super::carriers::{self, Carriers, Commission, TEAMS};
 use super::errands::Reach;
 use super::wanted::ROOTS_PER_PASS;
 use crate::cx::Cx;
@@ -60,7 +60,8 @@ const FIRST_CARRY: Duration = Duration::from_secs(1);
 const CARRIES_PER_PASS: usize = 2;
 /// They are sent for it again once they may have changed, or after this long once the root is [`LATE`].
 const LATE_CARRY_GAP: Duration = Duration::from_secs(4);
-/// While they bring something, they are sent for so many of the oldest roots, and for one other in so many passes.
+/// While they bring something, they are sent for so many of the oldest roots that they have found, and for one
+/// other of those in so many passes.
 const CARRIED_AHEAD: usize = 4;
 const PASSES_PER_OTHER: usize = 8;
 
@@ -136,9 +137,7 @@ struct Request {
     is_forlorn: bool,
     /// Whether most contacts look for it too, in such a network.
     is_shared: bool,
-    /// When carriers are next sent, and whether any have been.
-    carry_at: Time,
-    is_carried: bool,
+    errand: Commission,
 }
 
 impl Request {
@@ -186,7 +185,7 @@ pub(super) struct Requests {
     /// Until when the questions that were put anew have used up their budget.
     anew_until: Time,
     shared_dial_at: Time,
-    carriers: Carriers,
+    teams: [Carriers; TEAMS],
 }
 
 impl Requests {
@@ -199,7 +198,7 @@ impl Requests {
             at_once_at: Time::ZERO,
             anew_until: Time::ZERO,
             shared_dial_at: Time::ZERO,
-            carriers: Carriers::default(),
+            teams: Default::default(),
         }
     }
 
@@ -331,8 +330,7 @@ impl Requests {
                 witnesses: IndexSet::EMPTY,
                 is_forlorn: false,
                 is_shared: false,
-                carry_at: cx.now + FIRST_CARRY,
-                is_carried: false,
+                errand: Commission::new(cx.now + FIRST_CARRY),
             },
         );
         true
@@ -362,11 +360,15 @@ impl Requests {
 
     /// A peer looks for this root too.
     pub fn on_seeker(&mut self, peer: PeerId, root: Root) {
-        self.roots.entry(root).and_modify(|request| _ = request.seekers.insert(peer.0));
+        let Some(request) = self.roots.get_mut(&root) else { return };
+        request.seekers.insert(peer.0);
+        request.errand.on_asked(peer);
     }
 
     pub fn on_carrier(&mut self, peer: PeerId, root: Root) {
-        self.roots.entry(root).and_modify(|request| _ = request.sent_by_others.insert(peer.0));
+        let Some(request) = self.roots.get_mut(&root) else { return };
+        request.sent_by_others.insert(peer.0);
+        request.errand.on_carrying(peer);
     }
 
     pub fn add_witness(&mut self, peer: PeerId, root: Root) -> Option<&IndexSet> {
@@ -446,12 +448,12 @@ impl Requests {
                 if request.is_swept { request.finds.min(MAX_FIND_DOUBLINGS) } else { 0 };
             request.find_at = now + FIRST_FIND * (1 << doublings);
         }
-        self.send_carriers(cx, coming, env);
+        (0..TEAMS).for_each(|team| self.send_carriers(cx, team, coming, env));
     }
 
-    /// Has the roots that are not `coming` sought where this node cannot dial. One that most seek is left to its
+    /// Has a team's roots that are not `coming` sought where this node cannot dial. One that most seek is left to its
     /// holder's own links.
-    fn send_carriers(&mut self, cx: &mut Cx, coming: &BTreeSet<Root>, env: &Env) {
+    fn send_carriers(&mut self, cx: &mut Cx, team: usize, coming: &BTreeSet<Root>, env: &Env) {
         let now = cx.now;
         let gains = |root: &Root| {
             let lookup = env.holders.get(*root);
@@ -459,25 +461,40 @@ impl Requests {
                 it.is_growing(now) || (coming.contains(root) && !it.offered().is_empty())
             })
         };
-        let is_busy = self.roots.iter().any(|(root, request)| request.is_carried && gains(root));
-        self.carriers.review(now, is_busy);
-        let mut line = Vec::from_iter(&mut self.roots);
+        let mut line = Vec::from_iter(self.roots.iter_mut().filter(|it| it.1.errand.team == team));
+        let is_busy = line.iter().any(|(root, it)| it.errand.is_carried && gains(root));
+        self.teams[team].review(now, is_busy);
         line.sort_by_key(|(_, request)| request.since);
         let is_open = !is_busy || self.passes.is_multiple_of(PASSES_PER_OTHER);
-        let is_due = |(place, (root, it)): &(usize, Due)| {
+        let (mut due, mut found) = (Vec::new(), 0);
+        for (root, it) in line {
+            let is_found = it.errand.is_in_hand() || gains(root);
+            found += usize::from(is_found);
             let is_asked = it.is_swept || it.finds >= FINDS_BEFORE_CARRYING;
             let is_stuck = is_asked && !it.is_shared && !coming.contains(root);
-            is_stuck && now >= it.carry_at && (is_open || *place < CARRIED_AHEAD)
-        };
-        let mut due = Vec::from_iter(line.into_iter().enumerate().filter(is_due));
-        due.sort_by_key(|(_, (_, request))| request.carry_at);
+            if is_stuck && is_busy && !is_found {
+                it.errand.pass_on(now);
+            }
+            let is_due = is_stuck && it.errand.team == team && now >= it.errand.due_at;
+            if is_due && (is_open || !is_found || found <= CARRIED_AHEAD) {
+                due.push((*root, is_found, it));
+            }
+        }
+        due.sort_by_key(|(.., request)| request.errand.due_at);
+        // The newest has every fourth place, so that no length of backlog keeps it from being sought.
+        if is_busy
+            && !self.passes.is_multiple_of(2)
+            && let Some(newest) = due.iter().rposition(|(.., it)| !it.errand.is_carried)
+        {
+            due[..=newest].rotate_right(1);
+        }
         let count = if is_busy && is_open { 1 } else { CARRIES_PER_PASS };
-        for (_, (&root, request)) in due.into_iter().take(count) {
-            let is_late = now - request.since >= LATE && !is_busy;
-            request.carry_at = now + if is_late { LATE_CARRY_GAP } else { carriers::PATIENCE };
+        for (root, is_found, request) in due.into_iter().take(count) {
+            let is_late = now - request.since >= LATE && !(is_busy && is_found);
+            let gap = if is_late { LATE_CARRY_GAP } else { carriers::PATIENCE };
             let is_wide = env.peers.links.has_few_dials() && now - request.since >= OVERDUE;
             let reach = if is_wide { Reach::Lane } else { Reach::Hidden };
-            request.is_carried |= !self.carriers.send(cx, root, reach, env).is_empty();
+            request.errand.on_sent(self.teams[team].send(cx, root, reach, env), now + gap);
         }
     }
 

@@ -11,7 +11,7 @@ use crate::catalog::Catalog;
 use crate::recovery::{Errand, Errands, Reach, Watchers, carrying};
 use crate::signal::Signal;
 use crate::transfers::Env;
-use crate::{BlockId, FollowerId, Header, PeerId};
+use crate::{BlockId, FollowerId, Header, IndexSet, PeerId};
 
 impl Swarm {
     pub(super) fn on_carry(&mut self, peer: PeerId, bytes: &[u8]) {
@@ -45,16 +45,14 @@ impl Swarm {
 
     pub(super) fn tend_errands(&mut self) {
         let mut errands = std::mem::replace(&mut self.errands, Errands::new());
-        errands.retain(self.cx.now, |asker, errand, may_begin| {
-            self.pursue_errand(asker, errand, may_begin)
-        });
+        errands.retain(self.cx.now, |asker, errand, busy| self.pursue_errand(asker, errand, busy));
         errands.ask(&mut self.cx, env!(self));
         self.errands = errands;
         self.end_loans();
     }
 
-    /// Starts the fetch once something is on offer, and says whether the errand goes on.
-    fn pursue_errand(&mut self, asker: PeerId, errand: &mut Errand, may_begin: bool) -> bool {
+    /// Starts the fetch once a holder that is not `busy` offers something, and says whether the errand goes on.
+    fn pursue_errand(&mut self, asker: PeerId, errand: &mut Errand, busy: &IndexSet) -> bool {
         let root = errand.root;
         let is_there = match FollowerId::of(asker) {
             Some(id) => self.serving.ids().any(|it| it == id),
@@ -77,16 +75,24 @@ impl Swarm {
         };
         let is_coming = |swarm: &Self| swarm.transfers.is_under_way(id, true);
         errand.leads.iter().for_each(|peer| self.ask_lead(PeerId(peer), root));
+        let claims = self.holders.get(root).into_iter().flat_map(|it| it.claims());
+        claims
+            .filter(|it| !it.1.is_empty())
+            .for_each(|(peer, _)| _ = errand.holders.insert(peer.0));
+        let must_wait = !errand.holders.is_empty() && errand.holders.is_subset(busy);
+        let may_begin = !must_wait && !errand.leads.is_empty();
         if errand.is_under_way() {
-            if FollowerId::of(asker).is_none() {
-                self.cx.raise(Signal::Keep(asker, self.peers.links.linger()));
+            if !is_coming(self) {
+                return false;
             }
-            return is_coming(self);
-        }
-        if is_coming(self) || (may_begin && !errand.leads.is_empty() && self.fetch_for(asker, id)) {
+        } else if is_coming(self) || (may_begin && self.fetch_for(asker, id)) {
             errand.began_at = Some(self.cx.now);
             self.route();
             self.show(asker, root);
+        }
+        if (errand.is_under_way() || must_wait) && FollowerId::of(asker).is_none() {
+            self.cx.raise(Signal::Keep(asker, self.peers.links.linger()));
+            self.cx.send(asker, carrying(root));
         }
         true
     }

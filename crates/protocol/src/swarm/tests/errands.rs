@@ -1,5 +1,6 @@
 //! A holder that cannot be dialled is reached through a link of its own, and no liar gains by that.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -7,7 +8,7 @@ use swell_codec::Root;
 use super::network::Network;
 use super::scripted::{Scripted, Seen};
 use super::*;
-use crate::recovery::{CARRY, CARRYING};
+use crate::recovery::{CARRY, CARRYING, carrying};
 use crate::wire::Stripe;
 use crate::{FollowerId, Validator};
 
@@ -325,15 +326,15 @@ fn links_that_a_liar_sends_to_ask_for_a_root_do_not_call_off_the_search_for_it()
     let seen = node.during(ms(4000), |node| {
         node.handle(Input::Fetch(root(1), node.now + ms(4000)));
         for peer in Vec::from_iter(node.swarm().peers.links.live()) {
-            node.say(peer, crate::recovery::carrying(root(1)));
+            node.say(peer, carrying(root(1)));
             node.say(peer, Message::Find(root(1)));
         }
     });
     assert!(!seen.told(|it| matches!(it, Message::Optional(CARRY, _))).is_empty());
 }
 
-#[test]
-fn a_backlog_goes_to_one_carrier_while_that_brings_something_and_the_oldest_roots_go_first() {
+/// A node that waits for twelve blocks, and the carrier that it has just sent for the first.
+fn with_backlog() -> (Scripted, Vec<Sample>, PeerId) {
     let mut node = Scripted::with(config(ME), with_hidden(16, &[HOLDER.0]), SLOT).settled();
     let blocks = Vec::from_iter((0..12).map(|number| Sample::new(number, 640)));
     node.disconnect(HOLDER);
@@ -341,30 +342,80 @@ fn a_backlog_goes_to_one_carrier_while_that_brings_something_and_the_oldest_root
         node.handle(Input::Fetch(block.id().root, node.now + ms(20_000)));
         node.run(ms(2));
     }
-    let carriers = |seen: &Seen| seen.told(|it| matches!(it, Message::Optional(CARRY, _)));
     let is_first = |it: &Message| *it == carry(blocks[0].id().root);
     let carrier =
         std::iter::repeat_with(|| node.watch(STEP).told(is_first)).flatten().next().unwrap();
-    let header = stand_in(carrier, &blocks[0]);
-    node.say(carrier, Message::Headers(vec![header]));
-    let seen = node.during(ms(0), |node| {
-        for held in 0..50 {
-            node.say(carrier, Message::Holding(header.id(), set(0..held)));
+    node.say(carrier, Message::Headers(vec![stand_in(carrier, &blocks[0])]));
+    (node, blocks, carrier)
+}
+
+/// The carrier has all these blocks in hand, and one more chunk of the first in each step of 100 ms.
+fn bring(node: &mut Scripted, carrier: PeerId, blocks: &[Sample], steps: Range<u32>) -> Seen {
+    node.during(ms(0), |node| {
+        for held in steps {
+            node.say(carrier, Message::Holding(stand_in(carrier, &blocks[0]).id(), set(0..held)));
+            blocks.iter().for_each(|it| node.say(carrier, carrying(it.id().root)));
             node.run(ms(100));
         }
-    });
+    })
+}
+
+#[test]
+fn a_backlog_goes_to_one_carrier_while_that_brings_something_and_the_oldest_roots_go_first() {
+    let (mut node, blocks, carrier) = with_backlog();
+    let carriers = |seen: &Seen| seen.told(|it| matches!(it, Message::Optional(CARRY, _)));
+    let seen = bring(&mut node, carrier, &blocks, 0..50);
     assert_eq!(carriers(&seen), [carrier]);
-    let is_sent = |it: &&Sample| seen.messages(carrier).contains(&carry(it.id().root));
-    assert!(
-        blocks[..4].iter().all(|it| is_sent(&it)) && blocks.iter().filter(is_sent).count() <= 7
-    );
-    let seen = node.during(ms(0), |node| {
-        for held in 50..80 {
-            node.say(carrier, Message::Holding(header.id(), set(0..held)));
-            node.run(ms(100));
-        }
-    });
+    // Each is sent once, so that it is found.
+    let is_repeated = |block: &&Sample| {
+        seen.messages(carrier).iter().filter(|&it| *it == carry(block.id().root)).count() > 1
+    };
+    assert!(blocks[..4].iter().all(|it| is_repeated(&it)));
+    assert!(blocks.iter().filter(is_repeated).count() <= 7);
+    let seen = bring(&mut node, carrier, &blocks, 50..80);
     assert!(carriers(&seen).iter().any(|&it| it != carrier), "it may be a liar");
+}
+
+#[test]
+fn a_root_behind_a_backlog_is_sent_at_once_and_to_others_if_the_busy_carrier_does_not_find_it() {
+    let (mut node, blocks, carrier) = with_backlog();
+    bring(&mut node, carrier, &blocks, 0..5);
+    node.handle(Input::Fetch(root(1), node.now + ms(20_000)));
+    let seen = bring(&mut node, carrier, &blocks, 5..30);
+    assert_eq!(seen.told(|it| *it == carry(root(1))), [carrier]);
+    let seen = bring(&mut node, carrier, &blocks, 30..100);
+    assert!(seen.told(|it| *it == carry(root(1))).len() >= 4, "one after the other");
+}
+
+#[test]
+fn it_does_not_wait_until_all_of_a_long_backlog_has_been_sent() {
+    let (mut node, blocks, carrier) = with_backlog();
+    (2..200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + ms(20_000))));
+    bring(&mut node, carrier, &blocks, 0..20);
+    node.handle(Input::Fetch(root(1), node.now + ms(20_000)));
+    assert!(
+        !bring(&mut node, carrier, &blocks, 20..60).told(|it| *it == carry(root(1))).is_empty()
+    );
+}
+
+#[test]
+fn a_block_of_another_holder_does_not_wait_for_a_backlog_and_the_asker_hears_what_does() {
+    const OTHER: PeerId = PeerId(4);
+    let mut node =
+        Scripted::with(config(ME), with_hidden(16, &[HOLDER.0, OTHER.0]), SLOT).settled();
+    let blocks = Vec::from_iter((0..4).map(|number| Sample::new(number, 64)));
+    let held = Vec::from_iter(blocks.iter().map(|it| (stand_in(HOLDER, it), it)));
+    blocks.iter().for_each(|block| node.say(ASKER, carry(block.id().root)));
+    let small = stand_in(OTHER, &Sample::new(9, 1));
+    node.say(ASKER, carry(small.id().root));
+    let told = hold(&mut node, &held, 10, ms(700)).messages(ASKER);
+    assert!(blocks.iter().all(|it| told.contains(&carrying(it.id().root))));
+    assert!(!told.contains(&carrying(small.id().root)));
+    node.say(OTHER, Message::Headers(vec![small]));
+    node.say(OTHER, Message::Holding(small.id(), set(0..1)));
+    let told = hold(&mut node, &held, 10, ms(500)).messages(OTHER);
+    assert!(told.iter().any(|it| matches!(it, Message::Want { .. })), "it waits");
+    assert!(node.swarm().transfers.held(blocks[2].id().root).is_none());
 }
 
 #[test]

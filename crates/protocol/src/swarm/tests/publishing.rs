@@ -471,7 +471,7 @@ fn peers_that_have_not_signed_are_sent_the_header_again_and_again() {
     }
 }
 
-/// All three peers are behind, and refuse every round. One of them looks for the block after 4 s.
+/// Two peers of three are behind, and refuse every round. After 4 s one of them asks for whatever it is offered.
 #[test]
 fn so_do_bytes_that_nobody_signs_for() {
     let roster = crate::Roster::new(validators(0..4)).unwrap();
@@ -487,14 +487,30 @@ fn so_do_bytes_that_nobody_signs_for() {
         );
         node.handle(Input::Slot(MY_SLOT + round));
         node.publish(&block);
-        (1..4).for_each(|peer| node.say(PeerId(peer), Message::Refuse(block.id())));
-        let (proofs, chunks) = (set(0..block.layout().groups()), set(0..720).difference(&got));
-        let want = (round >= 8).then_some(Message::Want { block: block.id(), proofs, chunks });
-        let seen =
-            node.during(ms(500), |node| want.into_iter().for_each(|it| node.say(PeerId(3), it)));
-        got.add_all(&seen.chunks(PeerId(3)));
+        let refuse = |node: &mut Scripted| {
+            (2..4).for_each(|peer| node.say(PeerId(peer), Message::Refuse(block.id())));
+        };
+        node.during(ms(50), refuse);
+        for _ in 0..if round >= 8 { 3 } else { 0 } {
+            let watch = Message::Watch(block.header.into());
+            let told = node.during(ms(50), |node| {
+                node.say(PeerId(3), watch);
+                refuse(node);
+            });
+            let told = told.messages(PeerId(3));
+            let offers =
+                pick!(told, Message::Holding(id, chunks) => (*id, chunks.difference(&got)));
+            let seen = node.during(ms(100), |node| {
+                for (id, chunks) in offers {
+                    let proofs = set(0..block.layout().groups());
+                    node.say(PeerId(3), Message::Want { block: id, proofs, chunks });
+                }
+            });
+            got.add_all(&seen.chunks(PeerId(3)));
+        }
+        node.run(ms(if round >= 8 { 0 } else { 450 }));
     }
-    assert_eq!(got.len(), 720, "it does not have the block after 8 s");
+    assert!(got.len() >= 720, "it has {} chunks after 8 s", got.len());
 }
 
 fn capped_bytes(node: &Scripted) -> u64 {
