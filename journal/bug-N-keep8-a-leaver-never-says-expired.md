@@ -7,7 +7,8 @@
 **The cause.** *Expired* needs its peers' word that the bytes were not published again, and they no longer let it in.
 
 **The fix.** None. On its own word it would bring W12 back. A get that names the slot is answered.
+The same holds for a get that ends before the peers can answer. A follower that is far behind needs the word of each upstream even with the slot, since the one that is down may be its only honest one.
 
-**Tests.** In `swarm/tests/debts.rs`: `known_issue_n_keep8_…`, which is expected to fail.
+**Tests.** In `swarm/tests/debts.rs`: `known_issue_n_keep8_…`, which are expected to fail. One more is in `follower/tests.rs`.
 
 **What it cost.** A client must give the slot there.

@@ -25,6 +25,7 @@ use std::sync::{Arc, Mutex};
 use swell_codec::Root;
 use swell_protocol::Slot;
 
+use crate::custody::has_gone_back;
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
 use crate::{Fault, Options, locked, rounds};
@@ -139,6 +140,10 @@ impl Guard {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
         }
         if self.rounds > 1 {
+            // An earlier release does not keep that file up, and a damaged guard cannot say what it signed.
+            if found.is_in_doubt && has_gone_back(&disk.list()?) {
+                rounds::delete(disk)?;
+            }
             let saved = rounds::read(disk, &self.seal);
             found.last_round = found.last_round_beside(saved);
             if let Some(last) = found.last_round.filter(|&it| Some(it) != saved) {

@@ -24,8 +24,12 @@ pub(crate) fn write(disk: &dyn Disk, seal: &Seal, slot: Slot) -> io::Result<()> 
         file.write_at(0, &seal.frame(NAME, 0, &slot.to_le_bytes()))?;
         file.sync()
     };
-    write().or_else(|_| match disk.remove(NAME) {
+    write().or_else(|_| delete(disk))
+}
+
+pub(crate) fn delete(disk: &dyn Disk) -> io::Result<()> {
+    match disk.remove(NAME) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => disk.sync_names(),
-    })
+    }
 }

@@ -139,6 +139,22 @@ fn with_rounds(path: &Path) -> Store {
 }
 
 #[test]
+fn a_lost_guard_frees_no_round_that_an_earlier_release_may_have_signed_since() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data");
+    assert!(sign(&with_rounds(&path), 20, 1));
+    // That release leaves a segment with no mark after it.
+    for name in ["000000000007.next", "000000000007.custody"] {
+        fs::write(path.join(name), "").unwrap();
+    }
+    fs::remove_file(path.join("guard")).unwrap();
+    for _ in 0..2 {
+        let store = with_rounds(&path);
+        assert_eq!([0, 30].map(|slot| sign(&store, slot, 2)), [false, false]);
+    }
+}
+
+#[test]
 fn a_guard_that_is_lost_again_under_the_store_leaves_the_free_rounds_free() {
     let losses: [fn(&Path); 3] = [
         |path| fs::remove_file(path.join("guard")).unwrap(),

@@ -75,6 +75,29 @@ async fn a_set_that_an_earlier_release_let_the_roster_overrule_does_not_come_bac
 }
 
 #[tokio::test]
+#[should_panic(expected = "the old file replaces it")]
+async fn known_issue_n_keep11_an_epoch_stays_if_the_old_file_is_put_back_at_an_upgrade() {
+    let cluster = Cluster::new(1);
+    let taken = Cluster::set(10, &cluster.validators);
+    start(&cluster, &[&taken]).shutdown().await;
+    std::fs::remove_file(cluster.data_dir(0).join("sets.merged")).unwrap();
+    let node = start(&cluster, &[&ValidatorSet { seed: [9; 32], ..taken.clone() }]);
+    assert!(node.set_validators(taken).await.is_ok(), "the old file replaces it");
+}
+
+/// The release in between went by the corrected set, and saved no block.
+#[tokio::test]
+#[should_panic(expected = "it signs nothing")]
+async fn known_issue_n_keep11_a_second_upgrade_needs_no_file_deleted() {
+    let cluster = Cluster::new(1);
+    let withdrawn = Cluster::set(10, &cluster.validators);
+    start(&cluster, &[&withdrawn]).shutdown().await;
+    let node = start(&cluster, &[&ValidatorSet { seed: [9; 32], ..withdrawn }]);
+    node.advance_slot(10).await.unwrap();
+    assert!(node.publish(10, block(1, 1000)).await.is_ok(), "it signs nothing");
+}
+
+#[tokio::test]
 async fn nor_does_it_if_that_release_has_run_again_since_an_upgrade() {
     let cluster = Cluster::new(1);
     let withdrawn = Cluster::set(10, &cluster.validators);

@@ -809,6 +809,26 @@ fn the_slot_of_the_only_upstream_in_touch_makes_nothing_expired() {
     assert_eq!(rig.follower.swarm().absence(root(1), Some(SLOT), SLOT), crate::Absence::CatchingUp);
 }
 
+#[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_keep8_a_follower_that_is_far_behind_says_expired_though_an_upstream_is_down() {
+    let mut rig = Rig::new();
+    rig.handle(Input::Disconnected(PeerId(2)));
+    rig.links.truncate(2);
+    hear(&mut rig, SLOT + 5000, Standing { proven: SLOT + 5000, ..Standing::default() });
+    let absence = rig.follower.swarm().absence(root(1), Some(SLOT), SLOT);
+    assert!(absence == crate::Absence::Expired, "it says to ask again");
+}
+
+#[test]
+#[should_panic(expected = "it is not ready")]
+fn known_issue_w5_a_follower_is_ready_while_an_upstream_answers_that_has_not_caught_up() {
+    let mut rig = with_one_upstream();
+    rig.links[0].send(Message::Optional(UNSURE, vec![1].into()));
+    hear(&mut rig, SLOT, Standing::default());
+    assert!(rig.follower.swarm().is_ready(), "it is not ready");
+}
+
 fn with_one_upstream() -> Rig {
     let mut rig = Rig::new();
     let keys = [key(PeerId(11)).public()];

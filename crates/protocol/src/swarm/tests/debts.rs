@@ -443,6 +443,13 @@ fn known_issue_n_keep8_a_node_with_no_peers_left_calls_a_block_that_it_has_delet
 }
 
 #[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_keep8_a_get_that_does_not_wait_calls_a_deleted_block_expired() {
+    let (mut node, block) = after_deletion();
+    assert!(after_get(&mut node, &block, None, 0) == Absence::Expired, "it says to ask again");
+}
+
+#[test]
 fn peers_that_come_back_from_a_cut_count_only_once_they_have_been_asked() {
     let (mut node, block) = after_deletion();
     node.unreachable = PEERS[1..].to_vec();

@@ -660,6 +660,29 @@ fn known_issue_n_audit3_with_slots_of_100_ms_a_block_outstays_a_retention_of_100
     assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
 }
 
+#[test]
+#[should_panic(expected = "the disk holds over 117 slots")]
+fn known_issue_n_audit3_with_told_slots_of_200_ms_a_supplied_block_outstays_a_retention_of_100() {
+    let (slot_duration, retained_slots) = (ms(200), Some(100));
+    let config = Config { slots_follow_clock: false, retained_slots, slot_duration, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let block = Sample::new(3, 32);
+    supply(&mut node, &block);
+    go_on(&mut node, 117 - 8, 200);
+    assert!(!is_served(&mut node, &block), "the disk holds over 117 slots");
+}
+
+/// Its heights may be those of a replay.
+#[test]
+#[should_panic(expected = "the disk holds over 117 slots")]
+fn known_issue_l8_a_node_that_is_cut_off_deletes_what_it_has_fetched() {
+    let (mut node, block) = (start(false, Some(100), SLOT).settled(), Sample::new(3, 32));
+    fetch(&mut node, &block);
+    node.unreachable = (1..4).map(PeerId).collect();
+    go_on(&mut node, 250, SLOT_MS);
+    assert!(node.swarm().commitment(block.id().root).is_none(), "the disk holds over 117 slots");
+}
+
 /// A stop looks like a leap of the clock, so each of its blocks stays for what is left of its lease.
 #[test]
 #[should_panic(expected = "the disk holds over 117 slots")]
