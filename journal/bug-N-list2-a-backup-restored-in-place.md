@@ -8,9 +8,13 @@
 
 **The fix.** The note is void if any file's inode has changed since without being written, as when its time is set back. And such a node too takes a block of a later round that over a third list, unless most hold it.
 
-**Test.** `nor_does_a_directory_in_which_one_file_has_been_restored` in the store's `refilled.rs`, and `a_block_of_a_round_that_the_nodes_own_chain_has_yet_to_reach_comes_back`.
+**Test.** `a_block_of_a_round_that_the_nodes_own_chain_has_yet_to_reach_comes_back`. The rule about times has since [been replaced](bug-N-tool4-a-restore-that-sets-no-times.md).
 
-**What it cost.** A `stat` of each file at a start.
+**The second fix.** A snapshot, or a directory that is moved back, looks just like an absence. But its note now says in which slot it was taken, and all that it can lack was saved later. So every node that restarts asks for its peers' stand-ins
+from a leeway before that slot, and takes those that two thirds do not hold. Tests: `they_are_not_lost_if_snapshots_put_every_directory_back` and the next, in `swarm/tests/inventory.rs`.
 
-**What is left.** A snapshot, or a directory that is moved back, looks just like an absence, and supplied blocks are lost if all are put back in turn (`known_issue_n_list2_…`).
-Every restarted node would have to fetch the list of its peers' supplied blocks, of up to 4,096 from each link, and copy those that it never had. That was not done.
+**What it cost.** One more question to each link at a start, and up to 1 s for links that have yet to come. A restart copies what few peers were supplied with or have fetched while it was away, or in the slot of a chain that stands still.
+A liar can thus do to any restarted node what it could to an emptied one: have it keep junk for a retention, and be unready while that comes.
+
+**What is left.** A block that the other holders had before that slot, and this node only after it, is not taken (`known_issue_n_list2_…`). The node sees just what one sees that was never given it,
+so every restart would have to copy all its peers' supplied blocks, up to 400 times the largest, before it is ready. Nor does the note wait for a holder that is down: with a validator that stays down, restarts would pass blocks on for ever.

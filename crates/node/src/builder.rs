@@ -407,6 +407,9 @@ impl Builder {
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
+        let refilled_in = store.resume_refilled();
+        (config.has_kept_disk, config.refilled_in) =
+            (refilled_in.is_some(), refilled_in.unwrap_or(0));
         config.remembered = store.remembered();
         config.deleted = store.deleted();
         config.set_aside = store.resume_aside();
@@ -414,7 +417,6 @@ impl Builder {
         config.has_unread_traces = store.has_unread_traces();
         let has_run = store.was_used();
         config.has_run = has_run;
-        config.has_kept_disk = store.is_refilled();
         config.is_key_new = self.unused_mark.is_some_and(|it| crate::files::remove(&it).is_ok());
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;

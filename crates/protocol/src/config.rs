@@ -61,6 +61,8 @@ pub struct Config {
     pub has_run: bool,
     /// Whether that disk has had an [`Output::Refilled`](crate::Output::Refilled), and is no copy of such a one.
     pub has_kept_disk: bool,
+    /// The slot of the last of those, or an earlier one.
+    pub refilled_in: Slot,
     /// Whether the key was made for a new network, and no process has run with it anywhere.
     pub is_key_new: bool,
     /// Seeds every random choice. Peers should not be able to guess it.
@@ -95,6 +97,7 @@ impl Config {
             earliest_slot: None,
             has_run: false,
             has_kept_disk: false,
+            refilled_in: 0,
             is_key_new: false,
             seed,
             tuning: Tuning::default(),

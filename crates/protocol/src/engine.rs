@@ -293,9 +293,11 @@ pub enum Output {
     /// Blocks with these roots are being deleted. Keep the last [so many](crate::REMEMBERED_ROOTS) for the next
     /// [`Config::deleted`](crate::Config::deleted). That needs no sync.
     Deleted(Vec<Root>),
-    /// The disk lacks nothing that this node has lost. Note that for the next
+    /// The disk lacks nothing that this node has lost. Note that, and the current slot, for the next
     /// [`Config::has_kept_disk`](crate::Config::has_kept_disk), so that no copy has the note. That needs no sync.
     Refilled,
+    /// It does, so take that note back for good.
+    Depleted,
     /// See that the files of custody are still there. Report any that are not with [`Input::Lost`], and then answer
     /// with [`Input::Looked`]. One look is under way at a time.
     Look,

@@ -195,14 +195,14 @@ impl Custody {
         reading
     }
 
-    /// `first` is done once the files to delete are chosen, if there are any.
-    pub fn prune(&self, before: Option<Slot>, first: impl FnOnce()) {
+    /// `first` is done once the files to delete are chosen, if there are any. Says whether there were.
+    pub fn prune(&self, before: Option<Slot>, first: impl FnOnce()) -> bool {
         let mut writer = locked(&self.writer);
         let expired = self.index().prune(before);
         if !expired.is_empty() {
             first();
         }
-        for number in expired {
+        for &number in &expired {
             writer.close(|tail| tail == number);
             match self.disk.remove(&segment_name(number)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
@@ -214,6 +214,7 @@ impl Custody {
                 }
             }
         }
+        !expired.is_empty()
     }
 }
 

@@ -30,8 +30,6 @@ pub struct Stat {
     pub bytes: u64,
     /// When it or its inode last changed, in seconds and nanoseconds. No copy can be given that time.
     pub changed_at: (i64, i64),
-    /// When it was last written, by its own account. A tool that restores it sets that back.
-    pub written_at: (i64, i64),
 }
 
 /// One directory. While its volume is not mounted, its calls fail with [`io::ErrorKind::NotConnected`].
@@ -194,8 +192,7 @@ impl Disk for Directory {
     fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
         let metadata = fs::metadata(self.path()?.join(name))?;
         let changed_at = (metadata.ctime(), metadata.ctime_nsec());
-        let written_at = (metadata.mtime(), metadata.mtime_nsec());
-        Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len(), changed_at, written_at }))
+        Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len(), changed_at }))
     }
 }
 

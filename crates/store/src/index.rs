@@ -80,6 +80,8 @@ struct Segment {
     slots: Option<(Slot, Slot)>,
     /// A sum over its batches, which tells it from what it was before its last save.
     print: u64,
+    /// How many batches have been found in it, or saved.
+    batches: u64,
     /// Whether this process has failed to scan it.
     was_unread: bool,
     /// Whether it has turned up or changed since the start, and so may have blocks of any age.
@@ -243,6 +245,7 @@ impl Index {
                 !entries.is_empty()
             });
             self.roots.retain(|&(root, slot)| self.blocks.contains_key(&BlockId { slot, root }));
+            self.segments.entry(number).and_modify(|it| it.batches -= places.len() as u64);
         }
         places
     }
@@ -318,6 +321,7 @@ impl Index {
         let segment =
             self.segments.get_mut(&entry.segment).expect("a batch lies in a known segment");
         segment.bytes = segment.bytes.max(entry.batch.end());
+        segment.batches += 1;
         let (first, last) = segment.slots.unwrap_or((block.slot, block.slot));
         segment.slots = Some((first.min(block.slot), last.max(block.slot)));
         let root = u64::from_le_bytes(block.root.as_bytes().as_chunks().0[0]);
@@ -397,6 +401,12 @@ impl Index {
             unread.into_iter().chain([(number, segment.print)])
         };
         self.segments.iter().flat_map(contents).collect()
+    }
+
+    /// How many batches each segment has. There is no answer while a loss has yet to be [taken](Self::take_lost).
+    pub fn batches(&self) -> Option<BTreeMap<u64, u64>> {
+        let counts = self.segments.iter().map(|(&number, segment)| (number, segment.batches));
+        self.lost.is_empty().then(|| counts.filter(|&(_, count)| count > 0).collect())
     }
 
     /// Each block is as old as the youngest segment that has some of it, which may be one that is unread.

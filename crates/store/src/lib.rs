@@ -257,6 +257,7 @@ pub struct Store {
     deleted: Mutex<deleted::Deleted>,
     aside: aside::AsideFile,
     course: CourseFile,
+    note: refilled::Note,
     traces: traces::TraceFiles,
     seal: Seal,
     health: Mutex<Health>,
@@ -305,6 +306,7 @@ impl Store {
             ages: Mutex::default(),
             aside: Default::default(),
             course: CourseFile::default(),
+            note: Default::default(),
             traces: Default::default(),
             seal,
             health: Mutex::default(),
@@ -438,6 +440,7 @@ impl Store {
             {
                 tracing::debug!(%error, "the ages of custody were not kept");
             }
+            store.write_refilled();
         }
     }
 
@@ -494,7 +497,11 @@ impl Store {
             if self.aside.may_be_stale() && is_stand_in {
                 return Err(Fault::Failed("the file aside cannot be written or deleted".into()));
             }
-            Ok(self.custody.save(header, is_stand_in, chunks)?)
+            self.custody.save(header, is_stand_in, chunks)?;
+            if is_stand_in {
+                self.write_refilled();
+            }
+            Ok(())
         });
         if outcome == Err(Fault::Deleted) {
             self.give_up_claim();
@@ -639,8 +646,8 @@ impl Store {
 
     /// Drops all that is not spared of the slots before this one. It waits for a save that is under way.
     pub fn prune(&self, before: Slot) {
-        if self.disk.may_write() {
-            self.custody.prune(Some(before), || ());
+        if self.disk.may_write() && self.custody.prune(Some(before), || ()) {
+            self.write_refilled();
         }
     }
 
@@ -651,8 +658,8 @@ impl Store {
 
     /// The same, and does `first` before any file goes. Nothing that expires after that goes this time.
     pub fn prune_expired_after(&self, first: impl FnOnce()) {
-        if self.disk.may_write() {
-            self.custody.prune(None, first);
+        if self.disk.may_write() && self.custody.prune(None, first) {
+            self.write_refilled();
         }
     }
 

@@ -1,48 +1,111 @@
-//! The note that this very directory has had all of its custody, which tells an absence from a restored backup.
+//! The note that this very directory has had all of its custody, and in which slot it last had.
 //!
-//! The file is one frame, with the inode of `identity` and the time of its last change. No copy has those. A tool that
-//! restores only the files that differ leaves those, but shows by setting the others' times back. The note is only
-//! a hint: without it, a node waits for every block that it lacks, and not only for those that few others have.
+//! Without it a node takes itself for emptied, which is always safe. So it holds only while the directory is as its last
+//! process left it. It has its own inode and the time of that inode's last change, which nothing that copies or restores it
+//! can keep, and the number of batches in each segment. Only a snapshot brings a note that holds, with that time's slot.
 
 use std::io;
+use std::sync::Mutex;
 
-use crate::{Disk, Store, identity};
+use swell_protocol::Slot;
+
+use crate::disk::is_gone;
+use crate::{Disk, Store, locked};
 
 const NAME: &str = "refilled";
+/// So many segments fit a frame. They are the newest.
+const MAX_LISTED: usize = 8000;
+/// The write that notes the file's time changes that, by no more than so many nanoseconds. Or else it is made again.
+const MAX_DRIFT: u64 = 100_000_000;
+
+#[derive(Default)]
+pub(crate) struct Note {
+    /// Its slot, unless there should be none.
+    slot: Mutex<Option<Slot>>,
+    /// What the file has, unless it is known to have gone. The lock is held across a write.
+    written: Mutex<Option<Vec<u64>>>,
+}
 
 impl Store {
-    /// Does what [`Output::Refilled`](swell_protocol::Output::Refilled) asks. It is not synced.
-    pub fn note_refilled(&self) {
-        let Some(mark) = self.mark().filter(|_| self.is_claimed() && !self.is_refilled()) else {
-            return;
-        };
-        let write = || -> io::Result<()> {
-            self.disk.create(NAME)?.write_at(0, &self.seal.frame(NAME, 0, &mark))
-        };
-        if let Err(error) = write() {
-            tracing::debug!(%error, "the end of the refill was not noted");
+    /// The slot of the note, if that was left here and nothing has gone since. Otherwise the note is deleted.
+    pub fn resume_refilled(&self) -> Option<Slot> {
+        let slot = self.read_refilled();
+        self.set_refilled(slot);
+        if !matches!(self.disk.stat(NAME), Ok(None)) {
+            *locked(&self.note.written) = Some(Vec::new());
+        }
+        if slot.is_none() {
+            self.write_refilled();
+        }
+        slot
+    }
+
+    /// Takes the slot of an [`Output::Refilled`](swell_protocol::Output::Refilled), or none for an
+    /// [`Output::Depleted`](swell_protocol::Output::Depleted). It never waits.
+    pub fn set_refilled(&self, slot: Option<Slot>) {
+        *locked(&self.note.slot) = slot;
+    }
+
+    /// Brings the note up to date. Only its deletion is synced.
+    pub fn write_refilled(&self) {
+        if let Err(error) = self.flush_refilled() {
+            tracing::debug!(%error, "the note of the refill was not kept");
         }
     }
 
-    /// Whether that has been noted here, and not in a directory of which this is a copy.
-    pub fn is_refilled(&self) -> bool {
-        let noted = || self.seal.read(&*self.disk.open(NAME).ok()?, NAME, 0).ok()?;
-        self.mark().is_some_and(|mark| noted().is_some_and(|noted| noted[..] == mark[..]))
-            && self.is_untouched() == Some(true)
+    fn flush_refilled(&self) -> io::Result<()> {
+        let mut written = locked(&self.note.written);
+        let batches = self.custody.index().batches();
+        let Some(slot) = *locked(&self.note.slot) else {
+            if written.is_some() {
+                let removed = self.disk.remove(NAME).and_then(|()| self.disk.sync_names());
+                removed.or_else(|error| if is_gone(&error) { Ok(()) } else { Err(error) })?;
+                *written = None;
+            }
+            return Ok(());
+        };
+        // A disk that cannot tell a file from its copy has no note.
+        let Some(batches) = batches.filter(|_| matches!(self.disk.stat("."), Ok(Some(_)))) else {
+            return Ok(());
+        };
+        let counts = batches.into_iter().rev().take(MAX_LISTED).flat_map(<[u64; 2]>::from);
+        let words = Vec::from_iter([slot].into_iter().chain(counts));
+        if written.as_ref() == Some(&words) {
+            return Ok(());
+        }
+        *written = Some(Vec::new());
+        let file = self.disk.create(NAME)?;
+        let write = |mark: [u64; 2]| {
+            let payload = Vec::from_iter(mark.iter().chain(&words).flat_map(|it| it.to_le_bytes()));
+            file.write_at(0, &self.seal.frame(NAME, 0, &payload))
+        };
+        write([0; 2])?;
+        let mark = self.mark().unwrap_or_default();
+        write(mark)?;
+        if self.has_mark(mark) {
+            *written = Some(words);
+        }
+        Ok(())
     }
 
-    /// Whether every file has only been written since the note was.
-    fn is_untouched(&self) -> Option<bool> {
-        let stat = |name: &str| self.disk.stat(name).ok().flatten();
-        let noted_at = stat(NAME).filter(|it| it.changed_at == it.written_at)?.changed_at;
-        let mut files = self.disk.list().ok()?.into_iter().filter_map(|name| stat(&name));
-        Some(files.all(|it| it.changed_at == it.written_at || it.changed_at < noted_at))
+    fn read_refilled(&self) -> Option<Slot> {
+        let payload = self.seal.read(&*self.disk.open(NAME).ok()?, NAME, 0).ok()??;
+        let words = Vec::from_iter(payload.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        let (&[inode, time, slot], counts) = words.split_first_chunk()?;
+        let found = self.custody.index().batches()?;
+        let is_there = |[number, batches]: &[u64; 2]| found.get(number) >= Some(batches);
+        (self.has_mark([inode, time]) && counts.as_chunks().0.iter().all(is_there)).then_some(slot)
     }
 
-    fn mark(&self) -> Option<Vec<u8>> {
-        let stat = self.disk.stat(identity::NAME).ok()??;
+    fn has_mark(&self, [inode, time]: [u64; 2]) -> bool {
+        self.mark().is_some_and(|[own, at]| own == inode && at.wrapping_sub(time) <= MAX_DRIFT)
+    }
+
+    /// The file's inode, and when that last changed, in nanoseconds.
+    fn mark(&self) -> Option<[u64; 2]> {
+        let stat = self.disk.stat(NAME).ok()??;
         let (seconds, nanos) = stat.changed_at;
-        Some([stat.id.1.to_le_bytes(), seconds.to_le_bytes(), nanos.to_le_bytes()].concat())
+        Some([stat.id.1, seconds.wrapping_mul(1_000_000_000).wrapping_add(nanos) as u64])
     }
 }
 
@@ -52,40 +115,102 @@ mod tests {
     use std::path::Path;
     use std::sync::Arc;
 
-    use swell_protocol::{ChainId, SecretKey};
+    use swell_protocol::{ChainId, Header, SecretKey};
 
     use crate::{Directory, Options, Store};
 
+    fn owner() -> (ChainId, SecretKey) {
+        (ChainId::named("test"), SecretKey::from_bytes([1; 32]))
+    }
+
     fn open(path: &Path) -> Store {
-        let (disk, key) = (Arc::new(Directory::new(path).unwrap()), SecretKey::from_bytes([1; 32]));
-        Store::open(disk, &ChainId::named("test"), &key, Options::default()).unwrap()
+        let (disk, (chain, key)) = (Arc::new(Directory::new(path).unwrap()), owner());
+        Store::open(disk, &chain, &key, Options::default()).unwrap()
+    }
+
+    fn note(store: Store) -> Store {
+        store.set_refilled(Some(7));
+        store.write_refilled();
+        store
+    }
+
+    fn supply(store: &Store, byte: u8) {
+        let (block, (chain, key)) = (swell_codec::encode(vec![byte; 99].into()).unwrap(), owner());
+        let header = Header::stand_in(&chain, &key, 7, block.commitment());
+        store.supply(&header, &Arc::new(block)).unwrap();
     }
 
     #[test]
     fn the_note_outlasts_a_restart_and_a_new_name_and_no_copy_has_it() {
         let folder = tempfile::tempdir().unwrap();
         let [data, moved, copy] = ["data", "moved", "copy"].map(|it| folder.path().join(it));
-        assert!(!open(&data).is_refilled());
-        open(&data).note_refilled();
+        assert_eq!(open(&data).resume_refilled(), None);
+        note(open(&data));
         fs::rename(&data, &moved).unwrap();
         fs::create_dir(&copy).unwrap();
         for file in fs::read_dir(&moved).unwrap().map(Result::unwrap) {
             fs::copy(file.path(), copy.join(file.file_name())).unwrap();
         }
-        assert_eq!([moved, copy].map(|path| open(&path).is_refilled()), [true, false]);
+        assert_eq!([moved, copy].map(|path| open(&path).resume_refilled()), [Some(7), None]);
     }
 
     #[test]
-    fn nor_does_a_directory_in_which_one_file_has_been_restored() {
+    fn nor_does_a_directory_whose_files_have_been_restored_in_place() {
+        for sets_times in [true, false] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join(super::NAME);
+            let store = note(open(folder.path()));
+            let (backup, time) =
+                (fs::read(&path).unwrap(), fs::metadata(&path).unwrap().modified());
+            supply(&store, 0);
+            drop(store);
+            assert_ne!(fs::read(&path).unwrap(), backup, "a tool would leave it alone");
+            std::thread::sleep(std::time::Duration::from_nanos(2 * super::MAX_DRIFT));
+            fs::remove_file(folder.path().join("000000000000.custody")).unwrap();
+            fs::write(&path, backup).unwrap();
+            if sets_times {
+                fs::File::open(&path).unwrap().set_modified(time.unwrap()).unwrap();
+            }
+            // The node may restart before it has its custody.
+            assert!((0..2).all(|_| open(folder.path()).resume_refilled().is_none()));
+            note(open(folder.path()));
+            assert_eq!(open(folder.path()).resume_refilled(), Some(7));
+        }
+    }
+
+    #[test]
+    fn nor_one_that_has_lost_a_segment_or_some_of_it() {
+        let damages: [fn(&Path); 3] = [
+            |path| fs::remove_file(path).unwrap(),
+            |path| fs::write(path, vec![0; fs::read(path).unwrap().len()]).unwrap(),
+            |path| {
+                fs::write(path, fs::read(path).map(|it| it[..it.len() / 2].to_vec()).unwrap())
+                    .unwrap()
+            },
+        ];
+        for damage in damages {
+            let folder = tempfile::tempdir().unwrap();
+            let store = note(open(folder.path()));
+            (0..2).for_each(|byte| supply(&store, byte));
+            drop(store);
+            assert_eq!(open(folder.path()).resume_refilled(), Some(7));
+            damage(&folder.path().join("000000000000.custody"));
+            assert_eq!(open(folder.path()).resume_refilled(), None);
+        }
+    }
+
+    #[test]
+    fn it_outlasts_a_pruning_until_it_is_taken_back() {
         let folder = tempfile::tempdir().unwrap();
-        open(folder.path()).note_refilled();
-        let guard = fs::File::open(folder.path().join(crate::guard::NAME)).unwrap();
-        guard.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
-        // The clock of a file system is coarse.
-        std::thread::sleep(std::time::Duration::from_millis(50));
+        let store = note(open(folder.path()));
+        supply(&store, 0);
+        store.prune(1000);
+        drop(store);
         let store = open(folder.path());
-        assert!(!store.is_refilled());
-        store.note_refilled();
-        assert!(store.is_refilled());
+        assert_eq!((store.usage().custody_bytes, store.resume_refilled()), (0, Some(7)));
+        store.set_refilled(None);
+        store.write_refilled();
+        drop(store);
+        assert_eq!(open(folder.path()).resume_refilled(), None);
     }
 }

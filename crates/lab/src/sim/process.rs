@@ -177,7 +177,7 @@ impl Process {
             }
             Output::Discard(blocks) => parts.disk.discard(blocks),
             // Simulated clients do not tell expired from missing.
-            Output::Deleted(_) | Output::Refilled | Output::Look => {}
+            Output::Deleted(_) | Output::Refilled | Output::Depleted | Output::Look => {}
             Output::Age(more) => parts.disk.grow_older(more),
             Output::SetAside(headers) => parts.disk.set_aside(headers),
             Output::Traces(spans) => parts.disk.keep_traces(spans),

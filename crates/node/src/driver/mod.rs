@@ -333,7 +333,8 @@ impl Host for Driver {
             }
             Output::Deleted(roots) => self.workers.note_deleted(roots),
             Output::Look => self.workers.look(),
-            Output::Refilled => self.workers.note_refilled(),
+            Output::Refilled => self.workers.note_refilled(Some(self.engine.swarm().slot())),
+            Output::Depleted => self.workers.note_refilled(None),
             Output::Age(more) => self.workers.grow_older(more),
             Output::SetAside(headers) => self.workers.set_aside(headers),
             Output::Traces(spans) => self.workers.keep_traces(spans),

@@ -378,10 +378,11 @@ impl Workers {
         self.dropped.custody += u64::from(!self.custody.spawn(move || store.remember(rates)));
     }
 
-    /// If the queue is full, the next process waits for all the blocks that it has missed.
-    pub fn note_refilled(&mut self) {
+    /// If the queue is full, the note is written with the next one, or with the ages.
+    pub fn note_refilled(&mut self, slot: Option<Slot>) {
         let store = self.store.clone();
-        self.dropped.custody += u64::from(!self.custody.spawn(move || store.note_refilled()));
+        store.set_refilled(slot);
+        self.dropped.custody += u64::from(!self.custody.spawn(move || store.write_refilled()));
     }
 
     /// If the queue is full, the next process keeps custody for that much longer.

@@ -592,10 +592,13 @@ impl Catalog {
 
     /// Notes a verdict, and reports it if it is the first: by its root alone, if no header gives a slot.
     pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict) {
+        let is_own = self.signed_here(id.slot) == Some(id.root);
         let Some(record) = self.records.get_mut(&id).filter(|r| r.outcome.is_none()) else {
             return;
         };
-        record.timing.verdict = cx.now - record.seen_at;
+        // Only a block that was published here takes no time.
+        let least = if is_own { Duration::ZERO } else { Duration::from_micros(1) };
+        record.timing.verdict = (cx.now - record.seen_at).max(least);
         let outcome = match verdict {
             Verdict::Available(_) => Outcome::Available,
             Verdict::Invalid(_) => Outcome::Invalid,

@@ -110,6 +110,13 @@ pub(crate) struct Lease {
     pub is_restored: bool,
 }
 
+impl Record {
+    /// Whether it is kept as a stand-in is, as a live block that has been supplied.
+    pub fn has_guessed_lease(&self) -> bool {
+        self.lease.is_some_and(|lease| lease.is_guessed)
+    }
+}
+
 /// What has just been deleted, and what has not.
 pub(crate) struct Deletion {
     /// Epochs and proposers are kept from this slot on.
@@ -257,11 +264,33 @@ impl Retention {
 
     /// For which part of a lease a block is yet owed by those who first had it: for that, or for its slot.
     pub fn part_left(&self, now: Time, record: &Record, members: &Membership) -> f64 {
+        let lease = record.inherited.or(record.lease).map_or(0.0, |it| self.part_of(now, it));
+        lease.max(self.part_of_slot(record, members))
+    }
+
+    /// Whether that is as much as a peer has `left`, but for the rounding and the spare heights.
+    pub fn lasts(&self, now: Time, (record, left): (&Record, f64), members: &Membership) -> bool {
+        self.part_left(now, record, members) + 1.0 / 32.0 >= left
+    }
+
+    /// The same for a peer's stand-in. With told slots that lasts for heights too, and a save renews only a stand-in's.
+    pub fn lasts_as_stray(
+        &self,
+        now: Time,
+        (record, left): (&Record, f64),
+        members: &Membership,
+    ) -> bool {
+        match self.readings.is_some() || record.has_guessed_lease() {
+            true => self.lasts(now, (record, left), members),
+            false => self.part_of_slot(record, members) >= left,
+        }
+    }
+
+    fn part_of_slot(&self, record: &Record, members: &Membership) -> f64 {
         let (slot, oldest) = (record.header.slot, members.oldest_slot());
         let heights =
             if record.is_stand_in { 0 } else { self.calendar.distance(slot.max(oldest), oldest) };
-        let lease = record.inherited.or(record.lease).map_or(0.0, |it| self.part_of(now, it));
-        lease.max(heights as f64 / self.lease_heights as f64).min(1.0)
+        (heights as f64 / self.lease_heights as f64).min(1.0)
     }
 
     fn part_of(&self, now: Time, lease: Lease) -> f64 {

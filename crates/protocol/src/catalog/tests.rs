@@ -243,6 +243,15 @@ fn a_block_from_a_clock_that_leapt_ahead_keeps_its_alias_to_itself_when_aliases_
 }
 
 #[test]
+fn anothers_block_takes_some_time_though_its_bytes_are_here_already() {
+    let (mut world, block) = (World::new(4), Sample::new(SLOT, 32));
+    world.know(block.header);
+    world.catalog.on_verdict(&mut world.cx, block.id(), &block.verdict());
+    let events = world.effects().events();
+    assert!(matches!(events[..], [Event::Available(_, timing)] if !timing.verdict.is_zero()));
+}
+
+#[test]
 fn only_the_first_verdict_is_reported_with_its_times_from_the_first_sight_of_the_header() {
     let mut world = World::new(4);
     let [sound, invalid] = [Sample::new(SLOT, 32), Sample::invalid(SLOT + 1)];

@@ -5,9 +5,10 @@
 //! that were not named again, or over a limit that has been lowered. Such a header is *vouched for* if so many list it
 //! that one is honest, and is then as good as one from this node's own disk. What is left are [strays].
 //!
-//! A node that has kept its disk has lost nothing. So it takes nothing on the word of few, and does not wait for a block that is *safe*:
-//! over two thirds of the validators and of the stake have all of it. If it is wrong about its disk, and others are in
-//! turn, a published block stops being safe long before it is lost.
+//! A node that has kept its disk cannot tell an absence from a snapshot that was put back. Either way it has all that it saved
+//! before the disk's last slot. So it takes strays only from then on, and does not wait for a block that is *safe*:
+//! over two thirds of the validators and of the stake have all of it. If others are put back in turn, a block stops
+//! being safe long before it is lost.
 
 mod lists;
 mod pages;
@@ -21,8 +22,8 @@ use rand::Rng;
 use swell_codec::Root;
 
 use self::lists::{Lists, Open};
-use self::pages::{END, End, MAX_HEADERS, MAX_PRINTS, read_listed};
-pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question};
+use self::pages::{END, End, FIRST, MAX_HEADERS, MAX_PRINTS, read_listed};
+pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question, Stock};
 use self::strays::{Stray, Strays};
 use super::owed;
 use crate::cx::Cx;
@@ -30,12 +31,14 @@ use crate::membership::Membership;
 use crate::signal::Signal;
 use crate::transfers::Env;
 use crate::wire::Message;
-use crate::{BlockId, Config, Dropped, Epoch, Header, IndexSet, PeerId, Time};
+use crate::{BlockId, Config, Dropped, Epoch, Header, IndexSet, PeerId, Slot, Time};
 
 /// Where not all validators are linked, so many contacts are asked, and stand for the rest.
 const PANEL: usize = 32;
 /// Links that are not up have so long to come, and one that was dialled for its list is kept so long.
 const LINKS_TIME: Duration = Duration::from_secs(4);
+/// At a node that has kept its disk, they have only so long if it may lack nothing but strays.
+const SHORT_LINKS_TIME: Duration = Duration::from_secs(1);
 /// The last lists have so much longer than the others: at a node that has lost its disk, and at one that has not.
 const GRACE: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(3)];
 /// The first waits so long for a lister that has gone, which is time for a restart.
@@ -62,6 +65,8 @@ struct Unjudged {
 struct Listers {
     all: IndexSet,
     whole: IndexSet,
+    /// Those that have all of it under a stand-in, which may outlast the others' copies.
+    supplied: IndexSet,
 }
 
 /// A block that this node is to fetch on its peers' word, and for which part of a lease they owe it yet.
@@ -73,6 +78,8 @@ pub(crate) enum Inherited {
 pub(crate) struct Inventory {
     /// Whether this node has all that it ever had, as far as it can tell.
     has_kept_disk: bool,
+    /// From which slot on it may have lost blocks that few others have, until all have listed theirs.
+    doubts_from: Option<Slot>,
     slots_follow_clock: bool,
     mesh_size: usize,
     max_block_bytes: u64,
@@ -99,6 +106,15 @@ impl Inventory {
             && self.lists.as_ref().is_some_and(|lists| lists.has_lister)
     }
 
+    /// Whether the disk has had all that it should, as far as this node can tell.
+    pub fn has_kept_disk(&self) -> bool {
+        self.has_kept_disk
+    }
+
+    fn doubts(&self, slot: Slot) -> bool {
+        self.doubts_from.is_some_and(|first| slot >= first)
+    }
+
     /// Whether it has had its lists, and still takes those of links that come late. They are not waited for.
     pub fn is_late(&self) -> bool {
         self.is_late
@@ -106,7 +122,7 @@ impl Inventory {
 
     /// How many listed blocks have yet to become gaps, at least.
     pub fn count_waiting(&self, now: Time) -> usize {
-        if self.has_kept_disk { 0 } else { self.unjudged.len() + self.strays.count_waiting(now) }
+        self.strays.count_waiting(now) + if self.has_kept_disk { 0 } else { self.unjudged.len() }
     }
 
     /// The peers that have listed a root which this node lacked.
@@ -116,12 +132,16 @@ impl Inventory {
 
     /// Whether this node need not wait for a block that it has only missed.
     pub fn can_spare(&self, root: Root, members: &Membership) -> bool {
+        self.roots.get(&root).is_some_and(|it| self.is_safe_with(&it.whole, members))
+    }
+
+    fn is_safe_with(&self, holders: &IndexSet, members: &Membership) -> bool {
         let epoch = members.current_epoch();
-        let is_safe = |it: &Listers| match self.is_mesh(epoch) {
-            true => are_over(2, &it.whole, epoch) == [true; 2],
-            false => 3 * it.whole.len() as usize > 2 * PANEL,
-        };
-        self.has_kept_disk && self.roots.get(&root).is_some_and(is_safe)
+        self.has_kept_disk
+            && match self.is_mesh(epoch) {
+                true => are_over(2, holders, epoch) == [true; 2],
+                false => 3 * holders.len() as usize > 2 * PANEL,
+            }
     }
 
     fn is_mesh(&self, epoch: &Epoch) -> bool {
@@ -140,8 +160,12 @@ impl Inventory {
 /// Asking for the lists.
 impl Inventory {
     pub fn new(config: &Config) -> Self {
+        let is_new = config.is_key_new && !config.has_run;
+        // A peer that was given a block at the same moment may have been a leeway behind.
+        let last_slot = if config.has_kept_disk { config.refilled_in } else { 0 };
         Self {
-            has_kept_disk: config.has_kept_disk || (config.is_key_new && !config.has_run),
+            has_kept_disk: config.has_kept_disk || is_new,
+            doubts_from: (!is_new).then(|| *config.calendar().live(last_slot).start()),
             slots_follow_clock: config.slots_follow_clock,
             mesh_size: config.tuning.overlay.entries as usize,
             max_block_bytes: config.max_block_bytes,
@@ -162,21 +186,21 @@ impl Inventory {
         self.lists = Some(Lists::default());
     }
 
-    /// The lists have ended, and the node waits for nothing more. Says whether the disk is now known to have all that it should.
-    pub fn finish(&mut self, now: Time, is_lacked: impl Fn(Root) -> bool, env: &Env) -> bool {
-        let Some(mut lists) = self.lists.take() else { return self.has_kept_disk };
+    /// The lists have ended, and the node waits for nothing more.
+    pub fn finish(&mut self, now: Time, is_lacked: impl Fn(Root) -> bool, env: &Env) {
+        let Some(mut lists) = self.lists.take() else { return };
         lists.close_the_late(env.peers);
         let members = &env.peers.members;
         let has_heard_all = self.fellows(members).all(|(_, peer)| lists.is_over(peer))
             && (self.is_mesh(members.current_epoch()) || lists.len() >= PANEL || !lists.has_lister);
         let is_time = now >= *self.late_until.get_or_insert(now + LATE_LINKS_TIME);
-        if self.has_kept_disk || ((has_heard_all || is_time) && self.strays.are_over(now)) {
+        if self.doubts_from.is_none() || ((has_heard_all || is_time) && self.strays.are_over(now)) {
             self.has_kept_disk |= lists.has_lister;
+            self.doubts_from.take_if(|_| self.has_kept_disk);
             self.end(is_lacked);
         } else {
             (self.lists, self.is_late) = (Some(lists), true);
         }
-        self.has_kept_disk
     }
 
     fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
@@ -239,7 +263,7 @@ impl Inventory {
             let (salt, (known, until)) = (cx.rng.random(), self.known_from(from, env));
             cx.send(
                 peer,
-                Question::new(salt, !self.has_kept_disk, [from, until], &known).message(),
+                Question::new(salt, self.doubts(from.slot), [from, until], &known).message(),
             );
             lists.on_asked(peer, Open { at: cx.now, salt, from, known, room: MAX_HEADERS });
         }
@@ -256,7 +280,10 @@ impl Inventory {
         let (members, links, age) = (&env.peers.members, &env.peers.links, lists.age(cx.now));
         let current = members.current_epoch();
         let may_lack = match self.has_kept_disk {
-            true => !self.unjudged.is_empty(),
+            true => {
+                !self.unjudged.is_empty()
+                    || (self.doubts_from.is_some() && lists.has_blocks && age < SHORT_LINKS_TIME)
+            }
             false => {
                 lists.has_blocks
                     || (lists.has_lister && members.has_epoch_before(current.first_slot()))
@@ -277,14 +304,17 @@ impl Inventory {
         lacks_any
     }
 
-    /// The signed headers that a question from this block on knows, and where it ends.
+    /// The signed headers that a question from this block on knows, and where it ends. Stand-ins are asked
+    /// for only in the slots that are in doubt, so those begin a page.
     fn known_from(&self, from: BlockId, env: &Env) -> (Vec<Header>, BlockId) {
         let recorded = env.catalog.records_from(from).filter(|it| !it.is_stand_in);
         let unjudged = self.unjudged.range(from..).flat_map(|(_, all)| all);
         let mut known = Vec::from_iter(recorded.map(|it| it.header).take(MAX_PRINTS + 1));
         known.extend(unjudged.map(|it| it.header).take(MAX_PRINTS + 1));
         known.sort_by_cached_key(Header::id);
-        let until = known.get(MAX_PRINTS).map_or(END, Header::id);
+        let doubted = self.doubts_from.filter(|&first| first > from.slot);
+        let end = doubted.map_or(END, |slot| BlockId { slot, ..FIRST });
+        let until = known.get(MAX_PRINTS).map_or(END, Header::id).min(end);
         known.truncate(known.partition_point(|header| header.id() < until));
         (known, until)
     }
@@ -306,8 +336,8 @@ impl Inventory {
     /// The end of an answer, or the answer to a greeting.
     pub fn on_end(&mut self, cx: &mut Cx, peer: PeerId, bytes: &[u8], env: &Env) {
         let Some(lists) = &mut self.lists else { return };
-        if let &[has_blocks] = bytes {
-            lists.on_greeted_back(cx.now, peer, has_blocks != 0);
+        if let &[stock] = bytes {
+            lists.on_greeted_back(cx.now, peer, Stock::read(stock));
         } else if let Some(End { salt, next, known: held }) = End::read(bytes) {
             let known = lists.on_end(peer, salt, next).unwrap_or_default();
             for listed in held.into_iter().zip(known).filter(|(held, _)| held.is_any()) {
@@ -328,21 +358,12 @@ impl Inventory {
         }
         let has_room = match held.is_stand_in() {
             true => {
-                self.has_kept_disk
-                    || self.strays.add(
-                        peer,
-                        (header, held.left()),
-                        held.is_whole(),
-                        MAX_UNJUDGED / peers,
-                    )
+                !self.doubts(id.slot) || self.add_stray(peer, (held, header), MAX_UNJUDGED / peers)
             }
             false => {
                 known.is_some() || self.add_unjudged(peer, (held, header), MAX_UNJUDGED / peers)
             }
         };
-        if has_room && held.is_stand_in() && !self.has_kept_disk {
-            self.lists.iter_mut().for_each(Lists::on_new_header);
-        }
         if !has_room {
             cx.count_drop(Dropped::Claim);
         } else if !held.is_stand_in() && !owed::has_whole(&header, env) {
@@ -359,6 +380,17 @@ impl Inventory {
     }
 
     /// Says whether there was room among this peer's `most`.
+    fn add_stray(&mut self, peer: PeerId, (held, header): (Holding, Header), most: usize) -> bool {
+        let has_room = self.strays.add(peer, (header, held.left()), held.is_whole(), most);
+        if has_room && !self.has_kept_disk {
+            self.lists.iter_mut().for_each(Lists::on_new_header);
+        } else if has_room && held.is_whole() {
+            self.roots.entry(header.id().root).or_default().supplied.insert(peer.0);
+        }
+        has_room
+    }
+
+    /// The same for a header that could not be judged.
     fn add_unjudged(
         &mut self,
         peer: PeerId,
@@ -401,9 +433,8 @@ impl Inventory {
         let next = std::iter::from_fn(|| self.unjudged.pop_first()).take(MAX_DECIDED);
         for it in Vec::from_iter(next.flat_map(|(_, rivals)| rivals)) {
             let (header, root) = (it.header, it.header.id().root);
-            if self.can_spare(root, members)
-                || (self.has_kept_disk && env.catalog.has_deleted(root))
-            {
+            let is_doubted = self.doubts(header.slot);
+            if self.can_spare(root, members) || (!is_doubted && env.catalog.has_deleted(root)) {
                 continue;
             }
             // The chain may yet name a slot that is not over, and must then hear of its header as a new one.
@@ -411,7 +442,7 @@ impl Inventory {
             if header.slot < members.slot() && is_vouched_for {
                 inherited.push(Inherited::Vouched(header, it.left));
             } else if is_vouched_for
-                || !(self.has_kept_disk || env.catalog.is_further_root(&header, members))
+                || (is_doubted && !env.catalog.is_further_root(&header, members))
             {
                 for peer in it.listers.iter() {
                     let is_whole = self.roots.get(&root).is_some_and(|it| it.whole.contains(peer));
@@ -428,14 +459,17 @@ impl Inventory {
             return inherited;
         }
         // A proposer must not get a chain to vote for a block over the limit.
+        let mut strays = std::mem::take(&mut self.strays);
         let is_wanted = |&(header, left): &Stray| {
+            let listers = self.roots.get(&header.id().root);
             header.commitment.layout().block_bytes() <= self.max_block_bytes
+                && !listers.is_some_and(|it| self.is_safe_with(&it.supplied, members))
                 && !is_seen_to(header.id().root, left)
         };
         let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
-        for (peer, (header, left)) in
-            self.strays.take(now, room, |it| owed::has_whole(it, env), is_wanted)
-        {
+        let taken = strays.take(now, room, |it| owed::has_whole(it, env), is_wanted);
+        self.strays = strays;
+        for (peer, (header, left)) in taken {
             self.roots.entry(header.id().root).or_default().all.insert(peer.0);
             inherited.push(Inherited::Stray(peer, header, left));
         }

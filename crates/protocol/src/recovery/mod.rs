@@ -26,7 +26,9 @@ use tracing::debug;
 
 pub(crate) use self::errands::{CARRY, CARRYING, Errand, Errands, Reach, carrying};
 use self::gaps::Gaps;
-pub(crate) use self::inventory::{Holding, Inherited, Inventory, LIST, LIST_END, LISTED, Question};
+pub(crate) use self::inventory::{
+    Holding, Inherited, Inventory, LIST, LIST_END, LISTED, Question, Stock,
+};
 pub(crate) use self::owed::is_seen_to;
 use self::owed::reachable_goal;
 use self::prospects::Prospects;

@@ -68,9 +68,8 @@ pub(super) fn has_whole(header: &Header, env: &Env) -> bool {
 pub(crate) fn is_seen_to(root: Root, lasts: impl Fn(&Record) -> bool, env: &Env) -> bool {
     env.catalog.with_root(root).take(super::TWINS_IN_VIEW).any(|it| {
         let duty = env.peers.members.duty(it.header.slot, it.header.commitment.layout());
-        let is_kept =
-            has_lanes(it, env) || it.inherited.is_some() || env.custody.can_rebuild(it.header.id());
-        (is_kept && lasts(it)) || (has_lanes(it, env) && duty.is_empty())
+        let has_part = if has_lanes(it, env) { !duty.is_empty() } else { it.inherited.is_some() };
+        (has_part || env.custody.can_rebuild(it.header.id())) && lasts(it)
     })
 }
 

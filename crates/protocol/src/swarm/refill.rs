@@ -7,15 +7,27 @@
 //! It learns of them in two ways. Its peers list what they owe, in the [inventory](crate::recovery::Inventory).
 //! And a [survey](Survey) brings the headers of the retained slots, also from peers of an earlier release.
 
-use swell_codec::Root;
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Swarm;
-use crate::catalog::{Record, Retention, Survey};
-use crate::recovery::{Holding, Inherited, LIST_END, Question, is_seen_to};
+use crate::catalog::{Record, Survey};
+use crate::recovery::{Holding, Inherited, Question, Stock, is_seen_to};
 use crate::signal::Signal;
 use crate::transfers::Env;
-use crate::wire::Message;
 use crate::{BlockId, CustodyStatus, Header, Output, PeerId, Slot, Time};
+
+/// The disk is told of a new slot no more often than this.
+const NOTE_GAP: Duration = Duration::from_secs(1);
+
+/// What the disk is told of its custody, for the next start.
+#[derive(Default)]
+pub(super) struct Note {
+    /// The slot in which it last had all, and when that was.
+    last: Option<(Slot, Time)>,
+    /// The blocks that lack chunks which it has had. Only this process knows of them.
+    lost: BTreeSet<BlockId>,
+}
 
 pub(super) enum Refill {
     Surveying(Survey),
@@ -32,12 +44,6 @@ impl Refill {
     pub fn survey(&mut self) -> Option<&mut Survey> {
         if let Self::Surveying(survey) = self { Some(survey) } else { None }
     }
-}
-
-/// Whether this node keeps its part of a root for as long as peers have `left`, but for the rounding and the spare heights.
-fn lasts_here(now: Time, (root, left): (Root, f64), retention: &Retention, env: &Env) -> bool {
-    let lasts = |it: &Record| retention.part_left(now, it, &env.peers.members) + 1.0 / 32.0 >= left;
-    is_seen_to(root, lasts, env)
 }
 
 impl Swarm {
@@ -58,6 +64,27 @@ impl Swarm {
     }
 
     pub(super) fn review_refill(&mut self) {
+        self.advance_refill();
+        self.review_note();
+    }
+
+    fn review_note(&mut self) {
+        let (now, slot, members) = (self.cx.now, self.slot(), &self.peers.members);
+        self.note.lost.retain(|&id| {
+            !self.custody.can_rebuild(id) && !self.custody.lost(id).is_subset(self.custody.held(id))
+        });
+        if self.note.last.is_none_or(|(last, at)| last != slot && now - at >= NOTE_GAP)
+            && self.note.lost.is_empty()
+            && self.inventory.has_kept_disk()
+            && matches!(self.refill, Refill::Done)
+            && !self.sync.has_dark_epoch(members)
+        {
+            self.note.last = Some((slot, now));
+            self.cx.output(Output::Refilled);
+        }
+    }
+
+    fn advance_refill(&mut self) {
         if self.peers.members.is_out_of_step() {
             self.survey_from(*self.peers.members.live_slots().start());
             self.inventory.begin_again();
@@ -82,8 +109,11 @@ impl Swarm {
         let is_listed = self.inventory.ask(&mut self.cx, env!(self));
         if is_listed {
             let (now, env) = (self.cx.now, env!(self));
-            let is_seen_to = |root, left| lasts_here(now, (root, left), &self.retention, env);
-            let blocks = self.inventory.inherit(now, is_seen_to, env);
+            let is_kept = |root, left| {
+                let members = &self.peers.members;
+                is_seen_to(root, |it| self.retention.lasts_as_stray(now, (it, left), members), env)
+            };
+            let blocks = self.inventory.inherit(now, is_kept, env);
             let has_vouched = blocks.iter().any(|it| matches!(it, Inherited::Vouched(..)));
             blocks.into_iter().for_each(|block| self.inherit(block));
             self.route();
@@ -110,12 +140,8 @@ impl Swarm {
         if is_done {
             self.refill = Refill::Done;
             let is_lacked = |root| self.recovery.lacks(root, &self.catalog);
-            let members = &self.peers.members;
-            if is_listed
-                && self.inventory.finish(self.cx.now, is_lacked, env!(self))
-                && !self.sync.has_dark_epoch(members)
-            {
-                self.cx.output(Output::Refilled);
+            if is_listed {
+                self.inventory.finish(self.cx.now, is_lacked, env!(self));
             }
         }
     }
@@ -135,8 +161,9 @@ impl Swarm {
             Inherited::Vouched(header, left) => {
                 let is_known =
                     self.catalog.unexpired(header.id()).is_some_and(|it| !it.is_stand_in);
+                let lasts = |it: &Record| self.retention.lasts(now, (it, left), members);
                 let is_needless = header.slot < members.oldest_slot()
-                    && lasts_here(now, (header.id().root, left), &self.retention, env!(self));
+                    && is_seen_to(header.id().root, lasts, env!(self));
                 // A peer may call a stand-in anything.
                 if is_known
                     || is_needless
@@ -181,9 +208,11 @@ impl Swarm {
     pub(super) fn on_list(&mut self, peer: PeerId, bytes: &[u8]) {
         let answer = match Question::read(bytes) {
             Some(page) => page.answer(self.catalog.records_from(page.from), |it| self.holding(it)),
-            None => {
-                vec![Message::Optional(LIST_END, vec![u8::from(!self.custody.is_empty())].into())]
+            None if self.custody.is_unread() || !self.note.lost.is_empty() => {
+                vec![Stock::Partial.message()]
             }
+            None if self.custody.is_empty() => vec![Stock::Empty.message()],
+            None => vec![Stock::Whole.message()],
         };
         answer.into_iter().for_each(|message| self.cx.send(peer, message));
     }
@@ -266,6 +295,11 @@ impl Swarm {
 
     /// Chunks have been lost. A block that has none left shows that a file or the directory has gone.
     pub(super) fn refill_if_gone(&mut self, id: BlockId) {
+        if self.note.lost.is_empty() && !self.is_follower() {
+            self.cx.output(Output::Depleted);
+        }
+        self.note.last = None;
+        self.note.lost.insert(id);
         if self.custody.held(id).is_empty() && self.refill.survey().is_none() {
             self.refill = Refill::Fetching(self.slot().max(id.slot));
         }

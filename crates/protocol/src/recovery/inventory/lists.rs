@@ -2,13 +2,14 @@
 //!
 //! A peer is first *greeted*, with an empty question. An earlier release skips that, which shows when it has answered
 //! a Sync that was sent later. A liar's list need never end, so once most lists have, the rest get a last call.
+//! A peer that cannot read all that it has lists the rest, is not waited for, and is greeted again until it can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::pages::{END, FIRST, LIST, Salt};
+use super::pages::{END, FIRST, LIST, Salt, Stock};
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::wire::Message;
@@ -22,6 +23,8 @@ const HEADER_TIME: Duration = Duration::from_millis(5);
 /// So many questions are open at once. An older one than this takes no place, or liars could have them all.
 const MAX_OPEN: usize = 16;
 const FRESH: Duration = Duration::from_secs(1);
+/// A peer whose list was not whole is greeted again after this long.
+const PARTIAL_GAP: Duration = Duration::from_secs(1);
 /// No list has more pages. That is over 200,000 headers.
 const MAX_PAGES: u32 = 4096;
 
@@ -32,6 +35,8 @@ enum State {
     Asked(Open),
     /// Its list has ended, or it gives none.
     Over,
+    /// It has listed what it could by then.
+    Partial(Time),
     Unlinked,
 }
 
@@ -52,6 +57,8 @@ pub(super) struct Lists {
     peers: BTreeMap<PeerId, (State, u32)>,
     /// When each that has blocks last went on with its list.
     spoke_at: BTreeMap<PeerId, Time>,
+    /// Those whose last list was not of all that they have.
+    partial: BTreeSet<PeerId>,
     /// Whether any peer has shown that it gives lists, and whether any has something to list.
     pub has_lister: bool,
     pub has_blocks: bool,
@@ -83,15 +90,23 @@ impl Lists {
         if let State::Greeted(_, has_sync) = state {
             *has_sync |= is_before_sync;
         }
-        matches!(state, State::Unlinked).then(|| {
+        let is_due = matches!(state, State::Partial(at) if now - *at >= PARTIAL_GAP);
+        (is_due || matches!(state, State::Unlinked)).then(|| {
             *state = State::Greeted(now, is_before_sync);
             Message::Optional(LIST, Bytes::new())
         })
     }
 
-    pub fn on_greeted_back(&mut self, now: Time, peer: PeerId, has_blocks: bool) {
+    pub fn on_greeted_back(&mut self, now: Time, peer: PeerId, stock: Stock) {
         if let Some((state @ State::Greeted(..), _)) = self.peers.get_mut(&peer) {
-            *state = if has_blocks { State::Due(FIRST) } else { State::Over };
+            let has_listed = self.partial.remove(&peer);
+            self.partial.extend((stock == Stock::Partial).then_some(peer));
+            *state = match stock {
+                Stock::Empty => State::Over,
+                Stock::Partial if has_listed => State::Partial(now),
+                _ => State::Due(FIRST),
+            };
+            let has_blocks = matches!(state, State::Due(_));
             self.spoke_at.extend(has_blocks.then_some((peer, now)));
             self.has_lister = true;
             self.has_blocks |= has_blocks;
@@ -108,6 +123,9 @@ impl Lists {
         if let Some((state, _)) = self.peers.get_mut(&peer)
             && !matches!(state, State::Over)
         {
+            if matches!(state, State::Due(_) | State::Asked(_)) {
+                self.partial.remove(&peer);
+            }
             *state = State::Unlinked;
         }
     }
@@ -141,10 +159,14 @@ impl Lists {
     /// An answer has ended. Gives the headers that its question knew.
     pub fn on_end(&mut self, peer: PeerId, salt: Salt, next: BlockId) -> Option<Vec<Header>> {
         let open = self.open(peer, salt)?;
-        let (from, known) = (open.from, std::mem::take(&mut open.known));
+        let (at, from, known) = (open.at, open.from, std::mem::take(&mut open.known));
         let (state, pages) = self.peers.get_mut(&peer)?;
         let goes_on = from < next && next < END && *pages < MAX_PAGES;
-        *state = if goes_on { State::Due(next) } else { State::Over };
+        *state = match goes_on {
+            true => State::Due(next),
+            false if self.partial.contains(&peer) => State::Partial(at),
+            false => State::Over,
+        };
         Some(known)
     }
 
@@ -176,7 +198,8 @@ impl Lists {
     pub fn are_over(&mut self, now: Time, [grace, absence]: [Duration; 2], peers: &Peers) -> bool {
         let may_return = |peer| self.spoke_at.get(&peer).is_some_and(|&at| now - at < absence);
         let is_awaited = |&(&peer, (state, _)): &(&PeerId, &(State, u32))| match state {
-            State::Over => false,
+            State::Over | State::Partial(_) => false,
+            State::Unlinked | State::Greeted(..) if self.partial.contains(&peer) => false,
             State::Unlinked => may_return(peer),
             _ if !peers.links.is_live(peer) => may_return(peer),
             // An earlier release never answers.
@@ -187,7 +210,7 @@ impl Lists {
             State::Asked(open) => now - open.at < PAGE_TIME,
         };
         let awaited = self.peers.iter().filter(is_awaited).count();
-        let is_over = |(state, _): &&(State, u32)| matches!(state, State::Over);
+        let is_over = |(state, _): &&(State, u32)| matches!(state, State::Over | State::Partial(_));
         if awaited > 0 && self.peers.values().filter(is_over).count() >= 2 * awaited {
             self.last_call = self.last_call.or(Some(now + self.age(now) + grace));
         }

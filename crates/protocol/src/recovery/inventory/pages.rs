@@ -30,6 +30,29 @@ pub(super) const END: BlockId = BlockId { slot: Slot::MAX, root: Root::from_byte
 pub(super) type Salt = [u8; 8];
 type Print = [u8; 4];
 
+/// The answer to a greeting, in one byte.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Stock {
+    Empty = 0,
+    Whole = 1,
+    /// Some of its custody is unread or lost, and may yet come back.
+    Partial = 2,
+}
+
+impl Stock {
+    pub fn message(self) -> Message {
+        Message::Optional(LIST_END, vec![self as u8].into())
+    }
+
+    pub(super) fn read(byte: u8) -> Self {
+        match byte {
+            0 => Self::Empty,
+            2 => Self::Partial,
+            _ => Self::Whole,
+        }
+    }
+}
+
 /// What a peer says that it has of a block, in one byte. Zero stands for nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Holding(u8);
@@ -96,7 +119,8 @@ impl Question {
         Some(Self { salt, with_stand_ins: with_stand_ins != 0, from, until, prints })
     }
 
-    /// The answer of a node that has these `records`, in order from the question's first.
+    /// The answer of a node that has these `records`, in order from the question's first. A signed header that has a
+    /// stand-in's lease is listed as a stand-in too.
     pub fn answer<'a>(
         &self,
         records: impl Iterator<Item = &'a Record>,
@@ -107,7 +131,7 @@ impl Question {
             End { salt: self.salt, next: self.until, known: vec![Holding(0); self.prints.len()] };
         let mut others = Vec::new();
         for (looked, record) in records.take_while(|it| it.header.id() < self.until).enumerate() {
-            if looked == MAX_LOOKED || others.len() == MAX_HEADERS {
+            if looked == MAX_LOOKED || others.len() + 2 > MAX_HEADERS {
                 end.next = record.header.id();
                 break;
             }
@@ -118,6 +142,9 @@ impl Question {
             match places.get(&print(self.salt, &record.header)) {
                 Some(&place) => end.known[place] = held,
                 None => others.push((held, record.header)),
+            }
+            if self.with_stand_ins && !held.is_stand_in() && record.has_guessed_lease() {
+                others.push((Holding(held.0 | Holding::STAND_IN), record.header));
             }
         }
         let batches = others.chunks(Message::MAX_BATCH).map(|batch| listed(self.salt, batch));

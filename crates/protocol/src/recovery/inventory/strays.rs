@@ -28,11 +28,29 @@ struct Queue {
     /// The next is last: the newest that its lister has all of.
     waiting: VecDeque<Root>,
     under_way: Vec<Header>,
+    /// Those that were over its share, which grows as other lists turn out to need less.
+    put_off: VecDeque<Root>,
     /// How many it has added that were new, and how many that were not.
     counts: [usize; 2],
-    /// The bytes of all those, and of those that were taken.
+    /// The bytes of all those but the ones that were not wanted, and of those that were taken.
     listed_bytes: u64,
     taken_bytes: u64,
+}
+
+impl Queue {
+    fn fits(&self, header: &Header, share: u64) -> bool {
+        self.taken_bytes + size(header) <= share
+    }
+
+    /// The next to decide on, if the window has room.
+    fn next(&mut self, share: u64, all: &BTreeMap<Root, Stray>) -> Option<Stray> {
+        let root = match self.put_off.front() {
+            _ if self.under_way.len() >= WINDOW => None,
+            Some(root) if self.fits(&all[root].0, share) => self.put_off.pop_front(),
+            _ => self.waiting.pop_back(),
+        };
+        root.map(|root| all[&root])
+    }
 }
 
 #[derive(Default)]
@@ -82,23 +100,30 @@ impl Strays {
         if self.queues.is_empty() {
             return Vec::new();
         }
-        let (share, ends_at) = (self.share(bytes), self.ends_at.get_or_insert(now + TIME));
-        let mut taken = BTreeMap::new();
-        for (&peer, queue) in &mut self.queues {
+        let ends_at = self.ends_at.get_or_insert(now + TIME);
+        for queue in self.queues.values_mut() {
             for header in queue.under_way.extract_if(.., |header| has_come(header)) {
                 let seconds = LINK_TIMES * size(&header) as f64 / downlink.max(1e5);
                 *ends_at += MOMENT + Duration::from_secs_f64(seconds);
             }
-            while queue.under_way.len() < WINDOW
-                && now < *ends_at
-                && let Some(root) = queue.waiting.pop_back()
-            {
-                let stray @ (header, _) = self.all[&root];
-                let taken_bytes = queue.taken_bytes + size(&header);
-                if !taken.contains_key(&root) && taken_bytes <= share && is_wanted(&stray) {
-                    queue.taken_bytes = taken_bytes;
-                    queue.under_way.push(header);
-                    taken.insert(root, (peer, stray));
+        }
+        let (is_open, mut taken, mut last_share) = (now < *ends_at, BTreeMap::new(), None);
+        while let share = self.share(bytes)
+            && is_open
+            && last_share.replace(share) != Some(share)
+        {
+            for (&peer, queue) in &mut self.queues {
+                while let Some(stray) = queue.next(share, &self.all) {
+                    let (header, root) = (stray.0, stray.0.id().root);
+                    if taken.contains_key(&root) || !is_wanted(&stray) {
+                        queue.listed_bytes -= size(&header);
+                    } else if queue.fits(&header, share) {
+                        queue.taken_bytes += size(&header);
+                        queue.under_way.push(header);
+                        taken.insert(root, (peer, stray));
+                    } else {
+                        queue.put_off.push_back(root);
+                    }
                 }
             }
         }

@@ -78,18 +78,19 @@ fn so_does_what_it_outruns_while_the_node_is_fetching() {
 }
 
 #[test]
-fn a_joiner_does_not_fetch_what_the_set_before_it_was_supplied_with() {
-    let (mut network, block) =
-        (Network::with(5, epoch(validators(0..4))), Sample::new(SLOT - 9, 32));
+fn a_joiner_fetches_none_of_the_blocks_from_before_it_but_those_that_were_supplied() {
+    let mut network = Network::with(5, epoch(validators(0..4)));
+    let [published, supplied] = [SLOT - 10, SLOT - 9].map(|slot| Sample::new(slot, 32));
     network.add_epoch(SLOT - 5, 0..5, 1);
     for node in 0..4 {
-        let config = config(PeerId(node as u32));
-        let own = Header::stand_in(&config.chain, &config.key, SLOT - 8, block.header.commitment);
-        [block.header, own].into_iter().for_each(|header| put(&mut network, node, header, &block));
+        let Config { chain, key, .. } = config(PeerId(node as u32));
+        let own = Header::stand_in(&chain, &key, SLOT, supplied.header.commitment);
+        put(&mut network, node, published.header, &published);
+        [supplied.header, own].into_iter().for_each(|it| put(&mut network, node, it, &supplied));
     }
     (0..5).for_each(|node| network.restart(node));
     await_ready(&mut network, 4);
-    assert!(network.disks[4].is_empty());
+    assert!(network.disks[4].len() == 1 && chunks_at(&network, 4, &supplied).len() >= 32);
 }
 
 #[test]
@@ -223,12 +224,101 @@ fn they_all_come_though_the_node_is_paused() {
 }
 
 #[test]
+fn they_are_not_lost_if_snapshots_put_every_directory_back() {
+    for holders in [&[0, 1, 2, 3][..], &[0, 1]] {
+        let mut network = Network::ready(4);
+        network.settings = |config| (config.has_kept_disk, config.refilled_in) = (true, SLOT);
+        let blocks = supplied(&mut network, holders, 1);
+        assert_eq!(roll(&mut network, &blocks), 0, "it is on no disk");
+    }
+}
+
+#[test]
+fn but_a_restart_copies_none_from_before_it_stopped_nor_any_that_most_hold() {
+    let restart = |holders: &[usize], settings: fn(&mut Config)| {
+        let mut network = Network::ready(4);
+        supplied(&mut network, holders, 5);
+        network.begin_slot(SLOT + 5);
+        network.run(ms(5000));
+        network.settings = settings;
+        network.restart(0);
+        let wait = await_ready(&mut network, 0);
+        network.run(ms(5000));
+        assert!(network.disks[0].is_empty());
+        wait
+    };
+    let with_no_doubt = |holders| restart(holders, |it| it.is_key_new = true) + ms(250);
+    let later = restart(&[1], |it| (it.has_kept_disk, it.refilled_in) = (true, SLOT + 5));
+    assert!(later <= with_no_doubt(&[1]));
+    let safe = restart(&[1, 2, 3], |it| (it.has_kept_disk, it.refilled_in) = (true, SLOT));
+    assert!(safe <= with_no_doubt(&[1, 2, 3]));
+}
+
+#[test]
 #[should_panic(expected = "it is on no disk")]
-fn known_issue_n_list2_they_are_lost_if_snapshots_put_every_directory_back() {
+fn known_issue_n_list2_a_snapshot_loses_a_block_that_its_other_holder_has_had_for_longer() {
     let mut network = Network::ready(4);
-    network.settings = |config| config.has_kept_disk = true;
-    let blocks = supplied(&mut network, &[0, 1, 2, 3], 1);
+    let blocks = supplied(&mut network, &[1], 1);
+    network.begin_slot(SLOT + 5);
+    // The first node is supplied with it only now, after its snapshot.
+    network.settings = |config| (config.has_kept_disk, config.refilled_in) = (true, SLOT + 5);
     assert_eq!(roll(&mut network, &blocks), 0, "it is on no disk");
+}
+
+#[test]
+fn lists_that_overlap_leave_their_room_to_a_long_one() {
+    let mut network = Network::ready(4);
+    network.settings = |it| it.max_block_bytes = Sample::new(1, 1).layout().block_bytes();
+    supplied(&mut network, &[2, 3], 140);
+    let blocks = supplied(&mut network, &[1], 300);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), blocks.len());
+}
+
+#[test]
+fn a_peer_that_could_not_read_its_disk_is_asked_again() {
+    for restarts in [false, true] {
+        let mut network = Network::ready(4);
+        let blocks = supplied(&mut network, &[1], 3);
+        let disk = std::mem::take(&mut network.disks[1]);
+        network.restart(1);
+        network.handle(1, Input::Unread(true));
+        wipe(&mut network, 0);
+        assert!(await_ready(&mut network, 0) < ms(5000));
+        network.run(ms(30_000));
+        network.disks[1] = disk.clone();
+        for (header, chunks) in disk.into_values() {
+            let chunks = chunks.into_keys().collect();
+            network.handle(1, Input::Restored { header: Box::new(header), chunks });
+        }
+        if restarts {
+            network.restart(1)
+        } else {
+            network.handle(1, Input::Unread(false))
+        }
+        network.run(ms(10_000));
+        assert!(blocks.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+    }
+}
+
+#[test]
+fn a_node_that_has_lost_chunks_takes_its_note_back_until_it_has_them_again() {
+    let mut network = Network::ready(4);
+    supplied(&mut network, &[0, 1], 1);
+    network.run(ms(5000));
+    network.cut_off = Some(1);
+    network.refilled.clear();
+    for (id, (_, chunks)) in std::mem::take(&mut network.disks[0]) {
+        network.handle(0, Input::Lost(id, chunks.into_keys().collect()));
+    }
+    await_ready(&mut network, 0);
+    network.begin_slot(SLOT + 1);
+    network.run(ms(5000));
+    assert!(!network.refilled.contains(&0) && network.depleted == [0]);
+    network.cut_off = None;
+    network.run(ms(60_000));
+    assert!(network.refilled.contains(&0) && network.disks[0].len() == 1);
 }
 
 #[test]
@@ -257,6 +347,41 @@ fn a_supply_of_a_block_that_is_still_retained_lasts_from_its_own_slot() {
     for _ in 0..60 {
         network.begin_slot(network.slot + 1);
         network.run(ms(500));
+    }
+    assert!((0..4).all(|node| !chunks_at(&network, node, &block).is_empty()));
+}
+
+#[test]
+fn so_it_does_if_that_adds_only_a_small_part_of_a_long_retention() {
+    let (mut network, block) = (Network::ready(4), Sample::new(SLOT + 5000, 1));
+    network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(5000), ms(5));
+    for node in 0..4 {
+        let Config { chain, key, .. } = config(PeerId(node as u32));
+        let own = Header::stand_in(&chain, &key, SLOT + 5060, block.header.commitment);
+        [block.header, own].into_iter().for_each(|header| put(&mut network, node, header, &block));
+    }
+    network.set_rounds(NonZeroU64::MIN, SLOT + 5060);
+    assert_eq!(roll(&mut network, std::slice::from_ref(&block)), 0);
+    assert!(network.disks.iter().all(|disk| disk.keys().any(|id| id.slot == SLOT + 5060)));
+}
+
+#[test]
+fn so_does_that_of_a_block_that_is_still_live() {
+    let (mut network, block) = (Network::ready(4), Sample::new(SLOT, 1));
+    network.settings =
+        |config| (config.retained_slots, config.slot_duration) = (Some(100), ms(100));
+    (0..4).for_each(|node| put(&mut network, node, block.header, &block));
+    network.set_rounds(NonZeroU64::MIN, SLOT + 25);
+    network.run(ms(5000));
+    for node in 0..4 {
+        let Config { chain, key, .. } = config(PeerId(node as u32));
+        let own = Header::stand_in(&chain, &key, SLOT, block.header.commitment);
+        network.handle(node, Input::Supplied(own.into(), set(0..1)));
+    }
+    assert_eq!(roll(&mut network, std::slice::from_ref(&block)), 0);
+    for _ in 0..100 {
+        network.begin_slot(network.slot + 1);
+        network.run(ms(100));
     }
     assert!((0..4).all(|node| !chunks_at(&network, node, &block).is_empty()));
 }

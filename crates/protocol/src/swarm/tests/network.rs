@@ -58,6 +58,8 @@ pub struct Network {
     pub settings: fn(&mut Config),
     /// The nodes that have told their disks of a refill.
     pub refilled: Vec<usize>,
+    /// Those that have taken it back.
+    pub depleted: Vec<usize>,
     /// The rounds of a height, if the chain tells the slots.
     rounds: Option<NonZeroU64>,
     swarms: Vec<Swarm>,
@@ -98,6 +100,7 @@ impl Network {
             received_bytes: vec![0; size],
             settings: |_| (),
             refilled: Vec::new(),
+            depleted: Vec::new(),
             rounds: None,
             swarms: (0..size).map(swarm).collect(),
             epochs: vec![epoch],
@@ -328,6 +331,7 @@ impl Network {
             Output::Discard(blocks) => self.disks[node].retain(|id, _| !blocks.contains(id)),
             Output::Look => self.swarms[node].handle(self.now, Input::Looked),
             Output::Refilled => self.refilled.push(node),
+            Output::Depleted => self.depleted.push(node),
             Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
             Output::Event(Event::Banned(peer, offence)) => {
                 panic!("{peer:?} is honest: {offence:?}")
