@@ -106,3 +106,16 @@ func TestEveryValidatorKeepsEachDecidedPayloadAndRepairsADamagedOne(t *testing.T
 		early.repairing.Lock()
 	}
 }
+
+func TestALoneValidatorSettlesAPayloadThatItHadNotArchivedWhenItCrashed(t *testing.T) {
+	folder, p := t.TempDir(), plan{swellProgram: os.Getenv("SWELL"), usesSwell: true, pause: time.Second}
+	if err := writeGenesis(folder, p, onLoopback(1).hosts); err != nil {
+		t.Fatal(err)
+	}
+	ref, payload := reference{5 * roundsPerHeight, swell.Root{7}}, newPayload(5, 1000)
+	side := sidecarOf(t, homeOf(folder, 0), ref.root, payload)
+	side.fetchAhead(t.Context(), 6)
+	if got, err := side.settle(t.Context(), 5, ref.tx()); !bytes.Equal(got, payload) {
+		t.Fatal("it has lost the payload: ", err)
+	}
+}

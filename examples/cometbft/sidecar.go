@@ -154,7 +154,7 @@ func (s *sidecar) fetchAhead(ctx context.Context, height int64) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	// The block may not be decided yet.
-	for ; ctx.Err() == nil; time.Sleep(hintGap) {
+	for ; len(s.peers) > 0 && ctx.Err() == nil; time.Sleep(hintGap) {
 		answer, err := s.peers[rand.N(len(s.peers))].Block(ctx, &height)
 		if err != nil || answer.Block == nil || len(answer.Block.Txs) != 1 {
 			continue
