@@ -14,7 +14,7 @@ use crate::disk::{Disk, File};
 use crate::frame::{MAX_PAYLOAD_BYTES, Seal};
 use crate::locked;
 
-const NAME: &str = "aside";
+pub(crate) const NAME: &str = "aside";
 /// An empty file, which says that the other lacks some headers.
 const MARK: &str = "aside.partial";
 const NOTE_BYTES: usize = 17;

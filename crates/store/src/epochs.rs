@@ -291,7 +291,7 @@ fn names(first_slot: Slot) -> [String; 2] {
     SUFFIXES.map(|suffix| format!("{first_slot}{suffix}"))
 }
 
-fn slot_of(name: &str) -> Option<Slot> {
+pub(crate) fn slot_of(name: &str) -> Option<Slot> {
     SUFFIXES.iter().find_map(|suffix| slot_before(name, suffix))
 }
 

@@ -234,11 +234,24 @@ pub struct Usage {
     pub failed_reads: u64,
 }
 
-/// Says whether [`Store::open`] would refuse the directory as another's, or as another release's.
-/// It only reads, and takes no lock, so a node may be running.
+/// Says whether [`Store::open`] would refuse the directory as another's, or as another release's,
+/// or may not open its guard, custody or sets. It only reads, and takes no lock, so a node may be running.
 pub fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result<(), OpenError> {
-    if disk.list()?.iter().any(|name| name == identity::NAME) {
+    let mut names = disk.list()?;
+    if names.iter().any(|name| name == identity::NAME) {
         identity::check(disk, chain, key)?;
+    }
+    names.retain(|name| {
+        [guard::NAME, aside::NAME].contains(&name.as_str())
+            || custody::segment_number(name).is_some()
+            || epochs::slot_of(name).is_some()
+    });
+    for name in names {
+        if let Err(error) = disk.open(&name)
+            && error.kind() == io::ErrorKind::PermissionDenied
+        {
+            return Err(io::Error::new(error.kind(), format!("{name}: {error}")).into());
+        }
     }
     Ok(())
 }

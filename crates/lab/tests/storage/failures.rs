@@ -497,6 +497,57 @@ fn an_unread_guard_signs_nothing_and_is_not_overwritten() {
     assert_eq!(store.health(), Ok(()));
 }
 
+/// A disk on which the files whose names end so are another user's.
+#[derive(Debug)]
+struct Forbidding(MemoryDisk, &'static str);
+
+impl Forbidding {
+    fn allow(&self, name: &str) -> io::Result<&MemoryDisk> {
+        if name.ends_with(self.1) {
+            Err(io::ErrorKind::PermissionDenied.into())
+        } else {
+            Ok(&self.0)
+        }
+    }
+}
+
+impl Disk for Forbidding {
+    fn lock(&self) -> io::Result<Lock> {
+        self.0.lock()
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.allow(name)?.open(name)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.allow(name)?.create(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+}
+
+#[test]
+fn a_check_names_a_file_that_the_node_may_not_open() {
+    let (below, ..) = used();
+    let check =
+        |end| swell_store::check(&Forbidding(below.clone(), end), &chain(), &key().public());
+    for end in ["guard", ".custody"] {
+        assert!(check(end).is_err_and(|error| error.to_string().contains(end)), "{end}");
+    }
+    assert!(check("notes.txt").is_ok());
+}
+
 #[test]
 fn another_keys_directory_is_left_alone_while_its_identity_is_unread() {
     let (below, disk, blocks, _) = used();
