@@ -10,5 +10,9 @@
 
 **Test.** `the_status_counts_them_all_and_they_take_no_room_from_what_peers_want`, in `swarm/tests/inventory.rs`.
 
-**What it cost.** Nothing. Small blocks still come at about 40 a second, as in any refill, so those 700 take 18 s.
-And a node whose directory is replaced waits for the strays that it had, though their listers may have deleted them since. Giving up 240 such took 28 s (history 38019, `--with rolls --also extras`), where the histories allow 25.
+**What it cost.** Nothing.
+
+**Still open: the pace.** Each block costs its lister's link a Watch, a Want and a Stop. That is 4 of the 150 a second that a search may have of the 200 that a peer allows, and Sync takes some too.
+So 700 small blocks take 21 s from one lister, and 16 s from two. Asking only the lister at first gave 14 s for two and nothing for one, and was not kept.
+To go faster takes a message that asks for many blocks, or a higher limit, which earlier releases would not honour. `known_issue_n_hist4_…`, in `swarm/tests/pace.rs`, shows it.
+The wait for blocks that nobody has any more is [N-hist9](bug-N-hist9-waits-began-with-a-blocks-turn.md).

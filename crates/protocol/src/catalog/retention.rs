@@ -101,7 +101,7 @@ impl Recent {
 /// Until when a saved block is kept, whatever its slot.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lease {
-    ends_at: Time,
+    pub ends_at: Time,
     /// By [`Heights::count`].
     ends_at_height: u64,
     /// It has had a stand-in, whose slot is a guess.

@@ -26,6 +26,7 @@ use self::pages::{END, End, FIRST, MAX_HEADERS, MAX_PRINTS, read_listed};
 pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question, Stock};
 use self::strays::{Stray, Strays};
 use super::owed;
+use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::signal::Signal;
@@ -45,6 +46,8 @@ const GRACE: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(3)];
 pub(super) const ABSENCE: Duration = Duration::from_secs(60);
 /// A node that may have lost its disk asks the links that come later too, for as long as they may owe what it had.
 const LATE_LINKS_TIME: Duration = Duration::from_secs(600);
+/// Meanwhile it dials one leaver in this long, which leaves the dials to clients' searches.
+const RECALL_GAP: Duration = Duration::from_secs(5);
 /// The sets that a fast chain has outrun are in use again within this long, and their members can then be dialled.
 const SETS_TIME: Duration = Duration::from_millis(1500);
 /// All peers together may list so many headers that cannot be judged, and as many strays.
@@ -95,6 +98,8 @@ pub(crate) struct Inventory {
     /// The gaps among the other headers that have just been listed, and for which part of a lease each is owed.
     judged: Vec<(BlockId, f64)>,
     roots: BTreeMap<Root, Listers>,
+    listed_at: Time,
+    recall_at: Time,
 }
 
 /// Questions that other parts ask.
@@ -128,6 +133,17 @@ impl Inventory {
     /// The peers that have listed a root which this node lacked.
     pub fn listers(&self, root: Root) -> impl Iterator<Item = PeerId> {
         self.roots.get(&root).into_iter().flat_map(|it| it.all.iter().map(PeerId))
+    }
+
+    /// How long ago a block was last listed.
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.listed_at
+    }
+
+    /// Whether a stray's listers owe it no longer by the clock. Its own lease began only with its turn.
+    pub fn has_run_out(&self, now: Time, record: &Record) -> bool {
+        let lease = record.inherited.filter(|_| record.is_stand_in && self.slots_follow_clock);
+        lease.is_some_and(|it| self.age(now) >= it.ends_at - record.seen_at)
     }
 
     /// Whether this node need not wait for a block that it has only missed.
@@ -177,6 +193,8 @@ impl Inventory {
             strays: Strays::default(),
             judged: Vec::new(),
             roots: BTreeMap::new(),
+            listed_at: Time::ZERO,
+            recall_at: Time::ZERO,
         }
     }
 
@@ -268,6 +286,7 @@ impl Inventory {
             lists.on_asked(peer, Open { at: cx.now, salt, from, known, room: MAX_HEADERS });
         }
         let lacks_links = self.seek_links(cx, &lists, env);
+        self.recall_a_leaver(cx, &lists, env);
         let absence = if self.has_kept_disk { Duration::ZERO } else { ABSENCE };
         let are_over =
             lists.are_over(cx.now, [GRACE[usize::from(self.has_kept_disk)], absence], env.peers);
@@ -302,6 +321,24 @@ impl Inventory {
             }
         }
         lacks_any
+    }
+
+    /// Nothing else would link to a leaver that seems down, and it may have the last copies.
+    fn recall_a_leaver(&mut self, cx: &mut Cx, lists: &Lists, env: &Env) {
+        let (members, links) = (&env.peers.members, &env.peers.links);
+        if self.has_kept_disk || cx.now < self.recall_at {
+            return;
+        }
+        let due = self.fellows(members).filter(|&(epoch, peer)| {
+            members.current_epoch().validator(peer).is_none()
+                && links.seems_down(peer)
+                && !lists.is_over(peer)
+                && env.peers.can_dial(cx.now, epoch, peer)
+        });
+        if let Some((_, peer)) = due.min_by_key(|&(_, peer)| links.retry_at(peer)) {
+            self.recall_at = cx.now + RECALL_GAP;
+            cx.raise(Signal::Scout(peer, LINKS_TIME));
+        }
     }
 
     /// The signed headers that a question from this block on knows, and where it ends. Stand-ins are asked
@@ -350,6 +387,7 @@ impl Inventory {
     pub fn add(&mut self, cx: &mut Cx, peer: PeerId, (held, header): (Holding, Header), env: &Env) {
         let Some(peers) = self.lists.as_ref().map(|lists| lists.len().max(1)) else { return };
         let id = header.id();
+        self.listed_at = cx.now;
         let known = env.catalog.unexpired(id).filter(|it| !it.is_stand_in && !held.is_stand_in());
         if !self.has_kept_disk
             && known.is_some_and(|it| it.lease.is_none() || it.inherited.is_some())

@@ -5,7 +5,8 @@
 //! A question that waits, or a claim that was late, is nobody's say. So a node that is busy gives up on nothing.
 //!
 //! Links lead to every lane of the current set. The holders of an earlier set's block may all have left, so
-//! they are dialled: quickly until the gap is hopeless, and then now and then.
+//! they are dialled: quickly until the gap is hopeless, and then now and then. So are those who have listed a
+//! block, whatever its slot: a link to one that has left ends when it is idle, and nothing else makes it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -80,7 +81,7 @@ impl Prospects {
         let is_in_touch = env.peers.links.live().next().is_some() || is_alone(env);
         self.stuck.retain(|&id, _| is_in_touch && is_gap(id));
         self.hopeless.retain(|id| self.stuck.contains_key(id));
-        let (mut strangers, mut has_hope) = (BTreeMap::new(), false);
+        let (mut strangers, mut absent, mut has_hope) = (BTreeMap::new(), BTreeSet::new(), false);
         for (record, fetches) in in_view.filter(|_| is_in_touch) {
             let id = record.header.id();
             let listers = || inventory.listers(id.root).filter(|&it| env.peers.links.is_live(it));
@@ -99,22 +100,28 @@ impl Prospects {
                 let unlinked = || unlinked(cx.now, epoch, env);
                 strangers.entry(epoch.first_slot()).or_insert_with(unlinked).len()
             });
-            let has_lister_gone =
-                inventory.is_recovering() && inventory.listers(id.root).count() > listers().count();
+            let gone = Vec::from_iter(inventory.listers(id.root).filter(|&it| may_return(it, env)));
+            // A block can wait behind others for long, and what is waited out may be over by its turn.
+            let is_past_cap =
+                |it| inventory.age(cx.now) >= LONG_PATIENCE && has_claim(it, record, env);
             let patience = match fetches {
-                _ if has_lister_gone => ABSENCE,
-                0 if !is_listed => PATIENCE,
+                _ if inventory.is_recovering() && !gone.is_empty() => ABSENCE,
+                _ if inventory.has_run_out(cx.now, record) => PATIENCE,
+                0 if listers().all(is_past_cap) => PATIENCE,
                 _ => LONG_PATIENCE,
             };
             let since = *self.stuck.entry(id).or_insert(cx.now);
             if cx.now - since >= patience + DIAL_GAP * dials.min(MAX_DIALS) as u32 {
                 self.hopeless.insert(id);
             }
-            has_hope |= dials > 0 && !self.is_hopeless(id);
+            has_hope |= (dials > 0 || !gone.is_empty()) && !self.is_hopeless(id);
+            absent.extend(gone);
         }
         let gap = if has_hope { DIAL_GAP } else { HOPELESS_DIAL_GAP };
         if self.dialled_at.is_none_or(|at| cx.now - at >= gap) {
-            self.dial(cx, strangers.into_values().flatten(), env);
+            let (now, epochs) = (cx.now, env.peers.members.epochs());
+            absent.retain(|&peer| epochs.iter().any(|it| env.peers.can_dial(now, it, peer)));
+            self.dial(cx, strangers.into_values().flatten().chain(absent), env);
         }
     }
 
@@ -157,6 +164,16 @@ fn is_stuck(
                 && listers.all(has_had_say))
     };
     (!is_stuck || have_had_say()).then_some(is_stuck)
+}
+
+fn has_claim(peer: PeerId, record: &Record, env: &Env) -> bool {
+    let lookup = env.holders.get(record.header.id().root);
+    lookup.is_some_and(|it| it.claims().any(|(holder, _)| holder == peer))
+}
+
+/// Whether a peer has no link, and could have one again. One whose last set has expired cannot.
+fn may_return(peer: PeerId, env: &Env) -> bool {
+    !env.peers.links.is_live(peer) && env.peers.members.admits(peer)
 }
 
 fn is_alone(env: &Env) -> bool {

@@ -23,6 +23,7 @@ mod names;
 mod network;
 mod overdue;
 mod own_blobs;
+mod pace;
 mod publishing;
 mod rates;
 mod readiness;

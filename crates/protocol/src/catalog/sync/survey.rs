@@ -224,7 +224,7 @@ impl Survey {
         let mut coming = Vec::from_iter(open.iter().flat_map(|it| it.cells.iter().copied()));
         let mut room =
             MAX_OPEN.saturating_sub(open.iter().filter(|it| !it.past.is_empty()).count());
-        let mut is_done = true;
+        let (mut is_done, is_any_late) = (true, self.questions.keys().any(is_late));
         let with_sets = |cell| sets_of(cell, members).map(move |epoch| (cell, epoch));
         for (cell, epoch) in self.cells(members).rev().flat_map(with_sets) {
             let (slots, told) = (slots_of(cell, members), self.told.get(&cell));
@@ -248,6 +248,11 @@ impl Survey {
                 if is_pending { usize::MAX } else { INFORMED_ANSWERS.saturating_sub(answers) };
             let lacking = untold.len().min(most);
             is_done &= lacking == 0;
+            // Where one is silent, many may be. A short question to each finds them all at once.
+            if lacking > 0 && is_any_late {
+                let unheard = untold.iter().filter(|it| !sync.witnesses.words.contains_key(it));
+                unheard.for_each(|peer| _ = sync.late.insert(peer.0));
+            }
             let due = lacking.saturating_sub(coming.iter().filter(|&&it| it == cell).count());
             let is_free = |peer: &PeerId| {
                 !sync.asked.contains_key(peer) && peers.links.has_spare_room(now, *peer)

@@ -196,7 +196,10 @@ impl Lists {
     /// Whether no list is waited for. The last third has as long again as the others took, and this `grace`. One that
     /// is broken off is waited for during this `absence`.
     pub fn are_over(&mut self, now: Time, [grace, absence]: [Duration; 2], peers: &Peers) -> bool {
-        let may_return = |peer| self.spoke_at.get(&peer).is_some_and(|&at| now - at < absence);
+        let may_return = |peer| {
+            peers.members.admits(peer)
+                && self.spoke_at.get(&peer).is_some_and(|&at| now - at < absence)
+        };
         let is_awaited = |&(&peer, (state, _)): &(&PeerId, &(State, u32))| match state {
             State::Over | State::Partial(_) => false,
             State::Unlinked | State::Greeted(..) if self.partial.contains(&peer) => false,

@@ -13,7 +13,7 @@ use crate::wire::Message;
 use crate::{Config, Epoch, Header, Input, Listed, PeerId, Roster, Slot, Told};
 
 /// Puts all of a block on a disk, for the node's next start.
-fn put(network: &mut Network, node: usize, header: Header, block: &Sample) {
+pub(super) fn put(network: &mut Network, node: usize, header: Header, block: &Sample) {
     let chunks = (0..block.layout().n()).map(|index| (index, block.encoded.chunk(index)));
     network.disks[node].insert(header.id(), (header, chunks.collect()));
 }
@@ -138,7 +138,7 @@ fn blocks_that_were_supplied_to_one_node_outlast_its_disk() {
 }
 
 /// Has these nodes be supplied with so many small blocks.
-fn supplied(network: &mut Network, nodes: &[usize], count: Slot) -> Vec<Sample> {
+pub(super) fn supplied(network: &mut Network, nodes: &[usize], count: Slot) -> Vec<Sample> {
     let blocks = Vec::from_iter((1..=count).map(|it| Sample::new(it, 1)));
     for &node in nodes {
         let Config { chain, key, .. } = config(PeerId(node as u32));

@@ -1,0 +1,152 @@
+//! How long a refill takes, and for whom it waits.
+
+use std::num::NonZeroU64;
+
+use super::inventory::{put, supplied};
+use super::network::Network;
+use super::refill::{await_ready, wipe};
+use super::scripted::Scripted;
+use crate::fixture::*;
+use crate::wire::Message;
+use crate::{Config, Header, PeerId, Slot};
+
+/// Node 0 has been emptied, and has the first of 80 blocks that only node 3 has, which has left.
+fn refilling_from_a_leaver(network: &mut Network) {
+    supplied(network, &[3], 80);
+    network.begin_slot(SLOT + 9);
+    network.run(ms(15_000));
+    wipe(network, 0);
+    network.begin_slot(SLOT + 10);
+    while network.disks[0].is_empty() {
+        network.run(ms(10));
+    }
+}
+
+/// Node 3 is about to leave.
+fn with_a_leaver() -> Network {
+    let mut network = Network::ready(4);
+    network.add_epoch(SLOT + 1, 0..3, 1);
+    network
+}
+
+#[test]
+fn a_lister_that_has_left_is_dialled_again_when_its_link_ends() {
+    let mut network = with_a_leaver();
+    refilling_from_a_leaver(&mut network);
+    network.cut_off = Some(3);
+    network.run(ms(5000));
+    network.disconnect(0, 3);
+    network.cut_off = None;
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), 80);
+}
+
+#[test]
+fn so_is_one_that_was_cut_off_before_it_could_list() {
+    let mut network = with_a_leaver();
+    supplied(&mut network, &[3], 3);
+    network.begin_slot(SLOT + 9);
+    network.run(ms(15_000));
+    network.cut_off = Some(3);
+    wipe(&mut network, 0);
+    network.run(ms(30_000));
+    network.cut_off = None;
+    network.run(ms(30_000));
+    assert_eq!(network.disks[0].len(), 3);
+}
+
+#[test]
+fn one_whose_last_set_has_expired_is_not_waited_for() {
+    let mut network = with_a_leaver();
+    network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(100), ms(2000));
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.run(ms(5000));
+    refilling_from_a_leaver(&mut network);
+    network.cut_off = Some(3);
+    network.run(ms(5000));
+    network.begin_slot(SLOT + 105);
+    network.run(ms(1000));
+    assert!(!network.swarm(0).peers.members.admits(PeerId(3)));
+    assert!(await_ready(&mut network, 0) < ms(10_000));
+}
+
+#[test]
+fn peers_that_answer_nothing_are_waited_for_together() {
+    let mut node = Scripted::new(52, SLOT);
+    node.add_epoch(SLOT - 9, 4, PROPOSER);
+    node.answers_sync = false;
+    (1..52).for_each(|peer| node.connect(PeerId(peer)));
+    while !node.swarm().is_ready() {
+        assert!(node.now - START < ms(10_000), "it waits for each in turn");
+        let asked = node.watch(ms(50)).told(|it| matches!(it, Message::Sync { .. }));
+        for peer in asked.into_iter().filter(|it| it.0 < 4) {
+            node.say(peer, Message::Synced { slot: SLOT, has_blocks: false });
+        }
+    }
+}
+
+/// Each of these nodes is supplied with so many small blocks of its own.
+fn supplied_apart(listers: &[usize], each: Slot) -> Network {
+    let mut network = Network::ready(4);
+    for &node in listers {
+        let Config { chain, key, .. } = config(PeerId(node as u32));
+        for block in (0..each).map(|it| Sample::new(1 + each * node as Slot + it, 1)) {
+            let header = Header::stand_in(&chain, &key, SLOT - 9, block.header.commitment);
+            put(&mut network, node, header, &block);
+        }
+        network.restart(node);
+    }
+    network
+}
+
+fn empty_the_first(network: &mut Network) {
+    network.run(ms(5000));
+    wipe(network, 0);
+}
+
+#[test]
+#[should_panic(expected = "one link takes too few questions")]
+fn known_issue_n_hist4_small_blocks_come_at_fifty_a_second_from_one_peer() {
+    let mut network = supplied_apart(&[1], 300);
+    empty_the_first(&mut network);
+    assert!(await_ready(&mut network, 0) < ms(7000), "one link takes too few questions");
+}
+
+#[test]
+fn a_block_of_which_its_lister_has_only_a_part_is_not_waited_for_long_after_the_rest() {
+    let (mut network, block) = (supplied_apart(&[1], 320), Sample::new(1, 32));
+    let Config { chain, key, .. } = config(PeerId(1));
+    let header = Header::stand_in(&chain, &key, SLOT - 9, block.header.commitment);
+    network.disks[1].insert(header.id(), (header, [(0, block.encoded.chunk(0))].into()));
+    network.restart(1);
+    empty_the_first(&mut network);
+    while network.disks[0].len() < 320 {
+        network.run(ms(100));
+    }
+    assert!(await_ready(&mut network, 0) < ms(8000));
+}
+
+#[test]
+fn nor_are_those_that_their_lister_has_let_go_in_their_time() {
+    let mut network = Network::ready(4);
+    network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(100), ms(110));
+    (0..4).for_each(|node| network.restart(node));
+    network.run(ms(5000));
+    supplied(&mut network, &[1], 600);
+    wipe(&mut network, 0);
+    network.run(ms(12_500));
+    assert!((100..500).contains(&network.disks[0].len()));
+    wipe(&mut network, 1);
+    assert!(await_ready(&mut network, 0) < ms(9000));
+}
+
+#[test]
+#[should_panic(expected = "they take that room")]
+fn known_issue_n_hist10_strays_take_no_room_from_what_peers_want_after_a_restart() {
+    let mut network = supplied_apart(&[1, 2, 3], 70);
+    empty_the_first(&mut network);
+    await_ready(&mut network, 0);
+    network.restart(0);
+    let node = network.swarm(0);
+    assert!(node.catalog.has_room_for_peers(&node.peers.members), "they take that room");
+}
