@@ -41,6 +41,7 @@ class Model(World):
     def __init__(self):
         super().__init__()
         self.failures, self.counts = [], collections.Counter()
+        self.refusals = []
 
     def take(self, record):
         self.now = record["t"]
@@ -210,10 +211,16 @@ class Model(World):
         for event in self.early_events.pop(root, []):
             self.on_event(event, self.nodes[event["node"]])
 
+    def on_end(self, *_):
+        """A get takes room from when it begins, and is recorded only when it ends."""
+        for record in self.refusals:
+            if sum(at < record["t"] for at in self.nodes[record["node"]].asked.values()) < 100:
+                self.fail(record, "a supply is refused with room to spare")
+
     def on_supply(self, record, node):
         node.asked.setdefault(record["block"], record["t0"])
-        if record["status"] == 409 and len(node.asked) < 100:
-            self.fail(record, "a supply is refused with room to spare")
+        if record["status"] == 409 and not node.is_old:
+            self.refusals.append(record)
         slots = node.announced.get(record["block"], {}) if record["run"] == node.run else {}
         first_live = (self.height_at(record["t"]) - 1) * self.rounds
         live = [when for slot, when in slots.items() if slot >= first_live]
