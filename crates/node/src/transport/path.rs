@@ -51,14 +51,11 @@ const ASK_AGAIN: Duration = Duration::from_millis(500);
 /// A narrow path loses one packet this often, to find out whether it still is narrow.
 const RETRY_WIDE: Duration = Duration::from_secs(2);
 
-/// Routes change, so a yes is good for this long.
-const YES_LASTS: Duration = Duration::from_secs(20);
+/// Routes change, so a yes is good for this long. Any datagram that might not fit is then asked about.
+const YES_LASTS: Duration = Duration::from_secs(4);
 
 /// A question follows its datagram at once, but may be overtaken. Arrivals count for one or two of these.
 const JUST_NOW: Duration = Duration::from_secs(1);
-
-/// Chunks differ by about this much, with what rides along. Any of them can renew a yes.
-const RENEWAL_SLACK_BYTES: usize = 32;
 
 /// The shortest packet that holds a full chunk.
 const TRIAL_BYTES: usize = PACKET_CHUNK_BYTES + 9;
@@ -163,12 +160,10 @@ impl Path {
 
     /// The question to send, in a UDP datagram of its own, after a datagram of this length.
     pub fn question(&mut self, now: Time, sent_bytes: usize) -> Option<Bytes> {
-        let stale =
-            now >= self.proven_until && sent_bytes + RENEWAL_SLACK_BYTES > self.proven_bytes;
         if now < self.ask_after || sent_bytes <= NARROW_BYTES {
             return None;
         }
-        (sent_bytes > self.proven_bytes || stale).then(|| {
+        (sent_bytes > self.proven_bytes || now >= self.proven_until).then(|| {
             self.ask_after = now + if self.is_narrow() { RETRY_WIDE } else { ASK_AGAIN };
             self.ask(sent_bytes)
         })
