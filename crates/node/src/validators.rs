@@ -117,6 +117,13 @@ impl ValidatorSet {
             && (self.seed, seats(self), turns(self)) != (other.seed, seats(other), turns(other))
     }
 
+    /// Whether it would be dealt into other lanes than a set that was taken for the same slot, so that peers would
+    /// outvote this node. Regions and rates can do that, and so does an address that comes or goes.
+    pub(crate) fn redeals(&self, other: &Self) -> bool {
+        let print = |set: &Self| set.clone().into_epoch(None).fingerprint();
+        self.first_slot > 0 && !self.matches(other) && print(self) != print(other)
+    }
+
     /// The set with its lanes dealt, as the protocol takes it.
     pub fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
         let Self { first_slot, roster, seed, turns } = self;

@@ -213,10 +213,12 @@ impl Sets {
             (Kept::Intact(kept), Some(own)) if matches!(state, State::Unread(_)) => {
                 let is_disputed = own.conflicts_with(&kept) && self.marks.binds(slot);
                 *state = if is_disputed { State::Disputed } else { State::Sound };
-                if is_disputed || own.matches(&kept) {
+                let stands = is_disputed || (own.redeals(&kept) && self.marks.binds(slot));
+                if stands || own.matches(&kept) {
                     self.unsaved.remove(&slot);
                 }
-                is_disputed.then(|| tracing::error!("{}", Mismatch::Conflict(slot)))?;
+                let mismatch = if is_disputed { Mismatch::Conflict } else { Mismatch::Differs };
+                stands.then(|| tracing::error!("{}", mismatch(slot)))?;
                 kept
             }
             (_, Some(own)) => {

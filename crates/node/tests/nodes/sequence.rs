@@ -139,6 +139,18 @@ async fn a_damaged_set_hides_no_later_one_from_an_early_release() {
 }
 
 #[tokio::test]
+async fn a_roster_that_would_deal_an_epoch_afresh_leaves_it_as_it_was_taken() {
+    let cluster = Cluster::new(2);
+    let mut hidden = cluster.validators.clone();
+    hidden[1].address = None;
+    let taken = Cluster::set(10, &hidden);
+    start(&cluster, &[&taken]).shutdown().await;
+    let node = start(&cluster, &[&Cluster::set(10, &cluster.validators)]);
+    node.set_validators(taken).await.expect("its peers would outvote it");
+    assert_eq!(node.status().await.unwrap().store.fault, None);
+}
+
+#[tokio::test]
 async fn an_address_may_be_put_right_and_so_may_the_set_of_slot_0() {
     let cluster = Cluster::new(2);
     let mut moved = cluster.validators[..1].to_vec();

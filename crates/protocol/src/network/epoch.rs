@@ -98,7 +98,7 @@ impl Epoch {
     }
 
     /// Of all that nodes must agree on. It leaves out addresses, which may differ with the caller.
-    pub(crate) fn fingerprint(&self) -> u64 {
+    pub fn fingerprint(&self) -> u64 {
         self.fingerprint
     }
 

@@ -10,6 +10,7 @@
 //! over two thirds of the validators and of the stake have all of it. If others are put back in turn, a block stops
 //! being safe long before it is lost.
 
+mod hidden;
 mod lists;
 mod pages;
 mod strays;
@@ -21,6 +22,8 @@ use std::time::Duration;
 use rand::Rng;
 use swell_codec::Root;
 
+use self::hidden::HiddenLists;
+pub(crate) use self::hidden::{LIST_VIA, LISTED_VIA, Via, answer_via};
 use self::lists::{Lists, Open};
 use self::pages::{END, End, FIRST, MAX_HEADERS, MAX_PRINTS, read_listed};
 pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question, Stock};
@@ -32,7 +35,7 @@ use crate::membership::Membership;
 use crate::signal::Signal;
 use crate::transfers::Env;
 use crate::wire::Message;
-use crate::{BlockId, Config, Dropped, Epoch, Header, IndexSet, PeerId, Slot, Time};
+use crate::{BlockId, ChainId, Config, Dropped, Epoch, Header, IndexSet, PeerId, Slot, Time};
 
 /// Where not all validators are linked, so many contacts are asked, and stand for the rest.
 const PANEL: usize = 32;
@@ -88,6 +91,7 @@ pub(crate) struct Inventory {
     max_block_bytes: u64,
     /// Absent once they have been worked off.
     lists: Option<Lists>,
+    hidden: HiddenLists,
     /// Whether the node has stopped waiting for them, and since the first time, until when it takes those of later links.
     is_late: bool,
     late_until: Option<Time>,
@@ -186,6 +190,7 @@ impl Inventory {
             mesh_size: config.tuning.overlay.entries as usize,
             max_block_bytes: config.max_block_bytes,
             lists: Some(Lists::default()),
+            hidden: HiddenLists::default(),
             is_late: false,
             late_until: None,
             unjudged: BTreeMap::new(),
@@ -209,7 +214,9 @@ impl Inventory {
         let Some(mut lists) = self.lists.take() else { return };
         lists.close_the_late(env.peers);
         let members = &env.peers.members;
-        let has_heard_all = self.fellows(members).all(|(_, peer)| lists.is_over(peer))
+        let has_heard_all = self
+            .fellows(members)
+            .all(|(_, peer)| lists.is_over(peer) || self.hidden.is_over(peer))
             && (self.is_mesh(members.current_epoch()) || lists.len() >= PANEL || !lists.has_lister);
         let is_time = now >= *self.late_until.get_or_insert(now + LATE_LINKS_TIME);
         if self.doubts_from.is_none() || ((has_heard_all || is_time) && self.strays.are_over(now)) {
@@ -223,6 +230,7 @@ impl Inventory {
 
     fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
         (self.lists, self.is_late, self.unjudged, self.brought, self.strays) = Default::default();
+        self.hidden = HiddenLists::default();
         self.roots.retain(|&root, _| is_lacked(root));
     }
 
@@ -291,7 +299,28 @@ impl Inventory {
         let are_over =
             lists.are_over(cx.now, [GRACE[usize::from(self.has_kept_disk)], absence], env.peers);
         self.lists = Some(lists);
-        are_over && !lacks_links
+        self.ask_hidden(cx, env) && are_over && !lacks_links
+    }
+
+    /// The same for the lists of those that this node cannot link to.
+    fn ask_hidden(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        let members = &env.peers.members;
+        let is_hidden = members.me().is_some_and(|me| members.is_hidden(me));
+        let Some(first) = self.doubts_from.filter(|_| is_hidden) else { return true };
+        let fellows = Vec::from_iter(self.fellows(members).filter(|it| members.is_hidden(it.1)));
+        for (epoch, peer) in fellows {
+            epoch
+                .validator(peer)
+                .into_iter()
+                .for_each(|it| self.hidden.add(cx, (peer, it.key), first));
+        }
+        let each = if self.has_kept_disk { SHORT_LINKS_TIME } else { LINKS_TIME };
+        self.hidden.ask(cx, [each, ABSENCE], env.peers)
+    }
+
+    /// The strays that only a carrier may be able to bring.
+    pub fn seek_hidden(&mut self, now: Time) -> Vec<Root> {
+        self.hidden.seek(now, |peer| self.strays.under_way(now, peer))
     }
 
     /// Says whether to wait for more links. Those who have shared an earlier set with this node are dialled.
@@ -379,6 +408,22 @@ impl Inventory {
             let known = lists.on_end(peer, salt, next).unwrap_or_default();
             for listed in held.into_iter().zip(known).filter(|(held, _)| held.is_any()) {
                 self.add(cx, peer, listed, env);
+            }
+        }
+    }
+
+    /// A `link` has passed on the answer of a `peer` that has no address.
+    pub fn on_listed_via(
+        &mut self,
+        cx: &mut Cx,
+        (link, peer): (PeerId, PeerId),
+        bytes: &[u8],
+        chain: &ChainId,
+    ) {
+        let most = MAX_UNJUDGED / self.hidden.len().max(1);
+        for listed in self.hidden.on_answer(cx, (link, peer), bytes, chain).unwrap_or_default() {
+            if !self.add_stray(peer, listed, most) {
+                cx.count_drop(Dropped::Claim);
             }
         }
     }
@@ -516,7 +561,7 @@ impl Inventory {
 
     /// Whether all that was listed has been decided on, but for strays that wait behind others.
     pub fn is_inherited(&self, now: Time) -> bool {
-        self.unjudged.is_empty() && self.strays.are_taken(now)
+        self.unjudged.is_empty() && self.strays.are_taken(now) && !self.hidden.are_coming(now)
     }
 }
 

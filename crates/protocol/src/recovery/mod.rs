@@ -29,6 +29,7 @@ use self::gaps::Gaps;
 pub(crate) use self::inventory::{
     Holding, Inherited, Inventory, LIST, LIST_END, LISTED, Question, Stock,
 };
+pub(crate) use self::inventory::{LIST_VIA, LISTED_VIA, Via, answer_via};
 pub(crate) use self::owed::is_seen_to;
 use self::owed::reachable_goal;
 use self::prospects::Prospects;

@@ -13,7 +13,8 @@ use crate::dispersal::{NAMES, Names};
 use crate::egress::{REACHED, Reach, WHOM, can_refer, can_serve};
 use crate::links::RECENT;
 use crate::recovery::{
-    CARRY, CARRYING, CONFIRM, CONFIRMED, LIST, LIST_END, LISTED, Watchers, servable,
+    CARRY, CARRYING, CONFIRM, CONFIRMED, LIST, LIST_END, LIST_VIA, LISTED, LISTED_VIA, Watchers,
+    servable,
 };
 use crate::signal::{Demand, Signal};
 use crate::transfers::Env;
@@ -391,6 +392,9 @@ impl Swarm {
             Message::Optional(LIST, bytes) => self.on_list(peer, &bytes),
             Message::Optional(LISTED, bytes) => self.on_page(peer, &bytes),
             Message::Optional(LIST_END, bytes) => self.on_page_end(peer, &bytes),
+            Message::Optional(tag @ (LIST_VIA | LISTED_VIA), bytes) => {
+                self.on_via(peer, tag, &bytes)
+            }
             Message::Optional(WHOM, bytes) => self.on_whom(peer, &bytes),
             Message::Optional(REACHED, bytes) => {
                 if let Some((reach, _)) = Reach::read(&bytes, peers) {

@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use super::Swarm;
 use crate::catalog::{Record, Survey};
-use crate::recovery::{Holding, Inherited, Question, Stock, is_seen_to};
+use crate::recovery::{
+    Holding, Inherited, LIST_VIA, LISTED_VIA, Question, Stock, Via, answer_via, is_seen_to,
+};
 use crate::signal::Signal;
 use crate::transfers::Env;
-use crate::{BlockId, CustodyStatus, Header, Output, PeerId, Slot, Time};
+use crate::{BlockId, CustodyStatus, Dropped, Header, Output, PeerId, Slot, Time};
 
 /// The disk is told of a new slot no more often than this.
 const NOTE_GAP: Duration = Duration::from_secs(1);
@@ -122,6 +124,12 @@ impl Swarm {
                 self.delete_old();
             }
         }
+        for root in self.inventory.seek_hidden(self.cx.now) {
+            if self.lacks(root) {
+                let until = self.cx.now;
+                self.recovery.on_request(&mut self.cx, root, until);
+            }
+        }
         let is_done = match self.refill {
             Refill::Surveying(_) => false,
             Refill::Fetching(last) => {
@@ -208,13 +216,54 @@ impl Swarm {
     pub(super) fn on_list(&mut self, peer: PeerId, bytes: &[u8]) {
         let answer = match Question::read(bytes) {
             Some(page) => page.answer(self.catalog.records_from(page.from), |it| self.holding(it)),
-            None if self.custody.is_unread() || !self.note.lost.is_empty() => {
-                vec![Stock::Partial.message()]
-            }
+            None if self.is_list_partial() => vec![Stock::Partial.message()],
             None if self.custody.is_empty() => vec![Stock::Empty.message()],
             None => vec![Stock::Whole.message()],
         };
         answer.into_iter().for_each(|message| self.cx.send(peer, message));
+    }
+
+    fn is_list_partial(&self) -> bool {
+        self.custody.is_unread() || !self.note.lost.is_empty()
+    }
+
+    /// A link has brought a question or an answer between two validators that have no address.
+    pub(super) fn on_via(&mut self, link: PeerId, tag: u8, bytes: &[u8]) {
+        let (members, links) = (&self.peers.members, &self.peers.links);
+        let hidden = |key| {
+            members.epochs().iter().find_map(|it| it.find(&key)).filter(|&it| members.is_hidden(it))
+        };
+        match Via::read(bytes) {
+            Some(Via::To(key, body)) => {
+                let has_room =
+                    |&to: &PeerId| links.has_spare_room(self.cx.now, to) && !links.is_congested(to);
+                match hidden(key).filter(has_room).zip(members.key_of(link)) {
+                    Some((to, from)) => self.cx.send(to, Via::From(from, body).message(tag)),
+                    None => self.cx.count_drop(Dropped::Request),
+                }
+            }
+            Some(Via::From(key, question)) if tag == LIST_VIA => {
+                let (records, is_partial) =
+                    (|from| self.catalog.records_from(from), self.is_list_partial());
+                let answer =
+                    answer_via(question, records, |it| self.holding(it), is_partial, &self.config);
+                if let Some(answer) = answer {
+                    self.cx.send(link, Via::To(key, &answer).message(LISTED_VIA));
+                }
+            }
+            Some(Via::From(key, answer)) => {
+                if let Some(peer) = hidden(key) {
+                    self.inventory.on_listed_via(
+                        &mut self.cx,
+                        (link, peer),
+                        answer,
+                        &self.config.chain,
+                    );
+                    self.review_refill();
+                }
+            }
+            None => {}
+        }
     }
 
     /// What to list of a block. Of a root's expired slots, the last stands for all.

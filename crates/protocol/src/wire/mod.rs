@@ -266,6 +266,7 @@ impl Message {
             Self::Optional(NAMES | crate::agreement::PLEDGES, bytes) => Names::count(bytes).max(1),
             Self::Optional(crate::recovery::LIST, bytes) if !bytes.is_empty() => 20,
             Self::Optional(crate::recovery::LISTED, _) => 2,
+            Self::Optional(crate::recovery::LIST_VIA | crate::recovery::LISTED_VIA, _) => 5,
             Self::Headers(headers) => headers.len().max(1),
             Self::Receipts(_, receipts) => receipts.len().max(1),
             _ => 1,

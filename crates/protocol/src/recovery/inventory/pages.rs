@@ -153,22 +153,26 @@ impl Question {
 }
 
 fn listed(salt: Salt, batch: &[(Holding, Header)]) -> Message {
-    let mut bytes = salt.to_vec();
-    for (held, header) in batch {
+    Message::Optional(LISTED, salt.into_iter().chain(listed_bytes(batch)).collect())
+}
+
+pub(super) fn listed_bytes(batch: &[(Holding, Header)]) -> impl Iterator<Item = u8> {
+    batch.iter().flat_map(|(held, header)| {
         let header = header.to_bytes();
-        bytes.extend([held.0, header.len() as u8].into_iter().chain(header));
-    }
-    Message::Optional(LISTED, bytes.into())
+        [held.0, header.len() as u8].into_iter().chain(header)
+    })
 }
 
 /// The salt and the headers of a [`LISTED`], as far as it makes sense.
 pub(super) fn read_listed(mut bytes: &[u8]) -> Option<(Salt, Vec<(Holding, Header)>)> {
-    let salt = take(&mut bytes)?;
-    let next = || {
+    Some((take(&mut bytes)?, read_headers(bytes).take(Message::MAX_BATCH).collect()))
+}
+
+pub(super) fn read_headers(mut bytes: &[u8]) -> impl Iterator<Item = (Holding, Header)> {
+    std::iter::from_fn(move || {
         let [held, len] = take(&mut bytes)?;
         Some((Holding(held), Header::from_bytes(bytes.split_off(..usize::from(len))?).ok()?))
-    };
-    Some((salt, std::iter::from_fn(next).take(Message::MAX_BATCH).collect()))
+    })
 }
 
 pub(super) struct End {
@@ -197,14 +201,14 @@ fn print(salt: Salt, header: &Header) -> Print {
     hash.as_bytes().as_chunks().0[0]
 }
 
-fn id_bytes(id: BlockId) -> impl Iterator<Item = u8> {
+pub(super) fn id_bytes(id: BlockId) -> impl Iterator<Item = u8> {
     id.slot.to_be_bytes().into_iter().chain(*id.root.as_bytes())
 }
 
-fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+pub(super) fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.try_into().ok()
 }
 
-fn take_id(bytes: &mut &[u8]) -> Option<BlockId> {
+pub(super) fn take_id(bytes: &mut &[u8]) -> Option<BlockId> {
     Some(BlockId { slot: Slot::from_be_bytes(take(bytes)?), root: Root::from_bytes(take(bytes)?) })
 }

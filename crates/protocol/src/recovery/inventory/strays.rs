@@ -144,6 +144,12 @@ impl Strays {
         room / sharers
     }
 
+    /// The roots of this peer's that have been taken and have not come, oldest first, while there is time.
+    pub fn under_way(&self, now: Time, peer: PeerId) -> Vec<Root> {
+        let queue = self.queues.get(&peer).filter(|_| self.ends_at.is_none_or(|at| now < at));
+        queue.into_iter().flat_map(|it| &it.under_way).map(|header| header.id().root).collect()
+    }
+
     /// How many wait, at least. Several peers may have listed the same.
     pub fn count_waiting(&self, now: Time) -> usize {
         let queues = self.queues.values().filter(|_| self.ends_at.is_none_or(|at| now < at));

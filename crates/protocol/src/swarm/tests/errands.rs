@@ -6,9 +6,10 @@ use std::time::Duration;
 use swell_codec::Root;
 
 use super::network::Network;
+use super::refill::{await_ready, wipe};
 use super::scripted::{Scripted, Seen};
 use super::*;
-use crate::recovery::{CARRY, CARRYING, carrying};
+use crate::recovery::{CARRY, CARRYING, LISTED_VIA, Via, carrying};
 use crate::wire::Stripe;
 use crate::{FollowerId, Validator};
 
@@ -60,6 +61,41 @@ fn a_block_behind_nat_reaches_another_validator_behind_nat_and_no_other_disk() {
             assert!(!network.swarm(node).has_verdict(block.id().root));
         }
     }
+}
+
+#[test]
+fn an_emptied_validator_behind_nat_gets_back_what_only_another_such_holds() {
+    let blocks = Vec::from_iter((1..=20).map(|slot| Sample::new(slot, 2)));
+    // The holder may be away at first, and a link that is asked may pass nothing on.
+    for down in [None, Some(3), Some(0)] {
+        let mut network = settled(7, &[2, 3]);
+        blocks.iter().for_each(|block| supply(&mut network, 3, block));
+        network.cut_off = down;
+        wipe(&mut network, 2);
+        await_ready(&mut network, 2);
+        if down == Some(3) {
+            network.cut_off = None;
+            network.run(ms(40_000));
+        }
+        let kept = Vec::from_iter(network.disks.iter().map(|disk| disk.len()));
+        assert_eq!(kept, [0, 0, 20, 20, 0, 0, 0], "{down:?}");
+        assert!(network.swarm(2).is_ready());
+    }
+}
+
+#[test]
+fn a_link_cannot_end_the_list_of_a_validator_behind_nat_in_its_name() {
+    let mut network = settled(4, &[2, 3]);
+    supply(&mut network, 3, &Sample::new(1, 2));
+    network.cut_off = Some(3);
+    wipe(&mut network, 2);
+    await_ready(&mut network, 2);
+    let empty = [&[0; 64][..], &[u8::MAX; 40], &[0]].concat();
+    network.say(0, 2, Via::From(key(HOLDER).public(), &empty).message(LISTED_VIA));
+    network.run(ms(1000));
+    network.cut_off = None;
+    network.run(ms(20_000));
+    assert_eq!(network.disks[2].len(), 1);
 }
 
 #[test]
