@@ -169,11 +169,11 @@ impl Inventory {
     }
 
     /// Liars are a third at most, by number and by stake, of the current set and of the block's.
-    fn is_vouched_for(&self, it: &Unjudged, members: &Membership) -> bool {
+    fn is_vouched_for(&self, listers: &IndexSet, slot: Slot, members: &Membership) -> bool {
         let current = members.current_epoch();
-        let mut sets = [Some(current), members.epoch_of(it.header.slot)].into_iter().flatten();
-        sets.any(|epoch| are_over(1, &it.listers, epoch).contains(&true))
-            || (!self.is_mesh(current) && 2 * it.listers.len() as usize > PANEL)
+        let mut sets = [Some(current), members.epoch_of(slot)].into_iter().flatten();
+        sets.any(|epoch| are_over(1, listers, epoch).contains(&true))
+            || (!self.is_mesh(current) && 2 * listers.len() as usize > PANEL)
     }
 }
 
@@ -467,7 +467,8 @@ impl Inventory {
         let has_room = self.strays.add(peer, (header, held.left()), held.is_whole(), most);
         if has_room && !self.has_kept_disk {
             self.lists.iter_mut().for_each(Lists::on_new_header);
-        } else if has_room && held.is_whole() {
+        }
+        if has_room && held.is_whole() {
             self.roots.entry(header.id().root).or_default().supplied.insert(peer.0);
         }
         has_room
@@ -521,7 +522,7 @@ impl Inventory {
                 continue;
             }
             // The chain may yet name a slot that is not over, and must then hear of its header as a new one.
-            let is_vouched_for = self.is_vouched_for(&it, members);
+            let is_vouched_for = self.is_vouched_for(&it.listers, header.slot, members);
             if header.slot < members.slot() && is_vouched_for {
                 inherited.push(Inherited::Vouched(header, it.left));
             } else if is_vouched_for
@@ -541,13 +542,9 @@ impl Inventory {
         if !inherited.is_empty() || !self.unjudged.is_empty() {
             return inherited;
         }
-        // A proposer must not get a chain to vote for a block over the limit.
         let mut strays = std::mem::take(&mut self.strays);
         let is_wanted = |&(header, left): &Stray| {
-            let listers = self.roots.get(&header.id().root);
-            header.commitment.layout().block_bytes() <= self.max_block_bytes
-                && !listers.is_some_and(|it| self.is_safe_with(&it.supplied, members))
-                && !is_seen_to(header.id().root, left)
+            self.may_take(&header, members) && !is_seen_to(header.id().root, left)
         };
         let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
         let taken = strays.take(now, room, |it| owed::has_whole(it, env), is_wanted);
@@ -557,6 +554,17 @@ impl Inventory {
             inherited.push(Inherited::Stray(peer, header, left));
         }
         inherited
+    }
+
+    /// Whether a stray is not safe, and is within the limit or was when an honest peer took it. A proposer must not
+    /// get a chain to vote for a block over the limit.
+    fn may_take(&self, header: &Header, members: &Membership) -> bool {
+        let is_within = header.commitment.layout().block_bytes() <= self.max_block_bytes;
+        let Some(listers) = self.roots.get(&header.id().root) else { return is_within };
+        let mut all = listers.all.clone();
+        all.add_all(&listers.supplied);
+        (is_within || self.is_vouched_for(&all, header.slot, members))
+            && !self.is_safe_with(&listers.supplied, members)
     }
 
     /// Whether all that was listed has been decided on, but for strays that wait behind others.

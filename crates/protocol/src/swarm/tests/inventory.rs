@@ -120,6 +120,17 @@ fn blocks_over_a_lowered_limit_come_back() {
 }
 
 #[test]
+fn so_do_the_current_slots_and_those_that_were_supplied() {
+    let (mut network, block) = (Network::ready(4), Sample::new(SLOT, 32));
+    network.settings = |config| config.max_block_bytes = 1000;
+    (0..4).for_each(|node| put(&mut network, node, block.header, &block));
+    let mut blocks = supplied(&mut network, &[0, 1, 2, 3], 1);
+    assert!(blocks[0].layout().block_bytes() > 1000);
+    blocks.push(block);
+    assert_eq!(roll(&mut network, &blocks), 0);
+}
+
+#[test]
 fn but_not_on_one_peers_word() {
     let (mut network, block) = (Network::ready(4), Sample::new(SLOT - 9, 32));
     put(&mut network, 1, block.header, &block);
