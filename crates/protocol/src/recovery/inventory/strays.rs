@@ -25,8 +25,9 @@ pub(super) type Stray = (Header, f64);
 
 #[derive(Default)]
 struct Queue {
-    /// The next is last: the newest that its lister has all of.
-    waiting: VecDeque<Root>,
+    /// The next is last: of those that its lister has all of, the one that it owes for longest, and then the newest.
+    /// So those that it has deleted by their turn, which never leave the window, hold up none that it still has.
+    waiting: BTreeMap<(bool, u8, usize), Root>,
     under_way: Vec<Header>,
     /// Those that were over its share, which grows as other lists turn out to need less.
     put_off: VecDeque<Root>,
@@ -47,7 +48,7 @@ impl Queue {
         let root = match self.put_off.front() {
             _ if self.under_way.len() >= WINDOW => None,
             Some(root) if self.fits(&all[root].0, share) => self.put_off.pop_front(),
-            _ => self.waiting.pop_back(),
+            _ => self.waiting.pop_last().map(|(_, root)| root),
         };
         root.map(|root| all[&root])
     }
@@ -79,11 +80,8 @@ impl Strays {
         }
         queue.counts[kind] += 1;
         queue.listed_bytes += size(&header);
-        if is_whole {
-            queue.waiting.push_back(root)
-        } else {
-            queue.waiting.push_front(root)
-        }
+        let place = (is_whole, (left * f64::from(u8::MAX)) as u8, queue.counts.iter().sum());
+        queue.waiting.insert(place, root);
         let (_, longest) = self.all.entry(root).or_insert((header, left));
         *longest = longest.max(left);
         true
@@ -172,4 +170,22 @@ impl Strays {
 
 fn size(header: &Header) -> u64 {
     header.commitment.layout().block_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    /// Signed headers are added after the stand-ins, and their lister may delete the oldest before their turn.
+    #[test]
+    fn blocks_that_are_about_to_expire_hold_up_none_that_is_owed_for_longer() {
+        let mut strays = Strays::default();
+        let headers = Vec::from_iter((0..40).map(|tag| header_by(PROPOSER, SLOT, 9, tag)));
+        for (at, &header) in headers.iter().enumerate() {
+            assert!(strays.add(PROPOSER, (header, if at < 3 { 0.9 } else { 0.1 }), true, 40));
+        }
+        let taken = strays.take(START, (u64::MAX, 1e6), |_| false, |_| true);
+        assert!(headers[..3].iter().all(|it| taken.iter().any(|(_, (header, _))| header == it)));
+    }
 }
