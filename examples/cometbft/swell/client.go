@@ -67,6 +67,8 @@ type Event struct {
 	Type string `json:"type"`
 	Slot uint64 `json:"slot"`
 	Root Root   `json:"root"`
+	// HasSlot is false where the node gave none, as for custody of a block without its proposer's header.
+	HasSlot bool `json:"-"`
 	// Valid is for the type "verdict". If it is false, the block is inconsistently encoded.
 	Valid bool `json:"valid"`
 	// Missed is for the type "lagged": how many events were lost, or zero if that is not known.
@@ -123,14 +125,15 @@ func (c *Client) Get(ctx context.Context, root Root, slot uint64, wait time.Dura
 
 // Follow calls handle for each event, until the context ends or the node refuses. Wherever events may
 // have been lost, as when the node restarts or handle is slow, there is one of the type "lagged".
+// So there is at the start, if the node was not there or was busy.
 func (c *Client) Follow(ctx context.Context, handle func(Event)) error {
 	for isFirst := true; ; isFirst = false {
-		response, err := c.open(ctx, http.MethodGet, "/v1/events", "", nil)
+		response, tries, err := c.open(ctx, http.MethodGet, "/v1/events", "", nil)
 		if err != nil {
 			return err
 		}
 		// This comes once the new stream is open, so that the caller can look up all that it has missed.
-		if !isFirst {
+		if !isFirst || tries > 1 {
 			handle(Event{Type: lagged})
 		}
 		readEvents(response.Body, handle)
@@ -145,13 +148,25 @@ func readEvents(stream io.Reader, handle func(Event)) {
 			return
 		}
 		if data, ok := bytes.CutPrefix(line, []byte("data:")); ok {
-			event := Event{JSON: bytes.TrimSpace(data)}
-			if json.Unmarshal(data, &event) != nil {
-				event = Event{Type: lagged, Missed: 1}
-			}
-			handle(event)
+			handle(parseEvent(data))
 		}
 	}
+}
+
+func parseEvent(data []byte) Event {
+	var said struct {
+		Event
+		Slot *uint64 `json:"slot"`
+	}
+	if json.Unmarshal(data, &said) != nil {
+		return Event{Type: lagged, Missed: 1}
+	}
+	event := said.Event
+	event.JSON = bytes.TrimSpace(data)
+	if said.Slot != nil {
+		event.Slot, event.HasSlot = *said.Slot, true
+	}
+	return event
 }
 
 func (c *Client) upload(ctx context.Context, path string, block []byte) (Root, error) {
@@ -164,7 +179,7 @@ func (c *Client) upload(ctx context.Context, path string, block []byte) (Root, e
 }
 
 func (c *Client) call(ctx context.Context, method, path, kind string, body []byte) ([]byte, error) {
-	response, err := c.open(ctx, method, path, kind, body)
+	response, _, err := c.open(ctx, method, path, kind, body)
 	if err != nil {
 		return nil, err
 	}
@@ -174,12 +189,12 @@ func (c *Client) call(ctx context.Context, method, path, kind string, body []byt
 	return answer.Bytes(), err
 }
 
-// open gives a successful response, whose body is yet to be read.
-func (c *Client) open(ctx context.Context, method, path, kind string, body []byte) (*http.Response, error) {
-	for {
+// open gives a successful response, whose body is yet to be read, and how many tries that took.
+func (c *Client) open(ctx context.Context, method, path, kind string, body []byte) (*http.Response, int, error) {
+	for tries := 1; ; tries++ {
 		request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
 		if err != nil {
-			return nil, err
+			return nil, tries, err
 		}
 		request.Header.Set("Authorization", "Bearer "+c.token)
 		if kind != "" {
@@ -189,16 +204,16 @@ func (c *Client) open(ctx context.Context, method, path, kind string, body []byt
 		if err == nil {
 			status := response.StatusCode
 			if status < http.StatusMultipleChoices {
-				return response, nil
+				return response, tries, nil
 			}
 			err = refusalOf(response)
 			if status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
-				return nil, err
+				return nil, tries, err
 			}
 		}
 		select {
 		case <-ctx.Done():
-			return nil, errors.Join(ctx.Err(), err)
+			return nil, tries, errors.Join(ctx.Err(), err)
 		case <-time.After(retryPause):
 		}
 	}

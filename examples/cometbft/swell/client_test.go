@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -66,6 +67,40 @@ func TestFollowGivesWholeEventsAndSaysWhereSomeMayBeLost(t *testing.T) {
 		}
 	})
 	if fmt.Sprint(got) != "[verdicttrue laggedfalse verdicttrue]" {
+		t.Fatal(got)
+	}
+}
+
+// firstEvents gives so many events of a node that sends these, once it has been busy so many times.
+func firstEvents(t *testing.T, count int, busy int32, stream string) (got []Event) {
+	var asked atomic.Int32
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) <= busy {
+			w.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		fmt.Fprint(w, stream)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client.Follow(ctx, func(event Event) {
+		if got = append(got, event); len(got) == count {
+			cancel()
+		}
+	})
+	return got[:count]
+}
+
+func TestFollowSaysThatEventsMayBeLostIfItsFirstStreamWasRefused(t *testing.T) {
+	got := firstEvents(t, 2, 1, "data: {\"type\":\"wanted\"}\n\n")
+	if got[0].Type != lagged || got[1].Type != "wanted" {
+		t.Fatal(got)
+	}
+}
+
+func TestAnEventWithNoSlotIsToldFromOneOfSlotZero(t *testing.T) {
+	got := firstEvents(t, 3, 0, "data: {\"slot\":null}\n\ndata: {\"slot\":0}\n\ndata: {\"slot\":7}\n\n")
+	if got[0].HasSlot || !got[1].HasSlot || !got[2].HasSlot || got[2].Slot != 7 {
 		t.Fatal(got)
 	}
 }

@@ -36,10 +36,13 @@ impl Alone {
     }
 
     fn with_limit(limit: &str) -> Self {
-        let network = Network::init(1, "");
+        Self::of_blocks(Network::init(1, ""), limit, MAX_BLOCK_BYTES)
+    }
+
+    fn of_blocks(network: Network, limit: &str, max_block_bytes: usize) -> Self {
         network.edit_roster(|roster| {
             roster.genesis_unix_ms = None;
-            roster.max_block_bytes = MAX_BLOCK_BYTES as u64;
+            roster.max_block_bytes = max_block_bytes as u64;
         });
         let script = format!("ulimit {limit} && exec \"$0\" run --config \"$1\"");
         let mut command = Command::new("sh");
@@ -235,6 +238,19 @@ fn a_live_client_that_has_sent_more_than_the_socket_holds_gets_its_answers() {
     let statuses = answers.filter_map(|it| Some(it.split_once("HTTP/1.1 ")?.1[..3].to_owned()));
     let statuses = Vec::from_iter(statuses.skip_while(|it| it == "100").take(3));
     assert_eq!(statuses, ["404", "200", "200"]);
+}
+
+#[test]
+fn a_block_that_is_larger_than_the_memory_for_answers_is_served_once_the_limit_is_lowered() {
+    let bytes = 34_000_000;
+    let node = Alone::of_blocks(Network::init(1, ""), "-n 256", bytes);
+    let path = node.publish(1, bytes);
+    node.insist("POST /v1/blocks", &vec![1; bytes]);
+    let Alone { process, network, .. } = node;
+    drop(process);
+    let node = Alone::of_blocks(network, "-n 256", 1_000_000);
+    node.insist("POST /v1/slots/2", b"");
+    assert!(node.insist(&format!("GET {path}?timeout_ms=50000"), b"") == vec![1; bytes]);
 }
 
 #[test]
