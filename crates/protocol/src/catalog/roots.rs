@@ -54,6 +54,8 @@ pub(super) struct Roots {
     condemned: Remembered,
     /// Those of which a block has been deleted.
     deleted: Remembered,
+    /// Those of them that only earlier processes have deleted.
+    deleted_earlier: BTreeSet<Root>,
     /// Those of them that the disk has yet to be told of.
     unnoted: Vec<Root>,
 }
@@ -63,6 +65,7 @@ impl Roots {
     pub fn new(deleted: &[Root]) -> Self {
         let mut roots = Self::default();
         deleted.iter().for_each(|&root| _ = roots.deleted.insert(root));
+        roots.deleted_earlier = roots.deleted.roots.clone();
         roots
     }
 
@@ -74,6 +77,7 @@ impl Roots {
     }
 
     pub fn on_deleted(&mut self, root: Root) {
+        self.deleted_earlier.remove(&root);
         if self.deleted.insert(root) {
             self.unnoted.push(root);
         }
@@ -132,6 +136,11 @@ impl Catalog {
     /// Whether this node has deleted a block with this root. That says nothing of any later slot.
     pub fn has_deleted(&self, root: Root) -> bool {
         self.said.deleted.roots.contains(&root)
+    }
+
+    /// Whether this process has, so that it may have given a verdict which it must not take back.
+    pub fn has_deleted_since_start(&self, root: Root) -> bool {
+        self.has_deleted(root) && !self.said.deleted_earlier.contains(&root)
     }
 
     /// The verdict that this process has reached on a root, under any header.

@@ -41,7 +41,7 @@ use crate::membership::Membership;
 use crate::shares::Shares;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
-use crate::{IndexSet, PeerId, Purpose, Slot, Time};
+use crate::{FollowerId, IndexSet, PeerId, Purpose, Slot, Time};
 
 tunable! {
     /// Pieces are sent until this much waits in front of the uplink, and again when half of it has
@@ -57,6 +57,8 @@ tunable! {
 
 /// The control that a piece, or a message about a block, pays for: one acknowledgement.
 const ACK_BYTES: usize = 96;
+/// No packet takes more on the wire.
+const FULL_PACKET_BYTES: usize = 1600;
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
 /// A block's credit on a link lapses after this long, which is a few delayed acknowledgements.
@@ -235,6 +237,12 @@ impl Egress {
         let allowance = header_of.and_then(|block| self.allowance(block));
         let paid_at = allowance.map_or(Time::NEVER, Allowance::allowed_at);
         self.overhead.allowed_at(peer, is_needed).min(paid_at)
+    }
+
+    /// The same for a follower, for which so many bytes wait.
+    pub fn follower_allowed_at(&self, now: Time, id: FollowerId, waiting_bytes: usize) -> Time {
+        let is_paid = self.paid_bytes(now, id.connection()) >= waiting_bytes.min(FULL_PACKET_BYTES);
+        if is_paid { Time::ZERO } else { self.control_allowed_at(id.connection(), false) }
     }
 
     /// The bytes of control for a peer that a block has paid for.
@@ -488,9 +496,11 @@ impl Egress {
 /// Accounting.
 impl Egress {
     /// A block has used a link, so it pays for `message_bytes` and one acknowledgement there. This
-    /// node's own blocks give no credit, since peers could then spend their allowance.
+    /// node's own blocks give no credit, since peers could then spend their allowance. Followers may get
+    /// them only once the cap has ended, and then they do.
     pub fn credit(&mut self, now: Time, peer: PeerId, block: Alias, message_bytes: usize) {
-        let is_own = self.is_own(block);
+        let is_own =
+            self.is_own(block) && (FollowerId::of(peer).is_none() || self.caps(now, block));
         let credit = self.credits.entry(peer).or_default();
         if now >= credit.until || is_own {
             credit.control_bytes = 0;

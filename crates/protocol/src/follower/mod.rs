@@ -12,6 +12,7 @@ mod grant;
 mod uplink;
 mod upstream;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -156,6 +157,7 @@ impl Engine for Follower {
         if now >= self.housekeeping_at {
             self.housekeeping(now);
         }
+        self.ask_for_queued(now);
         let Self { swarm, upstreams, arrivals, .. } = self;
         let control = upstreams.iter_mut().find_map(|upstream| upstream.poll(swarm.cx(now)));
         let held = |root| arrivals.iter().find(|it| it.id.root == root).map(|it| &it.held);
@@ -284,14 +286,36 @@ impl Follower {
         if judged != Err(Refusal::Forged) && !self.swarm.has_admitted(&header) {
             self.on_unadmitted(now, from, (alias, header), judged);
         }
+        let takes_turns = self.swarm.upstreams_mut()[from].key == header.proposer
+            && !self.gaps.is_sought(id.root)
+            && !self.swarm.awaited().any(|it| it == id.root);
         let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
         match judged {
-            Ok(true) if upstream.is_asked_for(id.root) => return upstream.ask_again(id.root),
-            Ok(true) if upstream.is_connected() => {}
-            Ok(_) | Err(Refusal::Early) => return,
-            Err(Refusal::Forged) => return upstream.ban(cx, Offence::BadHeader),
-            Err(Refusal::Unwanted(reason)) => return cx.count_drop(reason),
+            Ok(true) if upstream.is_asked_for(id.root) => upstream.ask_again(id.root),
+            Ok(true) if takes_turns => upstream.queue(cx, alias, header),
+            Ok(true) if upstream.is_connected() => self.ask(now, from, (alias, header), false),
+            Ok(_) | Err(Refusal::Early) => {}
+            Err(Refusal::Forged) => upstream.ban(cx, Offence::BadHeader),
+            Err(Refusal::Unwanted(reason)) => cx.count_drop(reason),
         }
+    }
+
+    /// Asks for the blocks whose turn has come, if they are still lacking.
+    fn ask_for_queued(&mut self, now: Time) {
+        let oldest = self.swarm.calendar().oldest(self.swarm.slot());
+        for from in 0..self.upstreams.len() {
+            while let Some((alias, header)) = self.upstreams[from].take_queued(oldest) {
+                if self.swarm.still_lacks(header.id())
+                    && !self.upstreams[from].is_asked_for(header.id().root)
+                {
+                    self.ask(now, from, (alias, header), true);
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, now: Time, from: usize, (alias, header): (Alias, Header), is_own: bool) {
+        let id = header.id();
         let Some(position) = self.arrival(id.root).or_else(|| self.open(now, from, header)) else {
             return self.swarm.cx(now).count_drop(Dropped::Transfer);
         };
@@ -315,6 +339,7 @@ impl Follower {
             alias: Some(alias),
             twin: None,
             stripe,
+            is_own,
             waiting: Vec::new(),
         });
         self.forget_unasked();
@@ -476,7 +501,10 @@ impl Follower {
         }
         let filling = self.arrivals.iter().filter(|it| self.gaps.is_sought(it.id.root)).count();
         let room = if answering.is_empty() { 0 } else { MAX_FILLING.saturating_sub(filling) };
-        self.gaps.take_due(now, room, |root| self.arrivals.iter().any(|it| it.id.root == root))
+        let queued = self.upstreams.iter().flat_map(Upstream::queued);
+        let under_way =
+            BTreeSet::from_iter(self.arrivals.iter().map(|it| it.id.root).chain(queued));
+        self.gaps.take_due(now, room, |root| under_way.contains(&root))
     }
 
     fn give_up_stalled(&mut self, now: Time) {

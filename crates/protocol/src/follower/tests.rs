@@ -1,3 +1,4 @@
+mod proposer;
 mod rounds;
 
 use super::*;

@@ -10,7 +10,7 @@ use super::grant::Grant;
 use crate::capacity::{Intake, Sample};
 use crate::catalog::BACKED_FOR;
 use crate::cx::Cx;
-use crate::serving::Session;
+use crate::serving::{MAX_FEEDS, Session};
 use crate::signal::Alias;
 use crate::swarm::{Hearsay, Standing};
 use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
@@ -27,6 +27,8 @@ const BAN: Duration = Duration::from_secs(60);
 const MAX_WAITING: usize = 256;
 /// So many headers may wait for the chain's word on their slots. The oldest makes way.
 const MAX_EARLY: usize = 16;
+/// So many of an upstream's own blocks are asked for at a time, and so many more wait: its cap's time of the shortest slots.
+const MAX_OWN: (usize, usize) = (MAX_FEEDS / 2, 640);
 /// No inquiry is sent while so many messages are on their way.
 const MAX_INQUIRIES: usize = 32;
 
@@ -39,6 +41,8 @@ pub(super) struct Ask {
     /// Another block with its root that the upstream has announced since, and its alias.
     pub twin: Option<(BlockId, Alias)>,
     pub stripe: Stripe,
+    /// Whether it is the upstream's own block, and was asked for in its turn.
+    pub is_own: bool,
     /// Its chunks that have overtaken their proofs.
     pub waiting: Vec<Piece>,
 }
@@ -48,6 +52,8 @@ struct Connection {
     session: Session,
     asks: Vec<Ask>,
     early: VecDeque<(Alias, Header)>,
+    /// Its own blocks that wait for their turn to be asked for, oldest first.
+    queued: VecDeque<(Alias, Header)>,
     is_clogged: bool,
     /// Whether its latest acknowledgement showed our uplink to be clear, until that is taken.
     word: Option<bool>,
@@ -107,12 +113,13 @@ impl Upstream {
         }
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
-        let (asks, early, is_clogged, word, rosters) = Default::default();
+        let (asks, early, queued, is_clogged, word, rosters) = Default::default();
         let (is_unsure, has_standing, has_greeted) = Default::default();
         self.connection = Some(Connection {
             session,
             asks,
             early,
+            queued,
             is_clogged,
             word,
             rosters,
@@ -247,7 +254,8 @@ impl Upstream {
     /// It has named a block. An upstream with very many may have had another alias for it, and may
     /// have used this one for another block. Pieces come under it only if the block `is_wanted`.
     pub fn on_alias(&mut self, alias: Alias, id: BlockId, is_wanted: bool) {
-        let Some(Connection { asks, early, .. }) = &mut self.connection else { return };
+        let Some(Connection { asks, early, queued, .. }) = &mut self.connection else { return };
+        queued.retain(|(was, header)| (*was == alias) == (header.id() == id));
         early.retain(|(was, header)| (*was == alias) == (header.id() == id));
         for ask in asks.iter_mut() {
             ask.twin.take_if(|&mut (_, was)| was == alias);
@@ -273,6 +281,28 @@ impl Upstream {
         }
     }
 
+    /// Its own blocks may each wait for a cap to end, and those end in order. So a later one waits its turn,
+    /// and takes no earlier one's place. Beyond the limit it is left to be a gap.
+    pub fn queue(&mut self, cx: &mut Cx, alias: Alias, header: Header) {
+        let Some(Connection { queued, .. }) = &mut self.connection else { return };
+        if queued.len() >= MAX_OWN.1 {
+            cx.count_drop(Dropped::Transfer);
+        } else if !queued.contains(&(alias, header)) {
+            queued.push_back((alias, header));
+        }
+    }
+
+    pub fn queued(&self) -> impl Iterator<Item = Root> {
+        self.connection.iter().flat_map(|it| &it.queued).map(|(_, header)| header.id().root)
+    }
+
+    /// The next of those, if its turn has come. Blocks from before the `oldest` slot hold none up.
+    pub fn take_queued(&mut self, oldest: Slot) -> Option<(Alias, Header)> {
+        let Connection { asks, queued, .. } = self.connection.as_mut()?;
+        let ahead = asks.iter().filter(|ask| ask.is_own && ask.id.slot >= oldest);
+        queued.pop_front_if(|_| ahead.count() < MAX_OWN.0)
+    }
+
     /// An upstream drops a request for a block that it has lost sight of, and ignores one that it has.
     pub fn ask_again(&mut self, root: Root) {
         let mut asks = self.connection.iter().flat_map(|it| &it.asks);
@@ -286,9 +316,16 @@ impl Upstream {
     pub fn ask_for_twin(&mut self, root: Root) {
         let mut asks = self.connection.iter().flat_map(|it| &it.asks);
         let ask = asks.find(|ask| ask.id.root == root);
-        if let Some(((id, alias), stripe)) = ask.and_then(|ask| Some((ask.twin?, ask.stripe))) {
+        if let Some(&Ask { twin: Some((id, alias)), stripe, is_own, .. }) = ask {
             self.stop(root);
-            self.ask(Ask { id, alias: Some(alias), twin: None, stripe, waiting: Vec::new() });
+            self.ask(Ask {
+                id,
+                alias: Some(alias),
+                twin: None,
+                stripe,
+                is_own,
+                waiting: Vec::new(),
+            });
         }
     }
 

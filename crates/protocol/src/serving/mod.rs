@@ -34,8 +34,9 @@ const REQUESTS_PER_S: f64 = 200.0;
 const REQUEST_BURST: Duration = Duration::from_secs(2);
 /// A follower gets so many pieces in a row, which can leave in one system call.
 const RUN: usize = 8;
-/// One read for a follower has this many bytes. There is one in a tick at most, for all of them.
+/// The reads of one tick have this many bytes at most, for all followers. Each counts as the second at least.
 const READ_BYTES: usize = 512 << 10;
+const LEAST_READ_BYTES: usize = READ_BYTES / 16;
 /// Validators can ask for old blocks without end. So followers let only so many pieces of those go first,
 /// and wait for an idle disk for only this long after their last read.
 const MAX_PASSED: u32 = 3;
@@ -139,6 +140,11 @@ struct Seat {
 }
 
 impl Seat {
+    fn control_at(&self, allowed_at: impl Fn(FollowerId, usize) -> Time) -> Time {
+        let link = &self.session.link;
+        link.due().max(allowed_at(self.id, link.control_bytes()))
+    }
+
     fn on_lost(&mut self, lost: Vec<Shipment>) {
         for Shipment { alias, id, .. } in lost {
             self.feeds.iter_mut().filter(|feed| feed.alias == alias).for_each(|f| f.on_lost(id));
@@ -342,16 +348,15 @@ impl Serving {
         Vec::from_iter(self.ids()).into_iter().for_each(|id| self.send(id, message.clone()));
     }
 
-    /// The next packet without a piece. `allowed_at` says when the upload budget allows one.
+    /// The next packet without a piece. `allowed_at` says when the upload budget allows one, if so many bytes wait.
     /// `own_queue` is the delay in front of this node's downlink, which is not a follower's doing.
     pub fn next_control(
         &mut self,
         now: Time,
-        allowed_at: impl Fn(FollowerId) -> Time,
+        allowed_at: impl Fn(FollowerId, usize) -> Time,
         own_queue: impl Fn(FollowerId) -> Duration,
     ) -> Option<(FollowerId, Packet)> {
-        let is_due =
-            |seat: &&mut Seat| seat.session.link.due() <= now && allowed_at(seat.id) <= now;
+        let is_due = |seat: &&mut Seat| seat.control_at(&allowed_at) <= now;
         self.seats.iter_mut().filter(is_due).find_map(|seat| {
             let mut lost = Vec::new();
             let intake = Intake { own_queue: own_queue(seat.id), ..NO_INTAKE };
@@ -387,11 +392,11 @@ impl Serving {
     }
 
     /// When it may next have a packet, if the uplink has room for pieces at `room_at`.
-    pub fn deadline(&self, room_at: Time, allowed_at: impl Fn(FollowerId) -> Time) -> Time {
+    pub fn deadline(&self, room_at: Time, allowed_at: impl Fn(FollowerId, usize) -> Time) -> Time {
         let due = |seat: &Seat| {
             let link = &seat.session.link;
             let piece_at = link.ready_at().filter(|_| !seat.is_starved).unwrap_or(Time::NEVER);
-            link.due().max(allowed_at(seat.id)).min(piece_at.max(room_at))
+            seat.control_at(&allowed_at).min(piece_at.max(room_at))
         };
         self.seats.iter().map(due).min().unwrap_or(Time::NEVER)
     }
@@ -415,19 +420,37 @@ impl Serving {
         self.seats.iter().any(|seat| seat.waits_for.is_some())
     }
 
-    /// The chunks to read for the follower that has waited longest. `on_disk` gives a root's.
-    pub fn next_read(
+    /// The chunks to read for the followers that have waited longest. `on_disk` gives a root's. Those that
+    /// need the same chunks share a read.
+    pub fn next_reads(
         &mut self,
         now: Time,
         on_disk: impl Fn(Root) -> IndexSet,
-    ) -> Option<(BlockId, IndexSet)> {
-        let waiting = self.seats.iter_mut().filter(|seat| seat.waits_for.is_some());
-        let seat = waiting.min_by_key(|seat| seat.read_at).filter(|_| now >= self.may_read_at)?;
-        let root = seat.waits_for.take()?;
-        let feed = seat.feeds.iter().find(|feed| feed.id.root == root)?;
-        (seat.read, seat.read_at) = (Some((root, Verified::new(feed.commitment))), now);
-        let count = READ_BYTES / feed.commitment.layout().chunk_bytes();
-        Some((feed.id, feed.upcoming(&on_disk(root), count)))
+    ) -> Vec<(BlockId, IndexSet)> {
+        let (mut reads, mut left_bytes) = (Vec::<(BlockId, IndexSet)>::new(), READ_BYTES);
+        let mut seats = Vec::from_iter(self.seats.iter_mut().filter(|_| now >= self.may_read_at));
+        seats.sort_by_key(|seat| seat.read_at);
+        for seat in seats {
+            let feed = seat.feeds.iter().find(|feed| Some(feed.id.root) == seat.waits_for);
+            let Some(feed) = feed else {
+                seat.waits_for = None;
+                continue;
+            };
+            let (root, chunk_bytes) = (feed.id.root, feed.commitment.layout().chunk_bytes());
+            let chunks = feed.upcoming(&on_disk(root), READ_BYTES / chunk_bytes);
+            let bytes = (chunks.len() as usize * chunk_bytes).max(LEAST_READ_BYTES);
+            match reads.iter().find(|(id, _)| id.root == root) {
+                Some((_, theirs)) if *theirs == chunks => {}
+                None if bytes <= left_bytes => {
+                    left_bytes -= bytes;
+                    reads.push((feed.id, chunks));
+                }
+                _ => continue,
+            }
+            (seat.read, seat.read_at) = (Some((root, Verified::new(feed.commitment))), now);
+            seat.waits_for = None;
+        }
+        reads
     }
 
     /// The disk has answered, with nothing if the read failed. It may have been another part's read.

@@ -5,7 +5,8 @@
 //! - *Expired*: every slot that the root is known to have is past retention, and nobody is sending or
 //!   offering enough of it. Either the client has named the slot, and the promised time is over too, or else the
 //!   peers have been asked for the root since the get began, and none knows of a later slot. The same bytes may be published again at any time.
-//! - *Missing*: the node has caught up, nothing of its own holds the block up, and it has never had it.
+//! - *Missing*: the node has caught up, nothing of its own holds the block up, and it has never had it. Or only an
+//!   earlier process had it, and its slot is retained all the same: the retention was raised, or the bytes have come again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +49,7 @@ impl Swarm {
             Absence::CatchingUp
         } else if is_old && self.has_no_later_slot(root, slot, reached, since) {
             Absence::Expired
-        } else if is_old || self.catalog.has_deleted(root) || self.has_left() {
+        } else if is_old || self.catalog.has_deleted_since_start(root) || self.has_left() {
             Absence::CatchingUp
         } else {
             Absence::Missing

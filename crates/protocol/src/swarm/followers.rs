@@ -192,7 +192,10 @@ impl Swarm {
     fn announce_to(&mut self, id: FollowerId, block: BlockId) {
         let Some(record) = self.catalog.give_alias(block) else { return };
         let message = Message::Announce(record.alias, Box::new(record.header));
-        self.egress.credit(self.cx.now, id.connection(), record.alias, message.wire_bytes());
+        // A block that is capped pays for nothing, and must not end the credit of an earlier one.
+        if !self.egress.caps(self.cx.now, record.alias) {
+            self.egress.credit(self.cx.now, id.connection(), record.alias, message.wire_bytes());
+        }
         self.serving.send(id, message);
     }
 
@@ -204,7 +207,7 @@ impl Swarm {
     ) -> Option<(PeerId, Packet)> {
         let Self { cx, serving, egress, .. } = self;
         let now = cx.now;
-        let allowed_at = |id: FollowerId| egress.control_allowed_at(id.connection(), false);
+        let allowed_at = |id, bytes| egress.follower_allowed_at(now, id, bytes);
         let own_queue = |id: FollowerId| self.peers.capacity.intake(now, id.connection()).own_queue;
         if let Some((id, packet)) = serving.next_control(now, allowed_at, own_queue) {
             egress.charge_control(cx, id.connection(), packet.wire_bytes());
@@ -257,21 +260,21 @@ impl Swarm {
     }
 
     pub(super) fn next_for_follower_at(&self) -> Time {
-        let allowed_at = |id: FollowerId| self.egress.control_allowed_at(id.connection(), false);
+        let allowed_at = |id, bytes| self.egress.follower_allowed_at(self.cx.now, id, bytes);
         let pace = self.egress.lowest_pace(self.cx.now);
         self.serving.deadline(self.egress.room_at(pace), allowed_at)
     }
 
-    /// Starts a read for a follower, if the disk has nothing else to do or they have waited for long enough.
+    /// Starts reads for followers, if the disk has nothing else to do or they have waited for long enough.
     pub(super) fn read_for_follower(&mut self) {
         let now = self.cx.now;
         if self.serving.waits_for_disk()
             && (self.custody.is_idle()
                 || (self.serving.is_read_due(now) && !self.custody.is_busy(now)))
-            && let Some((block, chunks)) =
-                self.serving.next_read(self.cx.now, |root| self.custody.held_of(root))
         {
-            self.custody.load(&mut self.cx, block, chunks);
+            for (block, chunks) in self.serving.next_reads(now, |root| self.custody.held_of(root)) {
+                self.custody.load(&mut self.cx, block, chunks);
+            }
         }
     }
 
@@ -344,6 +347,12 @@ impl Swarm {
             Err(refusal) if refusal == Refusal::Forged || !is_asked_for => Err(refusal),
             _ => Ok(is_asked_for || self.catalog.get(header.id()).is_some_and(is_new)),
         }
+    }
+
+    /// Whether a block that was wanted when it was announced has neither come nor expired since.
+    pub(crate) fn still_lacks(&self, id: BlockId) -> bool {
+        let record = self.catalog.unexpired(id).filter(|it| it.outcome.is_none());
+        record.is_some_and(|it| self.is_live(it) || self.lacks(id.root))
     }
 
     /// Whether a header's block has a record, and not only a stand-in.

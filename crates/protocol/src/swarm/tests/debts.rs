@@ -253,6 +253,17 @@ fn after_deletion() -> (Scripted, Sample) {
 }
 
 #[test]
+fn a_block_that_was_deleted_before_the_retention_was_raised_is_missing() {
+    let block = Sample::new(SLOT - 300, 32);
+    let config =
+        Config { deleted: vec![block.id().root], retained_slots: Some(1000), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    assert_eq!(after_get(&mut node, &block, Some(SLOT - 300), 12_000), Absence::Missing);
+    node.say(PEER, Message::Headers(vec![block.header]));
+    assert_eq!(after_get(&mut node, &block, None, 12_000), Absence::Missing);
+}
+
+#[test]
 fn a_root_that_was_deleted_is_expired_only_once_peers_have_not_known_it() {
     let (mut node, block) = after_deletion();
     assert_eq!(after_get(&mut node, &block, None, 0), Absence::CatchingUp);
