@@ -661,6 +661,12 @@ impl Sync {
         // The current set has its time to answer first.
         let may_be_in_old_set = (self.slots_follow_clock && self.doubt.is_some()) || others == 0;
         self.proven_slot = self.witnesses.proven_slot(members, may_be_in_old_set, |word| word.slot);
+        // Honest clocks are then on both sides, and those that are ahead may be the wrong ones.
+        if self.slots_follow_clock && self.witnesses.share_the_slot(peers) {
+            let last = *members.live_slots().end();
+            self.proven_slot =
+                self.proven_slot.map(|it| if it > last { members.slot() } else { it });
+        }
         self.reached_slot = self.witnesses.proven_slot(members, may_be_in_old_set, Word::reached);
         let is_new = self.doubt.is_some() && !self.has_chain_begun;
         // If its slot has gone back since, some of those witnesses may have been ahead as well.

@@ -204,6 +204,13 @@ impl Witnesses {
         })
     }
 
+    /// Whether so many of the live links are not ahead that one of them is honest.
+    pub fn share_the_slot(&self, peers: &Peers) -> bool {
+        let (members, epoch) = (&peers.members, peers.members.current_epoch());
+        let stays = |peer, word: &Word| peers.links.is_live(peer) && !word.is_ahead(members);
+        3 * self.weigh_peers(epoch, stays).stake > epoch.total_stake()
+    }
+
     /// Whether the epoch is vouched for. If the chain `is_new`, it has no certificate that rich
     /// absentees could have signed, and two thirds by number will do too.
     pub fn vouch(&self, epoch: &Epoch, is_new: bool, members: &Membership) -> bool {

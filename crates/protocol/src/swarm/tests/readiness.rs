@@ -82,6 +82,18 @@ fn one_peer_cannot_make_a_block_expired() {
     assert!(!calls_expired(&node, MY_SLOT));
 }
 
+/// The clocks of two in five leap, and then a third's.
+#[test]
+fn nor_can_over_a_third_while_as_many_others_have_this_nodes_time() {
+    let mut node = started(Scripted::new(5, MY_SLOT), 1..5);
+    answer(&mut node, 5, |_| Some(MY_SLOT));
+    answer(&mut node, 10, |peer| Some(if peer <= 2 { FAR } else { MY_SLOT }));
+    assert_eq!(node.swarm().absence(root(1), Some(MY_SLOT), MY_SLOT), crate::Absence::CatchingUp);
+    assert!(node.swarm().standing().proven <= MY_SLOT, "its followers would call it expired");
+    answer(&mut node, 10, |peer| Some(if peer <= 3 { FAR } else { MY_SLOT }));
+    assert!(calls_expired(&node, MY_SLOT));
+}
+
 #[test]
 fn nor_can_a_header_that_was_old_when_it_came() {
     let (mut node, old) = (Scripted::ready(4, SLOT), header(SLOT - 101));
