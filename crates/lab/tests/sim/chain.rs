@@ -153,6 +153,41 @@ fn a_node_that_is_told_much_later_loses_no_more_than_that() {
     assert!(late < on_time + 0.4, "{late} s against {on_time} s");
 }
 
+/// When the last has a block, if all but its proposer are told of the round between `lag_s` and half as much again late.
+fn last_held_when_all_are_late(count: usize, mbps: u32, size_mb: f64, lag_s: f64) -> f64 {
+    let mut plan = shipped(&format!(
+        "validators = {{ count = {count}, classes = [{{ mbps = {mbps} }}] }}
+         blocks = {{ size_mb = {size_mb}, list = [{{ slot = 0, proposer = 0 }}] }}
+         node = {{ slots = 'rounds' }}"
+    ));
+    let start = plan.slot_start(plan.first_slot);
+    for step in plan.steps.iter_mut().filter(|step| step.at == start && step.validator > 0) {
+        let share = step.validator as f64 / (count - 1) as f64;
+        step.at += Duration::from_secs_f64(lag_s * (1.0 + share / 2.0));
+    }
+    plan.steps.sort_by_key(|step| step.at);
+    let outcome = run(plan);
+    (1..count).map(|node| outcome.held_at(node, 0).unwrap_or(f64::MAX)).fold(0.0, f64::max)
+}
+
+/// They have all refused the block by then, and its proposer may have spent its allowance on them.
+#[test]
+fn a_block_that_all_are_told_of_late_is_later_by_no_more_than_that() {
+    for (count, mbps, size_mb, lag_s) in
+        [(5, 100, 0.5, 0.2), (7, 1000, 4.0, 1.0), (16, 100, 0.5, 0.2)]
+    {
+        let held = last_held_when_all_are_late(count, mbps, size_mb, lag_s);
+        assert!(held < 1.5 * lag_s + 0.4, "{held} s among {count}");
+    }
+}
+
+/// Their clients have had it fetched by name meanwhile, all from the proposer.
+#[test]
+#[should_panic(expected = "it waits for the cap to end")]
+fn known_issue_n_pith1_so_is_one_that_they_are_told_of_seconds_late() {
+    assert!(last_held_when_all_are_late(16, 100, 4.0, 2.4) < 5.0, "it waits for the cap to end");
+}
+
 /// One question to a peer covers 256 slots, and no client asks for a block that is over 100 old.
 #[test]
 fn a_validator_that_was_away_takes_custody_of_all_that_a_long_retention_has() {

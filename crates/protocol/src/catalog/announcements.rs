@@ -177,6 +177,12 @@ impl Announcements {
         held.find(|held| held.alias == theirs && held.label == *label).map(|held| held.since)
     }
 
+    /// Whether this alias is of an early header that may yet be taken, refused or not.
+    pub fn is_deferred(&self, peer: PeerId, theirs: Alias) -> bool {
+        self.held.get(&peer).is_some_and(|held| held.iter().any(|it| it.alias == theirs))
+            && !matches!(self.meaning(peer, theirs), Meaning::Block(_))
+    }
+
     /// Tells a peer to stop sending a block that is not in memory, unless it has just been told.
     pub fn stop(&mut self, cx: &mut Cx, peer: PeerId, ours: Alias, catalog: &Catalog) {
         cx.count_drop(Dropped::UnwantedPiece);

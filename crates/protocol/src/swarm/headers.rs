@@ -211,7 +211,8 @@ impl Swarm {
 
     /// A peer is about to send pieces of this block or blob, under the alias `theirs`.
     pub(super) fn on_announce(&mut self, peer: PeerId, theirs: Alias, label: Label) {
-        let id = label.id();
+        let (id, is_new) =
+            (label.id(), self.announcements.held_since(peer, theirs, &label).is_none());
         let own = match &label {
             Label::Blob(header) => {
                 self.at_cost_of(peer, (id, header.proposer()), |it| it.admit_blob(header))
@@ -244,6 +245,10 @@ impl Swarm {
         }
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);
+        if is_new {
+            // The alias may have been another block's, and this peer would be blamed for its pieces.
+            self.transfers.drop_deferred(cx, |from, alias| (from, alias) == (peer, theirs));
+        }
         self.announcements.on_judged(
             cx,
             peer,
@@ -262,7 +267,11 @@ impl Swarm {
             cx.raise(Signal::Forgive(peer));
             self.transfers.on_refusal_ends(cx, peer, id);
         }
-        self.transfers.on_meaning(cx, peer, theirs, meaning, env!(self));
+        if meaning == Meaning::Refused && self.announcements.is_deferred(peer, theirs) {
+            self.transfers.defer_waiting(cx, peer, theirs);
+        } else {
+            self.transfers.on_meaning(cx, peer, theirs, meaning, env!(self));
+        }
         self.wake();
     }
 
@@ -271,5 +280,7 @@ impl Swarm {
         for (peer, theirs, label) in self.announcements.held().collect::<Vec<_>>() {
             self.one_by_one(peer, [label], |swarm, label| swarm.on_announce(peer, theirs, label));
         }
+        let is_void = |peer, theirs| !self.announcements.is_deferred(peer, theirs);
+        self.transfers.drop_deferred(&mut self.cx, is_void);
     }
 }

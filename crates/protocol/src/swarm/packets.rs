@@ -17,7 +17,7 @@ use crate::recovery::{
     servable,
 };
 use crate::signal::{Demand, Signal};
-use crate::transfers::Env;
+use crate::transfers::{Env, purpose_of};
 use crate::wire::{Message, Packet, Piece};
 use crate::{Dropped, IndexSet, PeerId, Purpose, capacity};
 
@@ -57,7 +57,8 @@ impl Swarm {
             if !self.transfers.is_trailing(now, meaning) && !self.sync.is_behind(&self.peers) {
                 self.peers.capacity.charge(peer);
             }
-            if !self.transfers.can_take(peer, meaning, piece) {
+            let is_deferred = messages.is_empty() && self.can_defer(peer, piece);
+            if !is_deferred && !self.transfers.can_take(peer, meaning, piece) {
                 return self.cx.count_drop(Dropped::UncheckablePiece);
             }
         }
@@ -85,11 +86,23 @@ impl Swarm {
         self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
     }
 
+    fn can_defer(&self, peer: PeerId, piece: &Piece) -> bool {
+        self.announcements.is_deferred(peer, piece.alias) && self.transfers.can_defer(peer)
+    }
+
     fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
         self.recall_alias(peer, piece.alias);
+        let is_deferred = self.can_defer(peer, &piece);
         let cx = &mut self.cx;
         let meaning = self.announcements.meaning(peer, piece.alias);
-        let purpose = self.transfers.on_piece(cx, peer, meaning, piece, env!(self));
+        let purpose = if is_deferred {
+            let purpose =
+                if meaning == Meaning::Refused { Purpose::Surplus } else { purpose_of(&piece) };
+            self.transfers.defer(cx.now, peer, piece);
+            Some(purpose)
+        } else {
+            self.transfers.on_piece(cx, peer, meaning, piece, env!(self))
+        };
         cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
         if self.transfers.is_proposer(peer, meaning) {
             cx.raise(Signal::Grant(peer, Demand::Seeds));

@@ -78,6 +78,8 @@ pub(crate) struct Transfers {
     /// What this node's blobs have shown of the entries, in the last slot for which it sent any.
     findings: (Slot, seeder::Findings),
     waiting: Waiting,
+    /// The pieces of early headers, which may yet be taken.
+    deferred: Waiting,
     reservations: Reservations,
     turns: Turns,
     /// The scheduler's scratch list, kept so that a piece costs no allocation.
@@ -253,6 +255,7 @@ impl Transfers {
                 .with_ceiling(config.max_memory_bytes),
             findings: Default::default(),
             waiting: Waiting::default(),
+            deferred: Waiting::default(),
             reservations: Reservations::default(),
             turns: Turns::default(),
             candidates: Vec::new(),
@@ -371,12 +374,7 @@ impl Transfers {
         piece: Piece,
         env: &Env,
     ) -> Option<Purpose> {
-        let purpose = match (piece.id, piece.hop) {
-            (PieceId::Proof(_), _) => Purpose::Proof,
-            (_, Hop::Seed) => Purpose::Seed,
-            (_, Hop::Copy) => Purpose::Copy,
-            (_, Hop::Relay) => Purpose::Relay,
-        };
+        let purpose = purpose_of(&piece);
         let is_useful = match meaning {
             Meaning::Block(alias) => {
                 if let Some(is_useful) = self.give_to_twins(cx, peer, alias, &piece, env) {
@@ -408,7 +406,9 @@ impl Transfers {
         env: &Env,
     ) {
         if meaning != Meaning::Unknown {
-            for (_, piece) in self.waiting.release(Awaited::Header(peer, theirs)) {
+            let awaited = Awaited::Header(peer, theirs);
+            let pieces = self.deferred.release(awaited).into_iter();
+            for (_, piece) in pieces.chain(self.waiting.release(awaited)) {
                 self.on_piece(cx, peer, meaning, piece, env);
             }
         }
@@ -605,6 +605,7 @@ impl Transfers {
     pub fn check_invariants(&self, catalog: &Catalog, env: &Env) {
         self.memory.check_invariants();
         self.waiting.check_invariants();
+        self.deferred.check_invariants();
         for transfer in self.memory.iter() {
             assert_eq!(catalog.id_of(transfer.alias()), Some(transfer.id()));
             transfer.check_invariants(env);
@@ -647,6 +648,16 @@ fn accept(
         (Ok(Checked::New), PieceId::Chunk(_)) => {}
     }
     is_needed
+}
+
+/// What a piece that is of use counts as.
+pub(crate) fn purpose_of(piece: &Piece) -> Purpose {
+    match (piece.id, piece.hop) {
+        (PieceId::Proof(_), _) => Purpose::Proof,
+        (_, Hop::Seed) => Purpose::Seed,
+        (_, Hop::Copy) => Purpose::Copy,
+        (_, Hop::Relay) => Purpose::Relay,
+    }
 }
 
 #[cfg(test)]

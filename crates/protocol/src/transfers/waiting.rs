@@ -2,6 +2,9 @@
 //!
 //! They have been acknowledged, so they must not be dropped lightly. When there is no room, the
 //! packet is not acknowledged in the first place, and its sender will send it again.
+//!
+//! Those of an early header are *deferred* for as long as that is held, even once it is refused. If all nodes are told of a
+//! round a moment after its proposer, they may be all that it can send. They have a room of their own, and hold up no others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +23,8 @@ const PEER_BYTES: usize = 512 << 10;
 const CROWDED_BYTES: usize = 4 << 20;
 /// In a crowded room each peer may still have half a group, so that no peer can take another's room.
 const CROWDED_PEER_BYTES: usize = 24 << 10;
+/// The room for deferred pieces is crowded only with this much: an entry's share of a large block among five.
+const DEFERRED_BYTES: usize = 8 << 20;
 /// An honest sender supplies what is missing within a few round trips.
 const EXPIRY: Duration = Duration::from_secs(2);
 /// Usually the proof is only a little behind, on a path of its own.
@@ -130,6 +135,34 @@ impl Waiting {
 }
 
 impl Transfers {
+    pub fn can_defer(&self, peer: PeerId) -> bool {
+        self.deferred.bytes < DEFERRED_BYTES
+            || self.deferred.peer_bytes.get(&peer).is_none_or(|&bytes| bytes < CROWDED_PEER_BYTES)
+    }
+
+    /// Keeps a piece until its early header is taken.
+    pub fn defer(&mut self, now: Time, peer: PeerId, piece: Piece) {
+        self.deferred.add(now, Awaited::Header(peer, piece.alias), peer, piece);
+    }
+
+    /// The same for the pieces that have overtaken that header, as far as there is room.
+    pub fn defer_waiting(&mut self, cx: &mut Cx, peer: PeerId, theirs: Alias) {
+        for (_, piece) in self.waiting.release(Awaited::Header(peer, theirs)) {
+            match self.can_defer(peer) {
+                true => self.defer(cx.now, peer, piece),
+                false => cx.count_drop(Dropped::UnwantedPiece),
+            }
+        }
+    }
+
+    /// Drops the deferred pieces of each peer's alias that `is_void`.
+    pub fn drop_deferred(&mut self, cx: &mut Cx, is_void: impl Fn(PeerId, Alias) -> bool) {
+        let is_void = |it: &Awaited| matches!(*it, Awaited::Header(peer, at) if is_void(peer, at));
+        for awaited in Vec::from_iter(self.deferred.queues.keys().copied().filter(is_void)) {
+            cx.counters.dropped.add(Dropped::UnwantedPiece, self.deferred.release(awaited).len());
+        }
+    }
+
     /// Asks for overdue proofs.
     pub(super) fn tend_waiting(&mut self, cx: &mut Cx, env: &Env) {
         let expired = self.waiting.expire(cx.now, |_| false);

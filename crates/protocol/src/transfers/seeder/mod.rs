@@ -509,8 +509,11 @@ impl Seeder {
         }
     }
 
-    /// A peer reports which chunks it holds.
+    /// A peer reports which chunks it holds. If it had refused the header, it has taken it since.
     pub fn on_holding(&mut self, peer: PeerId, held: &IndexSet, env: &Env) {
+        if !held.is_empty() {
+            self.entries.readmit(peer);
+        }
         let (lanes, layout) = (self.epoch.lanes(), self.layout);
         let contacts = env.overlays.of(&self.epoch).contacts();
         if let Some(lane) = lanes.lane_of(peer).filter(|&lane| self.is_drawn(peer, lane, contacts))
