@@ -13,3 +13,7 @@
 **Cost.** One more small file is synced before a new directory's first save.
 
 **What is left.** Nodes that had *fetched* a block under a stand-in in the last slots of `702784d` cannot show its header, and are rightly unsure. If they hold over a third of the stake, the chain must go on to a later slot. Test: `known_issue_n_ops12_…`.
+
+**That cannot be mended.** Take two histories in which those nodes have a stand-in for one root, and the proposer of the waiting slot starts with a disk that does not show that slot.
+In one the root is of an earlier slot. In the other the proposer signed it for the waiting one, and its disk is an old copy. Every node has the same disk and the same messages in both, and in the second it must not sign, since those who answer have seen the block.
+Another's header for the root does not tell them apart, for the same bytes may be published twice. Nor does waiting.

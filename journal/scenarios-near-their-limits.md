@@ -14,8 +14,8 @@ Later fixes moved five more:
 
 | check | what changed | what was done |
 |---|---|---|
-| seed 2000380 of the search | It passed at `1192605`, and now breaks P5c. Its proposer signs 6 s late in both, which is X5. The check saw that only once the block came half a second sooner, before the one client that counts gave up | The search expects just that failure, and the seed is `known-issues/X5-a-restarted-proposer-waits-for-a-rich-peer` |
+| seed 2000380 of the search | It passed at `1192605`, and now breaks P5c. Its proposer signs 6 s late in both, which is X5. The check saw that only once the block came half a second sooner, before the one client that counts gave up. It cannot be mended: the proposer has just restarted and could have signed that slot before, so it must hear the validator with 47%, whose first link comes after the 5 s | The search expects just that failure, and the seed is `known-issues/X5-a-restarted-proposer-waits-for-a-rich-peer` |
 | `attacks/found-thin-entries` | Its expected failure no longer shows, nor on eleven other seeds | It must pass, with the same seed |
 | `known-issues/N-trace4-outages-spoil-the-only-bursts` | It shows on about 15 seeds of 100 | It has the seed of `1192605` again |
 | `known-issues/N-trace4-outages-spoil-all-the-bursts` | It shows on 3 seeds of 48, and no longer on its own | It has one of those |
-| `known-issues/X5-a-block-that-never-leaves-among-four` | It also breaks P5c, for its next block. That was not traced. Of 200 other seeds, 24 break P5c at `1192605`, and 26 now | It has the same seed, and is expected to break both |
+| `known-issues/X5-a-block-that-never-leaves-among-four` | For a while it also broke P5c, for its next block. Of 200 other seeds, 24 break that at `1192605`, and 26 later. It is [T1](bug-T1-the-allowance-is-spent-too-soon.md): one of four lies, one lags or is down, and 4.5% of packets are lost | It has the same seed, and breaks only P2a again |
