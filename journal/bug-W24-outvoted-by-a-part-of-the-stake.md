@@ -19,4 +19,7 @@ Tests: `a_node_none_of_whose_links_differs_…` and `a_neighbour_with_over_a_thi
 
 **Its cost.** Where between a third and half of the stake differ, few by number, and many others are down, a node is outvoted only once it has tried enough of them: up to a minute among 1,000.
 
-**What is left.** Validators with no address cannot be polled, and are heard only [through a link that has their set](bug-N-use10-a-node-behind-nat-was-never-outvoted.md): `known_issue_w24_…`.
+**A third fix.** Validators with no address cannot be polled, and were heard only [through a link that has their set](bug-N-use10-a-node-behind-nat-was-never-outvoted.md). A node that they outvote now asks them for pledges too, and passes those on.
+Tests: `so_does_one_that_can_dial_neither_…` and `among_few_it_is_outvoted_…`. It costs up to 28 short messages on each link, once each time that a node is outvoted.
+
+**What is left.** A pledge goes through one peer. Further than that, nodes would keep each other outvoted by old pledges after their signers had gone or come round. Test: `known_issue_w24_…`.

@@ -36,7 +36,7 @@ use crate::{Config, Epoch, PeerId, RosterStatus, Slot, Time};
 
 /// The tag of its optional message.
 pub(crate) const ROSTERS: u8 = 128;
-/// And of the one by which a node of a large network says whether it is outvoted.
+/// And of the one by which a node says whether it is outvoted: in a large network, or by some that have no address.
 pub(crate) const OUTVOTED: u8 = 154;
 /// A message lists the current epoch, and as many coming ones as a node takes.
 const MAX_EPOCHS: usize = 17;
@@ -149,6 +149,9 @@ impl Agreement {
         if bytes == [1] {
             self.is_stale |= self.alarmed.insert(peer);
         } else if self.alarmed.remove(&peer) {
+            if self.differs(peer) != Some(true) {
+                self.pledges.forget_brought_by(peer);
+            }
             // Those who differed may have come round, so they are due again.
             let is_at_odds =
                 |it: &PeerId| self.heard.get(it).is_some_and(|its| self.is_at_odds(its));
@@ -186,6 +189,7 @@ impl Agreement {
             self.are_details_due |= prints.settings != self.own.settings
                 || prints.details.is_some_and(|it| it.told != 0);
             self.heard.insert(peer, prints);
+            self.pledges.on_rosters(peer);
             self.is_stale = true;
         }
     }
@@ -224,17 +228,8 @@ impl Agreement {
             }
         }
         self.refresh(peers);
-        if self.status.differing > 0 {
-            let links = peers
-                .links
-                .live()
-                .filter(|&it| peers.links.is_recent(it) && self.heard.contains_key(&it));
-            let (differ, agree): (Vec<_>, Vec<_>) =
-                links.partition(|&it| self.differs(it) == Some(true));
-            self.pledges.tend(cx, &agree, &differ, peers);
-        }
-        let is_alarm =
-            self.is_large(peers) && (self.status.outvoted || self.status.outvoted_on_settings);
+        let is_alarm = self.tend_pledges(cx, peers)
+            || (self.is_large(peers) && (self.status.outvoted || self.status.outvoted_on_settings));
         if std::mem::replace(&mut self.is_alarm_said, is_alarm) != is_alarm {
             peers.links.linked().iter().for_each(|&peer| cx.send(peer, alarm(is_alarm)));
         }
@@ -246,6 +241,18 @@ impl Agreement {
             self.poll_one(cx, peers);
         }
         has_changed
+    }
+
+    /// Says whether this node is outvoted, and some of those links have no address.
+    fn tend_pledges(&mut self, cx: &mut Cx, peers: &Peers) -> bool {
+        let (mut differ, mut agree) = (Vec::new(), Vec::new());
+        if self.status.differing > 0 {
+            let is_heard = |&it: &PeerId| peers.links.is_recent(it) && self.heard.contains_key(&it);
+            let links = peers.links.live().filter(is_heard);
+            (differ, agree) = links.partition(|&it| self.differs(it) == Some(true));
+            self.pledges.tend(cx, &agree, &differ, peers);
+        }
+        self.pledges.warn(cx, if self.status.outvoted { &differ } else { &[] }, &agree, peers)
     }
 
     /// Brings the status up to date with what has been heard.
@@ -353,7 +360,8 @@ impl Agreement {
             }
         }
         for (signer, link) in self.pledges.against(epoch, &peers.members) {
-            if !self.heard.contains_key(&signer) && self.differs(link) == Some(true) {
+            let stands = self.differs(link) == Some(true) || self.alarmed.contains(&link);
+            if stands && !self.heard.contains_key(&signer) {
                 differing += stake(signer);
             }
         }

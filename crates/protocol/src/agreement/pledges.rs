@@ -3,6 +3,9 @@
 //! Such a validator signs a *pledge* that it has its current set, if a link asks. A link asks only while another of
 //! its links goes by another set, and passes the pledges on to that one. They count there as the signers' own word
 //! would, for as long as whoever brought them differs too.
+//!
+//! They may be the only ones to have their set. So a node that is outvoted asks those that differ, and passes their
+//! pledges on to the links that agree with it. Those count for as long as it says that it is outvoted.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,8 +32,17 @@ pub(super) struct Pledges {
     asked: BTreeMap<PeerId, Option<(PublicKey, Signature)>>,
     /// The signers whose pledges each link has been sent.
     sent: BTreeMap<PeerId, BTreeSet<PeerId>>,
-    /// Those of sets that this node lacks, by signer, with the link that brought each.
-    brought: BTreeMap<PeerId, (SetName, PeerId)>,
+    /// The same while it is outvoted: the links that have been asked since their last word, and what each has been sent.
+    challenged: BTreeSet<PeerId>,
+    warned: BTreeMap<PeerId, BTreeSet<PeerId>>,
+    /// Those of sets that this node lacks, by signer.
+    brought: BTreeMap<PeerId, Brought>,
+}
+
+struct Brought {
+    set: SetName,
+    pledge: (PublicKey, Signature),
+    link: PeerId,
 }
 
 impl Pledges {
@@ -42,17 +54,53 @@ impl Pledges {
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.asked.remove(&peer);
         self.sent.remove(&peer);
-        self.brought.retain(|_, (_, link)| *link != peer);
+        self.warned.remove(&peer);
+        self.on_rosters(peer);
+        self.forget_brought_by(peer);
+    }
+
+    pub fn on_rosters(&mut self, peer: PeerId) {
+        self.challenged.remove(&peer);
+    }
+
+    pub fn forget_brought_by(&mut self, peer: PeerId) {
+        self.brought.retain(|_, it| it.link != peer);
+    }
+
+    /// Asks the links that `outvote` this node, and passes what they have answered on to those that `agree` with it.
+    /// Says whether any of them has no address.
+    pub fn warn(
+        &mut self,
+        cx: &mut Cx,
+        outvote: &[PeerId],
+        agree: &[PeerId],
+        peers: &Peers,
+    ) -> bool {
+        let hidden = richest_hidden(outvote, peers);
+        if hidden.is_empty() {
+            self.warned.clear();
+            return false;
+        }
+        for &peer in hidden.iter().filter(|&&peer| self.challenged.insert(peer)) {
+            cx.send(peer, Message::Optional(PLEDGES, Bytes::new()));
+        }
+        for &signer in &hidden {
+            let Some(&Brought { set, pledge, .. }) = self.brought.get(&signer) else { continue };
+            let names = Names { block: no_block(set), set, signatures: vec![pledge] };
+            for &peer in
+                agree.iter().filter(|&&it| self.warned.entry(it).or_default().insert(signer))
+            {
+                cx.send(peer, names.message_with_tag(PLEDGES));
+            }
+        }
+        true
     }
 
     /// Asks the links that `agree`, and passes what they have answered on to those that `differ`.
     pub fn tend(&mut self, cx: &mut Cx, agree: &[PeerId], differ: &[PeerId], peers: &Peers) {
         let epoch = peers.members.current_epoch();
-        let is_hidden =
-            |&peer: &PeerId| epoch.validator(peer).is_some_and(|it| it.address.is_none());
-        let mut hidden = Vec::from_iter(agree.iter().copied().filter(is_hidden));
-        hidden.sort_by_key(|&peer| Reverse(epoch.stake(peer)));
-        for &peer in hidden.iter().take(MAX_ASKED) {
+        let hidden = richest_hidden(agree, peers);
+        for &peer in &hidden {
             self.asked.entry(peer).or_insert_with(|| {
                 cx.send(peer, Message::Optional(PLEDGES, Bytes::new()));
                 None
@@ -96,8 +144,12 @@ impl Pledges {
                 if let Some(answer @ None) = self.asked.get_mut(&peer) {
                     *answer = names.is_valid(&config.chain, pledge).then_some(*pledge);
                 }
-            } else if epoch.yields_to(names.set) && names.is_valid(&config.chain, pledge) {
-                self.brought.insert(signer, (names.set, peer));
+            } else if epoch.yields_to(names.set)
+                && (signer == peer || self.brought.get(&signer).is_none_or(|it| it.link != signer))
+                && names.is_valid(&config.chain, pledge)
+            {
+                self.brought
+                    .insert(signer, Brought { set: names.set, pledge: *pledge, link: peer });
             }
         }
     }
@@ -109,8 +161,20 @@ impl Pledges {
         members: &'a Membership,
     ) -> impl Iterator<Item = (PeerId, PeerId)> {
         let is_lacked = |set: SetName| set.0 <= members.slot() && epoch.yields_to(set);
-        self.brought.iter().filter(move |it| is_lacked(it.1.0)).map(|(&signer, it)| (signer, it.1))
+        self.brought
+            .iter()
+            .filter(move |it| is_lacked(it.1.set))
+            .map(|(&signer, it)| (signer, it.link))
     }
+}
+
+fn richest_hidden(links: &[PeerId], peers: &Peers) -> Vec<PeerId> {
+    let epoch = peers.members.current_epoch();
+    let is_hidden = |&peer: &PeerId| epoch.validator(peer).is_some_and(|it| it.address.is_none());
+    let mut hidden = Vec::from_iter(links.iter().copied().filter(is_hidden));
+    hidden.sort_by_key(|&peer| Reverse(epoch.stake(peer)));
+    hidden.truncate(MAX_ASKED);
+    hidden
 }
 
 /// A pledge is the [name](Names) of a set for its first slot, and for a root that no block has.

@@ -245,7 +245,19 @@ fn beside_the_rich(stake: u64, has_address: bool) -> (Scripted, Message) {
 fn is_outvoted_from_afar(has_address: bool) -> bool {
     let ((mut neighbour, same), other) = (beside_the_rich(600, has_address), other_word(400));
     neighbour.connect(PeerId(399));
-    let seen = neighbour.during(ms(600), |it| it.say(PeerId(399), other.clone()));
+    for &link in neighbour.providers().iter().chain([&PeerId(399)]) {
+        neighbour.say(link, crate::links::recent());
+    }
+    let mut seen = neighbour.during(ms(600), |it| it.say(PeerId(399), other.clone()));
+    if !seen.told(|it| matches!(it, Message::Optional(PLEDGES, _))).is_empty() {
+        let mut rich = Scripted::with(config(PeerId(399)), epoch(validators(0..400)), SLOT);
+        rich.add_epoch(SLOT, 400, PROPOSER);
+        rich.connect(PROPOSER);
+        let question = Message::Optional(PLEDGES, Default::default());
+        let answer =
+            pledges(rich.during(ms(600), |it| it.say(PROPOSER, question)), PROPOSER).remove(0);
+        seen.packets.extend(neighbour.during(ms(600), |it| it.say(PeerId(399), answer)).packets);
+    }
     let told = seen.told(|it| matches!(it, Message::Optional(OUTVOTED, _)));
     assert!(neighbour.swarm().is_outvoted() && told.len() > 40);
 
@@ -253,9 +265,9 @@ fn is_outvoted_from_afar(has_address: bool) -> bool {
     node.run(ms(300));
     assert!(!node.swarm().is_outvoted());
     let link = node.providers()[0];
-    seen.messages(told[0])
+    seen.messages(neighbour.providers()[0])
         .into_iter()
-        .filter(|it| matches!(it, Message::Optional(OUTVOTED, _)))
+        .filter(|it| matches!(it, Message::Optional(OUTVOTED | PLEDGES, _)))
         .for_each(|it| node.say(link, it));
     poll(&mut node, 5, |peer| if peer == 399 { other.clone() } else { same.clone() });
     node.swarm().is_outvoted()
@@ -267,10 +279,18 @@ fn a_node_none_of_whose_links_differs_finds_that_it_is_outvoted() {
 }
 
 #[test]
-#[should_panic(expected = "it stays ready")]
-fn known_issue_w24_so_does_one_that_can_dial_neither_those_who_differ_nor_any_that_agrees_with_them()
- {
+fn so_does_one_that_can_dial_neither_those_who_differ_nor_any_that_agrees_with_them() {
     assert!(is_outvoted_from_afar(false), "it stays ready");
+}
+
+/// Its link is outvoted only by what another has passed on, or runs a release that passes on nothing.
+#[test]
+#[should_panic(expected = "it stays ready")]
+fn known_issue_w24_so_does_one_to_which_no_link_passes_on_their_word() {
+    let (mut node, same) = beside_the_rich(600, false);
+    node.say(node.providers()[0], Message::Optional(OUTVOTED, vec![1].into()));
+    poll(&mut node, 5, |_| same.clone());
+    assert!(node.swarm().is_outvoted(), "it stays ready");
 }
 
 #[test]
@@ -307,6 +327,43 @@ fn a_neighbour_with_over_a_third_outvotes_a_node_only_once_too_few_others_have_a
     }
 }
 
+fn pledges(seen: Seen, peer: PeerId) -> Vec<Message> {
+    let messages = seen.messages(peer).into_iter();
+    messages.filter(|it| matches!(it, Message::Optional(PLEDGES, _))).collect()
+}
+
+fn link(node: &mut Scripted, peer: PeerId, word: &Message) {
+    node.connect(peer);
+    [crate::links::recent(), word.clone()].into_iter().for_each(|it| node.say(peer, it));
+}
+
+/// Of three, the first two have no address. The second has most of the stake, and alone has the later set.
+#[test]
+fn among_few_it_is_outvoted_for_as_long_as_the_link_between_them_is() {
+    let (hidden, open, mut list) = (PeerId(1), PeerId(2), validators(0..3));
+    list[..2].iter_mut().for_each(|it| it.address = None);
+    list[1].stake *= 3;
+    let start = |me| Scripted::with(config(me), epoch(list.clone()), SLOT);
+    let (old, new) = (word_of(start(ME)), other_word(3));
+    let [mut node, mut signer, mut between] = [ME, hidden, open].map(start);
+    signer.add_epoch(SLOT, 3, PROPOSER);
+    [&mut node, &mut signer].into_iter().for_each(|it| link(it, open, &old));
+    link(&mut between, ME, &old);
+    let mut pass_on = |seen: &Seen| {
+        let is_news = |it: &Message| matches!(it, Message::Optional(OUTVOTED | PLEDGES, _));
+        seen.messages(ME).into_iter().filter(is_news).for_each(|it| node.say(open, it));
+        hear(&mut node, [], &old).outvoted
+    };
+    for _ in 0..2 {
+        let seen = between.during(ms(600), |it| link(it, hidden, &new));
+        assert!(!pass_on(&seen), "the link's own word is not enough");
+        let question = pledges(seen, hidden).pop().expect("it is asked for its pledge");
+        let answer = pledges(signer.during(ms(600), |it| it.say(open, question)), open).remove(0);
+        assert!(pass_on(&between.during(ms(600), |it| it.say(hidden, answer))));
+        assert!(!pass_on(&between.during(ms(600), |it| it.disconnect(hidden))));
+    }
+}
+
 /// One of four with stakes of 35, 35, 15 and 15, of which the first two have no address.
 fn among_hidden(me: PeerId, has_later_set: bool) -> Scripted {
     let mut list = validators(0..4);
@@ -325,17 +382,6 @@ fn among_hidden(me: PeerId, has_later_set: bool) -> Scripted {
 fn a_validator_behind_nat_is_outvoted_with_the_stake_of_another_that_it_cannot_reach() {
     let [old, new] = [false, true].map(|it| word_of(among_hidden(ME, it)));
     let (hidden, open) = (PeerId(1), PeerId(2));
-    let pledges = |seen: Seen, peer| {
-        Vec::from_iter(
-            seen.messages(peer)
-                .into_iter()
-                .filter(|it| matches!(it, Message::Optional(PLEDGES, _))),
-        )
-    };
-    let link = |node: &mut Scripted, peer, word: &Message| {
-        node.connect(peer);
-        [crate::links::recent(), word.clone()].into_iter().for_each(|it| node.say(peer, it));
-    };
     let (mut signer, mut between) = (among_hidden(hidden, true), among_hidden(open, true));
     assert_eq!(pledges(between.during(ms(600), |it| link(it, hidden, &new)), hidden), []);
     let question = pledges(between.during(ms(600), |it| link(it, ME, &old)), hidden).remove(0);
