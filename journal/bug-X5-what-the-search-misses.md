@@ -23,6 +23,6 @@ Later 4 of the 48 still failed, and 8 of 11,075 fresh seeds of every small kind;
 
 The search now draws lone holders among 70 to 160 validators, and the fuzzer [checks progress](bug-N-bounds5-an-expired-record-hides-its-block.md) at the end of each run.
 
-**Test.** The open cases are in `scenarios/known-issues`, as `X5-*.toml` and `N-time3-*.toml`.
+**Test.** The open cases are in `scenarios/known-issues`, as `X5-*.toml`.
 
 **Cost.** None.

@@ -74,8 +74,8 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
   Sending every byte twice does not fit the cap, so only giving up nearly all that `ahead` gains would mend it. That was tried, and so was sending items with no margin, which did not help. Test: `known_issue_t2_a_block_is_late_…`.
 - **T1: with four validators, a laggard, a liar and lost packets together can spend a proposer's allowance.** It cannot tell the liar from the one honest receiver, so both need k chunks. That leaves room for about 4% loss
   with a block of 2 MB, and 1.5% with 1.2 MB; from 10% on not even the whole cap would do. With 5%, 23 blocks of 40 were late, most of them over 6 s (simulated). Test: `scenarios/known-issues/T1-a-laggard-a-liar-and-loss-among-four.toml`.
-- **X5: a small block can still wait for its proposer's cap to end,** if the uplink is under 1 Mbps and drops many seeds, or if it has tiny items and a third of the validators lag. With the two other entries of X5,
-  about one random scenario in 2,000 breaks a promise of time in `swell search`. Tests, in `scenarios/known-issues`: `X5-a-small-block-from-a-very-slow-uplink.toml` and `N-time3-tiny-items-and-two-laggards.toml`.
+- **X5: a small block can still wait for its proposer's cap to end,** if the uplink is under 1 Mbps and drops many seeds. With the two other entries of X5,
+  about one random scenario in 2,000 breaks a promise of time in `swell search`. Test: `scenarios/known-issues/X5-a-small-block-from-a-very-slow-uplink.toml`.
 - **T6: a third that colludes can pass the promised 2.8 s where no honest link has much to spare.** They take a whole block each and relay none of it. With 2 MB among nine that all have 12.5 Mbps,
   12 blocks of 180 were late, the worst with 3.3 s (simulated). Test: `scenarios/known-issues/T6-three-of-nine-where-no-link-has-room.toml`.
   If they also subscribe to everybody and never say stop, most blocks are late, and with false losses the worst of 240 seeds took 12.5 s. On 25 Mbps, one block of 36 took 3.0 s.
