@@ -137,6 +137,24 @@ fn a_block_comes_in_stripes_and_is_kept_without_a_receipt() {
 }
 
 #[test]
+fn bytes_that_are_proposed_again_are_kept_for_the_new_slot_and_not_asked_for() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    rig.announce(0, ALIAS, block.header);
+    rig.give_chunks(0, &block, 0..32);
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    rig.handle(Input::Saved(block.id(), Ok(())));
+    let next = header(SLOT + 1).proposer;
+    let signer = (0..40).map(|it| key(PeerId(it))).find(|it| it.public() == next).unwrap();
+    let again = Header::sign(&config(ME).chain, &signer, SLOT + 1, block.header.commitment);
+    rig.handle(Input::Slot(SLOT + 1));
+    rig.announce(0, ALIAS + 1, again);
+    assert_eq!(rig.stripes().len(), 1, "it asks for bytes that it has");
+    let both = [block.id(), again.id()];
+    assert_eq!(pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id), both);
+    assert_eq!(pick!(rig.outputs, Output::Save(header, _) => header.id()), both);
+}
+
+#[test]
 fn it_dials_its_upstreams_and_nobody_else_and_is_ready_with_one() {
     let mut rig = Rig::new();
     rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));

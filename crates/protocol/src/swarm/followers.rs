@@ -338,14 +338,14 @@ impl Swarm {
         let judged = self.at_cost_of(upstream, named, |it| it.take_header(header, false));
         let root = header.id().root;
         self.route();
-        let is_new = |record: &Record| self.is_live(record) && record.outcome.is_none();
+        self.adopt_twin(header.id());
         // A root binds its commitment, so any header will do for one that is known.
         let is_asked_for = (is_gap || self.recovery.is_requested(root))
             && self.commitment(root).is_some()
             && self.lacks(root);
         match judged {
             Err(refusal) if refusal == Refusal::Forged || !is_asked_for => Err(refusal),
-            _ => Ok(is_asked_for || self.catalog.get(header.id()).is_some_and(is_new)),
+            _ => Ok(is_asked_for || self.is_new(header.id())),
         }
     }
 
@@ -358,6 +358,20 @@ impl Swarm {
     /// Whether a header's block has a record, and not only a stand-in.
     pub(crate) fn has_admitted(&self, header: &Header) -> bool {
         self.catalog.get(header.id()).is_some_and(|it| !it.is_stand_in)
+    }
+
+    fn is_new(&self, id: BlockId) -> bool {
+        self.catalog.get(id).is_some_and(|record| self.is_live(record) && record.outcome.is_none())
+    }
+
+    /// Bytes that are proposed again while they are in memory need not come again. They would take a capped
+    /// upstream's allowance from the followers that lack them.
+    fn adopt_twin(&mut self, id: BlockId) {
+        let block = self.transfers.held(id.root).and_then(Verified::whole).cloned();
+        if let Some(block) = block.filter(|_| self.is_new(id)) {
+            self.explain_arrival(id);
+            self.adopt(id.root, &Verdict::Available(block));
+        }
     }
 
     /// A block is no longer being gathered. The chain hears once that it is missing, unless the node has
