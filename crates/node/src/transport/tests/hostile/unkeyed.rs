@@ -219,6 +219,21 @@ fn a_forged_flood_does_not_shut_out_a_follower_that_is_not_named_while_the_uplin
     }
 }
 
+/// The control of its other followers leaves a capped node one handshake.
+#[test]
+fn a_follower_that_is_not_named_gets_its_seat_at_a_node_that_always_proposes() {
+    let seat = swell_protocol::FollowerId(0).connection().index();
+    let mut network = Network::new(2);
+    network.shorten_roster(0, 1);
+    network.transport(0).set_idle_uplink(|| 0.0);
+    network.dial(1, 0);
+    for _ in 0..100 {
+        network.transport(0).limit_handshakes(Some(1));
+        network.run(ms(10));
+    }
+    assert_eq!(network.take_heard(0), [Heard::Connected(seat)]);
+}
+
 #[test]
 fn retries_for_strangers_take_an_eighth_of_an_idle_uplink() {
     let sent_bytes = [0.0, 1e6].map(|rate| {
