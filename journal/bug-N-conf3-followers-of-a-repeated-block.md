@@ -37,6 +37,16 @@ Six followers of 1 MB in twelve slots of 3 s also waited until the end. It seems
 
 **What failed.** Letting followers always draw on the root's latest allowance brought every wait under 12 s in slots of 2 to 5 s, but broke P4 in 11 of those 16 runs. It was taken out.
 
+**Narrowed again.** A follower downloaded the same bytes anew for every slot, so those that had them took the allowance from those that had not. It now keeps them for the new slot from its memory,
+where a block stays for about 5 s (`bytes_that_are_proposed_again_are_kept_…`). That does nothing for slots of 6 s, nor for a first download that is more than the allowances carry, so the scenario still fails.
+
+| the same bytes in every slot; one upstream each (simulated) | before | now |
+|---|---|---|
+| 100 followers of four validators, the empty block, slots of 0.2 s | some over 12 s, on five seeds of five | on none |
+| 24 of four, 0.14 MB, slots of 1 s | on three of five | on one |
+| 6 of one, 1 MB, slots of 1 s | the proposer passes its cap (N-conf4) | it does not |
+| 100 of one, the empty block, slots of 1 s | 28 to 45 s, for five of those that were late | 25 to 30 s; the last slot passes the cap by a tenth (N-conf4) |
+
 ## The rest of that search
 
 4,777 scenarios ran, of the seeds 9400000 to 9404849, on `7a5300d`. Twelve broke a check, and none gave a wrong answer or lost what was acknowledged.

@@ -21,3 +21,4 @@ In this bug's own scenario P4 held, and all six followers broke F2, at over 13 s
 **Open.** One allowance for the root would have to leave each slot its seeds, and must not let an asker under one slot spend what validators need under the next.
 
 **Test.** `scenarios/known-issues/N-conf4-a-block-repeated-in-short-slots.toml`, and two named `known_issue_n_conf4_…`, which are expected to fail.
+The scenario has four slots since followers keep repeated bytes: with eight, none still downloads in the last, which is the one that the lab judges.

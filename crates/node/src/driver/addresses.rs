@@ -203,26 +203,26 @@ impl AddressBook {
         self.numeric.iter().copied().chain(found).collect()
     }
 
-    /// Where to dial a validator. If a future epoch gives it another address, it may or may not have
-    /// moved yet, so dials take the two in turn.
+    /// Where to dial a validator. If future epochs give it other addresses, it may or may not have
+    /// moved yet, so dials take them all in turn.
     fn locate(&mut self, slot: Slot, peer: PeerId) -> Option<(PublicKey, String)> {
         let peer = match self.upstreams.get(peer.index()) {
             Some(Upstream { key, address: Some(address) }) => return Some((*key, address.clone())),
             Some(Upstream { key, .. }) => self.epochs.iter().find_map(|epoch| epoch.find(key))?,
             None => peer,
         };
-        let mut newest_first = self.epochs.iter().rev();
-        let newest = newest_first.clone().find_map(|epoch| epoch.validator(peer))?;
-        let in_force = newest_first.find(|epoch| epoch.first_slot() <= slot);
-        let present = in_force.and_then(|epoch| epoch.validator(peer)?.address.as_ref());
-        let address = match (present, &newest.address) {
-            (Some(present), Some(next)) if present != next => {
-                let dials = self.movers.entry(peer).and_modify(|dials| *dials += 1).or_default();
-                [present, next][*dials % 2]
-            }
-            (present, next) => present.or(next.as_ref())?,
+        let (begun, coming) =
+            self.epochs.split_at(self.epochs.partition_point(|epoch| epoch.first_slot() <= slot));
+        let present = begun.iter().rev().find_map(|epoch| epoch.validator(peer));
+        let entries = present.into_iter().chain(coming.iter().filter_map(|it| it.validator(peer)));
+        let mut places =
+            Vec::from_iter(entries.filter_map(|it| Some((it.key, it.address.as_ref()?))));
+        places.dedup();
+        let dials = match places.len() {
+            0 | 1 => 0,
+            count => *self.movers.entry(peer).and_modify(|dials| *dials += 1).or_default() % count,
         };
-        Some((newest.key, address.clone()))
+        places.get(dials).map(|&(key, address)| (key, address.clone()))
     }
 
     /// Stops waiting for the lookups that are overdue.
@@ -325,6 +325,23 @@ mod tests {
             addresses.expire_lookups(Instant::now() + LOOKUP_PATIENCE, &mut transport);
             assert!(matches!(transport.poll_input(), Some(Input::Disconnected(PeerId(0)))));
         }
+    }
+
+    #[test]
+    fn a_validator_is_dialled_at_its_present_address_and_at_each_coming_one() {
+        let set = |first_slot, address: &str| {
+            let (key, address) = (SecretKey::from_bytes([1; 32]).public(), Some(address.into()));
+            let validator =
+                Validator { key, address, stake: 1, up_mbps: None, down_mbps: None, region: None };
+            ValidatorSet::new(first_slot, Roster::new(vec![validator]).unwrap(), [0; 32])
+        };
+        let (mailer, _inbox) = inbox::channel().unwrap();
+        let mut addresses = AddressBook::new(set(0, "past:1"), mailer);
+        for (first_slot, address) in [(10, "a:1"), (20, "a:1"), (30, "b:1"), (40, "c:1")] {
+            addresses.insert(Arc::new(set(first_slot, address)));
+        }
+        let dialled = Vec::from_iter((0..4).map(|_| addresses.locate(15, PeerId(0)).unwrap().1));
+        assert_eq!(dialled, ["a:1", "b:1", "c:1", "a:1"]);
     }
 
     #[test]
