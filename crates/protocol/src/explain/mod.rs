@@ -179,7 +179,7 @@ impl Records {
         let record = self.get_mut(id).expect("it has just been added");
         if record.origin == Origin::Unasked && origin != Origin::Unasked && !record.has_verdict {
             let capacity = &peers.capacity;
-            (record.origin, record.began_at) = (origin, now);
+            (record.origin, record.began_at, record.first) = (origin, now, None);
             record.link = match origin {
                 Origin::Own => (capacity.uplink(), capacity.up_confidence()),
                 _ => (capacity.downlink(), capacity.down_confidence()),
@@ -208,26 +208,32 @@ impl Records {
         }
     }
 
-    /// A new chunk has come, by a `lane` or by name, or a seed has left. `wire_bytes` is the total of
-    /// that direction of the link.
+    /// A new chunk has come, by a `lane` or by name. `wire_bytes` is the total of the downlink.
     pub fn on_chunk(
         &mut self,
         now: Time,
         id: BlockId,
-        (peer, lane): (PeerId, Option<usize>),
+        from: (PeerId, Option<usize>),
         wire_bytes: u64,
     ) {
-        let Some(record) = self.get_mut(id) else { return };
-        if record.has_verdict && record.origin != Origin::Own {
-            return;
+        if let Some(record) =
+            self.get_mut(id).filter(|it| it.origin != Origin::Own && !it.has_verdict)
+        {
+            record.count(now, from, wire_bytes);
         }
-        let gap = now - record.last.0;
-        if record.first.is_some() && gap > STALL {
-            record.stalled += gap;
+    }
+
+    /// The same for a seed that has left, and the uplink. A block can go both ways, and a record tells of the first.
+    pub fn on_seed(
+        &mut self,
+        now: Time,
+        id: BlockId,
+        to: (PeerId, Option<usize>),
+        wire_bytes: u64,
+    ) {
+        if let Some(record) = self.get_mut(id).filter(|it| it.origin == Origin::Own) {
+            record.count(now, to, wire_bytes);
         }
-        record.last = (now, wire_bytes);
-        record.first.get_or_insert(record.last);
-        lane.and_then(|at| record.lanes.get_mut(at)).unwrap_or(&mut record.by_name).add(now, peer);
     }
 
     /// At this tick, another block has the downlink.
@@ -294,6 +300,16 @@ impl Record {
             steps: Vec::new(),
             unlisted_steps: 0,
         }
+    }
+
+    fn count(&mut self, now: Time, (peer, lane): (PeerId, Option<usize>), wire_bytes: u64) {
+        let gap = now - self.last.0;
+        if self.first.is_some() && gap > STALL {
+            self.stalled += gap;
+        }
+        self.last = (now, wire_bytes);
+        self.first.get_or_insert(self.last);
+        lane.and_then(|at| self.lanes.get_mut(at)).unwrap_or(&mut self.by_name).add(now, peer);
     }
 
     /// What follows a receiver's verdict is of no interest, but for the save. Only repairs and the

@@ -206,3 +206,14 @@ fn peers_cannot_make_a_record_grow_or_crowd_out_its_verdict() {
     assert!(it.steps.len() <= 65 && it.by_name.peers.len() == 4 && has(&it, Step::Verdict));
     assert_eq!((it.steps.len() as u32 + it.unlisted_steps, it.by_name.chunks), (2001, 1000));
 }
+
+#[test]
+fn a_proposer_that_fetches_its_own_block_again_still_tells_how_it_left() {
+    let (mut network, blocks) = super::refill::with_blocks(4, 9);
+    let (block, before) = (&blocks[8], explain(network.swarm(1), &blocks[8]));
+    let (_, saved) = network.disks[1].remove(&block.id()).unwrap();
+    network.handle(1, Input::Lost(block.id(), saved.into_keys().collect()));
+    network.run(ms(5000));
+    assert!(network.disks[1].contains_key(&block.id()));
+    assert_eq!(explain(network.swarm(1), block).carried_mbps, before.carried_mbps);
+}

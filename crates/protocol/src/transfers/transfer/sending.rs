@@ -240,7 +240,7 @@ impl Transfer {
         }
         if let (Hop::Seed, PieceId::Chunk(_), Some(epoch)) = (pick.hop, pick.id, self.epoch()) {
             let entry = (pick.peer, epoch.lanes().lane_of(pick.peer));
-            cx.records.on_chunk(cx.now, self.id(), entry, cx.counters.sent_bytes.total());
+            cx.records.on_seed(cx.now, self.id(), entry, cx.counters.sent_bytes.total());
         }
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
