@@ -17,6 +17,9 @@ const GRACE: Duration = Duration::from_secs(30);
 /// How long a working node may take to tell its status.
 const QUICK: Duration = Duration::from_secs(5);
 
+/// A node gets this long to tell its status, however little time its caller has left.
+const LAST_CALL: Duration = Duration::from_secs(2);
+
 /// Which validator to ask.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Which validator")]
@@ -68,7 +71,12 @@ impl Client {
     }
 
     pub fn get(&self, path: &str) -> Result<Reply> {
+        self.get_within(path, self.agent.config().timeouts().global)
+    }
+
+    fn get_within(&self, path: &str, timeout: Option<Duration>) -> Result<Reply> {
         let request = self.agent.get(format!("http://{}{path}", self.api));
+        let request = request.config().timeout_global(timeout).build();
         self.read(request.header("Authorization", &self.authorization).call(), StatusCode::OK)
     }
 
@@ -87,8 +95,12 @@ impl Client {
     }
 
     pub fn status(&self) -> Result<Status> {
-        serde_json::from_slice(&self.get("/v1/status")?.map_err(refusal)?)
-            .context("cannot read the validator's status; use the release of swell that it runs")
+        status_of(self.get("/v1/status")?)
+    }
+
+    /// The same, for a caller that has only so long left.
+    pub fn status_within(&self, left: Duration) -> Result<Status> {
+        status_of(self.get_within("/v1/status", Some(left.clamp(LAST_CALL, GRACE)))?)
     }
 
     fn read(
@@ -98,7 +110,11 @@ impl Client {
     ) -> Result<Reply> {
         let api = self.api;
         let response = response.map_err(|error| {
-            anyhow!("no validator answers at {api} ({error}); start it with swell run")
+            let advice = match error {
+                ureq::Error::Timeout(_) => "see whether it is paused or stuck",
+                _ => "start it with swell run",
+            };
+            anyhow!("no validator answers at {api} ({error}); {advice}")
         })?;
         let succeeded = response.status() == success;
         let mut body = Vec::new();
@@ -115,4 +131,9 @@ impl Client {
 /// A node's problem, as this command's error.
 pub fn refusal(problem: Problem) -> anyhow::Error {
     anyhow!(problem.message)
+}
+
+fn status_of(reply: Reply) -> Result<Status> {
+    serde_json::from_slice(&reply.map_err(refusal)?)
+        .context("cannot read the validator's status; use the release of swell that it runs")
 }

@@ -57,7 +57,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
     let start = Instant::now();
     loop {
-        match client.status() {
+        match client.status_within(patience.saturating_sub(start.elapsed())) {
             Ok(status) if status.swarm.ready => return Ok(status),
             _ if start.elapsed() < patience => std::thread::sleep(READY_POLL),
             Ok(status) if status.swarm.custody.refilling && status.swarm.custody.to_fetch > 0 => {

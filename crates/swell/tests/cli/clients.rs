@@ -254,6 +254,17 @@ fn a_block_that_is_larger_than_the_memory_for_answers_is_served_once_the_limit_i
 }
 
 #[test]
+fn a_wait_for_readiness_ends_in_its_time_though_the_node_says_nothing() {
+    let network = Network::init(1, "");
+    let _silent = std::net::TcpListener::bind(("127.0.0.1", network.port)).unwrap();
+    let began = Instant::now();
+    let output = network.output("status --wait-ready 1 @0");
+    assert!(began.elapsed() < Duration::from_secs(20), "{:?}", began.elapsed());
+    assert!(!output.status.success());
+    assert!(String::from_utf8(output.stderr).unwrap().contains("paused or stuck"));
+}
+
+#[test]
 fn the_soft_limit_on_descriptors_is_raised() {
     let limits = Alone::with_limit("-S -n 256").proc_numbers("limits", "Max open files");
     assert!(limits[0] > 256, "{limits:?}");
