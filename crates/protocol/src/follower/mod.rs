@@ -484,9 +484,14 @@ impl Follower {
 
     /// Looks for gaps if it is time, and gives those to ask for now.
     fn tend_gaps(&mut self, now: Time) -> Vec<Root> {
+        // An earlier release lists nothing. Its silence stands for that only if no other upstream can list.
+        let can_list = |it: &Upstream| {
+            it.answers() && !it.is_of_earlier_release() && !it.hearsay(now).is_unsure
+        };
         if let Some((from, first)) = self.gaps.silent(now)
             && self.upstreams[from].answers()
             && self.upstreams[from].is_of_earlier_release()
+            && !self.upstreams.iter().any(can_list)
         {
             self.gaps.on_all_listed(self.swarm.calendar(), from, first);
         }

@@ -636,6 +636,15 @@ fn an_upstream_of_an_earlier_release_has_listed_all_when_it_falls_silent() {
 }
 
 #[test]
+fn but_not_while_another_can_list() {
+    let mut rig = Rig::new();
+    rig.links[2].send(Standing::default().message());
+    (0..3).for_each(|it| _ = rig.links[it].send(Message::Synced { slot: SLOT, has_blocks: true }));
+    rig.run(ms(10_000));
+    assert!(rig.follower.swarm().is_ready() && !rig.follower.swarm().knows_headers());
+}
+
+#[test]
 fn it_asks_for_the_headers_that_it_has_missed_and_then_for_their_blocks() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT - 10, 32));
     rig.run(ms(3000));
