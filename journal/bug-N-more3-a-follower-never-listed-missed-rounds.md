@@ -11,6 +11,6 @@ So did the silence of an upstream of `1192605`, before one that can list had bee
 **The fix.** A height that may have been half heard stays in doubt until each upstream has said that it has listed all. Those are the heights around an absence or an empty height,
 and those with a refused header. An upstream goes on with a long height in its next answer, and says so if it may lack headers itself. Silence counts only if none can list.
 
-**Tests.** The four in `follower/tests/rounds.rs`, and `but_not_while_another_can_list`.
+**Tests.** Those in `follower/tests/rounds.rs`, and `but_not_while_another_can_list`.
 
 **What it cost.** With rounds, a follower that starts has each upstream list all retained headers once, about a hundred a second. Until the first has, `/header` of an unknown root gives 503.

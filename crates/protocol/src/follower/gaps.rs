@@ -54,9 +54,11 @@ pub(super) struct Gaps {
     partial: BTreeSet<usize>,
     /// The doubted heights, with a bit for each upstream that has yet to list all.
     doubted: BTreeMap<u64, u16>,
-    /// The first live height when it was last in step and in touch, and whether it has been so since.
-    heard_from: u64,
+    /// Its height when it was last in step and in touch, and whether it has been so since.
+    steady_at: u64,
     is_steady: bool,
+    /// The last height that may have begun before its last absence ended.
+    missed_until: u64,
     /// The retained heights of which a listed header was not admitted.
     refused: BTreeSet<u64>,
     /// The slots of the last look, until the upstream has listed them all.
@@ -120,14 +122,19 @@ impl Gaps {
     }
 
     /// It is neither. An absence that has just ended may have begun or ended between two rounds of a height.
+    /// The upstreams may be a leeway further, so each height up to there is listed as it begins.
     pub fn on_steady(&mut self, calendar: Calendar, slot: Slot) {
-        let (oldest, live) = (calendar.oldest(slot), calendar.live(slot));
-        let [oldest, first, last] =
-            [oldest, *live.start(), *live.end()].map(|it| calendar.height(it));
-        let since = std::mem::replace(&mut self.heard_from, first).min(first);
-        if !std::mem::replace(&mut self.is_steady, true) && has_rounds(calendar) {
-            (since.saturating_sub(1).max(oldest)..=last).for_each(|it| self.list_again(it));
-            (self.open, self.look_at) = (None, Time::ZERO);
+        let height = calendar.height(slot);
+        let was = std::mem::replace(&mut self.steady_at, height).min(height);
+        let has_missed = !std::mem::replace(&mut self.is_steady, true);
+        if has_missed {
+            self.missed_until = height.saturating_add(calendar.leeway);
+        }
+        if has_rounds(calendar) && (has_missed || (was < height && was < self.missed_until)) {
+            let first = if has_missed { was.saturating_sub(calendar.leeway + 1) } else { was + 1 };
+            let first = first.max(calendar.height(calendar.oldest(slot)));
+            (first..=height).for_each(|it| self.list_again(it));
+            (self.complete_from, self.open, self.look_at) = (None, None, Time::ZERO);
         }
     }
 

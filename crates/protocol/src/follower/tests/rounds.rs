@@ -191,3 +191,22 @@ fn it_asks_again_for_what_its_upstream_had_only_half_of() {
     row.is_listed = true;
     assert_eq!(row.missing(), NONE);
 }
+
+#[test]
+fn it_does_not_know_all_until_it_has_the_heights_by_which_its_upstream_was_ahead() {
+    let mut row = Row::new();
+    row.cut();
+    let slots = Vec::from_iter((0..100).map(|round| slot(1, round)));
+    for (alias, &it) in (1..).zip(&slots) {
+        row.upstream.handle(Input::Slot(it));
+        name(&mut row.upstream, it);
+        row.upstream.announce(0, alias, signed(it));
+    }
+    row.connect();
+    assert_eq!(row.missing(), NONE);
+    // Only the newest rounds were announced on the new link, and that height has yet to begin here.
+    slots.iter().for_each(|&it| name(&mut row.rig, it));
+    row.run(ms(3000));
+    slots.iter().for_each(|&it| row.begin(it, true));
+    assert_eq!(row.missing(), NONE);
+}
