@@ -63,6 +63,8 @@ pub(super) struct Gaps {
     refused: BTreeSet<u64>,
     /// The slots of the last look, until the upstream has listed them all.
     open: Option<RangeInclusive<Slot>>,
+    /// What the upstream will send then. A late answer to an earlier question may have the same first slot.
+    awaited: Vec<u8>,
     /// All headers from this slot on have been listed, since the follower last may have missed any.
     complete_from: Option<Slot>,
     /// Whether that was all of them at the last look.
@@ -167,6 +169,17 @@ impl Gaps {
         Some((self.upstream, *open.start()))
     }
 
+    /// Takes an upstream's word under the tag [`LISTED`].
+    pub fn on_word(&mut self, calendar: Calendar, upstream: usize, bytes: &[u8]) {
+        match bytes.first_chunk().copied().map(Slot::from_le_bytes) {
+            None => self.on_partial(upstream),
+            Some(first) if self.awaited.starts_with(bytes) => {
+                self.on_all_listed(calendar, upstream, first)
+            }
+            Some(_) => {}
+        }
+    }
+
     /// An upstream has no more headers for the question that began with this slot.
     pub fn on_all_listed(&mut self, calendar: Calendar, upstream: usize, first: Slot) {
         let is_answer = |open: &mut RangeInclusive<Slot>| *open.start() == first;
@@ -217,6 +230,7 @@ impl Gaps {
         let heights = first..first + WINDOW;
         let known: IndexSet = heights.filter(is_known).map(|it| (it - first) as u32).collect();
         let is_needed = !(first..=last).all(is_whole);
+        self.awaited = all_listed(*slots.start(), &known);
         if !is_needed {
             self.on_all_listed(calendar, self.upstream, *slots.start());
         }
@@ -257,6 +271,12 @@ impl Gaps {
         };
         due.into_iter().take(count).map(take).collect()
     }
+}
+
+/// What ends the last answer to this question.
+pub(crate) fn all_listed(first: Slot, known: &IndexSet) -> Vec<u8> {
+    let print = blake3::hash(&Vec::from_iter(known.iter().flat_map(u32::to_le_bytes)));
+    [&first.to_le_bytes(), &print.as_bytes()[..8]].concat()
 }
 
 fn has_rounds(calendar: Calendar) -> bool {

@@ -21,7 +21,7 @@ use swell_codec::{Commitment, Root};
 use tracing::debug;
 
 use self::gaps::Gaps;
-pub(crate) use self::gaps::{LISTED, WINDOW};
+pub(crate) use self::gaps::{LISTED, WINDOW, all_listed};
 use self::uplink::Uplink;
 use self::upstream::{Ask, Upstream};
 use crate::agreement::ROSTERS;
@@ -239,10 +239,7 @@ impl Follower {
                 }
                 Message::Optional(STANDING, bytes) => self.upstreams[from].on_standing(&bytes),
                 Message::Optional(LISTED, bytes) => {
-                    match bytes[..].try_into().map(Slot::from_le_bytes) {
-                        Ok(first) => self.gaps.on_all_listed(self.swarm.calendar(), from, first),
-                        Err(_) => self.gaps.on_partial(from),
-                    }
+                    self.gaps.on_word(self.swarm.calendar(), from, &bytes)
                 }
                 Message::Optional(EXPIRED, bytes) => self.swarm.on_called_expired(&bytes),
                 Message::Synced { slot, .. } => self.upstreams[from].on_slot(slot),

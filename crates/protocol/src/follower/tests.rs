@@ -626,6 +626,29 @@ fn a_new_follower_knows_no_headers_until_they_are_listed() {
 }
 
 #[test]
+fn a_late_answer_to_an_earlier_question_does_not_end_the_listing() {
+    let mut rig = with_one_upstream();
+    let standing = Standing::default();
+    let answer = |rig: &Rig| {
+        let asked =
+            pick!(rig.heard, (_, Message::Sync { first, known, .. }) => all_listed(*first, known));
+        Message::Optional(LISTED, asked.last().unwrap().clone().into())
+    };
+    rig.handle(Input::Slot(5));
+    hear(&mut rig, 5, standing.clone());
+    rig.run(ms(3000));
+    let late = answer(&rig);
+    rig.handle(Input::Slot(50));
+    hear(&mut rig, 50, standing);
+    rig.run(ms(3000));
+    for (word, knows) in [(late, false), (answer(&rig), true)] {
+        rig.links[0].send(word);
+        rig.run(2 * HOUSEKEEPING);
+        assert_eq!(rig.follower.swarm().knows_headers(), knows);
+    }
+}
+
+#[test]
 fn an_upstream_of_an_earlier_release_has_listed_all_when_it_falls_silent() {
     let mut rig = Rig::new();
     rig.links[0].send(Message::Synced { slot: SLOT, has_blocks: true });

@@ -14,7 +14,7 @@ use crate::catalog::{Record, Refusal};
 use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::explain::{self, Origin};
-use crate::follower::{LISTED, WINDOW};
+use crate::follower::{LISTED, WINDOW, all_listed};
 use crate::recovery::Reach;
 use crate::serving::Source;
 use crate::transfers::{Env, Verified};
@@ -112,7 +112,7 @@ impl Swarm {
             self.serving.send(id, Message::Headers(batch.to_vec()));
         }
         if has_all && headers.len() < MAX_LISTED.0 {
-            self.serving.send(id, Message::Optional(LISTED, first.to_le_bytes().to_vec().into()));
+            self.serving.send(id, Message::Optional(LISTED, all_listed(first, known).into()));
         }
     }
 
