@@ -13,7 +13,7 @@
 **The second fix.** A snapshot, or a directory that is moved back, looks just like an absence. But its note now says in which slot it was taken, and all that it can lack was saved later. So every node that restarts asks for its peers' stand-ins
 from a leeway before that slot, and takes those that two thirds do not hold. Tests: `they_are_not_lost_if_snapshots_put_every_directory_back` and the next, in `swarm/tests/inventory.rs`.
 
-**What it cost.** One more question to each link at a start, and up to 1 s for links that have yet to come. A restart copies what few peers were supplied with or have fetched while it was away, or in the slot of a chain that stands still.
+**What it cost.** One more question to each link at a start, and up to 0.5 s for links that have yet to come. A restart copies what few peers were supplied with or have fetched while it was away, or in the slot of a chain that stands still.
 A liar can thus do to any restarted node what it could to an emptied one: have it keep junk for a retention, and be unready while that comes.
 
 **What is left.** A block that the other holders had before that slot, and this node only after it, is not taken (`known_issue_n_list2_…`). The node sees just what one sees that was never given it,

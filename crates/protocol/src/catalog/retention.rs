@@ -324,7 +324,14 @@ impl Retention {
         }
     }
 
-    fn is_over(&self, now: Time, lease: Lease) -> bool {
+    /// The lease of a block that is supplied now.
+    pub fn whole_lease(&self, now: Time) -> Lease {
+        let (ends_at, ends_at_height) =
+            (now + self.span, self.heights.count() + self.lease_heights);
+        Lease { ends_at, ends_at_height, is_guessed: true, is_restored: false }
+    }
+
+    pub fn is_over(&self, now: Time, lease: Lease) -> bool {
         let counts_heights = lease.is_guessed && self.readings.is_none();
         now >= lease.ends_at && (!counts_heights || self.heights.count() >= lease.ends_at_height)
     }

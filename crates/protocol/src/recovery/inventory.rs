@@ -42,12 +42,12 @@ const PANEL: usize = 32;
 /// Links that are not up have so long to come, and one that was dialled for its list is kept so long.
 const LINKS_TIME: Duration = Duration::from_secs(4);
 /// At a node that has kept its disk, they have only so long if it may lack nothing but strays.
-const SHORT_LINKS_TIME: Duration = Duration::from_secs(1);
+const SHORT_LINKS_TIME: Duration = Duration::from_millis(500);
 /// The last lists have so much longer than the others: at a node that has lost its disk, and at one that has not.
 const GRACE: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(3)];
 /// The first waits so long for a lister that has gone, which is time for a restart.
 pub(super) const ABSENCE: Duration = Duration::from_secs(60);
-/// A node that may have lost its disk asks the links that come later too, for as long as they may owe what it had.
+/// A node that may have lost its disk asks the links that come later too, for so long at least.
 const LATE_LINKS_TIME: Duration = Duration::from_secs(600);
 /// Meanwhile it dials one leaver in this long, which leaves the dials to clients' searches.
 const RECALL_GAP: Duration = Duration::from_secs(5);
@@ -120,6 +120,10 @@ impl Inventory {
         self.has_kept_disk
     }
 
+    pub fn awaits_strays(&self, now: Time) -> bool {
+        self.strays.are_awaited(now)
+    }
+
     fn doubts(&self, slot: Slot) -> bool {
         self.doubts_from.is_some_and(|first| slot >= first)
     }
@@ -180,12 +184,11 @@ impl Inventory {
 /// Asking for the lists.
 impl Inventory {
     pub fn new(config: &Config) -> Self {
-        let is_new = config.is_key_new && !config.has_run;
         // A peer that was given a block at the same moment may have been a leeway behind.
         let last_slot = if config.has_kept_disk { config.refilled_in } else { 0 };
         Self {
-            has_kept_disk: config.has_kept_disk || is_new,
-            doubts_from: (!is_new).then(|| *config.calendar().live(last_slot).start()),
+            has_kept_disk: config.has_kept_disk || (config.is_key_new && !config.has_run),
+            doubts_from: Some(*config.calendar().live(last_slot).start()),
             slots_follow_clock: config.slots_follow_clock,
             mesh_size: config.tuning.overlay.entries as usize,
             max_block_bytes: config.max_block_bytes,
@@ -209,8 +212,15 @@ impl Inventory {
         self.lists = Some(Lists::default());
     }
 
-    /// The lists have ended, and the node waits for nothing more.
-    pub fn finish(&mut self, now: Time, is_lacked: impl Fn(Root) -> bool, env: &Env) {
+    /// The lists have ended, and the node waits for nothing more. While peers `may_owe` what it had, it goes on with
+    /// those that it has not heard, and with the strays that have not come.
+    pub fn finish(
+        &mut self,
+        now: Time,
+        may_owe: bool,
+        is_lacked: impl Fn(Root) -> bool,
+        env: &Env,
+    ) {
         let Some(mut lists) = self.lists.take() else { return };
         lists.close_the_late(env.peers);
         let members = &env.peers.members;
@@ -219,8 +229,10 @@ impl Inventory {
             .all(|(_, peer)| lists.is_over(peer) || self.hidden.is_over(peer))
             && (self.is_mesh(members.current_epoch()) || lists.len() >= PANEL || !lists.has_lister);
         let is_time = now >= *self.late_until.get_or_insert(now + LATE_LINKS_TIME);
-        if self.doubts_from.is_none() || ((has_heard_all || is_time) && self.strays.are_over(now)) {
-            self.has_kept_disk |= lists.has_lister;
+        let has_all = self.doubts_from.is_none() || (has_heard_all && self.strays.have_all_come());
+        let has_waited = is_time && (self.strays.have_all_come() || !self.strays.are_awaited(now));
+        self.has_kept_disk |= (has_all || has_waited) && lists.has_lister;
+        if has_all || (has_waited && !may_owe) {
             self.doubts_from.take_if(|_| self.has_kept_disk);
             self.end(is_lacked);
         } else {
@@ -314,7 +326,7 @@ impl Inventory {
                 .into_iter()
                 .for_each(|it| self.hidden.add(cx, (peer, it.key), first));
         }
-        let each = if self.has_kept_disk { SHORT_LINKS_TIME } else { LINKS_TIME };
+        let each = if self.has_kept_disk { 2 * SHORT_LINKS_TIME } else { LINKS_TIME };
         self.hidden.ask(cx, [each, ABSENCE], env.peers)
     }
 
@@ -505,9 +517,10 @@ impl Inventory {
     }
 
     /// Once the lists have ended: the next blocks to fetch beyond those that were judged, and that are not `seen_to`.
+    /// Strays whose time is over wait until the node `is_ready`.
     pub fn inherit(
         &mut self,
-        now: Time,
+        (now, is_ready): (Time, bool),
         is_seen_to: impl Fn(Root, f64) -> bool,
         env: &Env,
     ) -> Vec<Inherited> {
@@ -539,7 +552,9 @@ impl Inventory {
                 }
             }
         }
-        if !inherited.is_empty() || !self.unjudged.is_empty() {
+        self.strays.tend(now, !env.custody.is_failing(now) && !env.custody.is_slow(now));
+        let is_open = is_ready || self.awaits_strays(now);
+        if !inherited.is_empty() || !self.unjudged.is_empty() || !is_open {
             return inherited;
         }
         let mut strays = std::mem::take(&mut self.strays);

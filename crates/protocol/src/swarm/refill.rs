@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Swarm;
-use crate::catalog::{Record, Survey};
+use crate::catalog::{Lease, Record, Survey};
 use crate::recovery::{
     Holding, Inherited, LIST_VIA, LISTED_VIA, Question, Stock, Via, answer_via, is_seen_to,
 };
@@ -29,6 +29,8 @@ pub(super) struct Note {
     last: Option<(Slot, Time)>,
     /// The blocks that lack chunks which it has had. Only this process knows of them.
     lost: BTreeSet<BlockId>,
+    /// Until when peers may owe what it had, if it has been emptied.
+    emptied: Option<Lease>,
 }
 
 pub(super) enum Refill {
@@ -115,7 +117,7 @@ impl Swarm {
                 let members = &self.peers.members;
                 is_seen_to(root, |it| self.retention.lasts_as_stray(now, (it, left), members), env)
             };
-            let blocks = self.inventory.inherit(now, is_kept, env);
+            let blocks = self.inventory.inherit((now, !self.is_refilling()), is_kept, env);
             let has_vouched = blocks.iter().any(|it| matches!(it, Inherited::Vouched(..)));
             blocks.into_iter().for_each(|block| self.inherit(block));
             self.route();
@@ -149,7 +151,12 @@ impl Swarm {
             self.refill = Refill::Done;
             let is_lacked = |root| self.recovery.lacks(root, &self.catalog);
             if is_listed {
-                self.inventory.finish(self.cx.now, is_lacked, env!(self));
+                let now = self.cx.now;
+                let lease =
+                    (!self.inventory.has_kept_disk()).then(|| self.retention.whole_lease(now));
+                self.note.emptied = self.note.emptied.or(lease);
+                let may_owe = self.note.emptied.is_some_and(|it| !self.retention.is_over(now, it));
+                self.inventory.finish(now, may_owe, is_lacked, env!(self));
             }
         }
     }
@@ -157,6 +164,8 @@ impl Swarm {
     /// Makes a gap of a block that peers have listed, with a lease, so that it outlasts its slot.
     fn inherit(&mut self, block: Inherited) {
         let (now, members) = (self.cx.now, &self.peers.members);
+        let is_awaited =
+            matches!(block, Inherited::Vouched(..)) || self.inventory.awaits_strays(now);
         let (id, left) = match block {
             Inherited::Stray(lister, header, left) => {
                 // Few have it, so a search would be long.
@@ -185,7 +194,9 @@ impl Swarm {
             }
         };
         self.retention.inherit(now, id, left, &mut self.catalog);
-        self.wait_until(id.slot);
+        if is_awaited {
+            self.wait_until(id.slot);
+        }
     }
 
     /// The end of a page has come, or the answer to a greeting.

@@ -14,11 +14,13 @@ use crate::{Header, PeerId, Time};
 const WINDOW: usize = 16;
 /// A peer may also list so many that others have, which is twice what a chain may supply.
 const MAX_REPEATED: usize = 8192;
-/// A slow lister looks like a liar that drips its junk, so they are taken for as long as a block is promised. Each
-/// that comes adds a moment, and some times what the downlink needs for it.
+/// A slow lister looks like a liar that drips its junk, so they are waited for during only so long, and then taken in the
+/// background. Each that comes adds a moment, and some times what the downlink needs for it.
 const TIME: Duration = Duration::from_secs(600);
 const MOMENT: Duration = Duration::from_millis(200);
 const LINK_TIMES: f64 = 4.0;
+/// A node that has not looked at them for this long was paused, behind or cut off.
+const PAUSE: Duration = Duration::from_secs(2);
 
 /// A header, and for which part of a lease it is owed yet.
 pub(super) type Stray = (Header, f64);
@@ -60,6 +62,7 @@ pub(super) struct Strays {
     all: BTreeMap<Root, Stray>,
     queues: BTreeMap<PeerId, Queue>,
     ends_at: Option<Time>,
+    looked_at: Time,
 }
 
 impl Strays {
@@ -87,6 +90,19 @@ impl Strays {
         true
     }
 
+    /// Their time runs only while this node could fetch them, and its disk `takes_saves`.
+    pub fn tend(&mut self, now: Time, takes_saves: bool) {
+        let last = std::mem::replace(&mut self.looked_at, now);
+        if !takes_saves || now - last > PAUSE {
+            self.ends_at = self.ends_at.map(|at| if last < at { at + (now - last) } else { at });
+        }
+    }
+
+    /// Whether their time is not over.
+    pub fn are_awaited(&self, now: Time) -> bool {
+        self.ends_at.is_none_or(|at| now < at)
+    }
+
     /// The next to fetch, with their listers. All together may have so many `bytes`.
     pub fn take(
         &mut self,
@@ -102,12 +118,13 @@ impl Strays {
         for queue in self.queues.values_mut() {
             for header in queue.under_way.extract_if(.., |header| has_come(header)) {
                 let seconds = LINK_TIMES * size(&header) as f64 / downlink.max(1e5);
-                *ends_at += MOMENT + Duration::from_secs_f64(seconds);
+                if now < *ends_at {
+                    *ends_at += MOMENT + Duration::from_secs_f64(seconds);
+                }
             }
         }
-        let (is_open, mut taken, mut last_share) = (now < *ends_at, BTreeMap::new(), None);
+        let (mut taken, mut last_share) = (BTreeMap::new(), None);
         while let share = self.share(bytes)
-            && is_open
             && last_share.replace(share) != Some(share)
         {
             for (&peer, queue) in &mut self.queues {
@@ -144,27 +161,25 @@ impl Strays {
 
     /// The roots of this peer's that have been taken and have not come, oldest first, while there is time.
     pub fn under_way(&self, now: Time, peer: PeerId) -> Vec<Root> {
-        let queue = self.queues.get(&peer).filter(|_| self.ends_at.is_none_or(|at| now < at));
+        let queue = self.queues.get(&peer).filter(|_| self.are_awaited(now));
         queue.into_iter().flat_map(|it| &it.under_way).map(|header| header.id().root).collect()
     }
 
     /// How many wait, at least. Several peers may have listed the same.
     pub fn count_waiting(&self, now: Time) -> usize {
-        let queues = self.queues.values().filter(|_| self.ends_at.is_none_or(|at| now < at));
+        let queues = self.queues.values().filter(|_| self.are_awaited(now));
         queues.map(|queue| queue.waiting.len()).max().unwrap_or(0)
     }
 
-    /// Whether every one has come, or their time is over.
-    pub fn are_over(&self, now: Time) -> bool {
-        let is_empty = |queue: &Queue| queue.waiting.is_empty() && queue.under_way.is_empty();
-        self.ends_at.is_some_and(|at| now >= at) || self.queues.values().all(is_empty)
+    pub fn have_all_come(&self) -> bool {
+        self.queues.values().all(|queue| queue.waiting.is_empty() && queue.under_way.is_empty())
     }
 
     /// Whether none is left, but behind those that are under way.
     pub fn are_taken(&self, now: Time) -> bool {
         let is_held_up =
             |queue: &Queue| queue.waiting.is_empty() || queue.under_way.len() == WINDOW;
-        self.ends_at.is_some_and(|at| now >= at) || self.queues.values().all(is_held_up)
+        !self.are_awaited(now) || self.queues.values().all(is_held_up)
     }
 }
 

@@ -258,7 +258,9 @@ fn but_a_restart_copies_none_from_before_it_stopped_nor_any_that_most_hold() {
         assert!(network.disks[0].is_empty());
         wait
     };
-    let with_no_doubt = |holders| restart(holders, |it| it.is_key_new = true) + ms(250);
+    let with_no_doubt = |holders| {
+        restart(holders, |it| (it.has_kept_disk, it.refilled_in) = (true, 9 * SLOT)) + ms(250)
+    };
     let later = restart(&[1], |it| (it.has_kept_disk, it.refilled_in) = (true, SLOT + 5));
     assert!(later <= with_no_doubt(&[1]));
     let safe = restart(&[1, 2, 3], |it| (it.has_kept_disk, it.refilled_in) = (true, SLOT));
@@ -274,6 +276,49 @@ fn known_issue_n_list2_a_snapshot_loses_a_block_that_its_other_holder_has_had_fo
     // The first node is supplied with it only now, after its snapshot.
     network.settings = |config| (config.has_kept_disk, config.refilled_in) = (true, SLOT + 5);
     assert_eq!(roll(&mut network, &blocks), 0, "it is on no disk");
+}
+
+#[test]
+fn a_node_that_takes_its_key_for_new_fetches_them_too() {
+    let mut network = Network::ready(4);
+    network.settings = |config| config.is_key_new = true;
+    let blocks = supplied(&mut network, &[0, 1], 1);
+    assert_eq!(roll(&mut network, &blocks), 0);
+}
+
+#[test]
+fn their_time_does_not_run_while_the_nodes_own_disk_is_full() {
+    let mut network = Network::ready(4);
+    network.settings = |config| config.retained_slots = Some(1000);
+    (0..4).for_each(|node| network.restart(node));
+    let blocks = supplied(&mut network, &[1], 40);
+    network.full = Some(0);
+    wipe(&mut network, 0);
+    network.run(ms(700_000));
+    network.full = None;
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), blocks.len());
+}
+
+#[test]
+fn they_come_after_ten_minutes_too_if_their_lister_still_owes_them() {
+    for has_listed in [true, false] {
+        let mut network = Network::ready(4);
+        network.settings = |config| config.retained_slots = Some(1000);
+        (0..4).for_each(|node| network.restart(node));
+        let blocks = supplied(&mut network, &[1], 60);
+        wipe(&mut network, 0);
+        while has_listed && network.disks[0].is_empty() {
+            network.run(ms(10));
+        }
+        network.cut_off = Some(1);
+        network.refilled.clear();
+        network.run(ms(800_000));
+        assert!(network.swarm(0).is_ready() && network.refilled.contains(&0));
+        network.cut_off = None;
+        network.run(ms(90_000));
+        assert_eq!(network.disks[0].len(), blocks.len(), "{has_listed}");
+    }
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub struct Network {
     /// How long the codec and the disk take, and how often the disk fails.
     pub work_time: Duration,
     pub disk_errors: f64,
+    /// The node whose every save fails.
+    pub full: Option<usize>,
     pub disks: Vec<Disk>,
     /// The nodes whose reads never end, so that they claim chunks and send none.
     pub withholders: BTreeSet<usize>,
@@ -89,6 +91,7 @@ impl Network {
             spared: vec![Vec::new(); size],
             work_time: ms(5),
             disk_errors: 0.0,
+            full: None,
             disks: vec![Disk::new(); size],
             withholders: BTreeSet::new(),
             drafts: vec![(None, None); size],
@@ -311,6 +314,9 @@ impl Network {
                 let usable = parity.chunks.iter().filter(|chunk| chunk.index() >= k).count();
                 assert!(need.is_some_and(|need| usable >= need as usize));
                 self.post(self.work_time, node, Input::Assembled(id, block));
+            }
+            Output::Save(header, _) if self.full == Some(node) => {
+                self.post(self.work_time, node, Input::Saved(header.id(), Err(DiskError)));
             }
             Output::Save(header, chunks) => {
                 let result = self.use_disk().map(|()| save(&mut self.disks[node], *header, chunks));
