@@ -17,7 +17,9 @@ with a round trip of 300 ms (N-hub9), which never recovered, lost no certificate
 **What failed.** Holding back custody's questions, old receipts' requests and answers to an old block's Watch, while a link's first unsent message was over 100 ms old, and making their bursts smaller.
 Without loss the network then recovered in 10 s. With 5% loss one run had none of the capped node's new blocks certified for 50 s, which is worse. Those that fall late count as old, and are held back too.
 Letting blocks that had spread pay for control out of their allowances failed too. Old blocks then went faster, until the peers' limit on requests held live ones up: three runs of eight were far worse.
-Without it, two runs of four have some late certificates in the first 20 s. Next to try: let a live block's messages pass those that have yet to leave.
+Without it, two runs of four have some late certificates in the first 20 s.
+Letting a live block's messages pass old blocks' that have never been sent showed no gain, and was undone. In three pairs of runs, which were short of CPU, 60, 392 and 307 certificates were late with it, and 0, 400 and 332 without.
+One run alone, without it, had 90 of 800 late, and some of them 40 s after the cut.
 
 **Tests.** Those of `swarm/tests/congestion.rs`, with `known_issue_n_core4_old_blocks_leave_a_capped_nodes_links_to_live_ones`.
 

@@ -1,4 +1,4 @@
-# N-tool5: a region that was put right in the roster outvoted the first node to restart
+# N-tool5: a region that was put right in the roster outvoted the first node to restart (open)
 
 **Who found it.** A tester.
 
@@ -6,8 +6,9 @@
 
 **The cause.** The documents allowed that, and the roster's set replaced the disk's. But the lanes are dealt by regions and by who has an address, so it had another fingerprint than its peers'.
 
-**The fix.** A set that would have another fingerprint no longer replaces the one that was taken. The node goes on with that, and its log and `doctor` say that the change needs a new epoch. The documents are put right.
+**What failed.** A set that would have another fingerprint was kept from replacing the one that was taken. Rolling restarts then passed, but the network went by a set that no roster had any more,
+and any node that was emptied later was outvoted for good ([N-back3](bug-N-back3-a-set-that-no-roster-has.md)). That was undone.
 
-**Test.** `a_roster_that_would_deal_an_epoch_afresh_leaves_it_as_it_was_taken`.
+**Open.** Nodes with other lanes cannot work together, so all must change at one slot, which is what a new epoch is for. The node's log, `doctor` and the documents now say to add one, or to restart all together.
 
-**What it cost.** Such a correction now takes a new epoch, even if all nodes restart together. The set of slot 0 is still replaced, whatever differs.
+**Test.** `known_issue_n_tool5_…`, which is expected to fail.

@@ -54,9 +54,9 @@ pub enum Mismatch {
     Lacks(Slot),
     /// Both have one, and not the same.
     #[error(
-        "the node's epoch of slot {0} is not the roster's; if only addresses are replaced, restart it, \
-         and else put that epoch back and add a new one, or stop it, delete {0}.epoch from its data \
-         directory, and start it"
+        "the node's epoch of slot {0} is not the roster's; if only addresses are replaced, restart it; \
+         if regions or rates differ, or an address comes or goes, restart all nodes together; and else \
+         put that epoch back, or stop it, delete {0}.epoch from its data directory, and start it"
     )]
     Differs(Slot),
     /// The data directory has one, and the file another with other keys, stakes or turns.

@@ -121,7 +121,7 @@ impl ValidatorSet {
     /// outvote this node. Regions and rates can do that, and so does an address that comes or goes.
     pub(crate) fn redeals(&self, other: &Self) -> bool {
         let print = |set: &Self| set.clone().into_epoch(None).fingerprint();
-        self.first_slot > 0 && !self.matches(other) && print(self) != print(other)
+        print(self) != print(other)
     }
 
     /// The set with its lanes dealt, as the protocol takes it.

@@ -213,12 +213,15 @@ impl Sets {
             (Kept::Intact(kept), Some(own)) if matches!(state, State::Unread(_)) => {
                 let is_disputed = own.conflicts_with(&kept) && self.marks.binds(slot);
                 *state = if is_disputed { State::Disputed } else { State::Sound };
-                let stands = is_disputed || (own.redeals(&kept) && self.marks.binds(slot));
-                if stands || own.matches(&kept) {
+                if is_disputed || own.matches(&kept) {
                     self.unsaved.remove(&slot);
+                } else if own.redeals(&kept) {
+                    tracing::warn!(
+                        "the roster deals the lanes of slot {slot}'s epoch afresh, so peers outvote \
+                         this node until they restart with it too; or put the old roster back"
+                    );
                 }
-                let mismatch = if is_disputed { Mismatch::Conflict } else { Mismatch::Differs };
-                stands.then(|| tracing::error!("{}", mismatch(slot)))?;
+                is_disputed.then(|| tracing::error!("{}", Mismatch::Conflict(slot)))?;
                 kept
             }
             (_, Some(own)) => {
