@@ -20,4 +20,4 @@ The guard keeps its floor, which earlier builds heed. It still refuses every fir
 
 **What is left.** With both files lost the chain still halts, which is less bad than a second signature. An earlier release leaves `rounds` out of date, so it must be deleted on going back. The next start of this one mends it if the guard is intact.
 
-**Tests,** in `crates/node/tests/nodes/chain.rs`: `a_lost_guard_spares_the_late_rounds_…` and `a_lost_guard_halts_no_height`; `a_lost_guard_doubts_every_round_that_may_have_been_signed`; and `known_issue_c26_…`, which is expected to fail.
+**Tests,** in `crates/node/tests/nodes/chain.rs`: `a_lost_guard_spares_the_late_rounds_…` and `a_lost_guard_halts_no_height`; `a_lost_guard_doubts_every_round_that_may_have_been_signed`; and `known_issue_c26_…`, which is expected to fail. The first two fail if no round is spared.

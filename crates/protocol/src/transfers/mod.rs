@@ -407,8 +407,14 @@ impl Transfers {
     ) {
         if meaning != Meaning::Unknown {
             let awaited = Awaited::Header(peer, theirs);
-            let pieces = self.deferred.release(awaited).into_iter();
-            for (_, piece) in pieces.chain(self.waiting.release(awaited)) {
+            for (_, piece) in self.deferred.release(awaited) {
+                // It may have to wait for its proof, in a room that is smaller.
+                match self.can_take(peer, meaning, &piece) {
+                    true => _ = self.on_piece(cx, peer, meaning, piece, env),
+                    false => cx.count_drop(Dropped::UncheckablePiece),
+                }
+            }
+            for (_, piece) in self.waiting.release(awaited) {
                 self.on_piece(cx, peer, meaning, piece, env);
             }
         }

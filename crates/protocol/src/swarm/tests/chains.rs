@@ -45,6 +45,36 @@ pub(super) fn seed(node: &mut Scripted, block: &Sample) {
     node.send_chunks(PROPOSER, block, &set(0..block.layout().k()), Hop::Seed);
 }
 
+#[test]
+fn seeds_outlast_a_refusal_while_their_header_is_held_and_its_alias_is_no_other_blocks() {
+    let [block, other] = [1, 2].map(|round| Sample::new(HEIGHT + round, 31 + round as usize));
+    for (late_ms, is_replaced) in [(3000, false), (4500, false), (500, true)] {
+        let mut node = with_rounds();
+        let refused = node.during(ms(late_ms), |node| seed(node, &block));
+        assert_eq!(refused.told(|it| matches!(it, Message::Refuse(_))), [PROPOSER]);
+        let seen = node.during(ms(300), |node| {
+            if is_replaced {
+                node.announce(PROPOSER, &other);
+            }
+            [&block, &other].into_iter().for_each(|it| begin(node, it.header.slot, PROPOSER));
+        });
+        assert_eq!(seen.has(&block), late_ms < 4000 && !is_replaced);
+        assert_eq!(seen.closed(), []);
+    }
+}
+
+#[test]
+fn deferred_chunks_that_lack_their_proofs_do_not_overfill_the_waiting_room() {
+    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 1, 32));
+    node.announce(PROPOSER, &block);
+    (0..2000).for_each(|_| node.send_piece(PROPOSER, block.piece(PieceId::Chunk(0), Hop::Seed)));
+    let dropped =
+        |node: &Scripted| node.swarm().counters().dropped.get(crate::Dropped::UncheckablePiece);
+    assert_eq!(dropped(&node), 0);
+    begin(&mut node, HEIGHT + 1, PROPOSER);
+    assert!(dropped(&node) > 1500);
+}
+
 pub(super) fn stand_in(signer: PeerId, slot: Slot, block: &Sample) -> Header {
     Header::stand_in(&config(signer).chain, &key(signer), slot, block.header.commitment)
 }
