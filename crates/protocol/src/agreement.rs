@@ -359,9 +359,9 @@ impl Agreement {
                 false => differing += stake(peer),
             }
         }
-        for (signer, link) in self.pledges.against(epoch, &peers.members) {
-            let stands = self.differs(link) == Some(true) || self.alarmed.contains(&link);
-            if stands && !self.heard.contains_key(&signer) {
+        let stands = |link| self.differs(link) == Some(true) || self.alarmed.contains(&link);
+        for signer in self.pledges.against(stands, &peers.members) {
+            if !self.heard.contains_key(&signer) {
                 differing += stake(signer);
             }
         }

@@ -18,31 +18,29 @@ use crate::dispersal::{Names, SetName};
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::wire::Message;
-use crate::{BlockId, Config, Epoch, PeerId, PublicKey, Signature};
+use crate::{BlockId, Config, PeerId, PublicKey, Signature};
 
 /// The tag of its optional message. An empty one asks for a pledge.
 pub(crate) const PLEDGES: u8 = 155;
 /// So many links are asked, the richest. A liar can have their pledges sent to it once on each link.
 const MAX_ASKED: usize = 4 * Message::MAX_BATCH;
+/// So many that one link has brought are kept. An honest one's richest links change seldom.
+const MAX_BROUGHT: usize = 4 * MAX_ASKED;
+
+type Pledge = (SetName, (PublicKey, Signature));
+/// The signers whose pledges each link has been sent.
+type Sent = BTreeMap<PeerId, BTreeSet<PeerId>>;
 
 #[derive(Default)]
 pub(super) struct Pledges {
     own: Option<Message>,
-    /// The links that have been asked about the current set, and their pledges.
-    asked: BTreeMap<PeerId, Option<(PublicKey, Signature)>>,
-    /// The signers whose pledges each link has been sent.
-    sent: BTreeMap<PeerId, BTreeSet<PeerId>>,
-    /// The same while it is outvoted: the links that have been asked since their last word, and what each has been sent.
-    challenged: BTreeSet<PeerId>,
-    warned: BTreeMap<PeerId, BTreeSet<PeerId>>,
-    /// Those of sets that this node lacks, by signer.
-    brought: BTreeMap<PeerId, Brought>,
-}
-
-struct Brought {
-    set: SetName,
-    pledge: (PublicKey, Signature),
-    link: PeerId,
+    /// The links that have been asked since their last word, and their pledges.
+    asked: BTreeMap<PeerId, Option<Pledge>>,
+    /// Of this node's set, and while it is outvoted of others.
+    sent: Sent,
+    warned: Sent,
+    /// The signers that each link has shown to have a set which this node lacked.
+    brought: BTreeMap<PeerId, BTreeMap<PeerId, SetName>>,
 }
 
 impl Pledges {
@@ -52,7 +50,6 @@ impl Pledges {
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
-        self.asked.remove(&peer);
         self.sent.remove(&peer);
         self.warned.remove(&peer);
         self.on_rosters(peer);
@@ -60,11 +57,19 @@ impl Pledges {
     }
 
     pub fn on_rosters(&mut self, peer: PeerId) {
-        self.challenged.remove(&peer);
+        self.asked.remove(&peer);
     }
 
     pub fn forget_brought_by(&mut self, peer: PeerId) {
-        self.brought.retain(|_, it| it.link != peer);
+        self.brought.remove(&peer);
+    }
+
+    /// Asks the links that `agree`, and passes what they have answered on to those that `differ`.
+    pub fn tend(&mut self, cx: &mut Cx, agree: &[PeerId], differ: &[PeerId], peers: &Peers) {
+        let epoch = peers.members.current_epoch();
+        let mut pledges = self.ask(cx, &richest_hidden(agree, peers));
+        pledges.retain(|(_, (set, _))| *set == (epoch.first_slot(), epoch.fingerprint()));
+        pass_on(cx, &pledges, differ, &mut self.sent);
     }
 
     /// Asks the links that `outvote` this node, and passes what they have answered on to those that `agree` with it.
@@ -79,43 +84,23 @@ impl Pledges {
         let hidden = richest_hidden(outvote, peers);
         if hidden.is_empty() {
             self.warned.clear();
-            return false;
         }
-        for &peer in hidden.iter().filter(|&&peer| self.challenged.insert(peer)) {
-            cx.send(peer, Message::Optional(PLEDGES, Bytes::new()));
-        }
-        for &signer in &hidden {
-            let Some(&Brought { set, pledge, .. }) = self.brought.get(&signer) else { continue };
-            let names = Names { block: no_block(set), set, signatures: vec![pledge] };
-            for &peer in
-                agree.iter().filter(|&&it| self.warned.entry(it).or_default().insert(signer))
-            {
-                cx.send(peer, names.message_with_tag(PLEDGES));
-            }
-        }
-        true
+        let mut pledges = self.ask(cx, &hidden);
+        pledges.retain(|(_, (set, _))| peers.members.current_epoch().yields_to(*set));
+        pass_on(cx, &pledges, agree, &mut self.warned);
+        !hidden.is_empty()
     }
 
-    /// Asks the links that `agree`, and passes what they have answered on to those that `differ`.
-    pub fn tend(&mut self, cx: &mut Cx, agree: &[PeerId], differ: &[PeerId], peers: &Peers) {
-        let epoch = peers.members.current_epoch();
-        let hidden = richest_hidden(agree, peers);
-        for &peer in &hidden {
-            self.asked.entry(peer).or_insert_with(|| {
+    /// Gives the pledges of those of these links that have answered.
+    fn ask(&mut self, cx: &mut Cx, links: &[PeerId]) -> Vec<(PeerId, Pledge)> {
+        let pledge_of = |&peer: &PeerId| {
+            let answer = self.asked.entry(peer).or_insert_with(|| {
                 cx.send(peer, Message::Optional(PLEDGES, Bytes::new()));
                 None
             });
-        }
-        for &peer in differ {
-            let sent = self.sent.entry(peer).or_default();
-            let pledged = hidden.iter().filter_map(|it| Some((*it, (*self.asked.get(it)?)?)));
-            let news = Vec::from_iter(pledged.filter(|it| sent.insert(it.0)).map(|it| it.1));
-            for batch in news.chunks(Message::MAX_BATCH) {
-                let set = (epoch.first_slot(), epoch.fingerprint());
-                let names = Names { block: no_block(set), set, signatures: batch.to_vec() };
-                cx.send(peer, names.message_with_tag(PLEDGES));
-            }
-        }
+            Some((peer, (*answer)?))
+        };
+        links.iter().filter_map(pledge_of).collect()
     }
 
     /// A pledge that does not hold is skipped.
@@ -128,9 +113,9 @@ impl Pledges {
         members: &Membership,
     ) {
         let epoch = members.current_epoch();
-        let own_set = (epoch.first_slot(), epoch.fingerprint());
         if bytes.is_empty() {
-            let sign = || Names::sign(config, no_block(own_set), epoch).message_with_tag(PLEDGES);
+            let block = no_block((epoch.first_slot(), epoch.fingerprint()));
+            let sign = || Names::sign(config, block, epoch).message_with_tag(PLEDGES);
             return cx.send(peer, self.own.get_or_insert_with(sign).clone());
         }
         let Some(names) = Names::read(bytes).filter(|it| it.block == no_block(it.set)) else {
@@ -140,31 +125,45 @@ impl Pledges {
             let Some(signer) = epoch.find(&pledge.0).filter(|&it| Some(it) != members.me()) else {
                 continue;
             };
-            if signer == peer && names.set == own_set {
+            if signer == peer {
                 if let Some(answer @ None) = self.asked.get_mut(&peer) {
-                    *answer = names.is_valid(&config.chain, pledge).then_some(*pledge);
+                    *answer = names.is_valid(&config.chain, pledge).then_some((names.set, *pledge));
                 }
-            } else if epoch.yields_to(names.set)
-                && (signer == peer || self.brought.get(&signer).is_none_or(|it| it.link != signer))
-                && names.is_valid(&config.chain, pledge)
-            {
-                self.brought
-                    .insert(signer, Brought { set: names.set, pledge: *pledge, link: peer });
+            } else if epoch.yields_to(names.set) {
+                let brought = self.brought.entry(peer).or_default();
+                brought.retain(|_, set| epoch.yields_to(*set));
+                if brought.len() < MAX_BROUGHT && names.is_valid(&config.chain, pledge) {
+                    brought.insert(signer, names.set);
+                }
             }
         }
     }
 
-    /// The signers that have pledged a set which should be in force here, each with the link that brought that.
-    pub fn against<'a>(
-        &'a self,
-        epoch: &'a Epoch,
-        members: &'a Membership,
-    ) -> impl Iterator<Item = (PeerId, PeerId)> {
-        let is_lacked = |set: SetName| set.0 <= members.slot() && epoch.yields_to(set);
-        self.brought
-            .iter()
-            .filter(move |it| is_lacked(it.1.set))
-            .map(|(&signer, it)| (signer, it.link))
+    /// The signers that have pledged a set which should be in force here, by the word of a link that `stands`.
+    pub fn against(
+        &self,
+        stands: impl Fn(PeerId) -> bool,
+        members: &Membership,
+    ) -> BTreeSet<PeerId> {
+        let is_lacked =
+            |set: SetName| set.0 <= members.slot() && members.current_epoch().yields_to(set);
+        let brought = self.brought.iter().filter(|(link, _)| stands(**link)).flat_map(|(_, it)| it);
+        brought.filter(|(_, set)| is_lacked(**set)).map(|(&signer, _)| signer).collect()
+    }
+}
+
+fn pass_on(cx: &mut Cx, pledges: &[(PeerId, Pledge)], links: &[PeerId], sent: &mut Sent) {
+    for &link in links.iter().filter(|_| !pledges.is_empty()) {
+        let (sent, mut by_set) = (sent.entry(link).or_default(), BTreeMap::<_, Vec<_>>::new());
+        for (_, (set, pledge)) in pledges.iter().filter(|(signer, _)| sent.insert(*signer)) {
+            by_set.entry(*set).or_default().push(*pledge);
+        }
+        for (set, all) in by_set {
+            for batch in all.chunks(Message::MAX_BATCH) {
+                let names = Names { block: no_block(set), set, signatures: batch.to_vec() };
+                cx.send(link, names.message_with_tag(PLEDGES));
+            }
+        }
     }
 }
 

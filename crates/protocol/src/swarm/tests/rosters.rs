@@ -337,6 +337,50 @@ fn link(node: &mut Scripted, peer: PeerId, word: &Message) {
     [crate::links::recent(), word.clone()].into_iter().for_each(|it| node.say(peer, it));
 }
 
+/// Of four, the first two have no address. The second has most of the stake, and is first with each set.
+#[test]
+fn it_is_outvoted_by_each_set_anew_and_while_any_bearer_is_left() {
+    let (hidden, bearers, mut list) = (PeerId(1), [2, 3].map(PeerId), validators(0..4));
+    list[..2].iter_mut().for_each(|it| it.address = None);
+    list[1].stake *= 9;
+    let start = |me| Scripted::with(config(me), epoch(list.clone()), SLOT);
+    let [mut node, mut signer, mut between] = [ME, hidden, bearers[0]].map(start);
+    let word = |it: &mut Scripted| {
+        it.run(ms(300));
+        said(&it.during(ms(50), |it| it.connect(bearers[1])), bearers[1]).unwrap()
+    };
+    let mut old = word(&mut start(ME));
+    link(&mut signer, bearers[0], &old);
+    [ME, hidden].into_iter().for_each(|peer| link(&mut between, peer, &old));
+    for (slot, leaver) in [(SLOT, bearers[1]), (SLOT + 1, bearers[0])] {
+        bearers.into_iter().for_each(|bearer| link(&mut node, bearer, &old));
+        [&mut node, &mut signer, &mut between]
+            .into_iter()
+            .for_each(|it| it.handle(Input::Slot(slot)));
+        let (roster, schedule) = (Roster::new(list.clone()).unwrap(), Arc::new(Listed(vec![2])));
+        let set = Arc::new(signer.epoch.next(slot, roster, [1; 32], schedule));
+        signer.handle(Input::Epoch(set.clone()));
+        let new = word(&mut signer);
+        let mut seen = between.during(ms(600), |it| it.say(hidden, new.clone()));
+        let question = Message::Optional(PLEDGES, Default::default());
+        assert!(seen.messages(hidden).contains(&question));
+        let answer = signer.during(ms(600), |it| it.say(bearers[0], question));
+        let answer = pledges(answer, bearers[0]).remove(0);
+        seen.packets.extend(between.during(ms(600), |it| it.say(hidden, answer)).packets);
+        for message in seen.messages(ME) {
+            if matches!(message, Message::Optional(OUTVOTED | PLEDGES, _)) {
+                bearers.into_iter().for_each(|bearer| node.say(bearer, message.clone()));
+            }
+        }
+        assert!(hear(&mut node, [], &old).outvoted, "by the set of slot {slot}");
+        node.disconnect(leaver);
+        assert!(hear(&mut node, [], &old).outvoted, "without {leaver:?}");
+        [&mut node, &mut between].into_iter().for_each(|it| it.handle(Input::Epoch(set.clone())));
+        between.during(ms(600), |it| it.say(ME, new.clone()));
+        old = new;
+    }
+}
+
 /// Of three, the first two have no address. The second has most of the stake, and alone has the later set.
 #[test]
 fn among_few_it_is_outvoted_for_as_long_as_the_link_between_them_is() {
