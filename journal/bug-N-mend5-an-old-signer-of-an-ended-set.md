@@ -6,7 +6,7 @@
 
 **Cause.** That release lists no set that has ended, and names none. Its silence was taken for agreement.
 
-**Fix.** Such a receipt waits until the other contacts have signed, or for 3 s. It then counts only if no peer has named or listed a set for the slot that the proposer lacks. Each peer's last such list is kept, since it may have come before the block.
+**Fix.** Such a receipt waits until the other contacts have signed, or for 3 s. It then counts only if no peer has named or listed a set for the slot that the proposer lacks. What each peer has listed is kept, since it may have come before the block.
 
 **Test.** `signers_that_do_not_name_an_ended_set_count_unless_…`, in `swarm/tests/names.rs`.
 

@@ -24,6 +24,8 @@ const MAX_TOLD: usize = 1 << 16;
 /// Epochs that a chain has outrun stay only while there are at most so many in all. A driver takes
 /// only so many, and one that replays its history must not be refused the next.
 const MAX_WITH_OUTRUN: usize = 200;
+/// So many sets that this node lacks are remembered of each peer, the newest: twice what one lists.
+const MAX_CLAIMS: usize = 34;
 /// So many of the slots that began last are remembered.
 const RECENT_SLOTS: usize = 8;
 /// Nodes that are in step are taken to be so many rounds apart at most.
@@ -75,7 +77,7 @@ pub(crate) struct Membership {
     confirmed_epoch: Option<Slot>,
     /// The first slots and fingerprints of each peer's sets, if this node lacked one when it last looked.
     later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>,
-    /// The last such word of each peer, which outlasts its link and lists sets that have ended since.
+    /// The sets that each peer has listed and this node has lacked. They outlast its link, and their own end.
     claims: BTreeMap<PeerId, Vec<(Slot, u64)>>,
     /// Where each peer has last said that its current set begins.
     current_sets: BTreeMap<PeerId, Slot>,
@@ -228,7 +230,7 @@ impl Membership {
 
     /// Whether any peer has said, at any time, that the slot has a set which this node still lacks.
     pub fn is_disputed(&self, epoch: &Epoch, slot: Slot) -> bool {
-        self.claims.values().any(|sets| self.is_disowned_by(sets, epoch, slot))
+        self.claims.values().flatten().any(|&set| set.0 <= slot && epoch.yields_to(set))
     }
 
     /// Whether the peer is in a set that begins after `slot`, so that its word says nothing of that slot.
@@ -238,11 +240,17 @@ impl Membership {
 
     /// A peer has listed its current and coming sets.
     pub fn on_sets(&mut self, peer: PeerId, sets: &[(Slot, u64)]) {
-        self.current_sets.extend(sets.first().map(|set| (peer, set.0)));
+        let Some(&(current, _)) = sets.first() else { return };
+        self.current_sets.insert(peer, current);
+        let mut claims = self.claims.remove(&peer).unwrap_or_default();
+        claims.retain(|set| set.0 < current);
+        claims.extend(sets);
+        claims.retain(|&set| self.epoch_of(set.0).is_some_and(|epoch| epoch.yields_to(set)));
+        claims.drain(..claims.len().saturating_sub(MAX_CLAIMS));
+        self.claims.extend((!claims.is_empty()).then_some((peer, claims)));
     }
 
     pub fn add_later_set(&mut self, peer: PeerId, sets: Vec<(Slot, u64)>) {
-        self.claims.insert(peer, sets.clone());
         self.later_sets.insert(peer, sets);
     }
 

@@ -662,7 +662,7 @@ impl Sync {
         let may_be_in_old_set = (self.slots_follow_clock && self.doubt.is_some()) || others == 0;
         self.proven_slot = self.witnesses.proven_slot(members, may_be_in_old_set, |word| word.slot);
         // Honest clocks are then on both sides, and those that are ahead may be the wrong ones.
-        if self.slots_follow_clock && self.witnesses.share_the_slot(peers) {
+        if self.slots_follow_clock && self.witnesses.share_the_slot(self.doubt.is_none(), members) {
             let last = *members.live_slots().end();
             self.proven_slot =
                 self.proven_slot.map(|it| if it > last { members.slot() } else { it });

@@ -204,11 +204,13 @@ impl Witnesses {
         })
     }
 
-    /// Whether so many of the live links are not ahead that one of them is honest.
-    pub fn share_the_slot(&self, peers: &Peers) -> bool {
-        let (members, epoch) = (&peers.members, peers.members.current_epoch());
-        let stays = |peer, word: &Word| peers.links.is_live(peer) && !word.is_ahead(members);
-        3 * self.weigh_peers(epoch, stays).stake > epoch.total_stake()
+    /// Whether so many were not ahead when they last spoke that one of them is honest. While `more_may_answer`,
+    /// those that have not spoken count too.
+    pub fn share_the_slot(&self, more_may_answer: bool, members: &Membership) -> bool {
+        let epoch = members.current_epoch();
+        let unheard = Weight::of_others(epoch, members).stake - self.weigh(epoch, |_| true).stake;
+        let staying = self.weigh(epoch, |word| !word.is_ahead(members)).stake;
+        3 * (staying + if more_may_answer { unheard } else { 0 }) > epoch.total_stake()
     }
 
     /// Whether the epoch is vouched for. If the chain `is_new`, it has no certificate that rich

@@ -204,6 +204,16 @@ fn signers_that_do_not_name_an_ended_set_count_unless_anybody_has_had_another_fo
     assert!(!certifies_from_the_next_set(|it, word| it.say(PeerId(5), word), |_, _, _| ()));
 }
 
+#[test]
+fn that_outlasts_a_later_list_with_another_set_that_the_proposer_lacks() {
+    let list_both = |node: &mut Scripted, word| {
+        let mut peer = Scripted::new(9, MY_SLOT + 1);
+        [1, 50].into_iter().for_each(|it| peer.add_epoch(MY_SLOT + it, 9, ME));
+        [word, word_of(peer)].into_iter().for_each(|it| node.say(PeerId(5), it));
+    };
+    assert!(!certifies_from_the_next_set(list_both, |_, _, _| ()));
+}
+
 /// All that it hears is what it would if there were no such set.
 #[test]
 #[should_panic(expected = "it certifies by the old set")]

@@ -95,6 +95,22 @@ fn nor_can_over_a_third_while_as_many_others_have_this_nodes_time() {
 }
 
 #[test]
+fn nor_do_they_by_answering_first_or_while_one_of_the_others_restarts() {
+    let mut node = started(Scripted::new(5, MY_SLOT), 1..5);
+    answer(&mut node, 2, |peer| (peer <= 2).then_some(FAR));
+    assert!(!calls_expired(&node, MY_SLOT));
+    (3..5).for_each(|peer| node.connect(PeerId(peer)));
+    answer(&mut node, 10, |peer| Some(if peer <= 2 { FAR } else { MY_SLOT }));
+    node.disconnect(PeerId(4));
+    answer(&mut node, 5, |peer| Some(if peer <= 2 { FAR } else { MY_SLOT }));
+    assert!(!calls_expired(&node, MY_SLOT));
+
+    let mut node = started(Scripted::new(5, MY_SLOT), 1..3);
+    answer(&mut node, 4, |_| Some(FAR));
+    assert!(calls_expired(&node, MY_SLOT), "those that stay away are not waited for");
+}
+
+#[test]
 fn nor_can_a_header_that_was_old_when_it_came() {
     let (mut node, old) = (Scripted::ready(4, SLOT), header(SLOT - 101));
     node.say(PROPOSER, Message::Headers(vec![old]));
