@@ -411,6 +411,11 @@ impl Membership {
         newest.is_some_and(|validator| validator.address.is_none())
     }
 
+    /// Whether validators with no address cannot link to this node, since it has none either, or has left the set.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.me.is_some_and(|me| self.is_hidden(me) || self.current_epoch().validator(me).is_none())
+    }
+
     /// Whether a key is in an epoch that has not expired.
     pub fn is_validator(&self, key: &PublicKey) -> bool {
         self.epochs().iter().any(|epoch| epoch.find(key).is_some())

@@ -273,14 +273,14 @@ impl Retention {
         self.part_left(now, record, members) + 1.0 / 32.0 >= left
     }
 
-    /// The same for a peer's stand-in. With told slots that lasts for heights too, and a save renews only a stand-in's.
+    /// The same for a peer's stand-in. Only another stand-in's lease does for that, since no other outlasts its slot alike.
     pub fn lasts_as_stray(
         &self,
         now: Time,
         (record, left): (&Record, f64),
         members: &Membership,
     ) -> bool {
-        match self.readings.is_some() || record.has_guessed_lease() {
+        match record.has_guessed_lease() {
             true => self.lasts(now, (record, left), members),
             false => self.part_of_slot(record, members) >= left,
         }

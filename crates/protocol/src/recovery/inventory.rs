@@ -11,6 +11,7 @@
 //! being safe long before it is lost.
 
 mod hidden;
+mod listers;
 mod lists;
 mod pages;
 mod strays;
@@ -24,6 +25,7 @@ use swell_codec::Root;
 
 use self::hidden::HiddenLists;
 pub(crate) use self::hidden::{LIST_VIA, LISTED_VIA, Via, answer_via};
+use self::listers::{Listers, are_over};
 use self::lists::{Lists, Open};
 use self::pages::{END, End, FIRST, MAX_HEADERS, MAX_PRINTS, read_listed};
 pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question, Stock};
@@ -64,15 +66,6 @@ struct Unjudged {
     listers: IndexSet,
     /// The longest that any of them owes it, as a part of a lease.
     left: f64,
-}
-
-/// Who has listed a root that this node lacks.
-#[derive(Default)]
-struct Listers {
-    all: IndexSet,
-    whole: IndexSet,
-    /// Those that have all of it under a stand-in, which may outlast the others' copies.
-    supplied: IndexSet,
 }
 
 /// A block that this node is to fetch on its peers' word, and for which part of a lease they owe it yet.
@@ -198,7 +191,7 @@ impl Inventory {
             late_until: None,
             unjudged: BTreeMap::new(),
             brought: BTreeMap::new(),
-            strays: Strays::default(),
+            strays: Strays::new(config.max_block_bytes),
             judged: Vec::new(),
             roots: BTreeMap::new(),
             listed_at: Time::ZERO,
@@ -241,8 +234,8 @@ impl Inventory {
     }
 
     fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
-        (self.lists, self.is_late, self.unjudged, self.brought, self.strays) = Default::default();
-        self.hidden = HiddenLists::default();
+        (self.lists, self.is_late, self.unjudged, self.brought, self.hidden) = Default::default();
+        self.strays = Strays::new(self.max_block_bytes);
         self.roots.retain(|&root, _| is_lacked(root));
     }
 
@@ -317,8 +310,9 @@ impl Inventory {
     /// The same for the lists of those that this node cannot link to.
     fn ask_hidden(&mut self, cx: &mut Cx, env: &Env) -> bool {
         let members = &env.peers.members;
-        let is_hidden = members.me().is_some_and(|me| members.is_hidden(me));
-        let Some(first) = self.doubts_from.filter(|_| is_hidden) else { return true };
+        let Some(first) = self.doubts_from.filter(|_| members.is_out_of_reach()) else {
+            return true;
+        };
         let fellows = Vec::from_iter(self.fellows(members).filter(|it| members.is_hidden(it.1)));
         for (epoch, peer) in fellows {
             epoch
@@ -328,11 +322,6 @@ impl Inventory {
         }
         let each = if self.has_kept_disk { 2 * SHORT_LINKS_TIME } else { LINKS_TIME };
         self.hidden.ask(cx, [each, ABSENCE], env.peers)
-    }
-
-    /// The strays that only a carrier may be able to bring.
-    pub fn seek_hidden(&mut self, now: Time) -> Vec<Root> {
-        self.hidden.seek(now, |peer| self.strays.under_way(now, peer))
     }
 
     /// Says whether to wait for more links. Those who have shared an earlier set with this node are dialled.
@@ -481,7 +470,9 @@ impl Inventory {
             self.lists.iter_mut().for_each(Lists::on_new_header);
         }
         if has_room && held.is_whole() {
-            self.roots.entry(header.id().root).or_default().supplied.insert(peer.0);
+            let supplied = &mut self.roots.entry(header.id().root).or_default().supplied;
+            let left = supplied.entry(peer).or_default();
+            *left = left.max(held.left());
         }
         has_room
     }
@@ -522,6 +513,7 @@ impl Inventory {
         &mut self,
         (now, is_ready): (Time, bool),
         is_seen_to: impl Fn(Root, f64) -> bool,
+        has_failed: impl Fn(Root) -> bool,
         env: &Env,
     ) -> Vec<Inherited> {
         let (members, peers) =
@@ -562,6 +554,8 @@ impl Inventory {
             self.may_take(&header, members) && !is_seen_to(header.id().root, left)
         };
         let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
+        let is_there = |peer| env.peers.links.is_live(peer) || members.is_hidden(peer);
+        strays.set_aside(|peer, root| is_there(peer) && has_failed(root));
         let taken = strays.take(now, room, |it| owed::has_whole(it, env), is_wanted);
         self.strays = strays;
         for (peer, (header, left)) in taken {
@@ -576,22 +570,12 @@ impl Inventory {
     fn may_take(&self, header: &Header, members: &Membership) -> bool {
         let is_within = header.commitment.layout().block_bytes() <= self.max_block_bytes;
         let Some(listers) = self.roots.get(&header.id().root) else { return is_within };
-        let mut all = listers.all.clone();
-        all.add_all(&listers.supplied);
-        (is_within || self.is_vouched_for(&all, header.slot, members))
-            && !self.is_safe_with(&listers.supplied, members)
+        (is_within || self.is_vouched_for(&listers.any(), header.slot, members))
+            && !self.is_safe_with(&listers.lasting(), members)
     }
 
     /// Whether all that was listed has been decided on, but for strays that wait behind others.
     pub fn is_inherited(&self, now: Time) -> bool {
-        self.unjudged.is_empty() && self.strays.are_taken(now) && !self.hidden.are_coming(now)
+        self.unjudged.is_empty() && self.strays.are_taken(now)
     }
-}
-
-/// Whether these peers are over so many thirds of a set: by number, and by stake.
-fn are_over(thirds: u128, peers: &IndexSet, epoch: &Epoch) -> [bool; 2] {
-    let members = || peers.iter().filter_map(|peer| epoch.validator(PeerId(peer)));
-    let stake: u128 = members().map(|it| u128::from(it.stake)).sum();
-    let all = epoch.roster().validators().len() as u128;
-    [3 * members().count() as u128 > thirds * all, 3 * stake > thirds * epoch.total_stake()]
 }

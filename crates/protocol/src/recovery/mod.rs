@@ -8,6 +8,7 @@
 //! A root is fetched once, under the latest slot that it was signed for. Its other slots' custody
 //! then comes from this node's own disk.
 
+mod afar;
 mod carriers;
 mod errands;
 mod gaps;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use tracing::debug;
 
+pub(crate) use self::afar::Afar;
 pub(crate) use self::errands::{CARRY, CARRYING, Errand, Errands, Reach, carrying};
 use self::gaps::Gaps;
 pub(crate) use self::inventory::{
@@ -246,6 +248,19 @@ impl Recovery {
                 && owed::is_open(it, env)
                 && !owed::is_covered(it, env)
                 && !is_spared(it.header.id())
+        })
+    }
+
+    /// The gaps for which the links have nothing more.
+    pub fn stuck(&self) -> impl Iterator<Item = BlockId> {
+        self.prospects.stuck()
+    }
+
+    /// Whether a root's gap is hopeless, though a fetch has begun or it has been `tried` otherwise.
+    pub fn has_failed_for_good(&self, root: Root, is_tried: bool, catalog: &Catalog) -> bool {
+        let mut ids = catalog.with_root(root).take(TWINS_IN_VIEW).map(|it| it.header.id());
+        ids.any(|id| {
+            self.prospects.is_hopeless(id) && (is_tried || self.attempts.contains_key(&id))
         })
     }
 

@@ -60,6 +60,10 @@ impl Prospects {
         self.stuck.keys().copied().filter(|&id| !self.is_hopeless(id))
     }
 
+    pub fn stuck(&self) -> impl Iterator<Item = BlockId> {
+        self.stuck.keys().copied()
+    }
+
     pub fn hopeless(&self) -> usize {
         self.hopeless.len()
     }
@@ -78,6 +82,7 @@ impl Prospects {
         inventory: &Inventory,
         env: &Env,
     ) {
+        let members = &env.peers.members;
         let is_in_touch = env.peers.links.live().next().is_some() || is_alone(env);
         self.stuck.retain(|&id, _| is_in_touch && is_gap(id));
         self.hopeless.retain(|id| self.stuck.contains_key(id));
@@ -105,7 +110,10 @@ impl Prospects {
             let is_past_cap =
                 |it| inventory.age(cx.now) >= LONG_PATIENCE && has_claim(it, record, env);
             let patience = match fetches {
-                _ if inventory.is_recovering() && !gone.is_empty() => ABSENCE,
+                _ if inventory.is_recovering() && !gone.is_empty() => {
+                    let is_afar = |&it: &PeerId| members.is_hidden(it) && members.is_out_of_reach();
+                    if gone.iter().all(is_afar) { super::afar::PATIENCE } else { ABSENCE }
+                }
                 _ if inventory.has_run_out(cx.now, record) => PATIENCE,
                 0 if listers().all(is_past_cap) => PATIENCE,
                 _ => LONG_PATIENCE,

@@ -68,8 +68,29 @@ impl Swarm {
     }
 
     pub(super) fn review_refill(&mut self) {
+        self.seek_afar();
         self.advance_refill();
         self.review_note();
+    }
+
+    /// Requests what it is getting back and no link has, if a validator that it cannot link to may have that.
+    fn seek_afar(&mut self) {
+        let (now, members, links) = (self.cx.now, &self.peers.members, &self.peers.links);
+        let is_afar =
+            |peer| Some(peer) != members.me() && !links.is_live(peer) && members.is_hidden(peer);
+        let is_recovering = self.is_refilling() || self.inventory.is_late();
+        let is_sought = |id: &BlockId| is_recovering || self.note.lost.contains(id);
+        let mut stuck = self.recovery.stuck().filter(is_sought).map(|id| id.root).peekable();
+        let keys = members.key_count() as u32;
+        let has_afar = stuck.peek().is_some()
+            && members.is_out_of_reach()
+            && (0..keys).map(PeerId).any(is_afar);
+        let mut afar = std::mem::take(&mut self.afar);
+        let is_lacked = |root| self.lacks(root) && self.recovery.lacks(root, &self.catalog);
+        let roots =
+            afar.seek(now, stuck.take_while(|_| has_afar).filter(|&it| is_lacked(it)), is_lacked);
+        self.afar = afar;
+        roots.into_iter().for_each(|root| self.recovery.on_request(&mut self.cx, root, now));
     }
 
     fn review_note(&mut self) {
@@ -117,7 +138,15 @@ impl Swarm {
                 let members = &self.peers.members;
                 is_seen_to(root, |it| self.retention.lasts_as_stray(now, (it, left), members), env)
             };
-            let blocks = self.inventory.inherit((now, !self.is_refilling()), is_kept, env);
+            let has_failed = |root| {
+                self.recovery.has_failed_for_good(
+                    root,
+                    self.afar.has_tried(now, root),
+                    &self.catalog,
+                )
+            };
+            let blocks =
+                self.inventory.inherit((now, !self.is_refilling()), is_kept, has_failed, env);
             let has_vouched = blocks.iter().any(|it| matches!(it, Inherited::Vouched(..)));
             blocks.into_iter().for_each(|block| self.inherit(block));
             self.route();
@@ -126,17 +155,12 @@ impl Swarm {
                 self.delete_old();
             }
         }
-        for root in self.inventory.seek_hidden(self.cx.now) {
-            if self.lacks(root) {
-                let until = self.cx.now;
-                self.recovery.on_request(&mut self.cx, root, until);
-            }
-        }
         let is_done = match self.refill {
             Refill::Surveying(_) => false,
             Refill::Fetching(last) => {
                 let has_lapsed = |record: &Record| self.has_lapsed(record);
                 (is_listed || self.inventory.is_late())
+                    && !self.afar.is_awaited(self.cx.now)
                     && (!is_listed || self.inventory.is_inherited(self.cx.now))
                     && !self.recovery.waits_for_custody(
                         last,
@@ -238,17 +262,18 @@ impl Swarm {
         self.custody.is_unread() || !self.note.lost.is_empty()
     }
 
-    /// A link has brought a question or an answer between two validators that have no address.
+    /// A link has brought a question or an answer of a list that a validator with no address gives.
     pub(super) fn on_via(&mut self, link: PeerId, tag: u8, bytes: &[u8]) {
         let (members, links) = (&self.peers.members, &self.peers.links);
-        let hidden = |key| {
-            members.epochs().iter().find_map(|it| it.find(&key)).filter(|&it| members.is_hidden(it))
-        };
+        let find = |key| members.epochs().iter().find_map(|it| it.find(&key));
         match Via::read(bytes) {
             Some(Via::To(key, body)) => {
-                let has_room =
-                    |&to: &PeerId| links.has_spare_room(self.cx.now, to) && !links.is_congested(to);
-                match hidden(key).filter(has_room).zip(members.key_of(link)) {
+                let may_pass = |&to: &PeerId| {
+                    members.is_hidden(if tag == LIST_VIA { to } else { link })
+                        && links.has_spare_room(self.cx.now, to)
+                        && !links.is_congested(to)
+                };
+                match find(key).filter(may_pass).zip(members.key_of(link)) {
                     Some((to, from)) => self.cx.send(to, Via::From(from, body).message(tag)),
                     None => self.cx.count_drop(Dropped::Request),
                 }
@@ -263,7 +288,7 @@ impl Swarm {
                 }
             }
             Some(Via::From(key, answer)) => {
-                if let Some(peer) = hidden(key) {
+                if let Some(peer) = find(key) {
                     self.inventory.on_listed_via(
                         &mut self.cx,
                         (link, peer),

@@ -1,15 +1,14 @@
-//! The lists of validators that have no address, for a node that has none either. The two can never link.
+//! The lists of validators that have no address, for a node that has none either, or has left the set. The two never link.
 //!
 //! A link that has an address passes each question and answer on, or drops it, and keeps nothing. An answer is signed, so
-//! that link can only withhold it, and another is then asked. It has only stand-ins, since those with an address keep the
-//! other blocks too. They become [strays](super::strays), and are sought as a client's blocks are, through carriers.
+//! that link can only withhold it, and another is then asked. It has only stand-ins, since links know the
+//! headers of the other blocks. They become [strays](super::strays), and are sought [through carriers](crate::recovery::Afar).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use swell_codec::Root;
 
 use super::pages::{
     END, FIRST, Holding, Salt, id_bytes, listed_bytes, read_headers, take, take_id,
@@ -31,9 +30,6 @@ const MAX_LOOKED: usize = 1024;
 const RETRY: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 /// A list that was not whole is begun again after this long.
 const PARTIAL_GAP: Duration = Duration::from_secs(10);
-/// So many of one validator's blocks are sought at once. They are waited for while one comes in this time.
-const SOUGHT: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(20);
 
 /// One of those messages, on its way to the validator with this key or from it.
 pub(crate) enum Via<'a> {
@@ -94,8 +90,6 @@ struct List {
     due_at: Time,
     /// When it was begun, and when it last went on, unless it has once been gone through.
     times: Option<[Time; 2]>,
-    /// Its blocks that are being sought, and since when those have been.
-    sought: (Vec<Root>, Time),
 }
 
 impl List {
@@ -129,7 +123,6 @@ impl HiddenLists {
             link: None,
             due_at: cx.now,
             times: Some([cx.now; 2]),
-            sought: (Vec::new(), cx.now),
         });
     }
 
@@ -174,21 +167,5 @@ impl HiddenLists {
             (list.from, list.due_at) = (list.first, cx.now + PARTIAL_GAP);
         }
         Some(read_headers(body).take(MAX_HEADERS).collect())
-    }
-
-    /// The roots to seek now, of those that are `under_way` for each validator.
-    pub fn seek(&mut self, now: Time, under_way: impl Fn(PeerId) -> Vec<Root>) -> Vec<Root> {
-        for (&peer, list) in &mut self.0 {
-            let roots = Vec::from_iter(under_way(peer).into_iter().take(SOUGHT));
-            if roots != list.sought.0 {
-                list.sought = (roots, now);
-            }
-        }
-        self.0.values().flat_map(|list| list.sought.0.iter().copied()).collect()
-    }
-
-    /// Whether some are sought, and have been coming.
-    pub fn are_coming(&self, now: Time) -> bool {
-        self.0.values().any(|it| !it.sought.0.is_empty() && now - it.sought.1 < PATIENCE)
     }
 }

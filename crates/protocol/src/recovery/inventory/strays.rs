@@ -3,7 +3,7 @@
 //! They may be the last copies, or a liar's junk. So they are fetched under stand-ins, which claim nothing, and each
 //! peer's have a share of the room. Only a few of one peer's are under way at once, so junk holds up only its own list.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -31,6 +31,10 @@ struct Queue {
     /// So those that it has deleted by their turn, which never leave the window, hold up none that it still has.
     waiting: BTreeMap<(bool, u8, usize), Root>,
     under_way: Vec<Header>,
+    /// Those that were offered and did not come, as damaged ones do. They are still sought.
+    failed: Vec<Header>,
+    /// All that it has listed. A list that was not whole is sent again.
+    listed: BTreeSet<Root>,
     /// Those that were over its share, which grows as other lists turn out to need less.
     put_off: VecDeque<Root>,
     /// How many it has added that were new, and how many that were not.
@@ -41,15 +45,15 @@ struct Queue {
 }
 
 impl Queue {
-    fn fits(&self, header: &Header, share: u64) -> bool {
-        self.taken_bytes + size(header) <= share
+    fn fits(&self, header: &Header, [share, largest]: [u64; 2]) -> bool {
+        self.taken_bytes + size(header).min(largest) <= share
     }
 
     /// The next to decide on, if the window has room.
-    fn next(&mut self, share: u64, all: &BTreeMap<Root, Stray>) -> Option<Stray> {
+    fn next(&mut self, room: [u64; 2], all: &BTreeMap<Root, Stray>) -> Option<Stray> {
         let root = match self.put_off.front() {
             _ if self.under_way.len() >= WINDOW => None,
-            Some(root) if self.fits(&all[root].0, share) => self.put_off.pop_front(),
+            Some(root) if self.fits(&all[root].0, room) => self.put_off.pop_front(),
             _ => self.waiting.pop_last().map(|(_, root)| root),
         };
         root.map(|root| all[&root])
@@ -63,9 +67,15 @@ pub(super) struct Strays {
     queues: BTreeMap<PeerId, Queue>,
     ends_at: Option<Time>,
     looked_at: Time,
+    /// A block from before the limit was lowered to this takes no more of the room.
+    largest: u64,
 }
 
 impl Strays {
+    pub fn new(largest: u64) -> Self {
+        Self { largest, ..Self::default() }
+    }
+
     /// Says whether there was room. This peer may bring the `most` new ones.
     pub fn add(
         &mut self,
@@ -81,10 +91,12 @@ impl Strays {
         if queue.counts[kind] >= [most, MAX_REPEATED][kind] {
             return false;
         }
-        queue.counts[kind] += 1;
-        queue.listed_bytes += size(&header);
-        let place = (is_whole, (left * f64::from(u8::MAX)) as u8, queue.counts.iter().sum());
-        queue.waiting.insert(place, root);
+        if queue.listed.insert(root) {
+            queue.counts[kind] += 1;
+            queue.listed_bytes += size(&header).min(self.largest);
+            let place = (is_whole, (left * f64::from(u8::MAX)) as u8, queue.counts.iter().sum());
+            queue.waiting.insert(place, root);
+        }
         let (_, longest) = self.all.entry(root).or_insert((header, left));
         *longest = longest.max(left);
         true
@@ -95,6 +107,15 @@ impl Strays {
         let last = std::mem::replace(&mut self.looked_at, now);
         if !takes_saves || now - last > PAUSE {
             self.ends_at = self.ends_at.map(|at| if last < at { at + (now - last) } else { at });
+        }
+    }
+
+    /// Has those that have failed give up their places. Junk that nobody even offers keeps them.
+    pub fn set_aside(&mut self, has_failed: impl Fn(PeerId, Root) -> bool) {
+        for (&peer, queue) in &mut self.queues {
+            queue
+                .failed
+                .extend(queue.under_way.extract_if(.., |it| has_failed(peer, it.id().root)));
         }
     }
 
@@ -116,6 +137,7 @@ impl Strays {
         }
         let ends_at = self.ends_at.get_or_insert(now + TIME);
         for queue in self.queues.values_mut() {
+            queue.failed.retain(|header| !has_come(header));
             for header in queue.under_way.extract_if(.., |header| has_come(header)) {
                 let seconds = LINK_TIMES * size(&header) as f64 / downlink.max(1e5);
                 if now < *ends_at {
@@ -128,12 +150,12 @@ impl Strays {
             && last_share.replace(share) != Some(share)
         {
             for (&peer, queue) in &mut self.queues {
-                while let Some(stray) = queue.next(share, &self.all) {
+                while let Some(stray) = queue.next([share, self.largest], &self.all) {
                     let (header, root) = (stray.0, stray.0.id().root);
                     if taken.contains_key(&root) || !is_wanted(&stray) {
-                        queue.listed_bytes -= size(&header);
-                    } else if queue.fits(&header, share) {
-                        queue.taken_bytes += size(&header);
+                        queue.listed_bytes -= size(&header).min(self.largest);
+                    } else if queue.fits(&header, [share, self.largest]) {
+                        queue.taken_bytes += size(&header).min(self.largest);
                         queue.under_way.push(header);
                         taken.insert(root, (peer, stray));
                     } else {
@@ -159,12 +181,6 @@ impl Strays {
         room / sharers
     }
 
-    /// The roots of this peer's that have been taken and have not come, oldest first, while there is time.
-    pub fn under_way(&self, now: Time, peer: PeerId) -> Vec<Root> {
-        let queue = self.queues.get(&peer).filter(|_| self.are_awaited(now));
-        queue.into_iter().flat_map(|it| &it.under_way).map(|header| header.id().root).collect()
-    }
-
     /// How many wait, at least. Several peers may have listed the same.
     pub fn count_waiting(&self, now: Time) -> usize {
         let queues = self.queues.values().filter(|_| self.are_awaited(now));
@@ -172,7 +188,9 @@ impl Strays {
     }
 
     pub fn have_all_come(&self) -> bool {
-        self.queues.values().all(|queue| queue.waiting.is_empty() && queue.under_way.is_empty())
+        let is_empty =
+            |it: &Queue| it.waiting.is_empty() && it.under_way.is_empty() && it.failed.is_empty();
+        self.queues.values().all(is_empty)
     }
 
     /// Whether none is left, but behind those that are under way.

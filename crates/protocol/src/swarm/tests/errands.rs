@@ -84,6 +84,56 @@ fn an_emptied_validator_behind_nat_gets_back_what_only_another_such_holds() {
 }
 
 #[test]
+fn so_it_does_if_it_loses_them_while_it_runs() {
+    let mut network = settled(4, &[2, 3]);
+    for block in (1..=10).map(|slot| Sample::new(slot, 2)) {
+        [2, 3].into_iter().for_each(|node| supply(&mut network, node, &block));
+    }
+    for (id, (_, chunks)) in std::mem::take(&mut network.disks[2]) {
+        network.handle(2, Input::Lost(id, chunks.into_keys().collect()));
+    }
+    await_ready(&mut network, 2);
+    assert_eq!(network.disks[2].len(), 10);
+}
+
+/// The others have joined since, so they keep none of the published one.
+#[test]
+fn so_does_a_published_block_and_so_does_a_leaver() {
+    for (hidden, stays) in [(&[0, 1][..], true), (&[1], false)] {
+        let mut network = Network::with(5, with_hidden(2, hidden));
+        let all = with_hidden(5, hidden).roster().validators().to_vec();
+        let roster = crate::Roster::new(all[usize::from(!stays)..].to_vec()).unwrap();
+        let next =
+            network.epochs[0].next(SLOT - 5, roster, [1; 32], Arc::new(crate::Listed(vec![1])));
+        network.epochs.push(Arc::new(next));
+        let [published, supplied] = [SLOT - 9, 1].map(|slot| Sample::new(slot, 2));
+        let chunks = (0..published.layout().n()).map(|it| (it, published.encoded.chunk(it)));
+        network.disks[1].insert(published.id(), (published.header, chunks.collect()));
+        supply(&mut network, 1, &supplied);
+        (0..5).for_each(|node| network.restart(node));
+        network.run(ms(20_000));
+        wipe(&mut network, 0);
+        await_ready(&mut network, 0);
+        for block in [published, supplied] {
+            assert!(network.disks[0].keys().any(|id| id.root == block.id().root), "{stays}");
+        }
+    }
+}
+
+#[test]
+fn a_list_from_behind_nat_that_is_never_whole_has_nothing_saved_twice() {
+    let mut network = settled(4, &[2, 3]);
+    (1..=10).for_each(|slot| supply(&mut network, 3, &Sample::new(slot, 2)));
+    network.handle(3, Input::Unread(true));
+    wipe(&mut network, 2);
+    for slot in SLOT + 1..SLOT + 12 {
+        network.run(ms(6000));
+        network.begin_slot(slot);
+    }
+    assert!(network.swarm(2).is_ready() && network.disks[2].len() == 10);
+}
+
+#[test]
 fn a_link_cannot_end_the_list_of_a_validator_behind_nat_in_its_name() {
     let mut network = settled(4, &[2, 3]);
     supply(&mut network, 3, &Sample::new(1, 2));

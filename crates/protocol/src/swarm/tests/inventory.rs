@@ -322,6 +322,58 @@ fn they_come_after_ten_minutes_too_if_their_lister_still_owes_them() {
 }
 
 #[test]
+fn damaged_ones_do_not_hold_up_the_rest_of_a_list() {
+    let mut network = Network::ready(4);
+    let blocks = supplied(&mut network, &[1], 30);
+    network.run(ms(5000));
+    // Those that are listed last are taken first. Only a read shows the damage.
+    network.disks[1].values_mut().skip(10).for_each(|(_, chunks)| chunks.clear());
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    let is_kept = |block: &&Sample| !chunks_at(&network, 0, block).is_empty();
+    assert_eq!(blocks.iter().filter(is_kept).count(), 10);
+}
+
+#[test]
+fn a_limit_that_is_lowered_far_leaves_room_for_as_many_as_before() {
+    let mut network = Network::ready(4);
+    network.settings = |it| it.max_block_bytes = Sample::new(1, 1).layout().block_bytes() / 20;
+    let blocks = supplied(&mut network, &[0, 1, 2, 3], 30);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), blocks.len());
+}
+
+#[test]
+fn copies_that_are_about_to_go_make_no_supplied_block_safe() {
+    let mut network = Network::ready(7);
+    supplied(&mut network, &[2, 3, 4, 5, 6], 1);
+    network.run(ms(40_000));
+    let blocks = supplied(&mut network, &[1], 1);
+    network.run(ms(5000));
+    network.settings = |config| config.has_kept_disk = true;
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(!chunks_at(&network, 0, &blocks[0]).is_empty());
+}
+
+#[test]
+fn by_the_clock_too_a_block_that_has_just_been_saved_does_not_do_for_its_supply() {
+    let (mut network, block) = (Network::ready(4), Sample::new(SLOT - 65, 1));
+    (1..4).for_each(|node| put(&mut network, node, block.header, &block));
+    let Config { chain, key, .. } = config(PeerId(1));
+    put(&mut network, 1, Header::stand_in(&chain, &key, SLOT, block.header.commitment), &block);
+    (1..4).for_each(|node| network.restart(node));
+    network.run(ms(5000));
+    network.cut_off = Some(1);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    network.cut_off = None;
+    network.run(ms(15_000));
+    assert!(network.disks[0].keys().any(|id| id.slot == SLOT));
+}
+
+#[test]
 fn lists_that_overlap_leave_their_room_to_a_long_one() {
     let mut network = Network::ready(4);
     network.settings = |it| it.max_block_bytes = Sample::new(1, 1).layout().block_bytes();

@@ -1,0 +1,62 @@
+//! The gaps that no link can fill, at a node that cannot link to validators which have no address.
+//!
+//! Those may hold them, and only [carriers](super::carriers) reach them. Carriers go for requests, so such gaps are
+//! requested, a few at a time and in turn. The node waits until each has had a turn, as long as some come.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_codec::Root;
+
+use crate::Time;
+
+/// So many are requested at once, each for so long, and again after so long.
+const AT_ONCE: usize = 4;
+const TURN: Duration = Duration::from_secs(6);
+const AGAIN: Duration = Duration::from_secs(30);
+/// They are waited for until none has come for this long.
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Afar {
+    /// When each one's last turn began, and whether that was its first.
+    turns: BTreeMap<Root, (Time, bool)>,
+    /// When the first turn began, or one last came in its turn.
+    gained_at: Time,
+}
+
+impl Afar {
+    /// The roots to request now, of these that are `stuck`. One keeps its turn while it `is_lacked`.
+    pub fn seek(
+        &mut self,
+        now: Time,
+        stuck: impl Iterator<Item = Root>,
+        is_lacked: impl Fn(Root) -> bool,
+    ) -> Vec<Root> {
+        let gone = self.turns.extract_if(.., |&root, _| !is_lacked(root));
+        if gone.filter(|(_, (at, _))| now - *at < 2 * TURN).count() > 0 || self.turns.is_empty() {
+            self.gained_at = now;
+        }
+        let mut due =
+            Vec::from_iter(stuck.map(|root| (self.turns.get(&root).map(|it| it.0), root)));
+        due.retain(|(at, _)| at.is_none_or(|at| now - at >= AGAIN));
+        due.sort_unstable();
+        due.dedup();
+        for (last, root) in due.into_iter().take(AT_ONCE - self.in_turn(now).count()) {
+            self.turns.insert(root, (now, last.is_none()));
+        }
+        self.in_turn(now).map(|(root, _)| root).collect()
+    }
+
+    fn in_turn(&self, now: Time) -> impl Iterator<Item = (Root, bool)> {
+        self.turns.iter().filter(move |(_, it)| now - it.0 < TURN).map(|(&root, it)| (root, it.1))
+    }
+
+    pub fn is_awaited(&self, now: Time) -> bool {
+        now - self.gained_at < PATIENCE && self.in_turn(now).any(|(_, is_first)| is_first)
+    }
+
+    pub fn has_tried(&self, now: Time, root: Root) -> bool {
+        self.turns.get(&root).is_some_and(|&(at, is_first)| !is_first || now - at >= TURN)
+    }
+}
