@@ -102,6 +102,11 @@ impl Dispersal {
         self.own.values().any(Certifier::is_needed)
     }
 
+    /// The same for one block.
+    pub fn is_needed_for(&self, id: BlockId) -> bool {
+        self.own.get(&id).is_some_and(Certifier::is_needed)
+    }
+
     /// Whether a peer has lately asked for this block's receipt, so that asking again costs nothing.
     pub fn has_been_asked(&self, id: BlockId) -> bool {
         self.requests.contains_key(&id)

@@ -225,7 +225,7 @@ impl Swarm {
             let id = record.header.id();
             // While a proposer's cap lasts, followers get only what validators have left of it.
             let is_reserved = egress.caps(now, record.alias)
-                && (self.dispersal.is_needed()
+                && (self.dispersal.is_needed_for(id)
                     || self.transfers.askers_wait(now, id)
                     || egress.open_to_followers_at(record.alias) > now);
             let k = record.header.commitment.layout().k();

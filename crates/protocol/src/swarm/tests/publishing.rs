@@ -408,6 +408,20 @@ fn a_follower_that_asks_under_the_earlier_slot_of_a_repeated_root_draws_on_the_l
     assert!(sent < block.layout().block_bytes() * 12 / 5 + 164_000, "{sent}");
 }
 
+#[test]
+fn a_follower_waits_for_a_blocks_certificate_and_not_for_that_of_the_next() {
+    let mut node = Scripted::ready(4, MY_SLOT);
+    node.add_epoch(MY_SLOT + 1, 4, ME);
+    let (block, next) =
+        (Sample::new(MY_SLOT, 32), Sample::new(MY_SLOT, 33).signed_for(MY_SLOT + 1));
+    node.publish(&block);
+    node.handle(Input::Slot(MY_SLOT + 1));
+    node.publish(&next);
+    (1..4).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    assert!(draw(&mut node, FollowerId(0).connection(), &block, 2) >= 1.0, "it waits for the cap");
+    assert_eq!(draw(&mut node, FollowerId(1).connection(), &next, 2), 0.0);
+}
+
 /// Publishes one root in four slots, and returns the blocks, and the bytes sent before the last.
 fn repeat_a_root(gap_ms: u64, is_signed: bool) -> (Scripted, Vec<Sample>, u64) {
     let mut node = Scripted::ready(4, MY_SLOT);
