@@ -6,7 +6,7 @@
 
 **The cause.** That release does not keep `rounds` up. Only an intact guard showed what it had signed.
 
-**The fix.** A start deletes `rounds` if the guard is damaged and an earlier release has made a segment since this one last did.
+**The fix.** A start deletes `rounds` if an earlier release has made a segment since this one last did. [N-vow3](bug-N-vow3-an-earlier-release-may-leave-no-trace.md) is what that leaves.
 
 **Tests.** `a_lost_guard_frees_no_round_that_an_earlier_release_may_have_signed_since`, in the lab's `storage/place.rs`.
 

@@ -68,7 +68,7 @@ pub enum Dropped {
     FloodMessage,
     /// A link that was closed because its control messages were not being taken.
     ClogLink,
-    /// A report to a proposer that made room for a newer one.
+    /// A report to a proposer, or of a late header to followers, that made room for a newer one.
     Report,
     /// A request from a peer that has too many blocks open, or for which memory has no room.
     Request,

@@ -140,8 +140,8 @@ impl Guard {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
         }
         if self.rounds > 1 {
-            // An earlier release does not keep that file up, and a damaged guard cannot say what it signed.
-            if found.is_in_doubt && has_gone_back(&disk.list()?) {
+            // An earlier release does not keep that file up, and its guard may have lost what it signed.
+            if has_gone_back(&disk.list()?) {
                 rounds::delete(disk)?;
             }
             let saved = rounds::read(disk, &self.seal);

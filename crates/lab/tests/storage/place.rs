@@ -154,6 +154,28 @@ fn a_lost_guard_frees_no_round_that_an_earlier_release_may_have_signed_since() {
     }
 }
 
+/// Whether round 30 is signed after a release that does not know `rounds` has lost its guard, and refused a turn.
+fn signs_after_going_back(has_saved: bool) -> bool {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data");
+    assert!(!sign(&with_rounds_and_a_lost_guard(&path), 0, 2));
+    for name in ["000000000007.next", "000000000007.custody"].iter().filter(|_| has_saved) {
+        fs::write(path.join(name), "").unwrap();
+    }
+    sign(&with_rounds(&path), 30, 2)
+}
+
+#[test]
+fn nor_does_one_that_the_earlier_release_has_written_again() {
+    assert!(!signs_after_going_back(true));
+}
+
+#[test]
+#[should_panic(expected = "it may sign that round again")]
+fn known_issue_n_vow3_nor_does_it_if_that_release_has_saved_nothing() {
+    assert!(!signs_after_going_back(false), "it may sign that round again");
+}
+
 #[test]
 fn a_guard_that_is_lost_again_under_the_store_leaves_the_free_rounds_free() {
     let losses: [fn(&Path); 3] = [

@@ -22,6 +22,8 @@ pub(crate) const WINDOW: u64 = 4096;
 pub(crate) const LISTED: u8 = 148;
 /// The time between two looks, unless the last has brought headers.
 const PAUSE: Duration = Duration::from_secs(2);
+/// An upstream that brings headers is asked again at once, but for no longer than this. It may be a liar.
+const TURN: Duration = Duration::from_secs(10);
 /// An upstream is not asked about a height again for this long after it has listed that.
 const MEMORY: Duration = Duration::from_secs(60);
 /// The same until all have been listed, which can take three minutes where none can be admitted.
@@ -46,6 +48,7 @@ pub(super) struct Gaps {
     upstream: usize,
     window: u64,
     look_at: Time,
+    turn_ends_at: Time,
     has_news: bool,
     /// The heights that each upstream has listed since `forgotten_at`.
     listed: BTreeSet<(u64, usize)>,
@@ -83,8 +86,10 @@ impl Gaps {
         let (oldest, is_complete) = (calendar.oldest(slot), self.is_complete(calendar, slot));
         self.was_complete = is_complete;
         let live = if is_complete { *calendar.live(slot).start() } else { slot };
-        if !std::mem::take(&mut self.has_news) {
-            let first = answering.first().filter(|_| now >= self.look_at)?;
+        let has_news = std::mem::take(&mut self.has_news);
+        if !has_news || now >= self.turn_ends_at {
+            let first = answering.first().filter(|_| has_news || now >= self.look_at)?;
+            self.turn_ends_at = now + TURN;
             let next = answering.iter().find(|&&it| it > self.upstream);
             self.window += u64::from(next.is_none());
             self.upstream = *next.unwrap_or(first);
@@ -94,7 +99,11 @@ impl Gaps {
         }
         let memory = if is_complete { MEMORY } else { FIRST_MEMORY };
         if now - self.forgotten_at >= memory && self.window == 0 {
-            (self.listed, self.forgotten_at) = (BTreeSet::new(), now);
+            // A long list must not begin again for ever.
+            let mut listed = std::mem::take(&mut self.listed);
+            listed
+                .retain(|&(height, by)| self.doubts(height, by) && !self.refused.contains(&height));
+            (self.listed, self.forgotten_at) = (listed, now);
         }
         self.look_at = now + PAUSE;
         self.by_root.retain(|_, gap| gap.slot >= oldest);
@@ -151,6 +160,10 @@ impl Gaps {
             self.list_again(height);
             self.on_missed();
         }
+    }
+
+    fn doubts(&self, height: u64, upstream: usize) -> bool {
+        self.doubted.get(&height).is_some_and(|bits| bits >> upstream & 1 != 0)
     }
 
     fn list_again(&mut self, height: u64) {
@@ -221,9 +234,9 @@ impl Gaps {
             self.doubted.extend(near.map(|it| (it, u16::MAX)));
         }
         let is_whole = |height: u64| {
-            let is_doubted =
-                self.doubted.get(&height).is_some_and(|it| it >> self.upstream & 1 != 0);
-            had.contains(&height) && !is_doubted && !self.refused.contains(&height)
+            had.contains(&height)
+                && !self.doubts(height, self.upstream)
+                && !self.refused.contains(&height)
         };
         let is_known =
             |&it: &u64| it > last || is_whole(it) || self.listed.contains(&(it, self.upstream));

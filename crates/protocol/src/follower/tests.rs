@@ -626,6 +626,23 @@ fn a_new_follower_knows_no_headers_until_they_are_listed() {
 }
 
 #[test]
+fn an_upstream_whose_list_never_ends_does_not_keep_the_others_from_being_asked() {
+    let mut rig = Rig::new();
+    hear(&mut rig, SLOT, Standing::default());
+    let asked = |rig: &Rig| pick!(rig.heard, (to, Message::Sync { first, .. }) => (*to, *first));
+    rig.run(ms(2000));
+    let (liar, first) = asked(&rig).pop().unwrap();
+    rig.heard.clear();
+    for _ in 0..60 {
+        for word in [Vec::new(), first.to_le_bytes().to_vec()] {
+            rig.links[liar].send(Message::Optional(LISTED, word.into()));
+        }
+        rig.run(HOUSEKEEPING);
+    }
+    assert!(asked(&rig).iter().any(|&(to, _)| to != liar));
+}
+
+#[test]
 fn a_late_answer_to_an_earlier_question_does_not_end_the_listing() {
     let mut rig = with_one_upstream();
     let standing = Standing::default();

@@ -8,6 +8,7 @@
 
 mod feed;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
@@ -50,6 +51,10 @@ const SEARCH_REST: Duration = Duration::from_secs(5);
 const SEARCH_GAP: Duration = Duration::from_millis(250);
 /// A follower's Sync is answered this often at most.
 const LIST_GAP: Duration = Duration::from_millis(200);
+/// A follower is told of so many late headers at each housekeeping, and so many more may wait for all of them.
+const MAX_LATE: (usize, usize) = (8, 1 << 15);
+/// It is told of none while so much is on its way to it.
+const LATE_BACKLOG_BYTES: usize = 2048;
 /// Followers are told of this node's slot no more often than this.
 const SLOT_GAP: Duration = Duration::from_millis(1500);
 /// Followers send no pieces.
@@ -129,6 +134,8 @@ struct Seat {
     may_list_at: Time,
     /// The last answer to its Sync ended at this slot, and left out the earlier rounds of that height.
     unlisted: Option<Slot>,
+    /// It has yet to be told of so many of the last late headers.
+    late: usize,
     /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
     /// for a block that came after it connected, and after the last such block, so a lie gains little.
     precedence: u32,
@@ -189,6 +196,8 @@ pub(crate) struct Serving {
     searches: Vec<(Root, Time)>,
     /// The height that followers were last told of, and when they may be told of another.
     told_height: (u64, Time),
+    /// The blocks whose headers came too late to be announced as live, oldest first.
+    late: VecDeque<BlockId>,
 }
 
 /// What followers say.
@@ -219,6 +228,7 @@ impl Serving {
             may_search_at: now + SEARCH_GAP,
             may_list_at: now,
             unlisted: None,
+            late: 0,
             precedence: 0,
             precedence_since: now,
             is_starved: true,
@@ -321,6 +331,31 @@ impl Serving {
     /// Notes where an answer was cut short, and gives the last such note.
     pub fn replace_unlisted(&mut self, id: FollowerId, slot: Option<Slot>) -> Option<Slot> {
         std::mem::replace(&mut self.seat(id)?.unlisted, slot)
+    }
+
+    /// A header has come that is not live. A follower may think that it has all of that height, and never ask.
+    pub fn on_late_header(&mut self, cx: &mut Cx, block: BlockId) {
+        self.late.push_back(block);
+        if self.late.len() > MAX_LATE.1 {
+            self.late.pop_front();
+            cx.count_drop(Dropped::Report);
+        }
+        self.seats.iter_mut().for_each(|seat| seat.late = self.late.len().min(seat.late + 1));
+    }
+
+    /// Those to announce now. They must not pile up in front of live blocks' announcements.
+    pub fn take_late(&mut self) -> Vec<(FollowerId, BlockId)> {
+        let mut due = Vec::new();
+        for seat in
+            self.seats.iter_mut().filter(|it| it.session.link.backlog_bytes() < LATE_BACKLOG_BYTES)
+        {
+            let next = self.late.range(self.late.len() - seat.late..).take(MAX_LATE.0);
+            seat.late -= next.len();
+            due.extend(next.map(|&block| (seat.id, block)));
+        }
+        let kept = self.seats.iter().map(|seat| seat.late).max().unwrap_or(0);
+        self.late.drain(..self.late.len() - kept);
+        due
     }
 
     /// Lets a root be looked for again at the follower's next turn.

@@ -180,13 +180,15 @@ impl Swarm {
         record.is_for_all() && record.may_flow(&self.peers.members)
     }
 
-    /// Tells every follower of a block that has just been admitted, if it is live.
+    /// Tells every follower of a block that has just been admitted: at once, if it is live.
     pub(super) fn announce_to_followers(&mut self, block: BlockId) {
-        if self.catalog.get(block).is_some_and(|record| self.is_live(record)) {
-            Vec::from_iter(self.serving.ids())
-                .into_iter()
-                .for_each(|id| self.announce_to(id, block));
+        let Some(record) = self.catalog.unexpired(block).filter(|it| it.is_for_all()) else {
+            return;
+        };
+        if !self.is_live(record) {
+            return self.serving.on_late_header(&mut self.cx, block);
         }
+        Vec::from_iter(self.serving.ids()).into_iter().for_each(|id| self.announce_to(id, block));
     }
 
     fn announce_to(&mut self, id: FollowerId, block: BlockId) {
@@ -285,6 +287,7 @@ impl Swarm {
 
     pub(super) fn tend_followers(&mut self) {
         self.tell_standing();
+        self.serving.take_late().into_iter().for_each(|(id, block)| self.announce_to(id, block));
         if self.serving.is_slot_news(self.cx.now, self.calendar().height(self.slot())) {
             self.serving.send_to_all(self.word_on_slot());
         }

@@ -210,3 +210,15 @@ fn it_does_not_know_all_until_it_has_the_heights_by_which_its_upstream_was_ahead
     slots.iter().for_each(|&it| row.begin(it, true));
     assert_eq!(row.missing(), NONE);
 }
+
+#[test]
+fn it_gets_the_rounds_that_its_upstream_has_heard_of_late() {
+    let mut row = Row::new();
+    let missed = [slot(6, 1), slot(6, 2)];
+    for it in six_rounds_of(0..11) {
+        if missed.contains(&it) { row.begin(it, true) } else { row.publish(it, true) }
+    }
+    row.run(ms(5000));
+    row.upstream.links[0].send(Message::Headers(missed.map(signed).to_vec()));
+    assert_eq!(row.missing(), NONE);
+}
