@@ -203,6 +203,11 @@ impl Retention {
         self.heights.footing()
     }
 
+    /// Only this node's own stake has backed the frontier. A later set may be far beyond it.
+    pub fn on_unwitnessed(&mut self) {
+        self.heights.drop_anchor();
+    }
+
     /// Whether a node with nobody to ask may count the heights from this slot on.
     pub fn is_after_leases(&self, slot: Slot) -> bool {
         self.heights.is_after_leases(slot)
@@ -232,7 +237,7 @@ impl Retention {
         let was_guessed = record.lease.is_some_and(|lease| lease.is_guessed);
         let is_guessed = is_guessed || was_guessed || record.is_stand_in;
         if is_guessed {
-            self.heights.on_lease();
+            self.heights.drop_anchor();
         }
         record.lease = Some(Lease {
             ends_at: now + self.span,

@@ -26,6 +26,7 @@ use self::uplink::Uplink;
 use self::upstream::{Ask, Upstream};
 use crate::agreement::ROSTERS;
 use crate::catalog::{Refusal, UNSURE};
+use crate::egress;
 use crate::serving::MAX_FEEDS;
 use crate::signal::{Alias, Signal};
 use crate::swarm::{EXPIRED, STANDING};
@@ -283,9 +284,13 @@ impl Follower {
         if judged != Err(Refusal::Forged) && !self.swarm.has_admitted(&header) {
             self.on_unadmitted(now, from, (alias, header), judged);
         }
+        // A client gains nothing by a block's going out of turn, until its cap has ended.
+        let is_live = self.swarm.calendar().live(self.swarm.slot()).contains(&id.slot);
         let takes_turns = self.swarm.upstreams_mut()[from].key == header.proposer
-            && !self.gaps.is_sought(id.root)
-            && !self.swarm.awaited().any(|it| it == id.root);
+            && self.swarm.has_admitted(&header)
+            && self.upstreams[from]
+                .queued_at(id.root)
+                .map_or(is_live, |at| now - at < egress::WINDOW);
         let (cx, upstream) = (self.swarm.cx(now), &mut self.upstreams[from]);
         match judged {
             Ok(true) if upstream.is_asked_for(id.root) => upstream.ask_again(id.root),

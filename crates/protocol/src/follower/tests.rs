@@ -643,6 +643,24 @@ fn an_upstream_whose_list_never_ends_does_not_keep_the_others_from_being_asked()
 }
 
 #[test]
+fn a_client_does_not_push_out_the_proposers_block_whose_cap_ends_next() {
+    let config = Config { slot_duration: ms(100), ..config(PeerId(99)) };
+    let mut rig = Rig::of(config, [PROPOSER.0, 12, 13]);
+    let blocks = Vec::from_iter((SLOT..SLOT + 30).map(header));
+    for _ in 0..2 {
+        for (alias, &block) in (1..).zip(&blocks) {
+            rig.handle(Input::Fetch(block.id().root, rig.now + ms(9000)));
+            rig.announce(0, alias, block);
+        }
+    }
+    assert_eq!(pick!(rig.heard, (_, Message::Stop(id)) => *id), []);
+    rig.run(ms(6500));
+    rig.announce(0, 30, blocks[29]);
+    let asked = pick!(rig.heard, (_, Message::Follow(id, _)) => *id);
+    assert_eq!(asked.last(), Some(&blocks[29].id()), "it waits though its cap has ended");
+}
+
+#[test]
 fn a_late_answer_to_an_earlier_question_does_not_end_the_listing() {
     let mut rig = with_one_upstream();
     let standing = Standing::default();

@@ -52,8 +52,8 @@ struct Connection {
     session: Session,
     asks: Vec<Ask>,
     early: VecDeque<(Alias, Header)>,
-    /// Its own blocks that wait for their turn to be asked for, oldest first.
-    queued: VecDeque<(Alias, Header)>,
+    /// Its own blocks that wait for their turn to be asked for, and since when, oldest first.
+    queued: VecDeque<(Alias, Header, Time)>,
     is_clogged: bool,
     /// Whether its latest acknowledgement showed our uplink to be clear, until that is taken.
     word: Option<bool>,
@@ -255,7 +255,7 @@ impl Upstream {
     /// have used this one for another block. Pieces come under it only if the block `is_wanted`.
     pub fn on_alias(&mut self, alias: Alias, id: BlockId, is_wanted: bool) {
         let Some(Connection { asks, early, queued, .. }) = &mut self.connection else { return };
-        queued.retain(|(was, header)| (*was == alias) == (header.id() == id));
+        queued.retain(|(was, header, _)| (*was == alias) == (header.id() == id));
         early.retain(|(was, header)| (*was == alias) == (header.id() == id));
         for ask in asks.iter_mut() {
             ask.twin.take_if(|&mut (_, was)| was == alias);
@@ -287,20 +287,25 @@ impl Upstream {
         let Some(Connection { queued, .. }) = &mut self.connection else { return };
         if queued.len() >= MAX_OWN.1 {
             cx.count_drop(Dropped::Transfer);
-        } else if !queued.contains(&(alias, header)) {
-            queued.push_back((alias, header));
+        } else if queued.iter().all(|it| (it.0, it.1) != (alias, header)) {
+            queued.push_back((alias, header, cx.now));
         }
     }
 
     pub fn queued(&self) -> impl Iterator<Item = Root> {
-        self.connection.iter().flat_map(|it| &it.queued).map(|(_, header)| header.id().root)
+        self.connection.iter().flat_map(|it| &it.queued).map(|it| it.1.id().root)
+    }
+
+    pub fn queued_at(&self, root: Root) -> Option<Time> {
+        let mut queued = self.connection.iter().flat_map(|it| &it.queued);
+        queued.find(|it| it.1.id().root == root).map(|it| it.2)
     }
 
     /// The next of those, if its turn has come. Blocks from before the `oldest` slot hold none up.
     pub fn take_queued(&mut self, oldest: Slot) -> Option<(Alias, Header)> {
         let Connection { asks, queued, .. } = self.connection.as_mut()?;
         let ahead = asks.iter().filter(|ask| ask.is_own && ask.id.slot >= oldest);
-        queued.pop_front_if(|_| ahead.count() < MAX_OWN.0)
+        queued.pop_front_if(|_| ahead.count() < MAX_OWN.0).map(|(alias, header, _)| (alias, header))
     }
 
     /// An upstream drops a request for a block that it has lost sight of, and ignores one that it has.

@@ -53,6 +53,8 @@ const SEARCH_GAP: Duration = Duration::from_millis(250);
 const LIST_GAP: Duration = Duration::from_millis(200);
 /// A follower is told of so many late headers at each housekeeping, and so many more may wait for all of them.
 const MAX_LATE: (usize, usize) = (8, 1 << 15);
+/// They wait this long, so that a flood of them is not passed on beside the live ones that came with it.
+const LATE_PAUSE: Duration = Duration::from_millis(500);
 /// It is told of none while so much is on its way to it.
 const LATE_BACKLOG_BYTES: usize = 2048;
 /// Followers are told of this node's slot no more often than this.
@@ -196,8 +198,8 @@ pub(crate) struct Serving {
     searches: Vec<(Root, Time)>,
     /// The height that followers were last told of, and when they may be told of another.
     told_height: (u64, Time),
-    /// The blocks whose headers came too late to be announced as live, oldest first.
-    late: VecDeque<BlockId>,
+    /// The blocks whose headers came too late to be announced as live, and when, oldest first.
+    late: VecDeque<(Time, BlockId)>,
 }
 
 /// What followers say.
@@ -335,7 +337,7 @@ impl Serving {
 
     /// A header has come that is not live. A follower may think that it has all of that height, and never ask.
     pub fn on_late_header(&mut self, cx: &mut Cx, block: BlockId) {
-        self.late.push_back(block);
+        self.late.push_back((cx.now, block));
         if self.late.len() > MAX_LATE.1 {
             self.late.pop_front();
             cx.count_drop(Dropped::Report);
@@ -344,14 +346,16 @@ impl Serving {
     }
 
     /// Those to announce now. They must not pile up in front of live blocks' announcements.
-    pub fn take_late(&mut self) -> Vec<(FollowerId, BlockId)> {
+    pub fn take_late(&mut self, now: Time) -> Vec<(FollowerId, BlockId)> {
         let mut due = Vec::new();
         for seat in
             self.seats.iter_mut().filter(|it| it.session.link.backlog_bytes() < LATE_BACKLOG_BYTES)
         {
             let next = self.late.range(self.late.len() - seat.late..).take(MAX_LATE.0);
-            seat.late -= next.len();
-            due.extend(next.map(|&block| (seat.id, block)));
+            for &(_, block) in next.take_while(|&&(at, _)| now - at >= LATE_PAUSE) {
+                seat.late -= 1;
+                due.push((seat.id, block));
+            }
         }
         let kept = self.seats.iter().map(|seat| seat.late).max().unwrap_or(0);
         self.late.drain(..self.late.len() - kept);

@@ -287,7 +287,9 @@ impl Swarm {
 
     pub(super) fn tend_followers(&mut self) {
         self.tell_standing();
-        self.serving.take_late().into_iter().for_each(|(id, block)| self.announce_to(id, block));
+        for (id, block) in self.serving.take_late(self.cx.now) {
+            self.announce_to(id, block);
+        }
         if self.serving.is_slot_news(self.cx.now, self.calendar().height(self.slot())) {
             self.serving.send_to_all(self.word_on_slot());
         }
@@ -354,8 +356,8 @@ impl Swarm {
 
     /// Whether a block that was wanted when it was announced has neither come nor expired since.
     pub(crate) fn still_lacks(&self, id: BlockId) -> bool {
-        let record = self.catalog.unexpired(id).filter(|it| it.outcome.is_none());
-        record.is_some_and(|it| self.is_live(it) || self.lacks(id.root))
+        let is_new = |it: &Record| self.is_live(it) && it.outcome.is_none();
+        self.catalog.unexpired(id).is_some_and(|it| is_new(it) || self.lacks(id.root))
     }
 
     /// Whether a header's block has a record, and not only a stand-in.

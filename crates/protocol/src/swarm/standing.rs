@@ -171,6 +171,9 @@ impl Swarm {
         };
         let lag = calendar.distance(self.slot(), frontier);
         self.retention.observe(now, Footing { frontier, is_backed, lag });
+        if is_backed && !self.has_left() && self.peers.links.live().next().is_none() {
+            self.retention.on_unwitnessed();
+        }
     }
 
     /// Whether this node's own newest block shows that all are replaying. It is taken to be of a false slot

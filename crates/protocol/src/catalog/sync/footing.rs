@@ -4,6 +4,7 @@
 //! their slot nor their newest block is beyond it. No chain goes on without some of those, so this is no replay.
 //! Silence backs nothing, and a node outside the set needs the same word as one within it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -86,7 +87,16 @@ impl Sync {
     pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
         if peers.links.live().next().is_none() {
-            return self.is_backed_by_links(peers) && !members.is_out_of_step();
+            // The chain may be in a later set, which can go on without this node.
+            let mut later =
+                members.epochs().iter().filter(|it| it.first_slot() > self.frontier(members));
+            let is_needed = |epoch: &Arc<Epoch>| {
+                let (own, all) = weigh_links(epoch, |_| false, true, peers);
+                3 * own > all
+            };
+            return self.is_backed_by_links(peers)
+                && later.all(is_needed)
+                && !members.is_out_of_step();
         }
         let is_recent = |peer| {
             self.witnesses.words.get(&peer).is_some_and(|it| agrees(it) && now - it.at < BACKED_FOR)

@@ -705,6 +705,24 @@ fn nor_does_one_in_which_its_last_set_expires() {
 }
 
 #[test]
+fn nor_does_a_founders_own_stake_make_its_replay_count() {
+    for (first_slot, is_told_at_once) in [(SLOT + 150, true), (SLOT + 20, false)] {
+        let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
+        let config = Config { slot_duration: ms(SLOT_MS), ..config };
+        let mut node = Scripted::with(config, epoch(validators(0..1)), SLOT).settled();
+        node.unreachable = (1..5).map(PeerId).collect();
+        let block = Sample::new(3, 32);
+        supply(&mut node, &block);
+        go_on(&mut node, if is_told_at_once { 0 } else { 10 }, SLOT_MS);
+        let roster = crate::Roster::new(validators(1..5)).unwrap();
+        let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
+        node.handle(Input::Epoch(node.epoch.next(first_slot, roster, [1; 32], schedule).into()));
+        go_on(&mut node, 280, SLOT_MS);
+        assert!(node.swarm().commitment(block.id().root).is_some(), "it is deleted early");
+    }
+}
+
+#[test]
 fn a_validator_that_has_left_deletes_what_it_was_supplied_while_its_peers_backed_it() {
     let mut node = about_to_leave();
     go_on(&mut node, 60, SLOT_MS);
