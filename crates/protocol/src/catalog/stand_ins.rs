@@ -22,6 +22,8 @@ const MAX_SUPPLIED: u64 = 4096;
 /// So many small blocks that clients have fetched may be left behind with their leases running. That is
 /// a few megabytes of records, and lets a chain replay 26 blocks a second.
 const MAX_LEFT_BEHIND: usize = 16_384;
+/// A block that is carried outlasts its stand-in's slot for so long, which is twice the time that a fetch is promised in.
+const CARRYING_TIME: Duration = Duration::from_secs(24);
 
 /// The turns of blocks that lack room, in bytes. Housekeeping hands them out, so some are saved up.
 pub(super) fn turns(config: &Config) -> Bucket {
@@ -240,6 +242,12 @@ impl Catalog {
     /// Whether this root is on loan, and not from the chain.
     pub fn is_carried(&self, root: Root) -> bool {
         self.loan_of(root).is_some_and(|id| self.records[&id].is_fetched)
+    }
+
+    /// The blocks that have lately been taken to be carried. A fast chain must not end those loans.
+    pub fn being_carried(&self, now: Time) -> impl Iterator<Item = BlockId> {
+        let is_new = move |it: &Record| it.is_fetched && now - it.seen_at < CARRYING_TIME;
+        self.lent.iter().copied().filter(move |id| is_new(&self.records[id]))
     }
 
     pub fn is_lent(&self, id: BlockId) -> bool {

@@ -358,7 +358,9 @@ impl Swarm {
         let cx = &mut self.cx;
         let oldest = self.peers.members.oldest_slot();
         let moving = self.transfers.ids().filter(|&id| self.transfers.is_under_way(id, false));
-        self.catalog.set_awaited(self.recovery.awaited(moving, &self.catalog));
+        let mut awaited = self.recovery.awaited(moving, &self.catalog);
+        awaited.extend(self.catalog.being_carried(cx.now));
+        self.catalog.set_awaited(awaited);
         self.catalog.expire(oldest);
         let Deletion { first_kept, spared, discarded, outrun, is_young, mut aliases } =
             self.retention.delete(cx.now, &self.peers.members, &mut self.catalog, &self.custody);

@@ -134,6 +134,20 @@ fn a_list_from_behind_nat_that_is_never_whole_has_nothing_saved_twice() {
 }
 
 #[test]
+fn a_fast_chain_does_not_outrun_a_block_that_is_being_carried() {
+    let (mut network, block) = (settled(4, &[2, 3]), Sample::new(5, 2));
+    network.set_rounds(std::num::NonZeroU64::MIN, SLOT);
+    network.run(ms(8000));
+    supply(&mut network, 3, &block);
+    network.handle(2, Input::Fetch(block.id().root, network.now + ms(6000)));
+    for _ in 0..300 {
+        network.begin_slot(network.slot + 20);
+        network.run(ms(20));
+    }
+    assert!(network.disks[2].keys().any(|id| id.root == block.id().root));
+}
+
+#[test]
 fn a_link_cannot_end_the_list_of_a_validator_behind_nat_in_its_name() {
     let mut network = settled(4, &[2, 3]);
     supply(&mut network, 3, &Sample::new(1, 2));
