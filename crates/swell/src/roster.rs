@@ -109,6 +109,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 println!("Nothing changes, so {} is left as it was.", path.display());
                 return Ok(ExitCode::SUCCESS);
             }
+            if !remove.is_empty() {
+                println!(
+                    "Keep those that leave running for the retention: no joiner takes over their \
+                     custody. If one must stop, as when a joiner has its address, let a retention \
+                     pass before the next one does."
+                );
+            }
             roster.epochs.push(next_epoch(&roster, validators, at_slot)?);
             (path, roster)
         }
