@@ -3,6 +3,7 @@
 //! Over a third of the stake is enough, since that includes one honest validator. But a block with
 //! a single honest holder spreads slowly, so the proposer waits a little for half of the stake.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,6 +57,8 @@ pub(super) struct Certifier {
     unnamed: IndexSet,
     /// The links that had gone on to a later set when their receipts came. An earlier release then names none.
     moved_on: IndexSet,
+    /// The signers whose receipts a collector has brought, and they themselves have not.
+    collected: IndexSet,
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
     collectors: IndexSet,
@@ -85,6 +88,7 @@ impl Certifier {
             words: peers.members.later_sets().clone(),
             unnamed: IndexSet::default(),
             moved_on: IndexSet::default(),
+            collected: IndexSet::default(),
             asked: IndexSet::default(),
             collectors: IndexSet::default(),
             reminded: IndexSet::default(),
@@ -99,7 +103,8 @@ impl Certifier {
     pub fn start_again(&mut self, now: Time, peers: &Peers) {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
         (self.receipts, self.signers) = (old.receipts, old.signers);
-        (self.names, self.unnamed, self.moved_on) = (old.names, old.unnamed, old.moved_on);
+        (self.names, self.unnamed) = (old.names, old.unnamed);
+        (self.moved_on, self.collected) = (old.moved_on, old.collected);
         self.words.extend(old.words);
         if let Some(epoch) = peers.members.epoch_of(self.header.slot) {
             for signer in self.receipts.keys().filter_map(|key| epoch.find(key)) {
@@ -236,6 +241,9 @@ impl Certifier {
                 if peers.members.has_moved_on(peer, self.header.slot) {
                     self.moved_on.insert(peer.0);
                 }
+                self.collected.remove(peer.0);
+            } else {
+                self.collected.insert(validator.0);
             }
             // One with no address cannot be asked, and may be of an earlier release.
             let is_unnamed = validator != peer
@@ -273,7 +281,9 @@ impl Certifier {
             return;
         }
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
-        let stake = self.signed_stake(can_wait, epoch, peers);
+        // Early in an upgrade most collected receipts come with no name, and one liar would stop them all.
+        let trusts_collectors = !self.collected.is_empty() && !are_most_recent(&live, peers);
+        let stake = self.signed_stake(can_wait, trusts_collectors, epoch, peers);
         let needed = if can_wait { epoch.total_stake() / 2 } else { epoch.total_stake() / 3 };
         if stake > needed && peers.members.trusts_stakes(epoch) {
             self.certify(cx, epoch);
@@ -282,18 +292,29 @@ impl Certifier {
         }
     }
 
-    /// A signer that has moved on and names no set may have had any for this slot. It counts once the other contacts
-    /// have had their say, unless anybody has had another.
-    fn signed_stake(&self, can_wait: bool, epoch: &Epoch, peers: &Peers) -> u128 {
-        let is_disputed = || {
-            peers.members.is_disputed(epoch, self.header.slot)
+    /// A signer that has neither named its set for this slot nor listed it may have had any. It does not count if
+    /// anybody has had another. One that has moved on also waits until the other contacts have had their say.
+    fn signed_stake(
+        &self,
+        can_wait: bool,
+        trusts_collectors: bool,
+        epoch: &Epoch,
+        peers: &Peers,
+    ) -> u128 {
+        let (members, slot) = (&peers.members, self.header.slot);
+        let is_disputed = LazyCell::new(|| {
+            members.is_disputed(epoch, slot)
                 || self.words.keys().any(|&peer| self.disowns(peer, epoch, peers))
                 || self.names.values().any(|&set| epoch.yields_to(set))
+        });
+        let is_in_doubt = |peer: PeerId| {
+            let has_listed = || peers.links.is_live(peer) && !members.has_moved_on(peer, slot);
+            let is_hearsay = !trusts_collectors && self.collected.contains(peer.0);
+            !self.names.contains_key(&peer)
+                && ((self.moved_on.contains(peer.0) && (can_wait || *is_disputed))
+                    || (is_hearsay && *is_disputed && !has_listed()))
         };
-        let needs_names = !self.moved_on.is_empty() && (can_wait || is_disputed());
-        let is_vague = |it: PeerId| self.moved_on.contains(it.0) && !self.names.contains_key(&it);
-        let counts =
-            |&it: &PeerId| !(self.disowns(it, epoch, peers) || (needs_names && is_vague(it)));
+        let counts = |&peer: &PeerId| !self.disowns(peer, epoch, peers) && !is_in_doubt(peer);
         self.signers.iter().map(PeerId).filter(counts).map(|it| u128::from(epoch.stake(it))).sum()
     }
 

@@ -214,6 +214,37 @@ fn that_outlasts_a_later_list_with_another_set_that_the_proposer_lacks() {
     assert!(!certifies_from_the_next_set(list_both, |_, _, _| ()));
 }
 
+#[test]
+fn but_not_its_peers_listing_the_proposers_own_set_for_that_slot() {
+    let take_back = |node: &mut Scripted, word| {
+        let own = word_of(Scripted::new(9, MY_SLOT));
+        [word, own].into_iter().for_each(|it| node.say(PeerId(5), it));
+        node.run(ms(300));
+    };
+    assert!(certifies_from_the_next_set(take_back, |_, _, _| ()));
+}
+
+/// Peer 2 has named the later set. It may lie, and the others are then owed a certificate.
+fn certifies_by_nameless_signers_out_of_reach() -> bool {
+    let (mut node, later, block) = proposing();
+    let seen = node.during(ms(4700), |node| {
+        name(node, 2, &block, 2..3, &later);
+        bring(node, 1, &block, 4..9);
+    });
+    !certificates_in(seen).is_empty()
+}
+
+#[test]
+fn nor_do_those_that_a_collector_brings_with_no_name() {
+    assert!(!certifies_by_nameless_signers_out_of_reach());
+}
+
+#[test]
+#[should_panic(expected = "there is no certificate")]
+fn known_issue_n_vow6_one_liar_keeps_no_nameless_signer_from_counting() {
+    assert!(certifies_by_nameless_signers_out_of_reach(), "there is no certificate");
+}
+
 /// All that it hears is what it would if there were no such set.
 #[test]
 #[should_panic(expected = "it certifies by the old set")]
