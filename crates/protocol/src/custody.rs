@@ -181,7 +181,13 @@ impl Custody {
         now < self.failing_until
     }
 
-    /// Whether that has gone on for longer than one mishap takes. A save that nothing has followed is one.
+    /// Whether it [refuses](Self::is_refusing) saves, or has just failed one. No other may follow to show that it works.
+    pub fn is_in_doubt(&self, now: Time) -> bool {
+        self.is_refusing(now)
+            || (self.is_failing(now) && now - self.failing_since <= REFUSING_AFTER)
+    }
+
+    /// Whether saves have failed for longer than one mishap takes. A save that nothing has followed is one.
     pub fn is_refusing(&self, now: Time) -> bool {
         let has_failed_again = self.failing_until >= self.failing_since + FIRST_RETRY + FAILING_FOR;
         self.is_failing(now) && has_failed_again && now - self.failing_since > REFUSING_AFTER

@@ -375,7 +375,7 @@ impl Recovery {
         let whole = has_failed.then(|| reachable_goal(record, true, env)).flatten();
         let goal = whole.or_else(|| reachable_goal(record, is_urgent, env));
         // Custody can wait for the disk.
-        let may_go = is_urgent || !(env.custody.is_busy(cx.now) || env.custody.is_failing(cx.now));
+        let may_go = is_urgent || !(env.custody.is_busy(cx.now) || env.custody.is_in_doubt(cx.now));
         let found = env.holders.get(id.root).map_or(0, |lookup| lookup.whole_holders().count());
         let has_few = is_urgent && found < holders;
         // After a failure the claims are in doubt, so the lookup goes on.

@@ -192,8 +192,12 @@ impl Swarm {
             matches!(block, Inherited::Vouched(..)) || self.inventory.awaits_strays(now);
         let (id, left) = match block {
             Inherited::Stray(lister, header, left) => {
+                // A copy that this process has taken has a whole lease, which outlasts all that it owed before.
+                let newest = self.catalog.with_root(header.id().root).next();
+                let taken = newest.filter(|it| it.is_stand_in && it.inherited.is_some());
+                let id =
+                    taken.map(|it| it.header.id()).unwrap_or_else(|| self.stand_in_for(header));
                 // Few have it, so a search would be long.
-                let id = self.stand_in_for(header);
                 if let Some(record) = self.catalog.get(id) {
                     self.holders.ask_lead(&mut self.cx, lister, &record.header, &mut self.peers);
                 }

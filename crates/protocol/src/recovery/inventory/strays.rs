@@ -62,7 +62,8 @@ impl Queue {
 
 #[derive(Default)]
 pub(super) struct Strays {
-    /// Each has the most that any lister has left, so that a liar cannot shorten that.
+    /// Each has the most that any lister has left, so that a liar cannot shorten that. That does not run down, so
+    /// it is zero once the block has been decided on, and only later lists count.
     all: BTreeMap<Root, Stray>,
     queues: BTreeMap<PeerId, Queue>,
     ends_at: Option<Time>,
@@ -152,7 +153,7 @@ impl Strays {
             for (&peer, queue) in &mut self.queues {
                 while let Some(stray) = queue.next([share, self.largest], &self.all) {
                     let (header, root) = (stray.0, stray.0.id().root);
-                    if taken.contains_key(&root) || !is_wanted(&stray) {
+                    if taken.contains_key(&root) || stray.1 == 0.0 || !is_wanted(&stray) {
                         queue.listed_bytes -= size(&header).min(self.largest);
                     } else if queue.fits(&header, [share, self.largest]) {
                         queue.taken_bytes += size(&header).min(self.largest);
@@ -160,7 +161,9 @@ impl Strays {
                         taken.insert(root, (peer, stray));
                     } else {
                         queue.put_off.push_back(root);
+                        continue;
                     }
+                    self.all.insert(root, (header, 0.0));
                 }
             }
         }

@@ -141,6 +141,38 @@ fn nor_are_those_that_their_lister_has_let_go_in_their_time() {
 }
 
 #[test]
+fn a_peer_that_links_late_has_nothing_saved_again() {
+    for was_down in [false, true] {
+        let mut network = Network::ready(4);
+        network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(100), ms(1000));
+        supplied(&mut network, &[1, 2, 3], 3);
+        network.run(ms(5000));
+        network.cut_off = Some(3);
+        wipe(&mut network, 0);
+        await_ready(&mut network, 0);
+        for second in 0..20 {
+            network.begin_slot(network.slot + 1);
+            network.run(ms(1000));
+            // A lease does not run while its node is down.
+            if network.cut_off.take_if(|_| second == 10).is_some() && was_down {
+                network.restart(3);
+            }
+        }
+        assert!(network.swarm(0).peers.links.is_live(PeerId(3)));
+        assert_eq!(network.disks[0].len(), 3);
+    }
+}
+
+#[test]
+fn a_save_that_has_failed_once_holds_up_no_refill() {
+    let mut network = supplied_apart(&[1], 40);
+    empty_the_first(&mut network);
+    network.handle(0, crate::Input::SupplyFailed);
+    assert!(await_ready(&mut network, 0) < ms(8000));
+    assert_eq!(network.disks[0].len(), 40);
+}
+
+#[test]
 #[should_panic(expected = "they take that room")]
 fn known_issue_n_hist10_strays_take_no_room_from_what_peers_want_after_a_restart() {
     let mut network = supplied_apart(&[1, 2, 3], 70);
