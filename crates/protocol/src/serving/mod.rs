@@ -213,6 +213,13 @@ impl Serving {
         self.seats.iter().flat_map(|seat| &seat.feeds).map(|feed| feed.alias)
     }
 
+    /// The blocks of which each is still owed some.
+    pub fn unfinished(&self) -> impl Iterator<Item = (FollowerId, BlockId)> {
+        self.seats.iter().flat_map(|seat| {
+            seat.feeds.iter().filter(|feed| !feed.is_done()).map(|feed| (seat.id, feed.id))
+        })
+    }
+
     fn seat(&mut self, id: FollowerId) -> Option<&mut Seat> {
         self.seats.iter_mut().find(|seat| seat.id == id)
     }

@@ -144,6 +144,11 @@ impl Swarm {
 
     /// A follower asks for a root. If this node lacks the block, it asks its own peers or its chain.
     pub(super) fn on_followers_find(&mut self, id: FollowerId, root: Root) {
+        self.seek_for_follower(id, root);
+        self.announce_root_to(id, root);
+    }
+
+    fn seek_for_follower(&mut self, id: FollowerId, root: Root) {
         // The record of a loan that has just ended would pass for a header, and need no room.
         self.end_loans();
         // It may have been published again, and only this node's peers can say.
@@ -168,7 +173,17 @@ impl Swarm {
             // All followers together have one link's turn.
             self.wanted.on_find(&mut self.cx, FollowerId(0).connection(), root);
         }
-        self.announce_root_to(id, root);
+    }
+
+    /// A block that the disk has not taken can leave memory while a follower waits for it, as for a cap to end.
+    fn seek_what_is_followed(&mut self) {
+        for (id, block) in Vec::from_iter(self.serving.unfinished()) {
+            let is_due =
+                |it: &Record| it.outcome.is_some() && !self.egress.caps(self.cx.now, it.alias);
+            if self.catalog.get(block).is_some_and(is_due) && self.lacks(block.root) {
+                self.seek_for_follower(id, block.root);
+            }
+        }
     }
 
     pub(super) fn announce_root_to(&mut self, id: FollowerId, root: Root) {
@@ -290,6 +305,7 @@ impl Swarm {
         for (id, block) in self.serving.take_late(self.cx.now) {
             self.announce_to(id, block);
         }
+        self.seek_what_is_followed();
         if self.serving.is_slot_news(self.cx.now, self.calendar().height(self.slot())) {
             self.serving.send_to_all(self.word_on_slot());
         }

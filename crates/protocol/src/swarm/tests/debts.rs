@@ -736,6 +736,22 @@ fn known_issue_n_keep9_a_validator_deletes_what_it_is_supplied_after_it_has_left
 }
 
 #[test]
+#[should_panic(expected = "it is never deleted")]
+fn known_issue_n_vow9_or_what_its_client_reads_while_it_is_cut_off() {
+    let (mut node, block) = (about_to_leave(), Sample::new(3, 32));
+    supply(&mut node, &block);
+    go_on(&mut node, 20, SLOT_MS);
+    node.unreachable = PEERS.to_vec();
+    go_on(&mut node, 60, SLOT_MS);
+    let seen = node.during(ms(50), |it| it.handle(Input::Fetch(block.id().root, it.now + ms(900))));
+    for (id, chunks) in pick!(seen.outputs, Output::Load(id, chunks) => (*id, chunks.clone())) {
+        node.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
+    }
+    go_on(&mut node, 300, SLOT_MS);
+    assert!(node.swarm().commitment(block.id().root).is_none(), "it is never deleted");
+}
+
+#[test]
 #[should_panic(expected = "it is missing again")]
 fn known_issue_n_keep10_a_root_that_was_deleted_long_ago_is_not_missing() {
     let root = |it: usize| swell_codec::Root::from_bytes(blake3::hash(&it.to_le_bytes()).into());

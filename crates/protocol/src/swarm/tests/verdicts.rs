@@ -74,6 +74,17 @@ fn an_unsaved_block_that_no_peer_has_outlasts_those_that_peers_have() {
 }
 
 #[test]
+fn one_that_has_left_memory_is_fetched_again_for_a_follower_that_waits_for_it() {
+    let (mut node, follower) = (with_full_disk(), crate::FollowerId(0).connection());
+    let blocks = Vec::from_iter((0..13).map(|_| receive(&mut node, &[2, 3])));
+    let block = blocks.iter().find(|it| node.swarm().lacks(it.id().root)).expect("one has left");
+    node.connect(follower);
+    node.say(follower, Message::Follow(block.id(), crate::wire::Stripe::NONE));
+    node.run(ms(1000));
+    assert!(node.swarm().recovery.is_requested(block.id().root), "the follower waits in vain");
+}
+
+#[test]
 fn a_block_that_neither_the_disk_nor_a_peer_keeps_is_called_available_only_if_it_will_stay() {
     let mut node = with_full_disk();
     let blocks = Vec::from_iter((0..12).map(|_| offer(&mut node, &[])));
