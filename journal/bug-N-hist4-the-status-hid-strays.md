@@ -16,3 +16,7 @@
 So 700 small blocks take 21 s from one lister, and 16 s from two. Asking only the lister at first gave 14 s for two and nothing for one, and was not kept.
 To go faster takes a message that asks for many blocks, or a higher limit, which earlier releases would not honour. `known_issue_n_hist4_…`, in `swarm/tests/pace.rs`, shows it.
 The wait for blocks that nobody has any more is [N-hist9](bug-N-hist9-waits-began-with-a-blocks-turn.md).
+
+Since a node that has only restarted takes young strays too ([N-list2](bug-N-list2-a-backup-restored-in-place.md)), this fails 3 in 100 random histories, all with `floods`: 130009, 130032 and 130059, and with `--also extras` 130136, 130140, 130180 and 130199.
+In 130199, which repeats, two nodes draw on one lister of 10 Mbps while the chain stands still. Most requests to it are found late and put again, and 10 blocks come in a second. Why it is late has not been found.
+The headers of stand-ins of the current slot are also refused after their fetch, which costs the link as much again.
