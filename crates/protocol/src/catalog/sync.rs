@@ -516,6 +516,12 @@ impl Sync {
         calendar.before(last, spans * SPAN - 1).max(members.oldest_slot())
     }
 
+    /// Within this long it asks twice for every retained height, and for the earlier rounds of each.
+    pub fn time_of_two_passes(members: &Membership) -> Duration {
+        let cycles = if members.calendar().span(1) > 1 { 3 } else { 1 };
+        SYNC_GAP * (2 * cycles * (2 * older_spans(members)).max(1) as u32 + 1)
+    }
+
     /// Whether `slot` is past retention for an honest peer.
     pub fn has_expired(&self, slot: Slot, members: &Membership) -> bool {
         self.proven_slot.is_some_and(|theirs| slot < members.calendar().oldest_for_clients(theirs))

@@ -15,13 +15,21 @@ use swell_codec::Root;
 
 use super::Swarm;
 use super::refill::Refill;
-use crate::catalog::Record;
+use crate::catalog::{Record, Sync};
 use crate::{Absence, BlockId, Epoch, Event, Slot, Time};
 
 /// Peers that were asked for a root have had the time to answer after this long, and two round trips.
 const ANSWER_TIME: Duration = Duration::from_millis(150);
 /// They are asked again at least this often, so one that has not been heard for longer is cut off.
 const FRESH_FOR: Duration = Duration::from_secs(5);
+
+/// The last time that a validator had no link.
+#[derive(Default)]
+pub(super) struct Cut {
+    /// The last slot whose headers it may have missed, and until when more of those may come.
+    last: Slot,
+    ends_at: Time,
+}
 
 impl Swarm {
     /// What to tell a client that has waited for a block in vain. `slot` is the block's if that is
@@ -70,9 +78,37 @@ impl Swarm {
     pub fn knows_headers(&self) -> bool {
         let is_listed = match self.is_follower() {
             true => self.heard.has_headers,
-            false => !matches!(self.refill, Refill::Surveying(_)),
+            false => {
+                !matches!(self.refill, Refill::Surveying(_)) && self.cx.now >= self.cut.ends_at
+            }
         };
         self.is_caught_up() && is_listed && !self.has_left()
+    }
+
+    /// Whether it is a validator that has peers, and no link to any.
+    pub(super) fn is_cut_off(&self) -> bool {
+        !self.is_follower()
+            && self.peers.links.live().next().is_none()
+            && self.peers.members.current_epoch().roster().validators().len() > 1
+    }
+
+    /// Housekeeping: a validator that is cut off misses headers, and gets them a few at a time afterwards.
+    pub(super) fn review_cut(&mut self) {
+        if self.is_cut_off() && self.is_caught_up() {
+            self.cut.last = *self.peers.members.live_slots().end();
+            self.prolong_cut();
+        }
+    }
+
+    /// While headers of a cut's slots keep coming, there may be more.
+    pub(super) fn on_header_after_cut(&mut self, slot: Slot) {
+        if self.cx.now < self.cut.ends_at && slot <= self.cut.last {
+            self.prolong_cut();
+        }
+    }
+
+    fn prolong_cut(&mut self) {
+        self.cut.ends_at = self.cx.now + Sync::time_of_two_passes(&self.peers.members);
     }
 
     /// Whether no validator lets it in any more, so that it hears of no block.

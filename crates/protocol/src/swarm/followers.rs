@@ -118,11 +118,7 @@ impl Swarm {
 
     /// Whether a follower may rely on its list up to this slot: it neither lags nor is cut off.
     pub(super) fn has_all_headers(&self, last: Slot) -> bool {
-        let members = &self.peers.members;
-        let is_in_touch = self.is_follower()
-            || self.peers.links.live().next().is_some()
-            || members.current_epoch().roster().validators().len() == 1;
-        self.knows_headers() && is_in_touch && last <= *members.live_slots().end()
+        self.knows_headers() && !self.is_cut_off() && last <= *self.peers.members.live_slots().end()
     }
 
     /// As many headers of these heights as one answer takes, the newest of each first.

@@ -92,6 +92,7 @@ pub struct Swarm {
     inquiries: inquiries::Inquiries,
     /// Until when a set that has been given late may have others behind it.
     sets_settle_at: Time,
+    cut: absence::Cut,
     reminder: Reminder,
     tick_at: Time,
     housekeeping_at: Time,
@@ -310,6 +311,7 @@ impl Swarm {
             told: Default::default(),
             inquiries: Default::default(),
             sets_settle_at: now,
+            cut: Default::default(),
             reminder: Reminder::new(now, config.remembered),
             tick_at: now,
             housekeeping_at: now,
@@ -849,6 +851,7 @@ impl Swarm {
         self.review_refill();
         self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));
         self.peers.links.tend(&mut self.cx);
+        self.review_cut();
         self.tend_followers();
         let capacity = &self.peers.capacity;
         let confidences = [capacity.up_confidence(), capacity.down_confidence()];

@@ -138,6 +138,7 @@ impl Swarm {
                 self.stop_carrying(block.root);
                 self.share_twin(block);
                 self.announce_to_followers(block);
+                self.on_header_after_cut(block.slot);
                 self.wake();
             }
             Signal::Late(block) => self.report_missing(block),

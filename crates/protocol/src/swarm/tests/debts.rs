@@ -811,6 +811,26 @@ fn a_validator_does_not_echo_which_slots_its_peers_call_aged() {
 }
 
 #[test]
+fn a_validator_calls_no_header_missing_until_those_of_a_cut_have_stopped_coming() {
+    let mut node = told();
+    node.unreachable = PEERS.to_vec();
+    go_on(&mut node, 30, SLOT_MS);
+    assert!(!node.swarm().knows_headers());
+    node.unreachable.clear();
+    PEERS.into_iter().for_each(|peer| node.connect(peer));
+    for slot in SLOT + 1..SLOT + 6 {
+        node.say(PEER, Message::Headers(vec![header(slot)]));
+        node.run(ms(3000));
+        assert!(!node.swarm().knows_headers());
+    }
+    for _ in 0..10 {
+        go_on(&mut node, 1, SLOT_MS);
+        node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
+    }
+    assert!(node.swarm().knows_headers(), "it says to ask again for good");
+}
+
+#[test]
 fn an_upstream_that_is_cut_off_does_not_say_that_it_has_listed_all() {
     let mut node = told();
     assert!(node.swarm().has_all_headers(SLOT));
