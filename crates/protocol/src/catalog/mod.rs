@@ -695,6 +695,7 @@ impl Catalog {
         let record = self.records.remove(&id)?;
         self.roots.remove(&(id.root, id.slot));
         self.stand_ins.remove(&(id.root, id.slot));
+        self.lent.remove(&id);
         self.signers.remove(&(record.header.proposer, id));
         self.for_clients.remove(&id);
         self.unreported.remove(&(id.root, id.slot));

@@ -252,6 +252,17 @@ fn anothers_block_takes_some_time_though_its_bytes_are_here_already() {
 }
 
 #[test]
+fn a_loan_whose_slot_has_expired_is_none_any_more() {
+    let (mut world, block) = (World::new(4), Sample::new(SLOT, 32));
+    let own =
+        Header::stand_in(&world.config.chain, &world.config.key, SLOT, block.header.commitment);
+    assert!(world.catalog.add_loan(START, own));
+    world.catalog.prune(SLOT + 1);
+    assert_eq!(world.catalog.being_carried(START).count(), 0);
+    assert!(!world.catalog.is_lent(own.id()));
+}
+
+#[test]
 fn only_the_first_verdict_is_reported_with_its_times_from_the_first_sight_of_the_header() {
     let mut world = World::new(4);
     let [sound, invalid] = [Sample::new(SLOT, 32), Sample::invalid(SLOT + 1)];
