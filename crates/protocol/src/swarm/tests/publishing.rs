@@ -527,6 +527,32 @@ fn so_do_bytes_that_nobody_signs_for() {
     assert!(got.len() >= 720, "it has {} chunks after 8 s", got.len());
 }
 
+/// All three peers are behind, and refuse every round. One of them looks for the block after 4 s.
+#[test]
+fn so_do_bytes_that_every_peer_refuses() {
+    let roster = crate::Roster::new(validators(0..4)).unwrap();
+    let epoch = crate::Epoch::first(0, roster, [0; 32], Arc::new(crate::Listed(vec![0])));
+    let mut node = Scripted::with(config(ME), Arc::new(epoch), MY_SLOT).settled();
+    let (mut block, mut got) = (Sample::new(MY_SLOT, 720), IndexSet::EMPTY);
+    for round in 0..24 {
+        block.header = crate::Header::sign(
+            &config(ME).chain,
+            &key(ME),
+            MY_SLOT + round,
+            block.header.commitment,
+        );
+        node.handle(Input::Slot(MY_SLOT + round));
+        node.publish(&block);
+        (1..4).for_each(|peer| node.say(PeerId(peer), Message::Refuse(block.id())));
+        let (proofs, chunks) = (set(0..block.layout().groups()), set(0..720).difference(&got));
+        let want = (round >= 8).then_some(Message::Want { block: block.id(), proofs, chunks });
+        let seen =
+            node.during(ms(500), |node| want.into_iter().for_each(|it| node.say(PeerId(3), it)));
+        got.add_all(&seen.chunks(PeerId(3)));
+    }
+    assert_eq!(got.len(), 720, "it does not have the block after 8 s");
+}
+
 fn capped_bytes(node: &Scripted) -> u64 {
     let bytes = &node.swarm().counters().sent_bytes;
     bytes.total() - bytes.get(crate::Purpose::Train)
