@@ -14,6 +14,8 @@ use crate::Time;
 const AT_ONCE: usize = 4;
 const TURN: Duration = Duration::from_secs(6);
 const AGAIN: Duration = Duration::from_secs(30);
+/// A liar may be dripping one, so turns are prolonged for only so long after the last has come.
+const LONGEST_TURN: Duration = Duration::from_secs(120);
 /// They are waited for until none has come for this long.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -26,16 +28,21 @@ pub(crate) struct Afar {
 }
 
 impl Afar {
-    /// The roots to request now, of these that are `stuck`. One keeps its turn while it `is_lacked`.
+    /// The roots to request now, of these that are `stuck`. One keeps its turn while it `is_lacked`. They share
+    /// a holder's uplink, so no turn runs down while one `is_coming`.
     pub fn seek(
         &mut self,
         now: Time,
         stuck: impl Iterator<Item = Root>,
         is_lacked: impl Fn(Root) -> bool,
+        is_coming: impl Fn(Root) -> bool,
     ) -> Vec<Root> {
         let gone = self.turns.extract_if(.., |&root, _| !is_lacked(root));
         if gone.filter(|(_, (at, _))| now - *at < 2 * TURN).count() > 0 || self.turns.is_empty() {
             self.gained_at = now;
+        }
+        if now - self.gained_at < LONGEST_TURN && self.in_turn(now).any(|(it, _)| is_coming(it)) {
+            self.turns.values_mut().filter(|it| now - it.0 < TURN).for_each(|it| it.0 = now);
         }
         let mut due =
             Vec::from_iter(stuck.map(|root| (self.turns.get(&root).map(|it| it.0), root)));
@@ -58,5 +65,28 @@ impl Afar {
 
     pub fn has_tried(&self, now: Time, root: Root) -> bool {
         self.turns.get(&root).is_some_and(|&(at, is_first)| !is_first || now - at >= TURN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn blocks_that_each_take_longer_than_a_turn_are_all_waited_for() {
+        let (mut afar, mut now) = (Afar::default(), START);
+        let mut lacked = BTreeSet::from_iter((0..12).map(root));
+        while let Some(&first) = lacked.first() {
+            for _ in 0..40 {
+                let is_lacked = |root| lacked.contains(&root);
+                let sought = afar.seek(now, lacked.iter().copied(), is_lacked, |it| it == first);
+                assert!(sought.contains(&first) && afar.is_awaited(now));
+                now += ms(250);
+            }
+            lacked.remove(&first);
+        }
     }
 }

@@ -87,8 +87,15 @@ impl Swarm {
             && (0..keys).map(PeerId).any(is_afar);
         let mut afar = std::mem::take(&mut self.afar);
         let is_lacked = |root| self.lacks(root) && self.recovery.lacks(root, &self.catalog);
-        let roots =
-            afar.seek(now, stuck.take_while(|_| has_afar).filter(|&it| is_lacked(it)), is_lacked);
+        let is_coming = |root| {
+            self.holders.get(root).is_some_and(|it| it.is_growing(now))
+                || self
+                    .transfers
+                    .ids()
+                    .any(|id| id.root == root && self.transfers.is_under_way(id, true))
+        };
+        let stuck = stuck.take_while(|_| has_afar).filter(|&it| is_lacked(it));
+        let roots = afar.seek(now, stuck, is_lacked, is_coming);
         self.afar = afar;
         roots.into_iter().for_each(|root| self.recovery.on_request(&mut self.cx, root, now));
     }
