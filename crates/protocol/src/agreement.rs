@@ -82,6 +82,8 @@ pub(crate) struct Agreement {
     status: RosterStatus,
     /// Whether the status must be worked out again.
     is_stale: bool,
+    /// The slot when it last was. A pledge counts only from its set's first.
+    slot: Slot,
     /// A network of so many validators links everybody to everybody.
     mesh_size: usize,
     /// Whether it polls, and whom it has dialled for that, and when.
@@ -116,6 +118,7 @@ impl Agreement {
             pledges: Pledges::default(),
             status: RosterStatus::default(),
             is_stale: true,
+            slot: members.slot(),
             mesh_size: config.tuning.overlay.entries as usize,
             is_polling: false,
             polled: BTreeMap::new(),
@@ -257,7 +260,9 @@ impl Agreement {
 
     /// Brings the status up to date with what has been heard.
     pub fn refresh(&mut self, peers: &Peers) {
-        if std::mem::take(&mut self.is_stale) {
+        let slot = peers.members.slot();
+        let is_new = std::mem::replace(&mut self.slot, slot) != slot;
+        if std::mem::take(&mut self.is_stale) || (is_new && self.pledges.has_any()) {
             self.review(peers);
         }
     }

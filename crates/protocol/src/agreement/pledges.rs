@@ -60,6 +60,11 @@ impl Pledges {
         self.asked.remove(&peer);
     }
 
+    /// Whether a link has brought any.
+    pub fn has_any(&self) -> bool {
+        !self.brought.is_empty()
+    }
+
     pub fn forget_brought_by(&mut self, peer: PeerId) {
         self.brought.remove(&peer);
     }

@@ -446,6 +446,43 @@ fn a_validator_behind_nat_is_outvoted_with_the_stake_of_another_that_it_cannot_r
     assert!(!hear(&mut node, [], &old).outvoted);
 }
 
+/// The pledge of the second of [`among_hidden`]'s four, for this set.
+fn pledge_for(set: &Epoch) -> Message {
+    let block =
+        crate::BlockId { slot: set.first_slot(), root: swell_codec::Root::from_bytes([0; 32]) };
+    crate::dispersal::Names::sign(&config(PeerId(1)), block, set).message_with_tag(PLEDGES)
+}
+
+/// Two nodes of those four, of which the second has begun a later set in the next slot, and that set.
+fn before_and_after_a_set() -> ([Scripted; 2], Arc<Epoch>) {
+    let [before, mut after] = [(); 2].map(|()| among_hidden(ME, false));
+    let roster = before.epoch.roster().clone();
+    let set = Arc::new(before.epoch.next(SLOT + 1, roster, [1; 32], Arc::new(Listed(vec![2]))));
+    after.handle(Input::Epoch(set.clone()));
+    after.handle(Input::Slot(SLOT + 1));
+    ([before, after], set)
+}
+
+#[test]
+fn a_pledge_that_comes_before_its_sets_first_slot_counts_as_that_begins() {
+    let ([mut node, other], set) = before_and_after_a_set();
+    let word = word_of(other);
+    (2..4).for_each(|peer| link(&mut node, PeerId(peer), &word));
+    assert!(!hear(&mut node, [2], &pledge_for(&set)).outvoted);
+    node.handle(Input::Slot(SLOT + 1));
+    assert!(node.swarm().is_outvoted());
+}
+
+/// Only this node was given the later set. A liar could have kept that pledge from before it began.
+#[test]
+#[should_panic(expected = "it stays ready")]
+fn known_issue_n_oath4_a_pledge_of_an_earlier_set_outvotes_a_node_that_has_one_too_many() {
+    let ([other, mut node], _) = before_and_after_a_set();
+    let (pledge, word) = (pledge_for(&other.epoch), word_of(other));
+    (2..4).for_each(|peer| link(&mut node, PeerId(peer), &word));
+    assert!(hear(&mut node, [2], &pledge).outvoted, "it stays ready");
+}
+
 /// What a node says anew once it has heard this.
 fn answer_of(node: &mut Scripted, word: Message) -> Message {
     said(&node.during(ms(600), |node| node.say(PROPOSER, word)), PROPOSER).unwrap()
