@@ -21,6 +21,9 @@ use crate::{BlockId, CustodyStatus, Dropped, Header, Output, PeerId, Slot, Time}
 
 /// The disk is told of a new slot no more often than this.
 const NOTE_GAP: Duration = Duration::from_secs(1);
+/// A peer that has restarted lists a copy that it had taken with that copy's own lease. So a node that has kept its disk
+/// saves a block again only for this much more of a lease, or nodes that restart in turn would renew each other's copies.
+const RESTARTS_SLACK: f64 = 0.5;
 
 /// What the disk is told of its custody, for the next start.
 #[derive(Default)]
@@ -142,8 +145,13 @@ impl Swarm {
         if is_listed {
             let (now, env) = (self.cx.now, env!(self));
             let is_kept = |root, left| {
-                let members = &self.peers.members;
-                is_seen_to(root, |it| self.retention.lasts_as_stray(now, (it, left), members), env)
+                let lasts = |it: &Record| {
+                    let is_own =
+                        self.config.has_kept_disk && it.is_stand_in && it.inherited.is_none();
+                    let left = if is_own { left - RESTARTS_SLACK } else { left };
+                    self.retention.lasts_as_stray(now, (it, left), &self.peers.members)
+                };
+                is_seen_to(root, lasts, env)
             };
             let has_failed = |root| {
                 self.recovery.has_failed_for_good(

@@ -374,6 +374,23 @@ fn by_the_clock_too_a_block_that_has_just_been_saved_does_not_do_for_its_supply(
 }
 
 #[test]
+fn a_restart_saves_none_again_for_a_peers_copy_that_is_only_somewhat_younger() {
+    for (age, copies) in [(ms(100_000), 1), (ms(400_000), 2)] {
+        let mut network = Network::ready(4);
+        supplied(&mut network, &[0, 1], 1);
+        network.begin_slot(SLOT + 1);
+        network.run(ms(5000));
+        network.settings = |it| (it.has_kept_disk, it.refilled_in) = (true, SLOT + 1);
+        network.restart(0);
+        let (block, age) =
+            (*network.disks[0].keys().next().unwrap(), crate::Age { time: age, heights: 0 });
+        network.handle(0, Input::Aged { block, age, has_other_header: false });
+        await_ready(&mut network, 0);
+        assert_eq!(network.disks[0].len(), copies);
+    }
+}
+
+#[test]
 fn lists_that_overlap_leave_their_room_to_a_long_one() {
     let mut network = Network::ready(4);
     network.settings = |it| it.max_block_bytes = Sample::new(1, 1).layout().block_bytes();
