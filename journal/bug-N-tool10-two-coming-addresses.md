@@ -10,4 +10,4 @@
 
 **Test.** `a_validator_is_dialled_at_its_present_address_and_at_each_coming_one`, in `driver/addresses.rs`.
 
-**What it cost.** A peer with several coming addresses can take as many dials to find.
+**What it cost.** The present and the newest address have one dial in three, and not in two. Those between share the third ([N-wake2](bug-N-wake2-past-addresses-came-first.md)).

@@ -204,7 +204,8 @@ impl AddressBook {
     }
 
     /// Where to dial a validator. If future epochs give it other addresses, it may or may not have
-    /// moved yet, so dials take them all in turn.
+    /// moved yet, so dials take turns: the present one, the newest, and one of those between. To a node that
+    /// replays, all of history is the future.
     fn locate(&mut self, slot: Slot, peer: PeerId) -> Option<(PublicKey, String)> {
         let peer = match self.upstreams.get(peer.index()) {
             Some(Upstream { key, address: Some(address) }) => return Some((*key, address.clone())),
@@ -218,11 +219,17 @@ impl AddressBook {
         let mut places =
             Vec::from_iter(entries.filter_map(|it| Some((it.key, it.address.as_ref()?))));
         places.dedup();
-        let dials = match places.len() {
-            0 | 1 => 0,
-            count => *self.movers.entry(peer).and_modify(|dials| *dials += 1).or_default() % count,
+        let mut turn = || *self.movers.entry(peer).and_modify(|dials| *dials += 1).or_default();
+        let (key, address) = match places[..] {
+            [] => return None,
+            [only] => only,
+            [first, last] => [first, last][turn() % 2],
+            [first, ref between @ .., last] => {
+                let turn = turn();
+                [first, last, between[turn / 3 % between.len()]][turn % 3]
+            }
         };
-        places.get(dials).map(|&(key, address)| (key, address.clone()))
+        Some((key, address.clone()))
     }
 
     /// Stops waiting for the lookups that are overdue.
@@ -337,11 +344,11 @@ mod tests {
         };
         let (mailer, _inbox) = inbox::channel().unwrap();
         let mut addresses = AddressBook::new(set(0, "past:1"), mailer);
-        for (first_slot, address) in [(10, "a:1"), (20, "a:1"), (30, "b:1"), (40, "c:1")] {
+        for (first_slot, address) in (10..).step_by(10).zip(["a:1", "a:1", "b:1", "c:1", "d:1"]) {
             addresses.insert(Arc::new(set(first_slot, address)));
         }
-        let dialled = Vec::from_iter((0..4).map(|_| addresses.locate(15, PeerId(0)).unwrap().1));
-        assert_eq!(dialled, ["a:1", "b:1", "c:1", "a:1"]);
+        let dialled = Vec::from_iter((0..7).map(|_| addresses.locate(15, PeerId(0)).unwrap().1));
+        assert_eq!(dialled, ["a:1", "d:1", "b:1", "a:1", "d:1", "c:1", "a:1"]);
     }
 
     #[test]
