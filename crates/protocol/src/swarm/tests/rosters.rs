@@ -408,6 +408,31 @@ fn among_few_it_is_outvoted_for_as_long_as_the_link_between_them_is() {
     }
 }
 
+/// The same three. The link between them has one later set, and the second another after it.
+#[test]
+#[should_panic(expected = "it passes nothing on")]
+fn known_issue_n_oath6_an_outvoted_link_passes_the_pledge_on_to_one_that_lacks_its_own_set_too() {
+    let (hidden, open, mut list) = (PeerId(1), PeerId(2), validators(0..3));
+    list[..2].iter_mut().for_each(|it| it.address = None);
+    list[1].stake *= 3;
+    let start = |me| Scripted::with(config(me), epoch(list.clone()), SLOT);
+    let [mut signer, mut between] = [hidden, open].map(start);
+    signer.add_epoch(SLOT, 3, PROPOSER);
+    let roster = between.epoch.roster().clone();
+    let set = between.epoch.next(SLOT - 1, roster, [1; 32], Arc::new(Listed(vec![2])));
+    between.handle(Input::Epoch(set.into()));
+    link(&mut between, ME, &word_of(start(ME)));
+    let seen = between.during(ms(600), |it| link(it, hidden, &other_word(3)));
+    let question = pledges(seen, hidden).pop().expect("it is asked for its pledge");
+    signer.connect(open);
+    let answer = pledges(signer.during(ms(600), |it| it.say(open, question)), open).remove(0);
+    let passed = pledges(between.during(ms(600), |it| it.say(hidden, answer)), ME);
+    assert!(
+        passed.iter().any(|it| *it != Message::Optional(PLEDGES, Default::default())),
+        "it passes nothing on"
+    );
+}
+
 /// One of four with stakes of 35, 35, 15 and 15, of which the first two have no address.
 fn among_hidden(me: PeerId, has_later_set: bool) -> Scripted {
     let mut list = validators(0..4);
