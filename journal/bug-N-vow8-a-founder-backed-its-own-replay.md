@@ -6,7 +6,7 @@
 
 **The cause.** With no links, its own stake in the replayed set backed the frontier. Once that set had expired, it went on counting from there.
 
-**The fix.** Its own stake is enough only if no later set that it has can go on without it. A leaver counts only from a frontier that a peer has backed.
+**The fix.** Its own stake is enough only if no later set that it has can go on without it. A leaver counts only from a frontier that a later set has backed ([N-oath2](bug-N-oath2-founders-backed-each-others-replay.md)).
 
 **Tests.** `nor_does_a_founders_own_stake_make_its_replay_count`, in `swarm/tests/debts.rs`.
 

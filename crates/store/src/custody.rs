@@ -23,7 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use swell_codec::Chunk;
 use swell_protocol::{Header, IndexSet, RETAINED_SLOTS, Slot, ToSave};
 
-pub(crate) use self::files::{foreign_segment, has_gone_back};
+pub(crate) use self::files::foreign_segment;
 use self::survey::Survey;
 use crate::batch::{Batch, Reading};
 use crate::disk::{Disk, File, is_gone};

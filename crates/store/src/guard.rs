@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex};
 use swell_codec::Root;
 use swell_protocol::Slot;
 
-use crate::custody::has_gone_back;
+use crate::custody::foreign_segment;
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
 use crate::{Fault, Options, locked, rounds};
@@ -141,7 +141,7 @@ impl Guard {
         }
         if self.rounds > 1 {
             // An earlier release does not keep that file up, and its guard may have lost what it signed.
-            if has_gone_back(&disk.list()?) {
+            if foreign_segment(&disk.list()?).is_some() {
                 rounds::delete(disk)?;
             }
             let saved = rounds::read(disk, &self.seal);

@@ -154,6 +154,17 @@ fn a_lost_guard_frees_no_round_that_an_earlier_release_may_have_signed_since() {
     }
 }
 
+#[test]
+fn nor_does_it_if_this_release_had_made_no_segment() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data");
+    assert!(sign(&with_rounds(&path), 20, 1));
+    fs::write(path.join("000000000007.custody"), "").unwrap();
+    fs::remove_file(path.join("guard")).unwrap();
+    let store = with_rounds(&path);
+    assert_eq!([0, 30].map(|slot| sign(&store, slot, 2)), [false, false]);
+}
+
 /// Whether round 30 is signed after a release that does not know `rounds` has lost its guard, and refused a turn.
 fn signs_after_going_back(has_saved: bool) -> bool {
     let folder = tempfile::tempdir().unwrap();

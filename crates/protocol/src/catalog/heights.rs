@@ -39,7 +39,7 @@ pub(super) struct Heights {
     /// The least time that a height counts for.
     pace: Duration,
     last: Footing,
-    /// The last frontier that peers have backed, unless a lease that counts heights has begun since.
+    /// The last frontier that a set without this node has backed, unless a lease that counts heights has begun since.
     anchor: Option<Slot>,
     /// The heights so far in this process, and the time that they have used up.
     count: u64,
@@ -60,7 +60,7 @@ impl Heights {
         self.last
     }
 
-    /// A lease that counts heights begins, or the frontier has only this node's own stake behind it.
+    /// A lease that counts heights begins, or the frontier has only a set of this node's own behind it.
     pub fn drop_anchor(&mut self) {
         self.anchor = None;
     }

@@ -203,7 +203,7 @@ impl Retention {
         self.heights.footing()
     }
 
-    /// Only this node's own stake has backed the frontier. A later set may be far beyond it.
+    /// Only a set of this node's own has backed the frontier. A later set may be far beyond it.
     pub fn on_unwitnessed(&mut self) {
         self.heights.drop_anchor();
     }

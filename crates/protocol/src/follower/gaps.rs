@@ -55,6 +55,8 @@ pub(super) struct Gaps {
     forgotten_at: Time,
     /// The upstreams that have listed while they lacked headers themselves.
     partial: BTreeSet<usize>,
+    /// How many turns in a row each has ended with neither news nor the word that it has listed all.
+    silences: [u8; super::Follower::MAX_UPSTREAMS],
     /// The doubted heights, with a bit for each upstream that has yet to list all.
     doubted: BTreeMap<u64, u16>,
     /// Its height when it was last in step and in touch, and whether it has been so since.
@@ -182,6 +184,15 @@ impl Gaps {
         Some((self.upstream, *open.start()))
     }
 
+    pub fn on_silence(&mut self, upstream: usize) {
+        self.silences[upstream] = self.silences[upstream].saturating_add(1);
+    }
+
+    /// Whether an upstream seems unable to end its list. It may be cut off, or wait for this node's.
+    pub fn is_mute(&self, upstream: usize) -> bool {
+        self.silences[upstream] >= 2
+    }
+
     /// Takes an upstream's word under the tag [`LISTED`].
     pub fn on_word(&mut self, calendar: Calendar, upstream: usize, bytes: &[u8]) {
         match bytes.first_chunk().copied().map(Slot::from_le_bytes) {
@@ -199,6 +210,7 @@ impl Gaps {
         let Some(open) = self.open.take_if(|it| upstream == self.upstream && is_answer(it)) else {
             return;
         };
+        self.silences[upstream] = 0;
         if self.partial.remove(&upstream) {
             self.listed.retain(|&(_, by)| by != upstream);
             self.has_news = true;

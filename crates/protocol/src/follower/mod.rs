@@ -487,15 +487,21 @@ impl Follower {
     /// Looks for gaps if it is time, and gives those to ask for now.
     fn tend_gaps(&mut self, now: Time) -> Vec<Root> {
         // An earlier release lists nothing. Its silence stands for that only if no other upstream can list.
-        let can_list = |it: &Upstream| {
-            it.answers() && !it.is_of_earlier_release() && !it.hearsay(now).is_unsure
-        };
-        if let Some((from, first)) = self.gaps.silent(now)
-            && self.upstreams[from].answers()
-            && self.upstreams[from].is_of_earlier_release()
-            && !self.upstreams.iter().any(can_list)
-        {
-            self.gaps.on_all_listed(self.swarm.calendar(), from, first);
+        if let Some((from, first)) = self.gaps.silent(now) {
+            let can_list = |(at, it): (usize, &Upstream)| {
+                it.answers()
+                    && !it.is_of_earlier_release()
+                    && !it.hearsay(now).is_unsure
+                    && !self.gaps.is_mute(at)
+            };
+            if self.upstreams[from].answers()
+                && self.upstreams[from].is_of_earlier_release()
+                && !self.upstreams.iter().enumerate().any(can_list)
+            {
+                self.gaps.on_all_listed(self.swarm.calendar(), from, first);
+            } else {
+                self.gaps.on_silence(from);
+            }
         }
         let answering = (0..self.upstreams.len()).filter(|&at| self.upstreams[at].answers());
         let (answering, calendar) = (Vec::from_iter(answering), self.swarm.calendar());

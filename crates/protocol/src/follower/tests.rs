@@ -700,6 +700,8 @@ fn but_not_while_another_can_list() {
     (0..3).for_each(|it| _ = rig.links[it].send(Message::Synced { slot: SLOT, has_blocks: true }));
     rig.run(ms(10_000));
     assert!(rig.follower.swarm().is_ready() && !rig.follower.swarm().knows_headers());
+    rig.run(ms(10_000));
+    assert!(rig.follower.swarm().knows_headers(), "it waits for good for one that never does");
 }
 
 #[test]

@@ -4,12 +4,13 @@
 //! of those, never its own slot. Each word names the followers that it has come through, and is worth
 //! nothing to them. So all of it comes from a validator, even where followers follow each other.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Swarm;
 use crate::catalog::{Footing, Tip, UNSURE, shows_replay};
 use crate::wire::Message;
-use crate::{FollowerId, PeerId, PublicKey, Slot, Time};
+use crate::{Epoch, FollowerId, PeerId, PublicKey, Slot, Time};
 
 /// The tag of the optional message that has a [`Standing`].
 pub(crate) const STANDING: u8 = 147;
@@ -171,7 +172,10 @@ impl Swarm {
         };
         let lag = calendar.distance(self.slot(), frontier);
         self.retention.observe(now, Footing { frontier, is_backed, lag });
-        if is_backed && !self.has_left() && self.peers.links.live().next().is_none() {
+        let members = &self.peers.members;
+        let is_member =
+            |epoch: &Arc<Epoch>| members.me().is_some_and(|me| epoch.validator(me).is_some());
+        if is_backed && members.epoch_of(frontier).is_some_and(is_member) {
             self.retention.on_unwitnessed();
         }
     }

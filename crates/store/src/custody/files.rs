@@ -40,7 +40,8 @@ impl Writer {
 impl Custody {
     /// Whether an earlier release has made a segment since this one last did. It leaves the mark as it was.
     pub fn has_foreign_segment(&self) -> bool {
-        has_gone_back(&self.disk.list().unwrap_or_default())
+        let names = self.disk.list().unwrap_or_default();
+        names.iter().any(|name| mark_number(name).is_some()) && foreign_segment(&names).is_some()
     }
 
     /// Makes an empty segment, and syncs its name.
@@ -124,11 +125,6 @@ impl Custody {
 
 fn mark_name(number: u64) -> String {
     format!("{number:012}{MARK_SUFFIX}")
-}
-
-/// Whether an earlier release has made the newest segment, after this one had made others.
-pub(crate) fn has_gone_back(names: &[String]) -> bool {
-    names.iter().any(|name| mark_number(name).is_some()) && foreign_segment(names).is_some()
 }
 
 /// The number of the newest segment, if an earlier release made it.

@@ -4,7 +4,6 @@
 //! their slot nor their newest block is beyond it. No chain goes on without some of those, so this is no replay.
 //! Silence backs nothing, and a node outside the set needs the same word as one within it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -86,17 +85,10 @@ impl Sync {
     /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier).
     pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
-        if peers.links.live().next().is_none() {
-            // The chain may be in a later set, which can go on without this node.
-            let mut later =
-                members.epochs().iter().filter(|it| it.first_slot() > self.frontier(members));
-            let is_needed = |epoch: &Arc<Epoch>| {
-                let (own, all) = weigh_links(epoch, |_| false, true, peers);
-                3 * own > all
-            };
-            return self.is_backed_by_links(peers)
-                && later.all(is_needed)
-                && !members.is_out_of_step();
+        if !self.are_needed_later(peers) {
+            return false;
+        } else if peers.links.live().next().is_none() {
+            return self.is_backed_by_links(peers) && !members.is_out_of_step();
         }
         let is_recent = |peer| {
             self.witnesses.words.get(&peer).is_some_and(|it| agrees(it) && now - it.at < BACKED_FOR)
@@ -104,6 +96,21 @@ impl Sync {
         peers.links.live().any(is_recent)
             && (self.has_heard_enough(members) || self.is_behind(peers))
             && self.do_enough_agree(peers)
+    }
+
+    /// Whether no later set can have gone on without this node and the links that agree with it. One that
+    /// has this node would tell it, if it had any link. Of a large one, links are a sample, and one will do.
+    fn are_needed_later(&self, peers: &Peers) -> bool {
+        let (members, agrees) = (&peers.members, self.agrees(&peers.members));
+        let has_link = peers.links.live().next().is_some();
+        let mut later =
+            members.epochs().iter().filter(|it| it.first_slot() > self.frontier(members));
+        later.all(|epoch| {
+            let stays = members.me().is_some_and(|me| epoch.validator(me).is_some());
+            let counts = |peer| self.witnesses.words.get(&peer).is_some_and(agrees);
+            let (some, all) = weigh_links(epoch, counts, true, peers);
+            3 * some > all || (has_link && (stays || (some > 0 && !self.witnesses.is_mesh(epoch))))
+        })
     }
 
     pub fn is_backed_by_links(&self, peers: &Peers) -> bool {

@@ -723,6 +723,37 @@ fn nor_does_a_founders_own_stake_make_its_replay_count() {
 }
 
 #[test]
+fn nor_do_founders_that_replay_together() {
+    for (first_slot, told_after) in [(SLOT + 150, 0), (SLOT + 20, 10)] {
+        let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
+        let config = Config { slot_duration: ms(SLOT_MS), ..config };
+        let mut node = Scripted::with(config, epoch(validators(0..2)), SLOT).settled();
+        node.unreachable = (2..5).map(PeerId).collect();
+        let block = Sample::new(3, 32);
+        supply(&mut node, &block);
+        go_on(&mut node, told_after, SLOT_MS);
+        let roster = crate::Roster::new(validators(2..5)).unwrap();
+        let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
+        node.handle(Input::Epoch(node.epoch.next(first_slot, roster, [1; 32], schedule).into()));
+        go_on(&mut node, 280, SLOT_MS);
+        assert!(node.swarm().commitment(block.id().root).is_some(), "it is deleted early");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it counts no height")]
+fn known_issue_n_keep9_a_validator_counts_heights_before_the_set_that_replaces_its_own_has_started()
+{
+    let mut node = told();
+    node.unreachable = (4..8).map(PeerId).collect();
+    let roster = crate::Roster::new(validators(4..8)).unwrap();
+    let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
+    node.handle(Input::Epoch(node.epoch.next(SLOT + 5000, roster, [1; 32], schedule).into()));
+    go_on(&mut node, 5, SLOT_MS);
+    assert!(node.swarm().is_at_frontier(), "it counts no height");
+}
+
+#[test]
 fn a_validator_that_has_left_deletes_what_it_was_supplied_while_its_peers_backed_it() {
     let mut node = about_to_leave();
     go_on(&mut node, 60, SLOT_MS);
