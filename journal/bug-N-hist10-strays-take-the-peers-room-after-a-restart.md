@@ -1,6 +1,6 @@
 # N-hist10: after a restart, strays take the room for blocks that peers want (open)
 
-**Who found it.** A random history (38019, `--with rolls --also extras`).
+**Who found it.** Random histories (38019 `--with rolls --also extras`; 130161 and 132503 `--also extras`).
 
 **How it showed.** A follower became a validator, fetched 400 blocks that its peers had been supplied with, and restarted. It then refused nine supplies that peers had asked for, with 409. They were lent, so the askers got them.
 
