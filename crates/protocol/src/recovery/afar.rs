@@ -10,7 +10,7 @@ use swell_codec::Root;
 
 use crate::Time;
 
-/// So many are requested at once, each for so long, and again after so long.
+/// So many are requested at once, each for so long, and again after so long once patience has run out.
 const AT_ONCE: usize = 4;
 const TURN: Duration = Duration::from_secs(6);
 const AGAIN: Duration = Duration::from_secs(30);
@@ -40,13 +40,17 @@ impl Afar {
         let gone = self.turns.extract_if(.., |&root, _| !is_lacked(root));
         if gone.filter(|(_, (at, _))| now - *at < 2 * TURN).count() > 0 || self.turns.is_empty() {
             self.gained_at = now;
+            // Their holder may have been away, so all begin afresh.
+            self.turns.retain(|_, it| now - it.0 < TURN);
+            self.turns.values_mut().for_each(|it| it.1 = true);
         }
         if now - self.gained_at < LONGEST_TURN && self.in_turn(now).any(|(it, _)| is_coming(it)) {
             self.turns.values_mut().filter(|it| now - it.0 < TURN).for_each(|it| it.0 = now);
         }
         let mut due =
             Vec::from_iter(stuck.map(|root| (self.turns.get(&root).map(|it| it.0), root)));
-        due.retain(|(at, _)| at.is_none_or(|at| now - at >= AGAIN));
+        let again = if now - self.gained_at < PATIENCE { TURN } else { AGAIN };
+        due.retain(|(at, _)| at.is_none_or(|at| now - at >= again));
         due.sort_unstable();
         due.dedup();
         for (last, root) in due.into_iter().take(AT_ONCE - self.in_turn(now).count()) {

@@ -84,6 +84,36 @@ fn an_emptied_validator_behind_nat_gets_back_what_only_another_such_holds() {
 }
 
 #[test]
+fn so_it_does_if_that_one_is_away_for_a_restart_meanwhile() {
+    let mut network = settled(4, &[2, 3]);
+    (1..=12).for_each(|slot| supply(&mut network, 3, &Sample::new(slot, 2)));
+    wipe(&mut network, 2);
+    while network.disks[2].is_empty() {
+        network.run(ms(10));
+    }
+    network.cut_off = Some(3);
+    network.restart(3);
+    network.run(ms(15_000));
+    network.cut_off = None;
+    await_ready(&mut network, 2);
+    assert_eq!(network.disks[2].len(), 12);
+}
+
+#[test]
+#[should_panic(expected = "no carrier takes it")]
+fn known_issue_n_fill4_a_block_over_a_lowered_limit_passes_between_validators_behind_nat() {
+    let (mut network, block) = (settled(5, &[0, 1, 2]), Sample::new(1, 32));
+    network.settings = |config| config.max_block_bytes = 1000;
+    (0..5).for_each(|node| network.restart(node));
+    network.run(ms(8000));
+    // They have had it since before the restarts, which others with a kept disk would not have copied.
+    (0..3).for_each(|node| supply(&mut network, node, &block));
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(!network.disks[0].is_empty(), "no carrier takes it");
+}
+
+#[test]
 fn so_it_does_if_it_loses_them_while_it_runs() {
     let mut network = settled(4, &[2, 3]);
     for block in (1..=10).map(|slot| Sample::new(slot, 2)) {
