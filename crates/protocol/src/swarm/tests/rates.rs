@@ -23,6 +23,22 @@ fn the_rosters_rates_are_the_first_guess() {
 }
 
 #[test]
+#[should_panic(expected = "it never measures its uplink")]
+fn known_issue_n_wake4_a_validator_whose_turn_is_always_next_measures_its_uplink() {
+    let confidence = |proposer| {
+        let roster = crate::Roster::new(validators(0..4)).unwrap();
+        let schedule = std::sync::Arc::new(crate::Listed(vec![proposer]));
+        let epoch = crate::Epoch::first(0, roster, [0; 32], schedule);
+        let config = Config { slots_follow_clock: false, ..config(ME) };
+        let mut node = Scripted::with(config, epoch.into(), SLOT);
+        node.during(ms(20_000), |node| (1..4).for_each(|it| node.connect(PeerId(it))));
+        node.status().up_confidence
+    };
+    assert_eq!(confidence(1), Confidence::Measured);
+    assert!(confidence(0) != Confidence::Guess, "it never measures its uplink");
+}
+
+#[test]
 fn a_test_can_falsify_the_estimates() {
     let mut node = Scripted::ready(16, SLOT);
     let before = node.status();
