@@ -55,8 +55,8 @@ const LIST_GAP: Duration = Duration::from_millis(200);
 const MAX_LATE: (usize, usize) = (8, 1 << 15);
 /// They wait this long, so that a flood of them is not passed on beside the live ones that came with it.
 const LATE_PAUSE: Duration = Duration::from_millis(500);
-/// It is told of none while so much is on its way to it.
-const LATE_BACKLOG_BYTES: usize = 2048;
+/// It is told of none while so many messages are on their way to it.
+const LATE_BACKLOG: usize = 16;
 /// Followers are told of this node's slot no more often than this.
 const SLOT_GAP: Duration = Duration::from_millis(1500);
 /// Followers send no pieces.
@@ -355,9 +355,7 @@ impl Serving {
     /// Those to announce now. They must not pile up in front of live blocks' announcements.
     pub fn take_late(&mut self, now: Time) -> Vec<(FollowerId, BlockId)> {
         let mut due = Vec::new();
-        for seat in
-            self.seats.iter_mut().filter(|it| it.session.link.backlog_bytes() < LATE_BACKLOG_BYTES)
-        {
+        for seat in self.seats.iter_mut().filter(|it| it.session.link.backlog() < LATE_BACKLOG) {
             let next = self.late.range(self.late.len() - seat.late..).take(MAX_LATE.0);
             for &(_, block) in next.take_while(|&&(at, _)| now - at >= LATE_PAUSE) {
                 seat.late -= 1;

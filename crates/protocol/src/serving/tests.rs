@@ -347,3 +347,16 @@ fn followers_that_do_not_search_leave_their_turns_to_one_that_does() {
         assert!(serving.may_search(now, FOLLOWER, root(turn as usize)).is_some());
     }
 }
+
+#[test]
+fn late_headers_do_not_pile_up_on_a_link_that_takes_none() {
+    let (mut world, mut serving) = (World::new(4), Serving::default());
+    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
+    (0..800).for_each(|_| serving.on_late_header(&mut world.cx, header(SLOT).id()));
+    for _ in 0..100 {
+        for (id, _) in serving.take_late(world.now() + LATE_PAUSE) {
+            serving.send(id, Message::Announce(1, Box::new(header(SLOT))));
+        }
+    }
+    assert!((1..LATE_BACKLOG + MAX_LATE.0).contains(&serving.seats[0].session.link.backlog()));
+}
