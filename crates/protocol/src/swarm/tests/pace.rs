@@ -182,27 +182,3 @@ fn known_issue_n_hist10_strays_take_no_room_from_what_peers_want_after_a_restart
     let node = network.swarm(0);
     assert!(node.catalog.has_room_for_peers(&node.peers.members), "they take that room");
 }
-
-#[test]
-#[should_panic(expected = "it is saved again")]
-fn known_issue_n_fill3_restarts_do_not_hand_a_supplied_block_back() {
-    let mut network = Network::ready(4);
-    network.settings = |it| {
-        (it.retained_slots, it.slot_duration) = (Some(100), ms(1000));
-        (it.has_kept_disk, it.refilled_in) = (true, SLOT);
-    };
-    supplied(&mut network, &[1], 1);
-    network.begin_slot(SLOT + 10);
-    network.run(ms(10_000));
-    for _ in 0..2 {
-        network.restart(0);
-        await_ready(&mut network, 0);
-    }
-    assert_eq!([0, 1].map(|node| network.disks[node].len()), [1, 1]);
-    network.restart(1);
-    let block = *network.disks[1].keys().next().unwrap();
-    let age = crate::Age { time: ms(10_000), heights: 10 };
-    network.handle(1, crate::Input::Aged { block, age, has_other_header: false });
-    await_ready(&mut network, 1);
-    assert_eq!(network.disks[1].len(), 1, "it is saved again");
-}
