@@ -10,5 +10,5 @@
 
 **Tests.** `nor_do_founders_that_replay_together`, in `swarm/tests/debts.rs`.
 
-**What it cost.** A validator that is to be replaced keeps its supplied blocks until enough of the coming set have linked to it, or that begins (`known_issue_n_keep9_…`).
+**What it cost.** A validator that is to be replaced keeps its supplied blocks until enough of the coming set have linked to it, or that begins ([N-oath5](bug-N-oath5-a-coming-set-stops-the-leases.md)).
 Of a later set of over 128 one agreeing link will do, since links are a sample of it.

@@ -742,13 +742,25 @@ fn nor_do_founders_that_replay_together() {
 
 #[test]
 #[should_panic(expected = "it counts no height")]
-fn known_issue_n_keep9_a_validator_counts_heights_before_the_set_that_replaces_its_own_has_started()
+fn known_issue_n_oath5_a_validator_counts_heights_before_the_set_that_replaces_its_own_has_started()
 {
     let mut node = told();
     node.unreachable = (4..8).map(PeerId).collect();
     let roster = crate::Roster::new(validators(4..8)).unwrap();
     let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
     node.handle(Input::Epoch(node.epoch.next(SLOT + 5000, roster, [1; 32], schedule).into()));
+    go_on(&mut node, 5, SLOT_MS);
+    assert!(node.swarm().is_at_frontier(), "it counts no height");
+}
+
+#[test]
+#[should_panic(expected = "it counts no height")]
+fn known_issue_n_oath5_a_chains_only_validator_counts_heights_while_a_larger_set_is_planned() {
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..1)), SLOT).settled();
+    node.unreachable = PEERS.to_vec();
+    assert!(node.swarm().is_at_frontier());
+    node.add_epoch(SLOT + 1_000_000, 4, PROPOSER);
     go_on(&mut node, 5, SLOT_MS);
     assert!(node.swarm().is_at_frontier(), "it counts no height");
 }
