@@ -10,4 +10,4 @@
 
 **Test.** `a_list_is_out_of_date_once_an_earlier_release_has_fetched_a_block`, in the lab's `storage/aside.rs`.
 
-**What is left.** A directory that went from `1192605` to `702784d` has no mark. Delete its `aside` before the upgrade ([N-keep11](bug-N-keep11-an-upgrade-cannot-tell-which-set-was-used.md)).
+**What is left.** A directory that went from `1192605` to `702784d` has no mark. Delete its `aside` before the upgrade ([N-keep13](bug-N-keep13-an-upgrade-cannot-tell-which-set-was-used.md)).

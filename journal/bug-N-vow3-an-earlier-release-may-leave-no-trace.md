@@ -1,6 +1,6 @@
 # N-vow3: after going back a release, a lost guard still freed a signed round (narrowed)
 
-**Who found it.** A tester, in the mend of N-keep12.
+**Who found it.** A tester, in the mend of N-keep14.
 
 **How it showed.** A node went back to `1192605`, signed a late round that only an absent peer saw, lost its guard, and was upgraded. It signed that round again.
 

@@ -76,7 +76,7 @@ async fn a_set_that_an_earlier_release_let_the_roster_overrule_does_not_come_bac
 
 #[tokio::test]
 #[should_panic(expected = "the old file replaces it")]
-async fn known_issue_n_keep11_an_epoch_stays_if_the_old_file_is_put_back_at_an_upgrade() {
+async fn known_issue_n_keep13_an_epoch_stays_if_the_old_file_is_put_back_at_an_upgrade() {
     let cluster = Cluster::new(1);
     let taken = Cluster::set(10, &cluster.validators);
     start(&cluster, &[&taken]).shutdown().await;
@@ -88,7 +88,7 @@ async fn known_issue_n_keep11_an_epoch_stays_if_the_old_file_is_put_back_at_an_u
 /// The release in between went by the corrected set, and saved no block.
 #[tokio::test]
 #[should_panic(expected = "it signs nothing")]
-async fn known_issue_n_keep11_a_second_upgrade_needs_no_file_deleted() {
+async fn known_issue_n_keep13_a_second_upgrade_needs_no_file_deleted() {
     let cluster = Cluster::new(1);
     let withdrawn = Cluster::set(10, &cluster.validators);
     start(&cluster, &[&withdrawn]).shutdown().await;

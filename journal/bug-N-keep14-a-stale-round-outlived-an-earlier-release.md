@@ -1,4 +1,4 @@
-# N-keep12: after going back a release, a lost guard could free a round that was signed
+# N-keep14: after going back a release, a lost guard could free a round that was signed
 
 **Who found it.** Reading the documents, which asked for one more file to be deleted on going back than had been promised.
 
