@@ -253,6 +253,24 @@ fn another_set_that_is_vouched_for_does_not_end_the_dark() {
     }
 }
 
+/// Peer 1 has an unread disk, and over a third of the stake only in the second set.
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_n_oath7_a_wiped_node_that_has_been_vouched_for_keeps_its_turns_in_a_new_set() {
+    let said = reminder(&mut with_unread_traces());
+    let answers = |slot| [(1, slot, &said[..]), (2, slot, &[]), (3, slot, &[])];
+    let mut node = started(Scripted::with(told(), named(4), MY_SLOT), 1..4);
+    remind(&mut node, 6, &answers(MY_SLOT));
+    assert_eq!(take_turn(&mut node, MY_SLOT + 1), Ok(()));
+    let mut list = validators(0..4);
+    list[1].stake *= 2;
+    let roster = crate::Roster::new(list).unwrap();
+    let next = node.epoch.next(MY_SLOT + 50, roster, [1; 32], Arc::new(crate::Told));
+    node.handle(Input::Epoch(next.into()));
+    remind(&mut node, 6, &answers(MY_SLOT + 1));
+    assert_eq!(take_turn(&mut node, MY_SLOT + 50), Ok(()), "it loses its turn");
+}
+
 #[test]
 fn a_third_cannot_do_that_and_more_do_not_stop_a_node_with_a_disk_while_as_many_vouch() {
     assert_eq!(
