@@ -10,6 +10,6 @@
 
 **Test.** `a_node_that_takes_its_key_for_new_fetches_them_too`, in `swarm/tests/inventory.rs`.
 
-**What it cost.** A founder that starts late copies what few of its peers were supplied with, once.
+**What it cost.** A founder that starts late copies what few of its peers were supplied with, once. So does a joiner, which is [N-fill6](bug-N-fill6-a-joiner-copies-what-was-supplied.md).
 
 **What is left.** Until the operator deletes that file, such a start also begins to sign with fewer peers, as one from a backup of the file does. It has nowhere else to note that the key was used.

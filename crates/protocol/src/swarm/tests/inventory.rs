@@ -287,6 +287,23 @@ fn a_node_that_takes_its_key_for_new_fetches_them_too() {
 }
 
 #[test]
+#[should_panic(expected = "it copies them")]
+fn known_issue_n_fill6_a_joiner_with_a_new_key_copies_nothing_from_before_its_set() {
+    let mut network = Network::with(5, epoch(validators(0..4)));
+    network.add_epoch(SLOT + 20, 0..5, 1);
+    network.begin_slot(SLOT + 20);
+    network.run(ms(8000));
+    // The others have long been ready, and so take none.
+    supplied(&mut network, &[0], 3);
+    network.run(ms(5000));
+    network.settings = |config| config.is_key_new = true;
+    wipe(&mut network, 4);
+    await_ready(&mut network, 4);
+    network.run(ms(5000));
+    assert!(network.disks[4].is_empty(), "it copies them");
+}
+
+#[test]
 fn their_time_does_not_run_while_the_nodes_own_disk_is_full() {
     let mut network = Network::ready(4);
     network.settings = |config| config.retained_slots = Some(1000);
