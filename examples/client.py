@@ -74,7 +74,7 @@ class Swell:
         return json.load(self.call(f"/v1/slots/{slot}/block?wait=dispersed", block))
 
     def get(self, root, timeout_ms=2000):
-        """The block's bytes, or None if it is missing so far. An invalid one raises Refused."""
+        """The block's bytes, or None if it is missing so far or has expired. An invalid one raises Refused."""
         try:
             return self.call(f"/v1/blocks/{root}?timeout_ms={timeout_ms}").read()
         except Refused as refusal:
