@@ -295,7 +295,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-thin1: a thin path among few validators makes blocks late (open)](bug-N-thin1-a-thin-path-among-few.md)
 - [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
 - [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
-- [N-time3: laggards and a recipe spend the allowance (open)](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)
+- [N-time3: laggards and a recipe spend the allowance](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)
 - [N-trace1: a turn just after a restart waits for the absent stake (open)](bug-N-trace1-a-turn-just-after-a-restart.md)
 - [N-trace2: a proposer wasted its last seeds](bug-N-trace2-the-last-seeds-were-wasted.md)
 - [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
@@ -449,7 +449,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-age2: a follower passed one false slot on as proven](bug-N-age2-one-false-slot-was-passed-on.md)
 - [N-age3: on a slow disk, each small request evicted the supply that was being saved](bug-N-age3-a-name-evicted-the-supply-at-the-disk.md)
 - [N-age4: a follower's first listing never ended](bug-N-age4-a-first-listing-never-ended.md)
-- [N-age5: an upstream of 1192605 backed a follower's replay (open)](bug-N-age5-an-old-upstream-backed-a-replay.md)
+- [N-age5: an upstream of 1192605 backed a follower's replay](bug-N-age5-an-old-upstream-backed-a-replay.md)
 - [N-age6: in a mixed network some nodes delete no supplied block (narrowed) (open)](bug-N-age6-nothing-is-deleted-in-a-mixed-network.md)
 - [N-age7: the follower of a validator that had left stayed ready](bug-N-age7-a-leavers-follower-stayed-ready.md)
 - [N-age8: a node that replayed an old set counted no height](bug-N-age8-a-replay-of-an-old-set-counted-nothing.md)
@@ -526,3 +526,96 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-use8: `Node::header` said that there was none at a node that had not caught up](bug-N-use8-the-handle-said-no-header.md)
 - [N-use9: 3,072 gets that were kept and not polled held up every other of an unannounced root](bug-N-use9-kept-gets-held-every-place.md)
 - [N-use10: a validator behind NAT was never outvoted by another that it could not reach](bug-N-use10-a-node-behind-nat-was-never-outvoted.md)
+- [N-back1: 16 damaged blocks at a lister stopped its whole list](bug-N-back1-damaged-strays-held-up-a-list.md)
+- [N-back2: a running validator behind NAT never got back what only another such one held](bug-N-back2-lost-blocks-were-not-sought-behind-nat.md)
+- [N-back3: after a region was put right, an emptied node was outvoted for good](bug-N-back3-a-set-that-no-roster-has.md)
+- [N-back4: a lowered limit left too little room for the supplied blocks](bug-N-back4-a-lowered-limit-shrank-the-room.md)
+- [N-back5: two validators behind NAT lost certified blocks that no other had any more](bug-N-back5-published-blocks-were-not-sought-behind-nat.md)
+- [N-back6: copies that were about to expire made a supplied block safe](bug-N-back6-copies-about-to-go-made-a-block-safe.md)
+- [N-back7: a peer that came back late had an emptied node save all its supplied blocks again](bug-N-back7-a-late-lister-had-all-saved-again.md)
+- [N-back8: by the clock, an emptied node dropped a later supply of a retained block](bug-N-back8-by-the-clock-a-supply-was-forgotten.md)
+- [N-back9: a list from behind NAT that was never whole had its blocks saved again without end](bug-N-back9-a-partial-list-was-saved-again.md)
+- [N-back10: an emptied leaver got nothing from validators behind NAT](bug-N-back10-a-leaver-heard-nothing-from-behind-nat.md)
+- [N-back11: a fast chain outran the blocks that were carried between validators behind NAT](bug-N-back11-a-fast-chain-outran-a-carried-block.md)
+- [N-back12: a validator's new address was ignored if its region changed too](bug-N-back12-a-new-address-went-with-the-region.md)
+- [N-call1: the CometBFT example with one validator never started again after a crash](bug-N-call1-a-lone-cometbft-validator-never-started-again.md)
+- [N-call2: followers never get a block that expires before its proposer's cap ends (open)](bug-N-call2-a-block-expires-under-its-cap.md)
+- [N-call3: followers of a validator that proposes often fell ever further behind](bug-N-call3-followers-of-a-busy-proposer-fell-behind.md)
+- [N-call4: a follower never got its open seat back at an upstream that kept proposing](bug-N-call4-an-open-seat-at-a-busy-proposer.md)
+- [N-call5: many followers of a validator that has turns lost the blocks of every proposer](bug-N-call5-followers-control-shared-the-cap.md)
+- [N-call6: after a path had narrowed, blocks stopped for 20 s, and some for good](bug-N-call6-a-path-that-narrows.md)
+- [N-call7: the Go client gave slot 0 for an event that had none](bug-N-call7-go-gave-slot-0-for-none.md)
+- [N-call8: the Go client lost its first events in silence](bug-N-call8-go-lost-its-first-events.md)
+- [N-call9: `status --wait-ready` outlasted its limit by 30 s](bug-N-call9-wait-ready-outlasted-its-limit.md)
+- [N-fill1: a node aborted when the slot of a block on loan expired](bug-N-fill1-an-outrun-loan-killed-the-node.md)
+- [N-fill2: on slow links an emptied validator behind NAT gave up on blocks that were coming](bug-N-fill2-slow-links-ended-the-wait.md)
+- [N-fill3: each plain rolling restart saved the supplied blocks once more](bug-N-fill3-restarts-renewed-each-others-copies.md)
+- [N-fill4: no block over a lowered limit passes between validators behind NAT (open)](bug-N-fill4-no-carrier-takes-a-block-over-the-limit.md)
+- [N-fill5: a restart of the holder behind NAT ended another such one's refill](bug-N-fill5-one-try-decided.md)
+- [N-fill6: a joiner with a new key copies what one peer was supplied with (open)](bug-N-fill6-a-joiner-copies-what-was-supplied.md)
+- [N-hist5: nobody dialled a lister that had left](bug-N-hist5-a-lister-that-had-left-was-not-dialled.md)
+- [N-hist6: a node waited a minute for a lister that could never link again](bug-N-hist6-a-minute-for-a-peer-in-no-set.md)
+- [N-hist7: a node that is in no set keeps its supplied blocks (open)](bug-N-hist7-a-node-in-no-set-keeps-its-blocks.md)
+- [N-hist8: a survey waited for silent peers three at a time](bug-N-hist8-silent-peers-were-waited-for-in-turn.md)
+- [N-hist9: the wait for a block that nobody had began only with its turn](bug-N-hist9-waits-began-with-a-blocks-turn.md)
+- [N-hist10: after a restart, strays take the room for blocks that peers want (open)](bug-N-hist10-strays-take-the-peers-room-after-a-restart.md)
+- [N-hist11: blocks that a lister had deleted held up those that it still had](bug-N-hist11-deleted-strays-held-up-the-rest.md)
+- [N-hist12: `explain` subtracted bytes that had left from bytes that had come](bug-N-hist12-explain-mixed-the-two-directions.md)
+- [N-hist13: one failed save stopped a refill for 30 s](bug-N-hist13-one-failed-save-stopped-a-refill.md)
+- [N-keep13: an upgrade cannot tell which of two sets an earlier release went by (open)](bug-N-keep13-an-upgrade-cannot-tell-which-set-was-used.md)
+- [N-keep14: after going back a release, a lost guard could free a round that was signed](bug-N-keep14-a-stale-round-outlived-an-earlier-release.md)
+- [N-mend1: emptied joiners never got back a block that was first published before they joined](bug-N-mend1-joiners-forgot-a-supplied-block.md)
+- [N-mend2: a restored backup passed for a kept disk at its second start](bug-N-mend2-a-second-start-revived-the-note.md)
+- [N-mend3: a node that had lost its segments kept or wrote the note of its refill](bug-N-mend3-lost-segments-kept-the-note.md)
+- [N-mend4: lists that overlapped cut a long one short](bug-N-mend4-overlapping-lists-cut-a-long-one-short.md)
+- [N-mend5: a signer of `1192605` whose set had ended made a false certificate](bug-N-mend5-an-old-signer-of-an-ended-set.md)
+- [N-mend6: the list of a peer that could not read its disk was taken for whole](bug-N-mend6-an-unread-list-was-taken-for-whole.md)
+- [N-mend7: an emptied validator behind NAT never got back what only another such one held](bug-N-mend7-two-holders-behind-nat.md)
+- [N-mend8: a guard that was lost again under its node halted a chain with rounds](bug-N-mend8-a-guard-lost-twice.md)
+- [N-mend9: a set that had vouched for a wiped node let it sign in another](bug-N-mend9-another-set-ended-the-dark.md)
+- [N-more1: a small block from behind NAT waited for a backlog from another holder](bug-N-more1-a-block-behind-another-holders-backlog.md)
+- [N-more2: the bare slot of 1192605 still backed a replay](bug-N-more2-a-bare-slot-was-passed-on-as-backed.md)
+- [N-more3: a follower never listed the rounds that it had missed](bug-N-more3-a-follower-never-listed-missed-rounds.md)
+- [N-more4: a follower of 702784d counted its own replay](bug-N-more4-a-follower-of-702784d-counted-its-own-replay.md)
+- [N-more5: on a slow disk, naming a proposer evicted the node's own publish](bug-N-more5-a-name-evicted-the-publish.md)
+- [N-oath1: a pledge that came before its set's first slot was never weighed](bug-N-oath1-an-early-pledge-was-never-weighed.md)
+- [N-oath2: founders that had left backed each other's replay](bug-N-oath2-founders-backed-each-others-replay.md)
+- [N-oath3: an upgrade that saved no block left a record of rounds that was trusted](bug-N-oath3-a-short-upgrade-left-no-mark.md)
+- [N-oath4: a node with a set too many is not outvoted by those that it cannot reach (open)](bug-N-oath4-a-set-too-many-behind-nat.md)
+- [N-oath5: a coming set that has not started stops the leases (open)](bug-N-oath5-a-coming-set-stops-the-leases.md)
+- [N-oath6: a link that has one of two later sets passes no pledge to a node that has neither](bug-N-oath6-a-bearer-between-two-sets.md)
+- [N-oath7: a node that was wiped long ago loses its turns in a new set, beside an unread disk](bug-N-oath7-a-new-set-puts-a-wiped-node-in-the-dark.md)
+- [N-pith1: a block took 6.3 s if all were told of its round a moment late (open)](bug-N-pith1-refused-seeds-spent-the-allowance.md)
+- [N-sign5: two clocks of five made a third node call the current slot expired](bug-N-sign5-two-clocks-of-five-expired-the-present.md)
+- [N-tail1: a follower never heard of the rounds that its upstream had missed](bug-N-tail1-an-upstreams-late-headers-were-never-passed-on.md)
+- [N-tail2: a follower's own clients pushed out the block whose turn had come](bug-N-tail2-gets-pushed-out-the-next-block.md)
+- [N-tail3: an upstream that had been cut off listed half heights as all](bug-N-tail3-an-upstream-listed-half-heights-as-all.md)
+- [N-tail4: a follower waited for the certificates of other blocks](bug-N-tail4-a-follower-waited-for-other-certificates.md)
+- [N-tail5: the follower of a busy proposer with a full disk fell ever further behind](bug-N-tail5-a-follow-for-a-block-that-has-left-memory.md)
+- [N-tail6: after a cut, a validator called retained headers missing](bug-N-tail6-a-validator-called-headers-missing-after-a-cut.md)
+- [N-tool1: a rolling restart with empty directories shortened the supply of a live block](bug-N-tool1-a-supply-of-a-live-block-was-shortened.md)
+- [N-tool2: every validator counted others' repeated blocks as its own](bug-N-tool2-repeated-blocks-counted-as-published.md)
+- [N-tool3: a rolling restart with empty directories rounded a supply away](bug-N-tool3-a-supply-was-rounded-away.md)
+- [N-tool4: a backup that was restored without its times passed for a kept disk](bug-N-tool4-a-restore-that-sets-no-times.md)
+- [N-tool5: a region that was put right in the roster outvoted the first node to restart (open)](bug-N-tool5-a-corrected-region-outvoted-the-node.md)
+- [N-tool6: after the retention was raised, a get of a deleted block never ended](bug-N-tool6-a-raised-retention-never-answered.md)
+- [N-tool7: after the limit was lowered, a rolling restart with empty directories lost the current slot's block](bug-N-tool7-a-lowered-limit-lost-the-last-block.md)
+- [N-tool8: `swell doctor` passed a node that might not open its guard](bug-N-tool8-doctor-passed-a-forbidden-guard.md)
+- [N-tool9: after the limit on blocks was lowered, a very large one got 429 for good](bug-N-tool9-a-lowered-limit-hid-a-large-block.md)
+- [N-tool10: a validator with two coming addresses was not dialled at the first](bug-N-tool10-two-coming-addresses.md)
+- [N-tool11: an emptied node whose disk was full for ten minutes dropped the supplied blocks that it had yet to fetch](bug-N-tool11-a-full-disk-used-up-the-time-for-strays.md)
+- [N-tool12: a key stayed new in a folder that could not be written](bug-N-tool12-a-key-stayed-new.md)
+- [N-vow1: a pledge went with the last link to bring it](bug-N-vow1-a-pledge-went-with-one-bearer.md)
+- [N-vow2: the second time that a node was outvoted, it passed on the pledge of the first](bug-N-vow2-a-stale-pledge-was-passed-on.md)
+- [N-vow3: after going back a release, a lost guard still freed a signed round (narrowed) (open)](bug-N-vow3-an-earlier-release-may-leave-no-trace.md)
+- [N-vow4: a peer's next list erased its word of a set that had ended](bug-N-vow4-a-later-list-erased-a-claim.md)
+- [N-vow5: leapt clocks still expired the present, if they answered first](bug-N-vow5-leapt-clocks-that-answer-first.md)
+- [N-vow6: a peer's mistaken set stopped a certificate long after it was put right (open)](bug-N-vow6-a-claim-was-never-taken-back.md)
+- [N-vow7: an old signer's receipt counted if a collector brought it, though others had named a later set](bug-N-vow7-a-collected-receipt-with-no-name.md)
+- [N-vow8: a founder backed its own replay](bug-N-vow8-a-founder-backed-its-own-replay.md)
+- [N-vow9: one get at a validator that has left keeps its supplied blocks for good (open)](bug-N-vow9-a-get-keeps-a-leavers-blocks.md)
+- [N-wake1: followers waited for each other's lists](bug-N-wake1-followers-waited-for-each-others-lists.md)
+- [N-wake2: a node that replayed dialled every past address of a peer first](bug-N-wake2-past-addresses-came-first.md)
+- [N-wake3: late headers were lost with a follower's link](bug-N-wake3-late-headers-were-lost-with-the-link.md)
+- [N-wake4: a sole proposer never measures its link, and its followers slow its live blocks (open)](bug-N-wake4-a-sole-proposer-never-measures.md)
+- [N-wake5: late announcements piled up on a follower's link](bug-N-wake5-late-announcements-piled-up.md)

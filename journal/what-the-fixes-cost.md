@@ -43,3 +43,7 @@ No block was late or lost. One block of `tidewater-storm`, with 1,000 validators
 
 The other costs are in each bug's file. Every supply is written and synced, so a live block that is supplied is on the disk twice. A start waits for its peers' word on every retained height,
 a third of a second for each 256, and is not ready until it has its custody back. A node that lacks the evidence for *expired* says "ask again" (N-keep8). Validator sets stay on the disk, the last 4,096.
+
+At 6845b3d7, with 8 seeds, the p99 differs from 1192605's by -1 ± 3 ms in `scaled`, -5 ± 5 in `scaled-storm` and 3 ± 7 in `brief-storm`. No block was late or lost.
+A restarted node now fetches what few of its peers were supplied with while it was away, and a joiner all of that, before they are ready (N-hist4, N-fill6).
+A node that cannot tell whether its chain replays keeps its supplied blocks (N-age6, N-keep9, N-oath5).
