@@ -1,0 +1,13 @@
+# N-hist14: a refill outlasts its peers' blocks (open)
+
+**Who found it.** A random history (132056), in two runs of three.
+
+**How it showed.** Three validators retain 100 told slots of 100 ms. One was emptied. After 40 s, at the end of a quiet spell, it was not ready, had 435 blocks to fetch and still held 75. Its peers held none.
+Nothing was lost, and no answer was wrong. Whether it becomes ready later was not seen.
+
+**The cause.** Not found. With told slots each stray that its lister has deleted is waited for during 12 s ([N-hist9](bug-N-hist9-waits-began-with-a-blocks-turn.md)), and each that comes late gets a whole lease.
+Look first at whether such strays leave the window of 16, so that the rest are waited for in turn.
+
+**The fix.** None was tried.
+
+**Test.** None yet.
