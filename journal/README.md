@@ -619,3 +619,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-wake3: late headers were lost with a follower's link](bug-N-wake3-late-headers-were-lost-with-the-link.md)
 - [N-wake4: a sole proposer never measures its link, and its followers slow its live blocks (open)](bug-N-wake4-a-sole-proposer-never-measures.md)
 - [N-wake5: late announcements piled up on a follower's link](bug-N-wake5-late-announcements-piled-up.md)
+- [N-hist14: a refill outlasts its peers' blocks (open)](bug-N-hist14-a-refill-outlasts-its-peers-blocks.md)

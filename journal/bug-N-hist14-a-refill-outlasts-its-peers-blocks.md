@@ -11,4 +11,4 @@ Look first at whether such strays leave the window of 16, so that the rest are w
 
 **The fix.** None was tried.
 
-**Test.** None yet.
+**Test.** `known_issue_n_hist14_…` in `swarm/tests/pace.rs`, which is expected to fail. There the refill outlasts the peer's last block by about 10 s.

@@ -182,3 +182,22 @@ fn known_issue_n_hist10_strays_take_no_room_from_what_peers_want_after_a_restart
     let node = network.swarm(0);
     assert!(node.catalog.has_room_for_peers(&node.peers.members), "they take that room");
 }
+
+#[test]
+#[should_panic(expected = "it outlasts its peers' blocks")]
+fn known_issue_n_hist14_a_refill_ends_when_its_peers_have_deleted_all() {
+    let mut network = Network::ready(4);
+    network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(100), ms(100));
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.run(ms(5000));
+    supplied(&mut network, &[1], 600);
+    wipe(&mut network, 0);
+    let mut slots_with_none = 0;
+    while slots_with_none < 50 {
+        assert!(network.slot < SLOT + 300, "the peer deletes nothing");
+        network.begin_slot(network.slot + 1);
+        network.run(ms(100));
+        slots_with_none += u32::from(network.disks[1].is_empty());
+    }
+    assert!(network.swarm(0).is_ready(), "it outlasts its peers' blocks");
+}
