@@ -28,9 +28,6 @@ use crate::shed::{Shed, ShedCounts};
 /// Each budget has room for this many of the largest blocks: a chain moves one or two at a time.
 const BLOCKS: u64 = 8;
 
-/// It has room for this many answers of any length.
-const FEWEST_ANSWERS: usize = 4;
-
 /// Where blocks are small, it still has room for a few of the longest validator sets.
 const MIN_BYTES: u64 = 32 << 20;
 
@@ -89,10 +86,10 @@ impl Budget {
     }
 
     /// Charges for `bytes` until the connection has written them all. A block from before the limit on
-    /// blocks was lowered can be larger than the whole budget, so none is charged more than a part of it.
+    /// blocks was lowered can be larger than the whole budget, and then goes alone.
     pub fn send(self: &Arc<Self>, bytes: Bytes, to: Arc<Connection>) -> Result<Bytes, Failure> {
         let hold = self.hold(bytes.as_ptr().addr() as Key, to, Turn::First);
-        hold.grow_to(bytes.len().min(self.limit / FEWEST_ANSWERS))?;
+        hold.grow_to(bytes.len().min(self.limit))?;
         Ok(Bytes::from_owner(Held { bytes, _hold: hold }))
     }
 

@@ -254,6 +254,29 @@ fn a_block_that_is_larger_than_the_memory_for_answers_is_served_once_the_limit_i
 }
 
 #[test]
+fn answers_keep_to_their_memory_once_the_limit_is_lowered() {
+    let node = Alone::start();
+    let paths = [1, 2, 3].map(|slot| {
+        let path = node.publish(slot, MAX_BLOCK_BYTES);
+        node.insist("POST /v1/blocks", &vec![slot; MAX_BLOCK_BYTES]);
+        path
+    });
+    let Alone { process, network, .. } = node;
+    drop(process);
+    let node = Alone::of_blocks(network, "-n 256", 1_000_000);
+    node.insist("POST /v1/slots/4", b"");
+    // The memory is now 32 MB, and nobody reads these 36.
+    let _readers = paths.map(|path| {
+        let get = format!("GET {path}?timeout_ms=50000");
+        node.insist(&get, b"");
+        let reader = node.begin(&get, "");
+        reader.peek(&mut [0]).unwrap();
+        reader
+    });
+    assert!(node.shed("download_memory") + node.shed("slow_reader") > 0);
+}
+
+#[test]
 fn a_wait_for_readiness_ends_in_its_time_though_the_node_says_nothing() {
     let network = Network::init(1, "");
     let _silent = std::net::TcpListener::bind(("127.0.0.1", network.port)).unwrap();

@@ -1,0 +1,13 @@
+# N-room1: after the limit on blocks was lowered, answers could pass their memory
+
+**Found by** reading the documents against those of `1192605`. N-tool9's fix had brought it.
+
+**How it showed.** With `max_block_bytes` lowered from 12 MB to 1 MB, three clients that read nothing held 36 MB, where 32 are promised.
+
+**Cause.** So that a block larger than the whole budget could be sent, every answer was charged a quarter of it at most.
+
+**Fix.** An answer is charged its length. Only one that is longer than the budget is charged less, namely all of it, and so goes alone.
+
+**Test.** `answers_keep_to_their_memory_once_the_limit_is_lowered` in `crates/swell/tests/cli/clients.rs`.
+
+**Cost.** While such a block is being sent, other gets have 429, for 2 s at most.
