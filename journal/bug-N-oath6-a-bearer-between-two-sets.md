@@ -1,11 +1,13 @@
-# N-oath6: a link that has one of two later sets passes no pledge to a node that has neither
+# N-oath6: a link that had one of two later sets passed no pledge to a node that had neither
 
-**Found by** a tester. It is open.
+**Found by** a tester.
 
 **How it showed.** Of four, two were behind NAT. The rich one of those had two later sets, the two with addresses had the first, and the fourth had neither. After a cut it was ready, and said *missing*.
 
-**Cause.** A node that is outvoted passes its outvoters' pledges only to the links that agree with it. To those that differ it passes only pledges of its own set.
+**Cause.** A node that was outvoted passed its outvoters' pledges only to the links that agreed with it. To those that differed it passed only pledges of its own set.
 
-**What is left to try.** In `Agreement::tend_pledges`, give `warn` the links that differ as well. The test below passes with that. It has not been run on real nodes, nor through the simulator's searches.
+**Fix.** It passes them to all its links. One that has that set ignores them.
 
-**Test.** `known_issue_n_oath6_…`, in `swarm/tests/rosters.rs`.
+**Test.** `an_outvoted_link_passes_the_pledge_on_to_one_that_lacks_its_own_set_too`, in `swarm/tests/rosters.rs`.
+
+**Cost.** Up to 28 pledges for each link that differs, once each time that a node is outvoted.

@@ -255,7 +255,8 @@ impl Agreement {
             (differ, agree) = links.partition(|&it| self.differs(it) == Some(true));
             self.pledges.tend(cx, &agree, &differ, peers);
         }
-        self.pledges.warn(cx, if self.status.outvoted { &differ } else { &[] }, &agree, peers)
+        let links = [&agree[..], &differ].concat();
+        self.pledges.warn(cx, if self.status.outvoted { &differ } else { &[] }, &links, peers)
     }
 
     /// Brings the status up to date with what has been heard.

@@ -5,7 +5,7 @@
 //! would, for as long as whoever brought them differs too.
 //!
 //! They may be the only ones to have their set. So a node that is outvoted asks those that differ, and passes their
-//! pledges on to the links that agree with it. Those count for as long as it says that it is outvoted.
+//! pledges on to all its links. Those count for as long as it differs, or says that it is outvoted.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -77,13 +77,13 @@ impl Pledges {
         pass_on(cx, &pledges, differ, &mut self.sent);
     }
 
-    /// Asks the links that `outvote` this node, and passes what they have answered on to those that `agree` with it.
+    /// Asks the links that `outvote` this node, and passes what they have answered on to all `links`.
     /// Says whether any of them has no address.
     pub fn warn(
         &mut self,
         cx: &mut Cx,
         outvote: &[PeerId],
-        agree: &[PeerId],
+        links: &[PeerId],
         peers: &Peers,
     ) -> bool {
         let hidden = richest_hidden(outvote, peers);
@@ -92,7 +92,7 @@ impl Pledges {
         }
         let mut pledges = self.ask(cx, &hidden);
         pledges.retain(|(_, (set, _))| peers.members.current_epoch().yields_to(*set));
-        pass_on(cx, &pledges, agree, &mut self.warned);
+        pass_on(cx, &pledges, links, &mut self.warned);
         !hidden.is_empty()
     }
 

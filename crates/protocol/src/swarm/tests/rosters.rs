@@ -410,8 +410,7 @@ fn among_few_it_is_outvoted_for_as_long_as_the_link_between_them_is() {
 
 /// The same three. The link between them has one later set, and the second another after it.
 #[test]
-#[should_panic(expected = "it passes nothing on")]
-fn known_issue_n_oath6_an_outvoted_link_passes_the_pledge_on_to_one_that_lacks_its_own_set_too() {
+fn an_outvoted_link_passes_the_pledge_on_to_one_that_lacks_its_own_set_too() {
     let (hidden, open, mut list) = (PeerId(1), PeerId(2), validators(0..3));
     list[..2].iter_mut().for_each(|it| it.address = None);
     list[1].stake *= 3;
