@@ -1,4 +1,4 @@
-# N-hist10: after a restart, strays take the room for blocks that peers want (open)
+# N-hist10: after a restart, strays took the room for blocks that peers want
 
 **Who found it.** Random histories (38019 `--with rolls --also extras`; 130161 and 132503 `--also extras`).
 
@@ -6,6 +6,8 @@
 
 **The cause.** Strays have a room of their own, but the disk does not say which stand-ins are strays. After a restart they count as blocks that a client has fetched, until their slots expire.
 
-**The fix.** None was tried. It takes a mark on the disk. To count no fetched block that is found there would give peers a new room with each restart, and so pass the disk's bound.
+**The fix.** No mark is needed. The fetched blocks that a start finds on the disk have the strays' room, as far as that reaches, and only the rest count against peers.
 
-**Test.** `known_issue_n_hist10_…`, in `swarm/tests/pace.rs`.
+**Test.** `strays_take_no_room_from_what_peers_want_after_a_restart`, in `swarm/tests/pace.rs`.
+
+**What it cost.** Blocks that were fetched for followers can use that room too, after restarts. The disk's bound already had it.

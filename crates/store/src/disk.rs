@@ -59,6 +59,12 @@ pub trait Disk: Debug + Send + Sync {
     fn stat(&self, _name: &str) -> io::Result<Option<Stat>> {
         Ok(None)
     }
+
+    /// When it, or a folder that it is in, was last given a name, as [`Stat::changed_at`] has it. That shows only until
+    /// a file there is next made or deleted, and a change of owner or mode looks the same.
+    fn moved_at(&self) -> Option<(i64, i64)> {
+        None
+    }
 }
 
 /// One open file.
@@ -193,6 +199,16 @@ impl Disk for Directory {
         let metadata = fs::metadata(self.path()?.join(name))?;
         let changed_at = (metadata.ctime(), metadata.ctime_nsec());
         Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len(), changed_at }))
+    }
+
+    fn moved_at(&self) -> Option<(i64, i64)> {
+        let path = self.path.canonicalize().ok()?;
+        let device = fs::metadata(&path).ok()?.dev();
+        let folders = path.ancestors().map_while(|it| fs::metadata(it).ok());
+        let times = folders
+            .take_while(|it| it.dev() == device)
+            .map(|it| ((it.ctime(), it.ctime_nsec()), (it.mtime(), it.mtime_nsec())));
+        times.filter(|(changed, written)| changed != written).map(|(changed, _)| changed).max()
     }
 }
 

@@ -311,6 +311,7 @@ impl Store {
         options: Options,
     ) -> Result<Self, OpenError> {
         let claim = Mutex::new(Some(Claim::take(&*disk)?));
+        let note = refilled::Note::new(&*disk);
         let (disk, seal) = (Arc::new(Gate::new(disk)), Seal::new(chain, key));
         let store = Self {
             custody: Custody::new(disk.clone(), seal.clone(), options.retained_slots),
@@ -319,7 +320,7 @@ impl Store {
             ages: Mutex::default(),
             aside: Default::default(),
             course: CourseFile::default(),
-            note: Default::default(),
+            note,
             traces: Default::default(),
             seal,
             health: Mutex::default(),

@@ -2,7 +2,8 @@
 //!
 //! Without it a node takes itself for emptied, which is always safe. So it holds only while the directory is as its last
 //! process left it. It has its own inode and the time of that inode's last change, which nothing that copies or restores it
-//! can keep, and the number of batches in each segment. Only a snapshot brings a note that holds, with that time's slot.
+//! can keep, and the number of batches in each segment. A directory that has been moved since may be an earlier one.
+//! Only a snapshot brings a note that holds, with that time's slot.
 
 use std::io;
 use std::sync::Mutex;
@@ -24,6 +25,18 @@ pub(crate) struct Note {
     slot: Mutex<Option<Slot>>,
     /// What the file has, unless it is known to have gone. The lock is held across a write.
     written: Mutex<Option<Vec<u64>>>,
+    /// When the directory was last moved, as far as that showed at the start.
+    moved_at: Option<u64>,
+}
+
+impl Note {
+    pub fn new(disk: &dyn Disk) -> Self {
+        Self { moved_at: disk.moved_at().map(in_nanos), ..Self::default() }
+    }
+}
+
+fn in_nanos((seconds, nanos): (i64, i64)) -> u64 {
+    seconds.wrapping_mul(1_000_000_000).wrapping_add(nanos) as u64
 }
 
 impl Store {
@@ -94,7 +107,8 @@ impl Store {
         let (&[inode, time, slot], counts) = words.split_first_chunk()?;
         let found = self.custody.index().batches()?;
         let is_there = |[number, batches]: &[u64; 2]| found.get(number) >= Some(batches);
-        (self.has_mark([inode, time]) && counts.as_chunks().0.iter().all(is_there)).then_some(slot)
+        let is_in_place = self.has_mark([inode, time]) && self.note.moved_at <= Some(time);
+        (is_in_place && counts.as_chunks().0.iter().all(is_there)).then_some(slot)
     }
 
     fn has_mark(&self, [inode, time]: [u64; 2]) -> bool {
@@ -104,15 +118,15 @@ impl Store {
     /// The file's inode, and when that last changed, in nanoseconds.
     fn mark(&self) -> Option<[u64; 2]> {
         let stat = self.disk.stat(NAME).ok()??;
-        let (seconds, nanos) = stat.changed_at;
-        Some([stat.id.1, seconds.wrapping_mul(1_000_000_000).wrapping_add(nanos) as u64])
+        Some([stat.id.1, in_nanos(stat.changed_at)])
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::fs;
-    use std::path::Path;
+    use std::path::{Path, PathBuf};
     use std::sync::Arc;
 
     use swell_protocol::{ChainId, Header, SecretKey};
@@ -140,18 +154,67 @@ mod tests {
         store.supply(&header, &Arc::new(block)).unwrap();
     }
 
+    /// Lets the file system's clock go on.
+    fn pause() {
+        std::thread::sleep(std::time::Duration::from_nanos(2 * super::MAX_DRIFT));
+    }
+
+    fn files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+        let paths = fs::read_dir(path).unwrap().map(|file| file.unwrap().path());
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
     #[test]
-    fn the_note_outlasts_a_restart_and_a_new_name_and_no_copy_has_it() {
+    fn the_note_outlasts_a_restart_and_no_copy_has_it() {
         let folder = tempfile::tempdir().unwrap();
-        let [data, moved, copy] = ["data", "moved", "copy"].map(|it| folder.path().join(it));
+        let [data, copy] = ["data", "copy"].map(|it| folder.path().join(it));
         assert_eq!(open(&data).resume_refilled(), None);
         note(open(&data));
-        fs::rename(&data, &moved).unwrap();
         fs::create_dir(&copy).unwrap();
-        for file in fs::read_dir(&moved).unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+        for (path, bytes) in files(&data) {
+            fs::write(copy.join(path.file_name().unwrap()), bytes).unwrap();
         }
-        assert_eq!([moved, copy].map(|path| open(&path).resume_refilled()), [Some(7), None]);
+        assert_eq!([data, copy].map(|path| open(&path).resume_refilled()), [Some(7), None]);
+    }
+
+    #[test]
+    fn nor_does_a_directory_that_has_been_moved_back() {
+        for moved in ["home", "home/data"] {
+            let folder = tempfile::tempdir().unwrap();
+            let [data, moved, aside] =
+                ["home/data", moved, "aside"].map(|it| folder.path().join(it));
+            note(open(&data));
+            pause();
+            fs::rename(&moved, &aside).unwrap();
+            fs::rename(&aside, &moved).unwrap();
+            assert!((0..2).all(|_| open(&data).resume_refilled().is_none()));
+            note(open(&data));
+            assert_eq!(open(&data).resume_refilled(), Some(7));
+        }
+    }
+
+    #[test]
+    fn nor_one_in_which_any_files_have_been_restored_unless_it_has_all_its_custody() {
+        // Each bit of this says whether one of the files that have changed is put back.
+        for choice in 1.. {
+            let folder = tempfile::tempdir().unwrap();
+            let store = note(open(folder.path()));
+            supply(&store, 0);
+            let mut backup = files(folder.path());
+            supply(&store, 1);
+            let bytes = store.usage().custody_bytes;
+            drop(store);
+            backup.retain(|path, old| fs::read(path).unwrap() != *old);
+            if choice >> backup.len() > 0 {
+                return assert!(choice >= 4, "the segment and the note have changed");
+            }
+            pause();
+            for (_, (path, old)) in backup.iter().enumerate().filter(|it| choice >> it.0 & 1 > 0) {
+                fs::write(path, old).unwrap();
+            }
+            let store = open(folder.path());
+            assert!(store.resume_refilled().is_none() || store.usage().custody_bytes == bytes);
+        }
     }
 
     #[test]
@@ -165,7 +228,7 @@ mod tests {
             supply(&store, 0);
             drop(store);
             assert_ne!(fs::read(&path).unwrap(), backup, "a tool would leave it alone");
-            std::thread::sleep(std::time::Duration::from_nanos(2 * super::MAX_DRIFT));
+            pause();
             fs::remove_file(folder.path().join("000000000000.custody")).unwrap();
             fs::write(&path, backup).unwrap();
             if sets_times {

@@ -97,8 +97,7 @@ impl Catalog {
         let ids = self.stand_ins.iter().map(|&(root, slot)| BlockId { slot, root });
         let records = ids.filter(|id| !self.lent.contains(id)).map(|id| &self.records[&id]);
         let records = records.filter(|it| !it.is_fetched || it.header.slot >= self.oldest);
-        // Strays have a room of their own.
-        let records = records.filter(|it| it.inherited.is_none());
+        let records = self.without_strays(records, members);
         for Record { header, .. } in records.filter(|record| counts(record)) {
             held += u64::from((self.oldest..=*members.live_slots().end()).contains(&header.slot));
             all += 1;
@@ -110,6 +109,23 @@ impl Catalog {
         let are_small = bytes < max.saturating_mul(self.max_block_bytes);
         let most = (2 * max).max(if are_small { max_small } else { 0 });
         held < max && all < most
+    }
+
+    /// Strays have a room of their own. The disk does not tell them from other fetched blocks, so after a restart
+    /// that room goes to all that were fetched before, as far as it reaches.
+    fn without_strays<'a>(
+        &self,
+        records: impl Iterator<Item = &'a Record>,
+        members: &Membership,
+    ) -> impl Iterator<Item = &'a Record> {
+        let (mut room, largest) = (self.room_for_strays(members), self.max_block_bytes);
+        records.filter(|it| it.inherited.is_none()).filter(move |it| {
+            let bytes = it.header.commitment.layout().block_bytes().min(largest);
+            let may_be_stray = it.is_fetched && it.lease.is_some_and(|lease| lease.is_restored);
+            let left = room.checked_sub(bytes).filter(|_| may_be_stray);
+            room = left.unwrap_or(room);
+            left.is_none()
+        })
     }
 
     pub fn sign_stand_in(commitment: Commitment, config: &Config, members: &Membership) -> Header {

@@ -63,8 +63,9 @@ impl Afar {
         self.turns.iter().filter(move |(_, it)| now - it.0 < TURN).map(|(&root, it)| (root, it.1))
     }
 
-    pub fn is_awaited(&self, now: Time) -> bool {
-        now - self.gained_at < PATIENCE && self.in_turn(now).any(|(_, is_first)| is_first)
+    pub fn is_awaited(&self, now: Time, is_needed: impl Fn(Root) -> bool) -> bool {
+        now - self.gained_at < PATIENCE
+            && self.in_turn(now).any(|(root, is_first)| is_first && is_needed(root))
     }
 
     pub fn has_tried(&self, now: Time, root: Root) -> bool {
@@ -87,7 +88,7 @@ mod tests {
             for _ in 0..40 {
                 let is_lacked = |root| lacked.contains(&root);
                 let sought = afar.seek(now, lacked.iter().copied(), is_lacked, |it| it == first);
-                assert!(sought.contains(&first) && afar.is_awaited(now));
+                assert!(sought.contains(&first) && afar.is_awaited(now, |_| true));
                 now += ms(250);
             }
             lacked.remove(&first);

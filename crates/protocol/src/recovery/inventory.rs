@@ -55,6 +55,8 @@ const LATE_LINKS_TIME: Duration = Duration::from_secs(600);
 const RECALL_GAP: Duration = Duration::from_secs(5);
 /// The sets that a fast chain has outrun are in use again within this long, and their members can then be dialled.
 const SETS_TIME: Duration = Duration::from_millis(1500);
+/// A joiner whose key seems new waits only so long for the strays from before its set.
+const JOINER_TIME: Duration = Duration::from_secs(2);
 /// All peers together may list so many headers that cannot be judged, and as many strays.
 const MAX_UNJUDGED: usize = 1 << 16;
 /// A pass decides on so many of those headers, since each costs the check of a signature.
@@ -77,6 +79,8 @@ pub(crate) enum Inherited {
 pub(crate) struct Inventory {
     /// Whether this node has all that it ever had, as far as it can tell.
     has_kept_disk: bool,
+    /// Whether that rests only on a key that seems new.
+    is_key_new: bool,
     /// From which slot on it may have lost blocks that few others have, until all have listed theirs.
     doubts_from: Option<Slot>,
     slots_follow_clock: bool,
@@ -115,6 +119,17 @@ impl Inventory {
 
     pub fn awaits_strays(&self, now: Time) -> bool {
         self.strays.are_awaited(now)
+    }
+
+    /// Whether a stray is left to the background: this node's key seems new, and no set had it when the block was listed.
+    pub fn is_from_before_joining(&self, now: Time, root: Root, members: &Membership) -> bool {
+        let listed_in = self.roots.get(&root).and_then(|it| it.last_slot);
+        let (Some(slot), true) = (listed_in, self.is_key_new) else { return false };
+        let last = *members.calendar().live(slot).end();
+        let mut begun = members.epochs().iter().take_while(|it| it.first_slot() <= last).peekable();
+        self.age(now) >= JOINER_TIME
+            && begun.peek().is_some()
+            && begun.all(|it| it.find(&members.key()).is_none())
     }
 
     fn doubts(&self, slot: Slot) -> bool {
@@ -179,8 +194,10 @@ impl Inventory {
     pub fn new(config: &Config) -> Self {
         // A peer that was given a block at the same moment may have been a leeway behind.
         let last_slot = if config.has_kept_disk { config.refilled_in } else { 0 };
+        let is_key_new = config.is_key_new && !config.has_run;
         Self {
-            has_kept_disk: config.has_kept_disk || (config.is_key_new && !config.has_run),
+            has_kept_disk: config.has_kept_disk || is_key_new,
+            is_key_new,
             doubts_from: Some(*config.calendar().live(last_slot).start()),
             slots_follow_clock: config.slots_follow_clock,
             mesh_size: config.tuning.overlay.entries as usize,
@@ -451,12 +468,19 @@ impl Inventory {
         if !has_room {
             cx.count_drop(Dropped::Claim);
         } else if !held.is_stand_in() && !owed::has_whole(&header, env) {
-            let listers = self.roots.entry(id.root).or_default();
+            let listers = self.listers_of(id);
             listers.all.insert(peer.0);
             if held.is_whole() {
                 listers.whole.insert(peer.0);
             }
         }
+    }
+
+    /// Notes the slot in which a root has been listed.
+    fn listers_of(&mut self, id: BlockId) -> &mut Listers {
+        let listers = self.roots.entry(id.root).or_default();
+        listers.last_slot = listers.last_slot.max(Some(id.slot));
+        listers
     }
 
     pub fn take_judged(&mut self) -> Vec<(BlockId, f64)> {
@@ -469,9 +493,9 @@ impl Inventory {
         if has_room && !self.has_kept_disk {
             self.lists.iter_mut().for_each(Lists::on_new_header);
         }
-        if has_room && held.is_whole() {
-            let supplied = &mut self.roots.entry(header.id().root).or_default().supplied;
-            let left = supplied.entry(peer).or_default();
+        let listers = has_room.then(|| self.listers_of(header.id()));
+        if let Some(listers) = listers.filter(|_| held.is_whole()) {
+            let left = listers.supplied.entry(peer).or_default();
             *left = left.max(held.left());
         }
         has_room

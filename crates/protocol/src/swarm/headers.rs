@@ -18,6 +18,9 @@ impl Swarm {
         if let Some(record) = self.catalog.get(header.id()).filter(|_| judged.is_ok() && may_flow) {
             self.transfers.on_header(&mut self.cx, record, &self.catalog, env!(self));
         }
+        if header.proposer == self.key() && self.catalog.signed_here(header.slot).is_some() {
+            self.on_signed_before(header.slot);
+        }
         if judged == Err(Refusal::Early) {
             self.catalog.on_rumour(header.id());
         }

@@ -456,6 +456,7 @@ impl Swarm {
             return;
         }
         let signed = Checked::sign(&self.config, slot, block.commitment());
+        self.note.signed = self.note.signed.max(Some(slot));
         let header = *signed;
         let is_known = self.catalog.get(header.id()).is_some_and(|known| known.header == header);
         // The lanes have moved on, so peers that lack it will fetch it. Only receipts are still sought.

@@ -10,10 +10,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use swell_codec::Root;
+
 use super::Swarm;
 use crate::catalog::{Lease, Record, Survey};
 use crate::recovery::{
-    Holding, Inherited, LIST_VIA, LISTED_VIA, Question, Stock, Via, answer_via, is_seen_to,
+    Holding, Inherited, Inventory, LIST_VIA, LISTED_VIA, Question, Stock, Via, answer_via,
+    is_seen_to,
 };
 use crate::signal::Signal;
 use crate::transfers::Env;
@@ -34,6 +37,8 @@ pub(super) struct Note {
     lost: BTreeSet<BlockId>,
     /// Until when peers may owe what it had, if it has been emptied.
     emptied: Option<Lease>,
+    /// The last slot that this process has signed.
+    pub signed: Option<Slot>,
 }
 
 pub(super) enum Refill {
@@ -173,9 +178,11 @@ impl Swarm {
         let is_done = match self.refill {
             Refill::Surveying(_) => false,
             Refill::Fetching(last) => {
-                let has_lapsed = |record: &Record| self.has_lapsed(record);
+                let has_lapsed = |it: &Record| {
+                    self.has_lapsed(it) || (it.is_stand_in && self.can_go_on(it.header.id().root))
+                };
                 (is_listed || self.inventory.is_late())
-                    && !self.afar.is_awaited(self.cx.now)
+                    && !self.afar.is_awaited(self.cx.now, |root| !self.can_go_on(root))
                     && (!is_listed || self.inventory.is_inherited(self.cx.now))
                     && !self.recovery.waits_for_custody(
                         last,
@@ -200,11 +207,20 @@ impl Swarm {
         }
     }
 
+    /// Whether the node may be ready without this stray, since it can hardly have had it.
+    fn can_go_on(&self, root: Root) -> bool {
+        self.inventory.is_from_before_joining(self.cx.now, root, &self.peers.members)
+    }
+
     /// Makes a gap of a block that peers have listed, with a lease, so that it outlasts its slot.
     fn inherit(&mut self, block: Inherited) {
         let (now, members) = (self.cx.now, &self.peers.members);
-        let is_awaited =
-            matches!(block, Inherited::Vouched(..)) || self.inventory.awaits_strays(now);
+        let is_awaited = match block {
+            Inherited::Vouched(..) => true,
+            Inherited::Stray(_, header, _) => {
+                self.inventory.awaits_strays(now) && !self.can_go_on(header.id().root)
+            }
+        };
         let (id, left) = match block {
             Inherited::Stray(lister, header, left) => {
                 // A copy that this process has taken has a whole lease, which outlasts all that it owed before.
@@ -394,6 +410,20 @@ impl Swarm {
     pub(super) fn refill_from(&mut self, slot: Slot) {
         if slot < *self.peers.members.live_slots().start() {
             self.survey_from(slot);
+        }
+    }
+
+    /// A peer has shown that this node once signed this slot. If that was after all that its disk knows of, a snapshot
+    /// has put the disk back, or the key is not new. It then refills as an emptied node does.
+    pub(super) fn on_signed_before(&mut self, slot: Slot) {
+        let known = self.config.has_kept_disk.then_some(self.config.refilled_in);
+        let known = known.max(self.config.last_signed).max(self.note.signed);
+        let is_trusted = self.config.has_kept_disk || self.config.is_key_new;
+        if is_trusted && Some(slot) > known && !self.is_follower() {
+            (self.config.has_kept_disk, self.config.is_key_new) = (false, false);
+            (self.inventory, self.note.last) = (Inventory::new(&self.config), None);
+            self.survey_from(*self.peers.members.live_slots().start());
+            self.cx.output(Output::Depleted);
         }
     }
 

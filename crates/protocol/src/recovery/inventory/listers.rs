@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Epoch, IndexSet, PeerId};
+use crate::{Epoch, IndexSet, PeerId, Slot};
 
 #[derive(Default)]
 pub(super) struct Listers {
@@ -10,6 +10,8 @@ pub(super) struct Listers {
     pub whole: IndexSet,
     /// Those that have all of it under a stand-in, and for which part of a lease each owes that.
     pub supplied: BTreeMap<PeerId, f64>,
+    /// The latest under which it was listed.
+    pub last_slot: Option<Slot>,
 }
 
 impl Listers {

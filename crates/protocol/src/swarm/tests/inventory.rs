@@ -279,6 +279,28 @@ fn known_issue_n_list2_a_snapshot_loses_a_block_that_its_other_holder_has_had_fo
 }
 
 #[test]
+fn it_does_not_if_peers_show_a_block_that_the_node_has_signed_since() {
+    let restart = |settings: fn(&mut Config)| {
+        let (mut network, own) = (Network::ready(4), Sample::new(SLOT + 6, 1));
+        let blocks = supplied(&mut network, &[2], 1);
+        network.begin_slot(SLOT + 6);
+        network.run(ms(5000));
+        network.publish(1, &own);
+        network.run(ms(2000));
+        network.settings = settings;
+        wipe(&mut network, 1);
+        await_ready(&mut network, 1);
+        (!chunks_at(&network, 1, &blocks[0]).is_empty(), network.depleted.contains(&1))
+    };
+    assert_eq!(restart(|it| (it.has_kept_disk, it.refilled_in) = (true, SLOT + 5)), (true, true));
+    // Its guard knows of that block, so this is a crash.
+    let crash = |it: &mut Config| {
+        (it.has_kept_disk, it.refilled_in, it.last_signed) = (true, SLOT + 5, Some(SLOT + 6));
+    };
+    assert_eq!(restart(crash), (false, false));
+}
+
+#[test]
 fn a_node_that_takes_its_key_for_new_fetches_them_too() {
     let mut network = Network::ready(4);
     network.settings = |config| config.is_key_new = true;
@@ -286,21 +308,38 @@ fn a_node_that_takes_its_key_for_new_fetches_them_too() {
     assert_eq!(roll(&mut network, &blocks), 0);
 }
 
-#[test]
-#[should_panic(expected = "it copies them")]
-fn known_issue_n_fill6_a_joiner_with_a_new_key_copies_nothing_from_before_its_set() {
+/// Node 4 starts with a key that seems new, in the slot in which it joins. Node 0 alone has so many blocks.
+fn joining(first_slot: Slot, count: Slot) -> Network {
     let mut network = Network::with(5, epoch(validators(0..4)));
-    network.add_epoch(SLOT + 20, 0..5, 1);
-    network.begin_slot(SLOT + 20);
+    network.add_epoch(first_slot, 0..5, 1);
+    network.begin_slot(first_slot);
     network.run(ms(8000));
     // The others have long been ready, and so take none.
-    supplied(&mut network, &[0], 3);
+    supplied(&mut network, &[0], count);
     network.run(ms(5000));
     network.settings = |config| config.is_key_new = true;
+    network.work_time = ms(500);
     wipe(&mut network, 4);
+    network
+}
+
+#[test]
+fn a_joiner_with_a_new_key_takes_those_from_before_its_set_in_the_background() {
+    let idle = await_ready(&mut joining(SLOT + 20, 0), 4);
+    let mut network = joining(SLOT + 20, 100);
+    assert!(await_ready(&mut network, 4) <= idle + ms(3000), "it waits for them");
+    for _ in 0..12_000 {
+        network.run(ms(10));
+        assert!(network.swarm(4).is_ready());
+    }
+    assert_eq!(network.disks[4].len(), 100);
+}
+
+#[test]
+fn but_it_waits_for_those_that_it_may_have_been_given_as_a_validator() {
+    let mut network = joining(SLOT + 1, 100);
     await_ready(&mut network, 4);
-    network.run(ms(5000));
-    assert!(network.disks[4].is_empty(), "it copies them");
+    assert_eq!(network.disks[4].len(), 100);
 }
 
 #[test]

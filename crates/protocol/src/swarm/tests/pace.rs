@@ -173,8 +173,7 @@ fn a_save_that_has_failed_once_holds_up_no_refill() {
 }
 
 #[test]
-#[should_panic(expected = "they take that room")]
-fn known_issue_n_hist10_strays_take_no_room_from_what_peers_want_after_a_restart() {
+fn strays_take_no_room_from_what_peers_want_after_a_restart() {
     let mut network = supplied_apart(&[1, 2, 3], 70);
     empty_the_first(&mut network);
     await_ready(&mut network, 0);
