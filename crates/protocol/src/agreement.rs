@@ -9,13 +9,14 @@
 //! *polls* the others, and keeps their words. That is slow, since one liar can bring it about. It is
 //! fast while over a third of the stake differs, or most of its lane-mates and of those that it has
 //! polled, whom nobody can join by dialling. A few rich validators can outvote a node that is linked to none of them, so
-//! one that is outvoted says so, and its links then poll too. Those that cannot be dialled give [`pledges`].
+//! one that is outvoted says so, and its links then poll too. Those that cannot be dialled give [`pledges`], and answer [`challenges`].
 //!
 //! Other settings are weighed in the same way. A node that is outvoted on those may turn down its peers'
 //! blocks, so it calls none missing and is not ready. Its own blocks are as good as ever, and it signs on.
 //!
 //! A follower hears only its upstreams. One honest one is enough, so it is outvoted only by all of them.
 
+mod challenges;
 mod pledges;
 
 use std::cmp::Reverse;
@@ -25,8 +26,10 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 
+pub(crate) use self::challenges::CHALLENGE;
+use self::challenges::Challenges;
 pub(crate) use self::pledges::PLEDGES;
-use self::pledges::Pledges;
+use self::pledges::{Pledges, richest_hidden};
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -79,6 +82,7 @@ pub(crate) struct Agreement {
     alarmed: BTreeSet<PeerId>,
     is_alarm_said: bool,
     pledges: Pledges,
+    challenges: Challenges,
     status: RosterStatus,
     /// Whether the status must be worked out again.
     is_stale: bool,
@@ -116,6 +120,7 @@ impl Agreement {
             alarmed: BTreeSet::new(),
             is_alarm_said: false,
             pledges: Pledges::default(),
+            challenges: Challenges::default(),
             status: RosterStatus::default(),
             is_stale: true,
             slot: members.slot(),
@@ -177,8 +182,20 @@ impl Agreement {
         self.pledges.on_message(cx, peer, bytes, config, &peers.members);
     }
 
+    pub fn on_challenge(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        bytes: Bytes,
+        config: &Config,
+        peers: &Peers,
+    ) {
+        self.is_stale |= self.challenges.on_message(cx, peer, bytes, config, &peers.members);
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.pledges.on_link_down(peer);
+        self.challenges.on_link_down(peer);
         // It may have been the last link that differed.
         self.is_stale |= self.heard.contains_key(&peer) | self.alarmed.remove(&peer);
         if !self.is_polling {
@@ -193,6 +210,7 @@ impl Agreement {
                 || prints.details.is_some_and(|it| it.told != 0);
             self.heard.insert(peer, prints);
             self.pledges.on_rosters(peer);
+            self.challenges.on_rosters(peer);
             self.is_stale = true;
         }
     }
@@ -217,6 +235,7 @@ impl Agreement {
         if has_changed {
             self.own.epochs = epochs;
             self.pledges.start_again();
+            self.challenges.start_again();
             self.own.details.iter_mut().for_each(|it| it.told = told_of(&peers.members));
             peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
             // Those who have gone may have had the same news.
@@ -230,6 +249,7 @@ impl Agreement {
                 peers.links.linked().iter().for_each(|&peer| self.on_link_up(cx, peer));
             }
         }
+        self.tend_challenges(cx, peers);
         self.refresh(peers);
         let is_alarm = self.tend_pledges(cx, peers)
             || (self.is_large(peers) && (self.status.outvoted || self.status.outvoted_on_settings));
@@ -257,6 +277,29 @@ impl Agreement {
         }
         let links = [&agree[..], &differ].concat();
         self.pledges.warn(cx, if self.status.outvoted { &differ } else { &[] }, &links, peers)
+    }
+
+    /// Challenges the links that may know of validators which lack this node's set, and puts one link's challenge.
+    fn tend_challenges(&mut self, cx: &mut Cx, peers: &Peers) {
+        let (epoch, me) = (peers.members.current_epoch(), peers.members.me());
+        let is_unheard = |it: PeerId| Some(it) != me && !self.heard.contains_key(&it);
+        let mut hidden = epoch.roster().validators().iter().filter(|it| it.address.is_none());
+        let is_of_use = (self.status.differing > 0 || !self.alarmed.is_empty())
+            && hidden.any(|it| epoch.find(&it.key).is_some_and(is_unheard));
+        let recent = || peers.links.live().filter(|&it| peers.links.is_recent(it));
+        let links =
+            if is_of_use { recent().filter(|&it| self.stands(it)).collect() } else { Vec::new() };
+        self.is_stale |= self.challenges.tend(cx, &links, &peers.members);
+        self.challenges.put_one(cx, |asker| {
+            let words = |peer| self.heard.get(&peer).zip(self.heard.get(&asker));
+            let lacks = |&peer: &PeerId| words(peer).is_some_and(|(its, of)| its.lacks_set(of));
+            richest_hidden(&Vec::from_iter(recent().filter(lacks)), peers)
+        });
+    }
+
+    /// Whether what a link has brought of others' words counts.
+    fn stands(&self, link: PeerId) -> bool {
+        self.differs(link) == Some(true) || self.alarmed.contains(&link)
     }
 
     /// Brings the status up to date with what has been heard.
@@ -365,8 +408,9 @@ impl Agreement {
                 false => differing += stake(peer),
             }
         }
-        let stands = |link| self.differs(link) == Some(true) || self.alarmed.contains(&link);
-        for signer in self.pledges.against(stands, &peers.members) {
+        let (stands, members) = (|link| self.stands(link), &peers.members);
+        let pledged = self.pledges.against(stands, members);
+        for signer in &pledged | &self.challenges.against(stands, members) {
             if !self.heard.contains_key(&signer) {
                 differing += stake(signer);
             }
@@ -507,6 +551,11 @@ impl Prints {
             Some((of.epochs[at], details.map(|it| it.told >> at & 1)))
         };
         then(self) == then(other)
+    }
+
+    /// Whether it is in an earlier set than the other, and will not come to that.
+    fn lacks_set(&self, other: &Self) -> bool {
+        self.epochs[0].0 < other.epochs[0].0 && !self.agrees(other)
     }
 
     /// Counts another's word, and says whether it agrees.

@@ -25,7 +25,7 @@ pub(crate) const PLEDGES: u8 = 155;
 /// So many links are asked, the richest. A liar can have their pledges sent to it once on each link.
 const MAX_ASKED: usize = 4 * Message::MAX_BATCH;
 /// So many that one link has brought are kept. An honest one's richest links change seldom.
-const MAX_BROUGHT: usize = 4 * MAX_ASKED;
+pub(super) const MAX_BROUGHT: usize = 4 * MAX_ASKED;
 
 type Pledge = (SetName, (PublicKey, Signature));
 /// The signers whose pledges each link has been sent.
@@ -172,7 +172,7 @@ fn pass_on(cx: &mut Cx, pledges: &[(PeerId, Pledge)], links: &[PeerId], sent: &m
     }
 }
 
-fn richest_hidden(links: &[PeerId], peers: &Peers) -> Vec<PeerId> {
+pub(super) fn richest_hidden(links: &[PeerId], peers: &Peers) -> Vec<PeerId> {
     let epoch = peers.members.current_epoch();
     let is_hidden = |&peer: &PeerId| epoch.validator(peer).is_some_and(|it| it.address.is_none());
     let mut hidden = Vec::from_iter(links.iter().copied().filter(is_hidden));

@@ -9,6 +9,7 @@ mod batches;
 mod blobs;
 mod bounds;
 mod chains;
+mod challenges;
 mod congestion;
 mod connections;
 mod debts;

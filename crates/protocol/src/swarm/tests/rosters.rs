@@ -25,7 +25,11 @@ fn other_word(size: u32) -> Message {
     word_of(other)
 }
 
-fn hear(node: &mut Scripted, peers: impl IntoIterator<Item = u32>, word: &Message) -> RosterStatus {
+pub fn hear(
+    node: &mut Scripted,
+    peers: impl IntoIterator<Item = u32>,
+    word: &Message,
+) -> RosterStatus {
     peers.into_iter().for_each(|peer| node.say(PeerId(peer), word.clone()));
     node.run(ms(300));
     node.status().peer_rosters
@@ -332,7 +336,7 @@ fn pledges(seen: Seen, peer: PeerId) -> Vec<Message> {
     messages.filter(|it| matches!(it, Message::Optional(PLEDGES, _))).collect()
 }
 
-fn link(node: &mut Scripted, peer: PeerId, word: &Message) {
+pub fn link(node: &mut Scripted, peer: PeerId, word: &Message) {
     node.connect(peer);
     [crate::links::recent(), word.clone()].into_iter().for_each(|it| node.say(peer, it));
 }
@@ -433,7 +437,7 @@ fn an_outvoted_link_passes_the_pledge_on_to_one_that_lacks_its_own_set_too() {
 }
 
 /// One of four with stakes of 35, 35, 15 and 15, of which the first two have no address.
-fn among_hidden(me: PeerId, has_later_set: bool) -> Scripted {
+pub fn among_hidden(me: PeerId, has_later_set: bool) -> Scripted {
     let mut list = validators(0..4);
     list[..2].iter_mut().for_each(|it| (it.stake, it.address) = (35, None));
     list[2..].iter_mut().for_each(|it| it.stake = 15);
@@ -497,14 +501,13 @@ fn a_pledge_that_comes_before_its_sets_first_slot_counts_as_that_begins() {
     assert!(node.swarm().is_outvoted());
 }
 
-/// Only this node was given the later set. A liar could have kept that pledge from before it began.
+/// Only this node has the later set. A liar could have kept that pledge from before it began.
 #[test]
-#[should_panic(expected = "it stays ready")]
-fn known_issue_n_oath4_a_pledge_of_an_earlier_set_outvotes_a_node_that_has_one_too_many() {
+fn a_pledge_of_an_earlier_set_counts_for_nothing() {
     let ([other, mut node], _) = before_and_after_a_set();
     let (pledge, word) = (pledge_for(&other.epoch), word_of(other));
     (2..4).for_each(|peer| link(&mut node, PeerId(peer), &word));
-    assert!(hear(&mut node, [2], &pledge).outvoted, "it stays ready");
+    assert!(!hear(&mut node, [2], &pledge).outvoted);
 }
 
 /// What a node says anew once it has heard this.

@@ -1,0 +1,105 @@
+//! A node with a set too many, and a validator that it can hear only through another.
+
+use std::sync::Arc;
+
+use super::rosters::{among_hidden, hear, link, word_of};
+use super::scripted::*;
+use crate::agreement::{CHALLENGE, ROSTERS};
+use crate::fixture::*;
+use crate::wire::Message;
+use crate::{Input, Listed, PeerId};
+
+const SIGNER: PeerId = PeerId(1);
+const BETWEEN: PeerId = PeerId(2);
+
+/// Three of [`among_hidden`]'s four. Only the first has the later set, and the others' 30% do not outvote it.
+struct Three {
+    nodes: [Scripted; 3],
+    /// What the one between has passed back.
+    answers: Vec<Message>,
+}
+
+impl Three {
+    fn new() -> Self {
+        let [old, new] = [false, true].map(|it| word_of(among_hidden(ME, it)));
+        let [mut node, mut signer, mut between] =
+            [ME, SIGNER, BETWEEN].map(|me| among_hidden(me, me == ME));
+        (2..4).for_each(|peer| link(&mut node, PeerId(peer), &old));
+        link(&mut signer, BETWEEN, &old);
+        link(&mut between, ME, &new);
+        link(&mut between, SIGNER, &old);
+        Self { nodes: [node, signer, between], answers: Vec::new() }
+    }
+
+    /// Lets them talk for so many seconds, and says for each whether the first is outvoted at its end.
+    fn talk(&mut self, seconds: u32) -> Vec<bool> {
+        let second = |_| {
+            (0..10).for_each(|_| self.step());
+            self.nodes[0].swarm().is_outvoted()
+        };
+        (0..seconds).map(second).collect()
+    }
+
+    fn step(&mut self) {
+        self.nodes.iter_mut().for_each(|it| it.run(ms(100)));
+        let seen = self.nodes.each_mut().map(|it| std::mem::take(&mut it.seen));
+        for (from, to) in [(ME, BETWEEN), (BETWEEN, SIGNER), (SIGNER, BETWEEN), (BETWEEN, ME)] {
+            for message in seen[from.index()].messages(to) {
+                let Message::Optional(tag @ (CHALLENGE | ROSTERS), _) = message else { continue };
+                self.answers.extend((tag == CHALLENGE && to == ME).then(|| message.clone()));
+                self.nodes[to.index()].say(from, message);
+            }
+        }
+    }
+
+    fn give_set(&mut self, to: PeerId) {
+        let node = &mut self.nodes[to.index()];
+        let roster = node.epoch.roster().clone();
+        let set = node.epoch.next(SLOT, roster, [1; 32], Arc::new(Listed(vec![2])));
+        node.handle(Input::Epoch(set.into()));
+    }
+}
+
+#[test]
+fn a_node_with_a_set_too_many_is_outvoted_by_those_behind_nat_for_as_long_as_they_lack_it() {
+    for comes_round in [SIGNER, BETWEEN] {
+        let mut three = Three::new();
+        three.talk(2);
+        assert_eq!(three.talk(20), [true; 20], "it stays ready");
+        three.give_set(comes_round);
+        three.talk(2);
+        assert_eq!(three.talk(20), [false; 20], "once {comes_round:?} has the set");
+    }
+}
+
+#[test]
+fn a_liar_can_neither_forge_an_answer_nor_keep_one_for_long() {
+    let mut three = Three::new();
+    three.talk(2);
+    let (answer, node) = (three.answers.remove(0), &mut three.nodes[0]);
+    let Message::Optional(_, bytes) = &answer else { unreachable!() };
+    let mut forged = bytes.to_vec();
+    forged[55] ^= 1;
+    node.disconnect(BETWEEN);
+    link(node, BETWEEN, &word_of(among_hidden(ME, false)));
+    assert!(!hear(node, [3], &Message::Optional(CHALLENGE, forged.into())).outvoted);
+    assert!(hear(node, [3], &answer).outvoted);
+    node.run(ms(8000));
+    assert!(!hear(node, [3], &answer).outvoted);
+}
+
+#[test]
+fn a_liar_has_a_challenge_put_once_in_two_seconds_and_only_to_those_that_lack_its_set() {
+    let mut three = Three::new();
+    let challenge = Message::Optional(CHALLENGE, vec![1; 17].into());
+    let put = |between: &mut Scripted| {
+        let flood = (0..40).map(|_| between.during(ms(100), |it| it.say(ME, challenge.clone())));
+        let messages = flood.flat_map(|seen| seen.messages(SIGNER));
+        messages.filter(|it| matches!(it, Message::Optional(CHALLENGE, _))).count()
+    };
+    let between = &mut three.nodes[BETWEEN.index()];
+    assert_eq!(put(between), 2);
+    hear(between, [SIGNER.0], &word_of(among_hidden(ME, true)));
+    put(between);
+    assert_eq!(put(between), 0);
+}
