@@ -22,3 +22,4 @@ In this bug's own scenario P4 held, and all six followers broke F2, at over 13 s
 
 **Test.** `scenarios/known-issues/N-conf4-a-block-repeated-in-short-slots.toml`, and two named `known_issue_n_conf4_…`, which are expected to fail.
 The scenario has four slots since followers keep repeated bytes: with eight, none still downloads in the last, which is the one that the lab judges.
+The eight slots are kept as `scenarios/followers/a-block-repeated-in-eight-short-slots.toml`, which must pass.
