@@ -112,8 +112,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             if !remove.is_empty() {
                 println!(
                     "Keep those that leave running for the retention: no joiner takes over their \
-                     custody. If one must stop, as when a joiner has its address, let a retention \
-                     pass before the next one does."
+                     custody. If a joiner has the address of one, restart that on another port."
                 );
             }
             roster.epochs.push(next_epoch(&roster, validators, at_slot)?);
