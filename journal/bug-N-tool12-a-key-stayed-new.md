@@ -12,4 +12,4 @@
 
 **What it cost.** A founder that starts late copies what few of its peers were supplied with, once. So does a joiner, which is [N-fill6](bug-N-fill6-a-joiner-copies-what-was-supplied.md).
 
-**What is left.** Until the operator deletes that file, such a start also begins to sign with fewer peers, as one from a backup of the file does. It has nowhere else to note that the key was used.
+**What is left.** Such a start also signed with fewer peers, which is [N-sign6](bug-N-sign6-a-used-key-passed-for-new.md).
