@@ -172,11 +172,25 @@ impl Catalog {
         });
     }
 
-    /// These chunks of a block have been found on the disk. A supply saves only the first k, and a fetch
-    /// one more at least, so that tells which it was.
+    /// These chunks of a block have been found on the disk. A supply saves exactly the first k, and a fetch
+    /// a part or one more at least, so that tells which it was.
     pub fn on_found(&mut self, id: BlockId, chunks: &IndexSet) {
         if let Some(record) = self.records.get_mut(&id).filter(|record| record.is_stand_in) {
-            record.is_fetched |= chunks.end() > record.header.commitment.layout().k();
+            record.is_fetched |= *chunks != (0..record.header.commitment.layout().k()).into();
+        }
+    }
+
+    /// These chunks show that a block is invalid. No parity follows from the first k, so after a restart such a stray
+    /// passes for supplied. It is saved only while that leaves the chain its half of the room.
+    pub fn on_invalid(&mut self, id: BlockId, evidence: &IndexSet, members: &Membership) {
+        let is_stray = |it: &&Record| it.is_stand_in && it.inherited.is_some() && !it.lacks_room;
+        let Some(record) = self.get(id).filter(is_stray) else { return };
+        if evidence.end() <= record.header.commitment.layout().k() {
+            let invalid = self.stand_ins.iter().filter(|(root, _)| self.is_condemned(*root));
+            let invalid = invalid.map(|&(root, slot)| &self.records[&BlockId { slot, root }]);
+            let has_room =
+                self.has_room_for_search(invalid.filter(is_stray).count() as u64, members);
+            self.records.entry(id).and_modify(|record| record.lacks_room = !has_room);
         }
     }
 

@@ -580,7 +580,10 @@ impl Inventory {
         let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
         let is_there = |peer| env.peers.links.is_live(peer) || members.is_hidden(peer);
         strays.set_aside(|peer, root| is_there(peer) && has_failed(root));
-        let taken = strays.take(now, room, |it| owed::has_whole(it, env), is_wanted);
+        let has_come = |it: &Header| {
+            owed::has_whole(it, env) || env.catalog.waiting_for_room(it.id().root).is_some()
+        };
+        let taken = strays.take(now, room, has_come, is_wanted);
         self.strays = strays;
         for (peer, (header, left)) in taken {
             self.roots.entry(header.id().root).or_default().all.insert(peer.0);

@@ -538,6 +538,10 @@ impl Swarm {
             if self.catalog.get(id).is_some_and(|it| it.lease.is_none() && !it.lacks_room) {
                 self.retention.renew(self.cx.now, id, false, &mut self.catalog);
             }
+            if let Verdict::Invalid(evidence) = verdict {
+                let chunks = evidence.pieces().chunks.iter().map(|chunk| chunk.index()).collect();
+                self.catalog.on_invalid(id, &chunks, &self.peers.members);
+            }
             self.transfers.on_verdict(&mut self.cx, id, verdict, env!(self));
         }
         if !(may_wait && self.transfers.withhold(id, env!(self))) {

@@ -202,6 +202,30 @@ fn the_status_counts_them_all_and_they_take_no_room_from_what_peers_want() {
 }
 
 #[test]
+fn a_liars_invalid_ones_leave_the_chain_its_room_after_a_restart() {
+    let mut network = Network::ready(4);
+    let sound = supplied(&mut network, &[1], 3);
+    let Config { chain, key, .. } = config(PeerId(1));
+    for junk in (100..520).map(Sample::invalid) {
+        let header = Header::stand_in(&chain, &key, SLOT + 1, junk.header.commitment);
+        let first_k = (0..32).map(|index| (index, junk.encoded.chunk(index)));
+        network.disks[1].insert(header.id(), (header, first_k.collect()));
+    }
+    network.restart(1);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    assert!(sound.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+    assert!(network.disks[0].len() >= 200, "evidence is kept as far as there is room");
+    for _ in 0..2 {
+        network.restart(0);
+        await_ready(&mut network, 0);
+        let node = network.swarm(0);
+        assert!(node.catalog.has_room_for_unasked(&node.peers.members));
+        assert!(network.disks[0].len() <= 203);
+    }
+}
+
+#[test]
 fn their_lister_is_waited_for_if_it_goes_and_they_come_when_it_is_back() {
     for (absence, is_ready_meanwhile) in [(ms(25_000), false), (ms(90_000), true)] {
         let mut network = Network::ready(4);
