@@ -3,7 +3,7 @@
 //! Those may hold them, and only [carriers](super::carriers) reach them. Carriers go for requests, so such gaps are
 //! requested, a few at a time and in turn. The node waits until each has had a turn, as long as some come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -21,19 +21,20 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Afar {
-    /// When each one's last turn began, and whether that was its first.
-    turns: BTreeMap<Root, (Time, bool)>,
+    /// When each one's last turn began, and how many it has had since one last came.
+    turns: BTreeMap<Root, (Time, u32)>,
     /// When the first turn began, or one last came in its turn.
     gained_at: Time,
 }
 
 impl Afar {
-    /// The roots to request now, of these that are `stuck`. One keeps its turn while it `is_lacked`. They share
+    /// The roots to request now, of these that are `stuck`, each with whether such a validator has listed it. Those go
+    /// first, since nobody may have the others. One keeps its turn while it `is_lacked`. They share
     /// a holder's uplink, so no turn runs down while one `is_coming`.
     pub fn seek(
         &mut self,
         now: Time,
-        stuck: impl Iterator<Item = Root>,
+        stuck: impl Iterator<Item = (Root, bool)>,
         is_lacked: impl Fn(Root) -> bool,
         is_coming: impl Fn(Root) -> bool,
     ) -> Vec<Root> {
@@ -41,26 +42,29 @@ impl Afar {
         if gone.filter(|(_, (at, _))| now - *at < 2 * TURN).count() > 0 || self.turns.is_empty() {
             self.gained_at = now;
             // Their holder may have been away, so all begin afresh.
-            self.turns.retain(|_, it| now - it.0 < TURN);
-            self.turns.values_mut().for_each(|it| it.1 = true);
+            self.turns.values_mut().for_each(|it| it.1 = u32::from(now - it.0 < TURN));
         }
         if now - self.gained_at < LONGEST_TURN && self.in_turn(now).any(|(it, _)| is_coming(it)) {
             self.turns.values_mut().filter(|it| now - it.0 < TURN).for_each(|it| it.0 = now);
         }
-        let mut due =
-            Vec::from_iter(stuck.map(|root| (self.turns.get(&root).map(|it| it.0), root)));
         let again = if now - self.gained_at < PATIENCE { TURN } else { AGAIN };
-        due.retain(|(at, _)| at.is_none_or(|at| now - at >= again));
-        due.sort_unstable();
-        due.dedup();
-        for (last, root) in due.into_iter().take(AT_ONCE - self.in_turn(now).count()) {
-            self.turns.insert(root, (now, last.is_none()));
+        let due = BTreeSet::from_iter(stuck.filter_map(|(root, is_listed)| {
+            let (at, count) = self.turns.get(&root).map_or((None, 0), |it| (Some(it.0), it.1));
+            let is_due = count == 0 || at.is_some_and(|at| now - at >= again);
+            is_due.then_some((count > 0, !is_listed && count == 0, at, root))
+        }));
+        for (.., root) in due.into_iter().take(AT_ONCE - self.in_turn(now).count()) {
+            let turn = self.turns.entry(root).or_insert((now, 0));
+            *turn = (now, turn.1.saturating_add(1));
         }
         self.in_turn(now).map(|(root, _)| root).collect()
     }
 
     fn in_turn(&self, now: Time) -> impl Iterator<Item = (Root, bool)> {
-        self.turns.iter().filter(move |(_, it)| now - it.0 < TURN).map(|(&root, it)| (root, it.1))
+        self.turns
+            .iter()
+            .filter(move |(_, it)| now - it.0 < TURN)
+            .map(|(&root, it)| (root, it.1 == 1))
     }
 
     pub fn is_awaited(&self, now: Time, is_needed: impl Fn(Root) -> bool) -> bool {
@@ -69,14 +73,12 @@ impl Afar {
     }
 
     pub fn has_tried(&self, now: Time, root: Root) -> bool {
-        self.turns.get(&root).is_some_and(|&(at, is_first)| !is_first || now - at >= TURN)
+        self.turns.get(&root).is_some_and(|&(at, count)| count > u32::from(now - at < TURN))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::fixture::*;
 
@@ -87,7 +89,8 @@ mod tests {
         while let Some(&first) = lacked.first() {
             for _ in 0..40 {
                 let is_lacked = |root| lacked.contains(&root);
-                let sought = afar.seek(now, lacked.iter().copied(), is_lacked, |it| it == first);
+                let sought = afar
+                    .seek(now, lacked.iter().map(|&it| (it, true)), is_lacked, |it| it == first);
                 assert!(sought.contains(&first) && afar.is_awaited(now, |_| true));
                 now += ms(250);
             }

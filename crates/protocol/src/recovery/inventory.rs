@@ -440,6 +440,7 @@ impl Inventory {
     ) {
         let most = MAX_UNJUDGED / self.hidden.len().max(1);
         for listed in self.hidden.on_answer(cx, (link, peer), bytes, chain).unwrap_or_default() {
+            self.listed_at = cx.now;
             if !self.add_stray(peer, listed, most) {
                 cx.count_drop(Dropped::Claim);
             }

@@ -103,6 +103,7 @@ impl Swarm {
                     .any(|id| id.root == root && self.transfers.is_under_way(id, true))
         };
         let stuck = stuck.take_while(|_| has_afar).filter(|&it| is_lacked(it));
+        let stuck = stuck.map(|root| (root, self.inventory.listers(root).any(is_afar)));
         let roots = afar.seek(now, stuck, is_lacked, is_coming);
         self.afar = afar;
         roots.into_iter().for_each(|root| self.recovery.on_request(&mut self.cx, root, now));

@@ -83,6 +83,23 @@ fn an_emptied_validator_behind_nat_gets_back_what_only_another_such_holds() {
     }
 }
 
+/// As when a proposer has sent only a little of each of its blocks.
+#[test]
+fn so_it_does_beside_many_blocks_that_nobody_can_give() {
+    let mut network = settled(4, &[2, 3]);
+    for block in (1..=40).map(|back| Sample::new(SLOT - 5 - back, 32)) {
+        network.disks[1].insert(block.id(), (block.header, [(0, block.encoded.chunk(0))].into()));
+    }
+    network.restart(1);
+    network.run(ms(8000));
+    let blocks = Vec::from_iter((1..=24).map(|slot| Sample::new(slot, 2)));
+    blocks.iter().for_each(|block| supply(&mut network, 3, block));
+    wipe(&mut network, 2);
+    await_ready(&mut network, 2);
+    let is_kept = |it: &&Sample| network.disks[2].keys().any(|id| id.root == it.id().root);
+    assert_eq!(blocks.iter().filter(is_kept).count(), blocks.len());
+}
+
 #[test]
 fn so_it_does_if_that_one_is_away_for_a_restart_meanwhile() {
     let mut network = settled(4, &[2, 3]);
