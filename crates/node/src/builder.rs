@@ -421,7 +421,7 @@ impl Builder {
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
-        let settings_print = Settings::of(&config, self.genesis_unix_ms).print();
+        let settings = Settings::of(&config, self.genesis_unix_ms);
         let clients = Clients::new(calendar);
 
         let held = store.inventory();
@@ -527,7 +527,7 @@ impl Builder {
             refusal: refusal.into(),
             local_addr,
             max_block_bytes,
-            settings_print,
+            settings,
         }));
         std::thread::Builder::new().name("swell-network".into()).spawn(move || {
             if let Err(cause) = driver.run(inbox) {

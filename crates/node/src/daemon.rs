@@ -98,7 +98,10 @@ pub fn run(
 ) -> Result<(), StartError> {
     let Daemon { runtime, mut terminate, mut interrupt, mut hangup } = daemon;
     raise_descriptor_limit();
-    let api = Server::bind(config.api, &config::read_token(&config.token_file)?)?;
+    let token = config::read_token(&config.token_file)?;
+    let api = Server::bind(config.api, &token)?;
+    let key_now = || config::read_key(&config.key_file).ok().map(|key| key.public());
+    let key = key_now();
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
     runtime.block_on(async {
         let node = builder.start()?;
@@ -114,8 +117,13 @@ pub fn run(
         let serving: JoinSet<_> = servers.map(|server| server.serve(node.clone())).collect();
         let reloads = async {
             while hangup.recv().await.is_some() {
-                if has_changed() {
-                    tracing::warn!("the config has changed, and only a restart takes that");
+                let changes = [
+                    ("config", has_changed()),
+                    ("token", config::read_token(&config.token_file).is_ok_and(|it| it != token)),
+                    ("key", key_now().is_some_and(|now| Some(now) != key)),
+                ];
+                for (what, _) in changes.into_iter().filter(|(_, has_changed)| *has_changed) {
+                    tracing::warn!("the {what} has changed, and only a restart takes that");
                 }
                 if let Err(error) = reload(&node, &config.roster).await {
                     tracing::error!(error, "the roster was not reloaded");

@@ -293,7 +293,7 @@ pub(crate) struct Shared {
     pub refusal: std::sync::Mutex<std::sync::mpsc::Receiver<crate::StartError>>,
     pub local_addr: SocketAddr,
     pub max_block_bytes: u64,
-    pub settings_print: String,
+    pub settings: crate::prints::Settings,
 }
 
 /// The handle's way to the store. A node that stops waits for all who use that, so none may begin then.
@@ -591,7 +591,7 @@ impl Node {
 
     /// What the node knows and is doing.
     pub async fn status(&self) -> Result<Status, Error> {
-        let (max_block_bytes, settings) = (self.max_block_bytes(), self.0.settings_print.clone());
+        let (max_block_bytes, settings) = (self.max_block_bytes(), self.0.settings);
         self.ask(move |driver| Status::of(driver, max_block_bytes, settings)).await
     }
 

@@ -24,6 +24,9 @@ const NEAR_SETS: usize = 2 * crate::MAX_FUTURE_EPOCHS;
 pub struct RosterPrints {
     /// Of the chain's name, the genesis time, the slots' length, rounds and retention, and the longest block.
     pub settings: String,
+    /// A retention that is set has no ten minutes, even if its number is the default's. Earlier releases do not say.
+    #[serde(default)]
+    pub retention_is_set: Option<bool>,
     /// Of each validator set that it holds, oldest first.
     pub epochs: Vec<EpochPrint>,
 }
@@ -84,7 +87,9 @@ impl RosterPrints {
     /// Finds the first way in which they differ from `roster`. Either may have dropped old epochs.
     pub fn compare(&self, roster: &RosterFile) -> Result<(), Mismatch> {
         let epochs = &roster.epochs;
-        if self.settings != Settings::of_roster(roster).print() {
+        if self.settings != Settings::of_roster(roster).print()
+            || self.retention_is_set.is_some_and(|it| it != roster.retained_slots.is_some())
+        {
             return Err(Mismatch::Settings);
         }
         let oldest_held = self.epochs.first().map_or(0, |held| held.first_slot);
@@ -139,6 +144,7 @@ impl RosterFile {
 }
 
 /// What only a start reads.
+#[derive(Clone, Copy)]
 pub(crate) struct Settings {
     chain: ChainId,
     genesis_unix_ms: Option<u64>,
@@ -163,17 +169,16 @@ impl Settings {
         Self { chain, genesis_unix_ms, slot_ms, rounds, retained_slots, max_block_bytes }
     }
 
-    /// A retention that is set has no ten minutes, even if its number is the default's. Only then is
-    /// that said apart, so that all other prints are those of earlier releases.
-    pub fn print(&self) -> String {
-        let retention = |given| Config::retention(Duration::from_millis(self.slot_ms), given);
-        let retained = retention(self.retained_slots);
+    fn print(&self) -> String {
+        let retained = Config::retention(Duration::from_millis(self.slot_ms), self.retained_slots);
         let numbers = [self.slot_ms, self.rounds, retained, self.max_block_bytes];
-        let settings = (self.chain.0, self.genesis_unix_ms, numbers);
-        match self.retained_slots == Some(retention(None)) {
-            true => fingerprint(&(settings, "counted")),
-            false => fingerprint(&settings),
-        }
+        fingerprint(&(self.chain.0, self.genesis_unix_ms, numbers))
+    }
+
+    /// What a node with these settings and sets shows.
+    pub fn prints(&self, epochs: Vec<EpochPrint>) -> RosterPrints {
+        let retention_is_set = Some(self.retained_slots.is_some());
+        RosterPrints { settings: self.print(), retention_is_set, epochs }
     }
 }
 

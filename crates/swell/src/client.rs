@@ -133,7 +133,7 @@ pub fn refusal(problem: Problem) -> anyhow::Error {
     anyhow!(problem.message)
 }
 
-fn status_of(reply: Reply) -> Result<Status> {
+pub fn status_of(reply: Reply) -> Result<Status> {
     serde_json::from_slice(&reply.map_err(refusal)?)
         .context("cannot read the validator's status; use the release of swell that it runs")
 }

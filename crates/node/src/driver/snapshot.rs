@@ -1,7 +1,7 @@
 //! Gathers a [`Status`] from the driver's parts.
 
 use super::Driver;
-use crate::prints::RosterPrints;
+use crate::prints::Settings;
 use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus, SwarmStatus};
 
 /// What the status, the log and the readiness check say of a disk that does not keep up.
@@ -33,7 +33,7 @@ pub const REFILLING: &str = "this node is fetching the custody that it lacks; sw
     much is left, and no other node's disk should be emptied until it is done";
 
 impl Status {
-    pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: String) -> Self {
+    pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: Settings) -> Self {
         let (swarm, store) = (driver.swarm(), driver.workers.store());
         let (counters, usage) = (swarm.counters(), store.usage());
         let next_turn = swarm.next_turn();
@@ -46,7 +46,7 @@ impl Status {
             next_turn,
             next_turn_in_ms: until_turn.map(|span| span.as_millis() as u64),
             max_block_bytes,
-            roster: RosterPrints { settings, epochs: driver.addresses.prints() },
+            roster: settings.prints(driver.addresses.prints()),
             connections,
             narrow_paths,
             store: StoreStatus {

@@ -18,7 +18,7 @@ use swell_node::status::Mismatch;
 use swell_node::{Builder, ConfigFile, EpochFile, RosterFile, Status, config};
 use swell_protocol::{Certificate, PublicKey, Slot, Validator};
 
-use crate::client::Client;
+use crate::client::{Client, status_of};
 use crate::join::port_of;
 use crate::roster::slot_now;
 use crate::run::Settings;
@@ -134,9 +134,8 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     if config.monitor.is_some_and(|monitor| overlap(monitor, config.api)) {
         findings.fail("config", "`monitor` has the API's port", "give it another");
     }
-    let status = Client::of(config).and_then(|client| client.status()).ok();
-    let status = status.filter(|status| key.is_none_or(|key| key == status.swarm.key));
-    let status = status.as_ref();
+    let running = ask_status(config, key);
+    let status = running.as_ref().ok().and_then(Option::as_ref);
 
     let slot = status.map(|status| status.swarm.slot);
     let slot = slot.or(roster.as_ref().and_then(slot_now)).unwrap_or(Slot::MAX);
@@ -174,7 +173,14 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         findings.warn("config", format!("`{setting}` no longer has any effect"), "remove it");
     }
     status.iter().for_each(|status| peers::check_rosters(findings, status));
-    check_node(findings, config, status);
+    match running {
+        Ok(_) => check_node(findings, config, status),
+        Err(secret) => {
+            let found = format!("the node at {} is running with another {secret}", config.api);
+            let fix = format!("restart it if its {secret} was replaced; or else change `api`");
+            findings.fail("node", found, fix);
+        }
+    }
     if let Some(status) = status.filter(|_| config.upstreams.is_empty()) {
         link::check(findings, status);
     }
@@ -190,6 +196,20 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         if let Some(own) = own.filter(|_| status.is_some()) {
             peers::check_own_address(findings, roster, own);
         }
+    }
+}
+
+/// The status of the node at the config's API, if one answers; or the secret in which that differs from the config.
+fn ask_status(config: &ConfigFile, key: Option<PublicKey>) -> Result<Option<Status>, &'static str> {
+    let Ok(reply) = Client::of(config).and_then(|client| client.get("/v1/status")) else {
+        return Ok(None);
+    };
+    if reply.as_ref().is_err_and(|problem| problem.error == "unauthorized") {
+        return Err("token");
+    }
+    match status_of(reply).ok() {
+        Some(status) if key.is_some_and(|key| key != status.swarm.key) => Err("key"),
+        status => Ok(status),
     }
 }
 

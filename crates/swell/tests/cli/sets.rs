@@ -105,6 +105,37 @@ fn a_reload_says_which_changes_it_has_not_taken() {
 }
 
 #[test]
+fn a_reload_and_the_doctor_say_that_a_new_token_or_key_takes_a_restart() {
+    for secret in ["token", "key"] {
+        let network = Network::init(1, "");
+        let log = network.path("log");
+        let node = Running::logging_to(&log, &mut network.command("run @0"));
+        network.succeeds("status --wait-ready 60 @0");
+        fs::write(network.path(format!("net/validator-0/{secret}")), "ab".repeat(32)).unwrap();
+        node.signal(Signal::HUP);
+        let logged = || fs::read_to_string(&log).unwrap();
+        eventually("the reload", || logged().contains("reloaded"));
+        assert!(logged().contains(&format!("the {secret} has changed")), "{}", logged());
+        let said = String::from_utf8(network.output("doctor @0").stdout).unwrap();
+        assert!(said.contains(&format!("running with another {secret}")), "{said}");
+    }
+}
+
+#[test]
+fn the_fingerprints_of_an_earlier_release_match_a_retention_that_has_the_defaults_number() {
+    let network = Network::init(1, "--told-slots");
+    let _node = network.start(0..1);
+    let status = network.output("status --json @0").stdout;
+    let mut prints = serde_json::from_slice::<serde_json::Value>(&status).unwrap()["roster"].take();
+    // Those releases print a retention by its number alone.
+    prints.as_object_mut().unwrap().retain(|name, _| ["settings", "epochs"].contains(&&name[..]));
+    let prints: swell_node::status::RosterPrints = serde_json::from_value(prints).unwrap();
+    let with = |retained| RosterFile { retained_slots: Some(retained), ..roster(&network) };
+    assert_eq!(prints.compare(&with(100)), Ok(()));
+    assert!(prints.compare(&with(101)).is_err());
+}
+
+#[test]
 fn a_reload_takes_new_epochs_beside_a_raised_limit_on_blocks() {
     let network = Network::init(1, "--told-slots");
     let node = network.start(0..1).remove(0);
