@@ -1,15 +1,15 @@
-# N-oath5: a coming set that has not started stops the leases (open)
+# N-oath5: a coming set that had not started stopped the leases (mended, but for a chain that only supplies)
 
 **Who found it.** A tester, in the mend of N-vow8.
 
 **How it showed.** A chain's only validator had a set of four planned for slot 1,000,000, whose other members were not running. It kept 4,096 supplied blocks, thirty times the usual, and then refused more with 409.
 
-**The cause.** It counts no height while a later set could have gone on without it, and it has no link to that set.
+**The cause.** It counted no height while a later set could have gone on without it, and it had no link to that set. That is what keeps [a founder's replay](bug-N-vow8-a-founder-backed-its-own-replay.md) from deleting blocks.
 
-**The fix.** None yet. Undoing [N-vow8](bug-N-vow8-a-founder-backed-its-own-replay.md) would bring lost data back, and the debt wins.
-A founder that replays from an empty disk is told the same slots, has the same sets, and reaches nobody either. Only its directory differs.
-So a mark on the disk that the directory has been this key's from its first start would mend it. That has not been tried.
+**The fix.** Later sets are not weighed where something else shows that this is no replay. One sign is that new blocks have kept coming for four retentions, as for N-keep3.
+The other is that this is the key's first process and has over a third of the stake, so that the set cannot have ended without it.
 
-**Tests.** `known_issue_n_oath5_…`, in `swarm/tests/debts.rs`.
+**Tests.** `the_first_process_of_a_chains_only_validator_…` and the one after it, in `swarm/tests/debts.rs`.
 
-**What it cost.** Disk and refused supplies, until enough of the joiners run.
+**What is left.** Any other process keeps supplied blocks for four retentions more, and for good if nothing is published. Tests: `known_issue_n_oath5_…`.
+A mark on the disk would carry the second sign over a restart. It was left out: a backup has the mark too, and so has a founder that was down while the chain went on. Both would lose blocks in a replay.

@@ -1,13 +1,13 @@
-# N-vow9: one get at a validator that has left keeps its supplied blocks for good (open)
+# N-vow9: one get at a validator that had left kept its supplied blocks for good
 
 **Who found it.** A tester, in the fix of [N-keep9](bug-N-keep9-a-leaver-has-nobody-to-ask.md).
 
 **How it showed.** With told slots, a validator left its last set and was cut off. Its client read a supplied block once, and the block was still there 390 slots later. Unread, it went on time.
 
-**The cause** (by reading). The first get saves more of the block, which begins its lease again. A node with nobody to ask counts heights only if no lease has begun since peers last backed it.
+**The cause.** The first get also saved the node's lane of the block, with a receipt, which began its lease again. A node with nobody to ask counts heights only if no lease has begun since peers last backed it.
 
-**Not mended,** and no change was tried. That get has said *available*, so the block is owed anew, and nothing shows the node whether the heights after it are a replay. Counting them could delete it early, which is what N-keep9's fix prevents.
+**The fix.** A node outside the current set saves no lane of a stand-in that is whole on its disk. None is owed. The get's verdict still keeps the block for a retention from the slot of that get.
 
-**Test.** `known_issue_n_vow9_…`, which is expected to fail.
+**Test.** `it_also_deletes_what_its_client_reads_while_it_is_cut_off`, in `swarm/tests/debts.rs`.
 
-**What it costs.** Such a node's disk does not empty. The blocks stay within their room.
+**What it cost.** Nothing.

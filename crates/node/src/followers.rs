@@ -70,7 +70,10 @@ pub enum BadFollowing {
     #[error("the roster has no address for the upstream {0}; write it as KEY@HOST:PORT")]
     NoAddress(PublicKey),
     /// A set has the follower's own key.
-    #[error("this follower's key is a validator's; remove `upstreams`, and restart it as one")]
+    #[error(
+        "this follower's key is a validator's; remove `upstreams`, and restart it as one, or if \
+         that validator has left, follow with a new key and an empty data directory"
+    )]
     InRoster,
     /// There are too many followers.
     #[error("a node serves {MAX_FOLLOWERS} followers at most; let some of them follow others")]

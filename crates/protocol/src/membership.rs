@@ -416,6 +416,11 @@ impl Membership {
         self.me.is_some_and(|me| self.is_hidden(me) || self.current_epoch().validator(me).is_none())
     }
 
+    /// Whether this node is not in the current epoch.
+    pub fn is_outside(&self) -> bool {
+        self.me.is_none_or(|me| self.current_epoch().validator(me).is_none())
+    }
+
     /// Whether a key is in an epoch that has not expired.
     pub fn is_validator(&self, key: &PublicKey) -> bool {
         self.epochs().iter().any(|epoch| epoch.find(key).is_some())

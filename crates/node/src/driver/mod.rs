@@ -507,7 +507,7 @@ impl Driver {
         if self.may_hold(root) || self.lacks_retained_set() {
             return Absence::Held;
         }
-        self.swarm().absence_since(root, slot, self.reached(), since)
+        self.swarm().absence_after(root, slot, self.reached(), since..self.now.time)
     }
 
     /// A get begins, at the time that this gives.

@@ -62,8 +62,15 @@ impl Catalog {
     }
 
     /// The same for one that is to be sought for a follower, while `others` are that may take a place too.
+    /// What this node's own clients have fetched takes none.
     pub fn has_room_for_search(&self, others: u64, members: &Membership) -> bool {
-        self.has_fewer_stand_ins(members, |max| (max / 2).saturating_sub(others), |_| true)
+        let counts = |record: &Record| !record.is_fetched || record.is_for_follower;
+        self.has_fewer_stand_ins(members, |max| (max / 2).saturating_sub(others), counts)
+    }
+
+    /// This stand-in has just been added for a follower's sake alone.
+    pub fn on_fetched_for_follower(&mut self, id: BlockId) {
+        self.records.entry(id).and_modify(|record| record.is_for_follower = true);
     }
 
     /// Whether one more may be kept that only followers want. They get a quarter.

@@ -386,7 +386,25 @@ impl Follower {
             idle: Duration::ZERO,
             find_at: now + LATE,
         });
+        self.review_coming(now);
         Some(self.arrivals.len() - 1)
+    }
+
+    /// Tells the swarm which blocks must not be called expired. An upstream does not say how much it has, so
+    /// they are those that gain, and those that it has shown and that may only be waiting behind one.
+    fn review_coming(&mut self, now: Time) {
+        let gains = |it: &Arrival| {
+            let has_gained = it.held.count() > 0 && it.idle < LATE && now - it.gained_at < GIVE_UP;
+            it.is_gathered() || has_gained
+        };
+        let awaited = BTreeSet::from_iter(self.swarm.awaited());
+        let has_backlog = self.arrivals.iter().any(|it| gains(it) && awaited.contains(&it.id.root));
+        let coming = self.arrivals.iter().filter(|it| gains(it) || now - it.gained_at < STALLED);
+        let mut roots = BTreeSet::from_iter(coming.map(|it| it.id.root));
+        roots.extend(
+            awaited.into_iter().filter(|&it| has_backlog && self.swarm.commitment(it).is_some()),
+        );
+        self.swarm.set_coming(roots);
     }
 
     /// Checks a piece, and says whether it was new.
@@ -544,6 +562,7 @@ impl Follower {
         self.share_ceiling();
         self.housekeeping_at = now + HOUSEKEEPING;
         self.give_up_stalled(now);
+        self.review_coming(now);
         let has_resumed = |id: BlockId| self.arrivals.iter().any(|it| it.id.root == id.root);
         for (id, _) in self.dropped.extract_if(.., |&mut (id, at)| now > at && !has_resumed(id)) {
             self.swarm.on_given_up(id);

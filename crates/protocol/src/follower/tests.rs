@@ -524,6 +524,39 @@ fn searches_for_its_own_follower_leave_the_chain_half_of_the_room_for_supplied_b
 }
 
 #[test]
+fn what_its_own_clients_have_fetched_takes_no_room_from_searches_for_its_follower() {
+    for is_for_client in [true, false] {
+        let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
+        rig.handle(Input::Slot(SLOT + 1000));
+        rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
+        let mut link = Link::new(rig.now, PACKET_BYTES);
+        let mut find = |rig: &mut Rig, root| {
+            rig.run(ms(260));
+            for ack in rig.served.drain(..).filter_map(|packet| packet.ack) {
+                link.acknowledged(rig.now, &ack, &mut Vec::new());
+            }
+            link.send(Message::Find(root));
+            let intake = Intake { grant: 0.0, own_queue: ms(0) };
+            while let Some(packet) = link.poll(rig.now, intake, &mut Vec::new()) {
+                rig.handle(Input::Packet(own, packet));
+            }
+        };
+        for number in 0..2 * rig.follower.swarm().calendar().retained() {
+            let header = header_by(PROPOSER, 1, 1000 + number, 0);
+            if is_for_client {
+                rig.handle(Input::Fetch(header.id().root, rig.now + ms(100)));
+            } else {
+                find(&mut rig, header.id().root);
+            }
+            rig.announce(0, ALIAS, header);
+        }
+        rig.run(ms(5000));
+        find(&mut rig, root(1));
+        assert_eq!(rig.follower.swarm().awaited().any(|it| it == root(1)), is_for_client);
+    }
+}
+
+#[test]
 fn a_search_for_its_own_follower_holds_its_place_for_as_long_as_it_takes_an_answer() {
     let supply = |rig: &mut Rig, number| {
         let header = rig.follower.swarm().stand_in(header_by(ME, 0, number, 0).commitment);
@@ -883,6 +916,32 @@ fn a_root_that_it_has_deleted_is_expired_only_on_an_upstreams_word() {
         assert_eq!(absence(&rig), crate::Absence::Expired);
         stale = Some(word);
     }
+}
+
+#[test]
+fn it_calls_no_block_expired_that_is_coming_or_waits_behind_one() {
+    use crate::Absence::{CatchingUp, Expired};
+    let mut rig = Rig::new();
+    let blocks = [1, 2].map(|slot| Sample::new(slot, 32));
+    rig.handle(Input::Slot(SLOT + 1000));
+    rig.links[0].send(Message::Synced { slot: SLOT + 1000, has_blocks: true });
+    rig.run(ms(600));
+    let answers = |rig: &Rig| {
+        let absence = |id: BlockId| rig.follower.swarm().absence(id.root, Some(id.slot), Slot::MAX);
+        blocks.each_ref().map(|block| absence(block.id()))
+    };
+    assert_eq!(answers(&rig), [Expired; 2]);
+    for (alias, block) in (ALIAS..).zip(&blocks) {
+        rig.handle(Input::Fetch(block.id().root, rig.now + ms(60_000)));
+        rig.announce(0, alias, block.header);
+    }
+    for index in 0..20 {
+        assert_eq!(answers(&rig), [CatchingUp; 2]);
+        rig.give_chunks(0, &blocks[0], index..index + 1);
+        rig.run(ms(900));
+    }
+    rig.run(ms(2000));
+    assert_eq!(answers(&rig), [Expired; 2], "the upstream has no more of them");
 }
 
 #[test]

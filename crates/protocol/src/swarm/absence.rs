@@ -8,6 +8,7 @@
 //! - *Missing*: the node has caught up, nothing of its own holds the block up, and it has never had it. Or only an
 //!   earlier process had it, and its slot is retained all the same: the retention was raised, or the bytes have come again.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ const ANSWER_TIME: Duration = Duration::from_millis(150);
 /// They are asked again at least this often, so one that has not been heard for longer is cut off.
 const FRESH_FOR: Duration = Duration::from_secs(5);
 
-/// The last time that a validator had no link.
+/// The last time that a validator was [cut off](Swarm::is_cut_off).
 #[derive(Default)]
 pub(super) struct Cut {
     /// The last slot whose headers it may have missed, and until when more of those may come.
@@ -46,6 +47,17 @@ impl Swarm {
         reached: Slot,
         since: Time,
     ) -> Absence {
+        self.absence_after(root, slot, reached, since..self.cx.now)
+    }
+
+    /// The same for one that has waited until now. An idle swarm has not seen the last of that time pass.
+    pub fn absence_after(
+        &self,
+        root: Root,
+        slot: Option<Slot>,
+        reached: Slot,
+        wait: Range<Time>,
+    ) -> Absence {
         let reached = reached.min(self.slot());
         let may_speak = self.is_caught_up() || slot.is_some_and(|it| self.is_past_for_peers(it));
         let is_old = self.is_old(root, slot, reached);
@@ -55,7 +67,7 @@ impl Swarm {
             Absence::Held
         } else if !may_speak || self.is_held_up(root) {
             Absence::CatchingUp
-        } else if is_old && self.has_no_later_slot(root, slot, reached, since) {
+        } else if is_old && self.has_no_later_slot(root, slot, reached, wait) {
             Absence::Expired
         } else if is_old || self.catalog.has_deleted_since_start(root) || self.has_left() {
             Absence::CatchingUp
@@ -71,7 +83,7 @@ impl Swarm {
             && !self.custody.is_unread()
             && !self.is_held_up(root)
             && self.are_slots_past(root, slot, self.slot())
-            && self.has_no_later_slot(root, slot, self.slot(), since)
+            && self.has_no_later_slot(root, slot, self.slot(), since..self.cx.now)
     }
 
     /// Whether it has learnt of its peers' headers, so that one which it lacks may be called missing.
@@ -85,11 +97,11 @@ impl Swarm {
         self.is_caught_up() && is_listed && !self.has_left()
     }
 
-    /// Whether it is a validator that has peers, and no link to any.
+    /// Whether it is a validator that has peers, and no link to any, or to so many that they can certify a block.
     pub(super) fn is_cut_off(&self) -> bool {
         !self.is_follower()
-            && self.peers.links.live().next().is_none()
             && self.peers.members.current_epoch().roster().validators().len() > 1
+            && (self.peers.links.live().next().is_none() || self.sync.lacks_links(&self.peers))
     }
 
     /// Housekeeping: a validator that is cut off misses headers, and gets them a few at a time afterwards.
@@ -208,7 +220,7 @@ impl Swarm {
         root: Root,
         slot: Option<Slot>,
         reached: Slot,
-        since: Time,
+        wait: Range<Time>,
     ) -> bool {
         let has_had_time = |slot| slot < self.aged_slot();
         // A peer has shown a header. Its holders have yet to answer, or it may be of a round that was missed.
@@ -219,8 +231,7 @@ impl Swarm {
         };
         !self.is_coming(root)
             && (slot.is_some_and(has_had_time)
-                || (self.is_sought(root, slot, since)
-                    && !self.catalog.with_root(root).any(is_open)))
+                || (self.is_sought(root, slot, wait) && !self.catalog.with_root(root).any(is_open)))
     }
 
     /// Whether what has come and what is on offer are enough for a verdict. Less may be passed to and fro
@@ -231,12 +242,13 @@ impl Swarm {
         self.holders.get(root).inspect(|lookup| chunks.add_all(lookup.offered()));
         self.commitment(root).is_some_and(|it| chunks.len() >= it.layout().k())
             || self.holders.get(root).is_some_and(|it| it.has_offer_in_doubt(self.cx.now))
+            || self.heard.coming.contains(&root)
     }
 
     /// Whether so many have been asked for a root, and have had their say, that one of them has signed
     /// any certificate of it. A follower has only the word of an upstream that has done so.
-    fn is_sought(&self, root: Root, slot: Option<Slot>, since: Time) -> bool {
-        let (now, links) = (self.cx.now, &self.peers.links);
+    fn is_sought(&self, root: Root, slot: Option<Slot>, wait: Range<Time>) -> bool {
+        let (since, now, links) = (wait.start, wait.end, &self.peers.links);
         if self.is_follower() {
             return self.inquiries.is_expired((root, slot), since);
         }

@@ -3,7 +3,7 @@
 //! A follower's inputs turn off here, before any other part sees them. Only the upload's ledger hears
 //! of its connection, since every byte must be paid for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -333,6 +333,10 @@ impl Swarm {
 
     pub(crate) fn set_has_headers(&mut self, has_headers: bool) {
         self.heard.has_headers = has_headers;
+    }
+
+    pub(crate) fn set_coming(&mut self, roots: BTreeSet<Root>) {
+        self.heard.coming = roots;
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

@@ -159,6 +159,9 @@ impl Swarm {
         }
         let own = Catalog::sign_stand_in(header.commitment, &self.config, members);
         self.catalog.add_fetched(self.cx.now, own, members);
+        if !self.recovery.has_client(own.id().root) {
+            self.catalog.on_fetched_for_follower(own.id());
+        }
         if checked.is_some() {
             self.catalog.on_shown(own.id(), header.slot);
         }

@@ -4,8 +4,11 @@
 //! of those, never its own slot. Each word names the followers that it has come through, and is worth
 //! nothing to them. So all of it comes from a validator, even where followers follow each other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+
+use swell_codec::Root;
 
 use super::Swarm;
 use crate::catalog::{Footing, Tip, UNSURE, shows_replay};
@@ -97,6 +100,8 @@ pub(super) struct Upstreams {
     pub proven: Slot,
     /// Whether one of them has listed all the retained headers that it lacked.
     pub has_headers: bool,
+    /// The roots that they are sending.
+    pub coming: BTreeSet<Root>,
     aged: Slot,
     is_in_touch: bool,
     /// The furthest slot of those in touch, if all run an earlier release. A debt is owed as of that.
@@ -166,7 +171,7 @@ impl Swarm {
                 false if self.has_left() => {
                     self.retention.is_after_leases(frontier) && !self.peers.members.is_out_of_step()
                 }
-                false => self.sync.is_frontier_backed(now, &self.peers),
+                false => self.sync.is_frontier_backed(now, &self.catalog, &self.peers),
             };
             is_backed && !self.has_later_block(frontier)
         };

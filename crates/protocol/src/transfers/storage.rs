@@ -122,7 +122,12 @@ impl Storage {
             return;
         }
         let id = self.header.id();
-        let mut owed = members.duty(id.slot, held.layout());
+        // A stand-in owes no lane. A save begins its lease again, whose heights a leaver may never be able to count.
+        let is_only_read = members.is_outside()
+            && custody.can_rebuild(id)
+            && env.catalog.get(id).is_some_and(|record| record.is_stand_in);
+        let mut owed =
+            if is_only_read { IndexSet::EMPTY } else { members.duty(id.slot, held.layout()) };
         owed.add_all(custody.lost(id));
         let missing = owed.difference(custody.held(id));
         let is_partial = whole.is_none() && !missing.is_subset(held.chunks());

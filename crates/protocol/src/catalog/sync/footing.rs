@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 
 use super::witnesses::{Word, count_others};
 use super::{DIALS, HEARING, SYNC_GAP, Sync};
+use crate::catalog::Catalog;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -83,9 +84,10 @@ impl Sync {
     }
 
     /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier).
-    pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
+    pub fn is_frontier_backed(&self, now: Time, catalog: &Catalog, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
-        if !self.are_needed_later(peers) {
+        let is_first_time = self.is_needed_anew(members) || catalog.is_chain_growing(members);
+        if !is_first_time && !self.are_needed_later(peers) {
             return false;
         } else if peers.links.live().next().is_none() {
             return self.is_backed_by_links(peers) && !members.is_out_of_step();
@@ -96,6 +98,13 @@ impl Sync {
         peers.links.live().any(is_recent)
             && (self.has_heard_enough(members) || self.is_behind(peers))
             && self.do_enough_agree(peers)
+    }
+
+    /// Whether the set in force cannot end without this node, and no earlier process can have seen it end.
+    fn is_needed_anew(&self, members: &Membership) -> bool {
+        let epoch = self.epoch_in_force(members);
+        let own = members.me().map_or(0, |me| epoch.stake(me));
+        self.is_key_new && 3 * u128::from(own) > epoch.total_stake()
     }
 
     /// Whether no later set can have gone on without this node and the links that agree with it. One that
@@ -182,6 +191,22 @@ impl Sync {
         let is_own = epoch.first_slot() == peers.members.current_epoch().first_slot()
             && peers.members.my_entry().is_some();
         3 * heard >= 2 * linked && (!is_own || 3 * heard >= SAMPLE as u128)
+    }
+
+    /// Whether a member of a small set has no live link to over a third of its stake, though it could have.
+    /// Of a large one it then has only a few links.
+    pub fn lacks_links(&self, peers: &Peers) -> bool {
+        let (members, epoch) = (&peers.members, peers.members.current_epoch());
+        let Some(me) = members.me().filter(|_| !members.is_outside()) else { return false };
+        let is_linkable =
+            |&peer: &PeerId| peer != me && !(members.is_hidden(me) && members.is_hidden(peer));
+        let all = epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key));
+        let linkable = all.filter(is_linkable);
+        if !self.witnesses.is_mesh(epoch) {
+            return 3 * peers.links.live().count() < linkable.take(SAMPLE / 2).count();
+        }
+        let lacked = linkable.filter(|&peer| !peers.links.is_live(peer));
+        3 * lacked.map(|peer| u128::from(epoch.stake(peer))).sum::<u128>() > epoch.total_stake()
     }
 
     /// Asks again for the words that hold the count of heights back: those that do not agree, and all

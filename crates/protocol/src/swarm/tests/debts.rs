@@ -461,6 +461,16 @@ fn known_issue_n_keep8_a_get_that_does_not_wait_calls_a_deleted_block_expired() 
 }
 
 #[test]
+fn peers_have_had_the_time_of_a_short_get_though_the_node_has_slept_through_it() {
+    let (mut node, block) = after_deletion();
+    let since = node.now;
+    after_get(&mut node, &block, None, 100);
+    let (swarm, root) = (node.swarm(), block.id().root);
+    let after = |wait| swarm.absence_after(root, None, swarm.slot(), since..since + ms(wait));
+    assert_eq!([100, 220].map(after), [Absence::CatchingUp, Absence::Expired]);
+}
+
+#[test]
 fn peers_that_come_back_from_a_cut_count_only_once_they_have_been_asked() {
     let (mut node, block) = after_deletion();
     node.unreachable = PEERS[1..].to_vec();
@@ -740,17 +750,51 @@ fn nor_do_founders_that_replay_together() {
     }
 }
 
-#[test]
-#[should_panic(expected = "it counts no height")]
-fn known_issue_n_oath5_a_validator_counts_heights_before_the_set_that_replaces_its_own_has_started()
-{
-    let mut node = told();
+/// One of so many validators, with a set planned that needs none of them and has not started.
+fn before_a_new_set(size: u32, is_key_new: bool) -> Scripted {
+    let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
+    let config = Config { slot_duration: ms(SLOT_MS), is_key_new, ..config };
+    let mut node = Scripted::with(config, epoch(validators(0..size)), SLOT).settled();
     node.unreachable = (4..8).map(PeerId).collect();
     let roster = crate::Roster::new(validators(4..8)).unwrap();
     let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
     node.handle(Input::Epoch(node.epoch.next(SLOT + 5000, roster, [1; 32], schedule).into()));
     go_on(&mut node, 5, SLOT_MS);
-    assert!(node.swarm().is_at_frontier(), "it counts no height");
+    node
+}
+
+#[test]
+fn the_first_process_of_a_chains_only_validator_counts_heights_while_another_set_is_planned() {
+    let (mut node, block) = (before_a_new_set(1, true), Sample::new(3, 32));
+    supply(&mut node, &block);
+    for (slots, is_kept) in [(100, true), (12, false)] {
+        go_on(&mut node, slots, SLOT_MS);
+        assert_eq!(node.swarm().commitment(block.id().root).is_some(), is_kept);
+    }
+    assert!(!before_a_new_set(4, true).swarm().is_at_frontier(), "the others may be replaying");
+}
+
+#[test]
+fn so_does_any_validator_for_as_long_as_new_blocks_keep_coming() {
+    let mut node = before_a_new_set(4, false);
+    for (blocks, is_counting) in [(390, false), (20, true)] {
+        for _ in 0..blocks {
+            go_on(&mut node, 1, 100);
+            node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
+        }
+        assert_eq!(node.swarm().is_at_frontier(), is_counting);
+    }
+    go_on(&mut node, 110, 100);
+    node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
+    go_on(&mut node, 1, 100);
+    assert!(!node.swarm().is_at_frontier(), "one block is taken for a chain");
+}
+
+#[test]
+#[should_panic(expected = "it counts no height")]
+fn known_issue_n_oath5_a_validator_counts_heights_before_the_set_that_replaces_its_own_has_started()
+{
+    assert!(before_a_new_set(4, false).swarm().is_at_frontier(), "it counts no height");
 }
 
 #[test]
@@ -779,8 +823,7 @@ fn known_issue_n_keep9_a_validator_deletes_what_it_is_supplied_after_it_has_left
 }
 
 #[test]
-#[should_panic(expected = "it is never deleted")]
-fn known_issue_n_vow9_or_what_its_client_reads_while_it_is_cut_off() {
+fn it_also_deletes_what_its_client_reads_while_it_is_cut_off() {
     let (mut node, block) = (about_to_leave(), Sample::new(3, 32));
     supply(&mut node, &block);
     go_on(&mut node, 20, SLOT_MS);
@@ -790,7 +833,9 @@ fn known_issue_n_vow9_or_what_its_client_reads_while_it_is_cut_off() {
     for (id, chunks) in pick!(seen.outputs, Output::Load(id, chunks) => (*id, chunks.clone())) {
         node.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
     }
-    go_on(&mut node, 300, SLOT_MS);
+    go_on(&mut node, 100, SLOT_MS);
+    assert!(node.swarm().commitment(block.id().root).is_some(), "it is deleted early");
+    go_on(&mut node, 200, SLOT_MS);
     assert!(node.swarm().commitment(block.id().root).is_none(), "it is never deleted");
 }
 
@@ -880,6 +925,32 @@ fn an_upstream_that_is_cut_off_does_not_say_that_it_has_listed_all() {
     node.unreachable = PEERS.to_vec();
     node.run(ms(6000));
     assert!(!node.swarm().has_all_headers(SLOT));
+}
+
+#[test]
+fn nor_does_one_that_is_cut_off_together_with_others() {
+    for (size, hidden, reached, is_cut_off) in [
+        (7, 0, 1, true),
+        (4, 0, 1, true),
+        (10, 0, 6, false),
+        (3, 0, 1, false),
+        (7, 5, 2, false),
+        (200, 0, 3, true),
+        (200, 0, 20, false),
+    ] {
+        let mut list = validators(0..size);
+        list[..hidden].iter_mut().for_each(|it| it.address = None);
+        let config = Config { slots_follow_clock: false, ..config(ME) };
+        let mut node = Scripted::with(config, epoch(list), SLOT);
+        node.answers_dials = true;
+        node.run(ms(20_000));
+        assert!(node.swarm().has_all_headers(SLOT), "among {size}");
+        node.answers_dials = false;
+        node.unreachable = node.swarm().peers.links.linked()[reached..].to_vec();
+        node.run(ms(6000));
+        assert_eq!(node.swarm().knows_headers(), !is_cut_off, "with {reached} of {size}");
+        assert_eq!(node.swarm().has_all_headers(SLOT), !is_cut_off);
+    }
 }
 
 #[test]
