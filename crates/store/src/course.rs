@@ -18,6 +18,8 @@ use crate::{Store, locked};
 
 const NAME: &str = "slots";
 const STALE: &str = "stale.slots";
+/// The last word of the file. `1192605` skips it, and drops it as soon as it runs.
+const RELEASE: u64 = 1;
 
 /// What a node has been told of the slots.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,6 +59,12 @@ impl Store {
             is_guard_read.then_some(0)
         }
     }
+}
+
+/// Whether an earlier release was the last to write the file. It then has two words, and four for each jump.
+pub(crate) fn is_foreign(disk: &dyn Disk, seal: &Seal) -> bool {
+    let read = disk.open(NAME).and_then(|file| seal.read(&*file, NAME, 0));
+    read.ok().flatten().is_some_and(|payload| payload.len() / 8 % 4 == 2)
 }
 
 #[derive(Default)]
@@ -101,7 +109,7 @@ impl CourseFile {
         let jumps = course.jumps.iter().flat_map(|Jump { age, from, kept }| {
             [age.as_millis() as u64, *from, *kept.start(), *kept.end()]
         });
-        let words = [course.slot, course.unmarked].into_iter().chain(jumps);
+        let words = [course.slot, course.unmarked].into_iter().chain(jumps).chain([RELEASE]);
         let payload = Vec::from_iter(words.flat_map(u64::to_le_bytes));
         // Only a whole page mends a bad sector.
         let mut page = seal.frame(NAME, 0, &payload);
@@ -120,5 +128,48 @@ impl CourseFile {
         }
         *last = if written.is_ok() { course.slot } else { course.slot.max(*last) };
         written.inspect_err(|_| _ = locked(&self.due).get_or_insert(course))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::sync::Arc;
+
+    use swell_protocol::{ChainId, SecretKey};
+
+    use super::*;
+    use crate::{Directory, Options};
+
+    /// Whether a late round is free after the loss of the guard, if `slots` has so many jumps.
+    fn is_free(jumps: usize, has_gone_back: bool) -> bool {
+        let folder = tempfile::tempdir().unwrap();
+        let (chain, key) = (ChainId::named("test"), SecretKey::from_bytes([1; 32]));
+        let options = Options { rounds: 100, doubted_slots: 800, ..Options::default() };
+        let disk = || Arc::new(Directory::new(folder.path()).unwrap());
+        let open = || Store::open(disk(), &chain, &key, options).unwrap();
+        let jump = Jump { age: Duration::ZERO, from: 0, kept: 0..=0 };
+        let course = Course { slot: 0, unmarked: 0, jumps: vec![jump; jumps] };
+        let store = open();
+        store.reserve(20).unwrap();
+        store.note_course(course.clone());
+        store.write_course();
+        drop(store);
+        if has_gone_back {
+            let frame = Seal::new(&chain, &key).frame(NAME, 0, &vec![0; 16 + 32 * jumps]);
+            fs::write(folder.path().join(NAME), frame).unwrap();
+        }
+        fs::remove_file(folder.path().join("guard")).unwrap();
+        let store = open();
+        assert_eq!(store.course(), Some(course));
+        assert!(store.reserve(0).is_err());
+        store.reserve(30).is_ok()
+    }
+
+    #[test]
+    fn a_lost_guard_frees_no_round_once_an_earlier_release_has_written_the_told_slots() {
+        for jumps in 0..3 {
+            assert_eq!([false, true].map(|it| is_free(jumps, it)), [true, false]);
+        }
     }
 }

@@ -28,7 +28,7 @@ use swell_protocol::Slot;
 use crate::custody::foreign_segment;
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::{Fault, Options, locked, rounds};
+use crate::{Fault, Options, course, locked, rounds};
 
 pub(crate) const NAME: &str = "guard";
 const PAGE: u64 = PAGE_BYTES as u64;
@@ -141,7 +141,7 @@ impl Guard {
         }
         if self.rounds > 1 {
             // An earlier release does not keep that file up, and its guard may have lost what it signed.
-            if foreign_segment(&disk.list()?).is_some() {
+            if foreign_segment(&disk.list()?).is_some() || course::is_foreign(disk, &self.seal) {
                 rounds::delete(disk)?;
             }
             let saved = rounds::read(disk, &self.seal);

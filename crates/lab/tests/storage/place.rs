@@ -183,7 +183,7 @@ fn nor_does_one_that_the_earlier_release_has_written_again() {
 
 #[test]
 #[should_panic(expected = "it may sign that round again")]
-fn known_issue_n_vow3_nor_does_it_if_that_release_has_saved_nothing() {
+fn known_issue_n_vow3_nor_does_it_if_that_release_has_left_no_file() {
     assert!(!signs_after_going_back(false), "it may sign that round again");
 }
 
