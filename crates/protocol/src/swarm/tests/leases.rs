@@ -617,7 +617,8 @@ fn told_again_from_the_start(count: u64) -> (Scripted, Sample) {
     let others = (1..count).map(|number| header_by(ME, 0, number, 0).commitment);
     for commitment in others.chain([block.header.commitment]) {
         let header = Header::stand_in(&config(ME).chain, &key(ME), 1_000_000, commitment);
-        node.handle(Input::Restored { header: header.into(), chunks: set(0..1) });
+        let chunks = set(0..commitment.layout().k());
+        node.handle(Input::Restored { header: header.into(), chunks });
     }
     go_on(&mut node, 110, SLOT_MS);
     (node, block)
