@@ -16,7 +16,7 @@ use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::transfers::Env;
 use crate::wire::Message;
-use crate::{Dropped, FollowerId, IndexSet, PeerId, Time};
+use crate::{Dropped, FollowerId, Header, IndexSet, PeerId, Time};
 
 /// The tags of the optional messages: an asker's to its carrier, and a carrier's to those that it asks.
 pub(crate) const CARRY: u8 = 170;
@@ -79,6 +79,8 @@ pub(crate) struct Errand {
     pub root: Root,
     /// The links that have sent a header of it.
     pub leads: IndexSet,
+    /// Their headers, if it is over the limit, until the asker has had them.
+    pub witnesses: Vec<Header>,
     /// Those that have offered some of it.
     pub holders: IndexSet,
     /// When its fetch began.
@@ -94,7 +96,8 @@ pub(crate) struct Errand {
 impl Errand {
     fn new(root: Root, reach: Reach, asked_at: Time) -> Self {
         let [leads, holders, asked] = [IndexSet::EMPTY; 3];
-        Self { root, leads, holders, began_at: None, reach, unasked: None, asked, asked_at }
+        let (witnesses, began_at, unasked) = Default::default();
+        Self { root, leads, witnesses, holders, began_at, reach, unasked, asked, asked_at }
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -193,11 +196,22 @@ impl Errands {
         *self.roots.entry(root).or_default() += 1;
     }
 
-    /// A peer has sent a header of this root. Says whether that answers an errand's question.
-    pub fn on_lead(&mut self, peer: PeerId, root: Root) -> bool {
-        let errands = self.askers.iter_mut().flat_map(|(_, errands)| errands);
-        let asked = errands.filter(|it| it.root == root && it.asked.contains(peer.0));
-        asked.fold(false, |is_new, errand| errand.leads.insert(peer.0) | is_new)
+    /// A peer has sent a header. Says whether that answers an errand's question.
+    pub fn on_lead(&mut self, peer: PeerId, header: Header, is_oversized: bool) -> bool {
+        let (root, mut is_new) = (header.id().root, false);
+        for it in self.askers.iter_mut().flat_map(|(_, errands)| errands) {
+            if it.root == root && it.asked.contains(peer.0) && it.leads.insert(peer.0) {
+                it.witnesses.extend(is_oversized.then_some(header));
+                is_new = true;
+            }
+        }
+        is_new
+    }
+
+    /// The links that have answered any errand for this root.
+    pub fn leads(&self, root: Root) -> IndexSet {
+        let errands = self.askers.iter().flat_map(|(_, errands)| errands);
+        errands.filter(|it| it.root == root).flat_map(|it| it.leads.iter()).collect()
     }
 
     /// Housekeeping: each asker in turn has one question asked, for as long as the budget lasts.

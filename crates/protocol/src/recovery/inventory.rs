@@ -25,6 +25,7 @@ use swell_codec::Root;
 
 use self::hidden::HiddenLists;
 pub(crate) use self::hidden::{LIST_VIA, LISTED_VIA, Via, answer_via};
+pub(crate) use self::listers::has_an_honest;
 use self::listers::{Listers, are_over};
 use self::lists::{Lists, Open};
 use self::pages::{END, End, FIRST, MAX_HEADERS, MAX_PRINTS, read_listed};
@@ -180,12 +181,9 @@ impl Inventory {
         epoch.roster().validators().len() <= self.mesh_size
     }
 
-    /// Liars are a third at most, by number and by stake, of the current set and of the block's.
     fn is_vouched_for(&self, listers: &IndexSet, slot: Slot, members: &Membership) -> bool {
-        let current = members.current_epoch();
-        let mut sets = [Some(current), members.epoch_of(slot)].into_iter().flatten();
-        sets.any(|epoch| are_over(1, listers, epoch).contains(&true))
-            || (!self.is_mesh(current) && 2 * listers.len() as usize > PANEL)
+        has_an_honest(listers, slot, members)
+            || (!self.is_mesh(members.current_epoch()) && 2 * listers.len() as usize > PANEL)
     }
 }
 

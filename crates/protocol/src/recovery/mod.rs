@@ -31,7 +31,7 @@ use self::gaps::Gaps;
 pub(crate) use self::inventory::{
     Holding, Inherited, Inventory, LIST, LIST_END, LISTED, Question, Stock,
 };
-pub(crate) use self::inventory::{LIST_VIA, LISTED_VIA, Via, answer_via};
+pub(crate) use self::inventory::{LIST_VIA, LISTED_VIA, Via, answer_via, has_an_honest};
 pub(crate) use self::owed::is_seen_to;
 use self::owed::reachable_goal;
 use self::prospects::Prospects;
@@ -210,9 +210,9 @@ impl Recovery {
         self.requests.on_carrier(peer, root);
     }
 
-    /// A peer has sent a header of this root that is over the limit. Gives all that have, if a client waits.
-    pub fn add_witness(&mut self, peer: PeerId, root: Root) -> Option<&crate::IndexSet> {
-        self.requests.add_witness(peer, root)
+    /// Those that have a header of this root though it is over the limit, if a client waits.
+    pub fn witnesses(&mut self, root: Root) -> Option<&mut crate::IndexSet> {
+        self.requests.witnesses(root)
     }
 
     /// Gives clients a verdict.

@@ -131,7 +131,7 @@ struct Request {
     seekers: IndexSet,
     /// Those that have asked on an errand, on which any liar can send them.
     sent_by_others: IndexSet,
-    /// Those that have sent a header of it that is over the limit on blocks.
+    /// Those that are known to have a header of it that is over the limit on blocks.
     witnesses: IndexSet,
     /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
     is_forlorn: bool,
@@ -371,10 +371,8 @@ impl Requests {
         request.errand.on_carrying(peer);
     }
 
-    pub fn add_witness(&mut self, peer: PeerId, root: Root) -> Option<&IndexSet> {
-        let witnesses = &mut self.roots.get_mut(&root)?.witnesses;
-        witnesses.insert(peer.0);
-        Some(witnesses)
+    pub fn witnesses(&mut self, root: Root) -> Option<&mut IndexSet> {
+        Some(&mut self.roots.get_mut(&root)?.witnesses)
     }
 
     /// Asks a pass's worth of links for a new root, whose header is not on its way. That may go for as many

@@ -8,9 +8,10 @@ use swell_codec::{Root, Verdict};
 
 use super::Swarm;
 use crate::catalog::Catalog;
-use crate::recovery::{Errand, Errands, Reach, Watchers, carrying};
+use crate::recovery::{Errand, Errands, Reach, Watchers, carrying, has_an_honest};
 use crate::signal::Signal;
 use crate::transfers::Env;
+use crate::wire::Message;
 use crate::{BlockId, FollowerId, Header, IndexSet, PeerId};
 
 impl Swarm {
@@ -27,14 +28,24 @@ impl Swarm {
     /// A peer has listed a header, which may be the answer to an errand's question.
     pub(super) fn on_errands_lead(&mut self, peer: PeerId, header: Header) {
         let root = header.id().root;
-        if !self.errands.has(root) || !self.errands.on_lead(peer, root) {
+        let is_oversized = header.commitment.layout().block_bytes() > self.config.max_block_bytes;
+        if !self.errands.has(root) || !self.errands.on_lead(peer, header, is_oversized) {
             return;
         }
-        if !self.recovery.is_requested(root) && self.catalog.needs_stand_in(&header) {
+        if !self.recovery.is_requested(root) && self.may_carry(&header) {
             let own = Catalog::sign_stand_in(header.commitment, &self.config, &self.peers.members);
             self.catalog.add_carried(self.cx.now, own);
         }
         self.ask_lead(peer, root);
+    }
+
+    /// Whether to take a root that has no record here. This node will show it to others and to its own clients, so one
+    /// that is over the limit needs an honest lead, which had it when the limit was higher.
+    fn may_carry(&self, header: &Header) -> bool {
+        let (root, members) = (header.id().root, &self.peers.members);
+        self.catalog.needs_stand_in(header)
+            || (self.catalog.with_root(root).next().is_none()
+                && has_an_honest(&self.errands.leads(root), header.slot, members))
     }
 
     /// Keeps up a lead's claim.
@@ -53,7 +64,7 @@ impl Swarm {
 
     /// Starts the fetch once a holder that is not `busy` offers something, and says whether the errand goes on.
     fn pursue_errand(&mut self, asker: PeerId, errand: &mut Errand, busy: &IndexSet) -> bool {
-        let root = errand.root;
+        let (root, is_validator) = (errand.root, FollowerId::of(asker).is_none());
         let is_there = match FollowerId::of(asker) {
             Some(id) => self.serving.ids().any(|it| it == id),
             None => self.peers.links.get(asker).is_some(),
@@ -73,6 +84,9 @@ impl Swarm {
         let Some(id) = self.catalog.with_root(root).next().map(|it| it.header.id()) else {
             return !errand.is_under_way();
         };
+        if is_validator {
+            self.pass_on_witnesses(asker, std::mem::take(&mut errand.witnesses));
+        }
         let is_coming = |swarm: &Self| swarm.transfers.is_under_way(id, true);
         errand.leads.iter().for_each(|peer| self.ask_lead(PeerId(peer), root));
         let claims = self.holders.get(root).into_iter().flat_map(|it| it.claims());
@@ -90,11 +104,19 @@ impl Swarm {
             self.route();
             self.show(asker, root);
         }
-        if (errand.is_under_way() || must_wait) && FollowerId::of(asker).is_none() {
+        if (errand.is_under_way() || must_wait) && is_validator {
             self.cx.raise(Signal::Keep(asker, self.peers.links.linger()));
             self.cx.send(asker, carrying(root));
         }
         true
+    }
+
+    /// An asker's own links may be too few to show it that the limit was once higher.
+    fn pass_on_witnesses(&mut self, asker: PeerId, mut headers: Vec<Header>) {
+        headers.retain(|header| header.is_stand_in(&self.config.chain));
+        for batch in headers.chunks(Message::MAX_BATCH) {
+            self.cx.send(asker, Message::Headers(batch.to_vec()));
+        }
     }
 
     /// Says whether the fetch has begun.

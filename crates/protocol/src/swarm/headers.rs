@@ -115,14 +115,21 @@ impl Swarm {
     }
 
     /// A block over the limit may be from when that was higher. Honest nodes have no header of any other,
-    /// so a client gets it once over a third of the stake has sent one.
+    /// so a client gets it once over a third of the stake has sent one, or has signed a stand-in for it.
     fn weigh_oversized(&mut self, peer: PeerId, header: Header) {
         let root = header.id().root;
         if header.commitment.layout().block_bytes() > self.config.max_block_bytes
             && self.catalog.with_root(root).next().is_none()
-            && let Some(witnesses) = self.recovery.add_witness(peer, root)
+            && let Some(witnesses) = self.recovery.witnesses(root)
         {
             let epoch = self.peers.members.current_epoch();
+            witnesses.insert(peer.0);
+            if let Some(signer) = epoch.find(&header.proposer)
+                && !witnesses.contains(signer.0)
+                && header.is_stand_in(&self.config.chain)
+            {
+                witnesses.insert(signer.0);
+            }
             let stake = witnesses.iter().map(|peer| u128::from(epoch.stake(PeerId(peer))));
             if 3 * stake.sum::<u128>() > epoch.total_stake() {
                 self.stand_in_for(header);

@@ -117,6 +117,7 @@ impl Others<'_> {
 pub(super) struct Memory {
     max_bytes: u64,
     max_count: usize,
+    max_block_bytes: u64,
     tuning: feeds::Tuning,
     /// In the order of their coming.
     entries: Vec<Entry>,
@@ -131,6 +132,7 @@ impl Memory {
         Self {
             max_bytes,
             max_count: MAX_BLOCKS,
+            max_block_bytes,
             tuning,
             entries: Vec::new(),
             quotas: FxHashMap::default(),
@@ -252,8 +254,12 @@ impl Memory {
     }
 
     fn is_full(&self, purpose: Use) -> bool {
-        let counted =
-            self.movable().filter(|(_, it)| purpose == Use::Live || use_of(it) == purpose);
+        // A loan from before the limit was lowered may be larger than all the room, and would go for every live block.
+        let is_beside = |it: &Transfer| {
+            use_of(it) == Use::Loan && it.held().layout().block_bytes() > self.max_block_bytes
+        };
+        let counts = |it| use_of(it) == purpose || (purpose == Use::Live && !is_beside(it));
+        let counted = self.movable().filter(|(_, it)| counts(it));
         let bytes = counted.map(|(_, transfer)| transfer.bytes()).sum::<u64>();
         self.count(purpose) >= self.max_count
             || match purpose {

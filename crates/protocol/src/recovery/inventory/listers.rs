@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::membership::Membership;
 use crate::{Epoch, IndexSet, PeerId, Slot};
 
 #[derive(Default)]
@@ -25,6 +26,12 @@ impl Listers {
     pub fn any(&self) -> IndexSet {
         self.all.iter().chain(self.supplied.keys().map(|peer| peer.0)).collect()
     }
+}
+
+/// Liars are a third at most, by number and by stake, of the current set and of this slot's.
+pub(crate) fn has_an_honest(peers: &IndexSet, slot: Slot, members: &Membership) -> bool {
+    let mut sets = [Some(members.current_epoch()), members.epoch_of(slot)].into_iter().flatten();
+    sets.any(|epoch| are_over(1, peers, epoch).contains(&true))
 }
 
 /// Whether these peers are over so many thirds of a set: by number, and by stake.

@@ -116,18 +116,88 @@ fn so_it_does_if_that_one_is_away_for_a_restart_meanwhile() {
     assert_eq!(network.disks[2].len(), 12);
 }
 
-#[test]
-#[should_panic(expected = "no carrier takes it")]
-fn known_issue_n_fill4_a_block_over_a_lowered_limit_passes_between_validators_behind_nat() {
-    let (mut network, block) = (settled(5, &[0, 1, 2]), Sample::new(1, 32));
+fn with_lowered_limit(size: u32, hidden: &[u32]) -> Network {
+    let mut network = settled(size, hidden);
     network.settings = |config| config.max_block_bytes = 1000;
-    (0..5).for_each(|node| network.restart(node));
+    (0..size as usize).for_each(|node| network.restart(node));
     network.run(ms(8000));
+    network
+}
+
+#[test]
+fn a_block_over_a_lowered_limit_passes_between_validators_behind_nat() {
+    let (mut network, block) = (with_lowered_limit(5, &[0, 1, 2]), Sample::new(1, 32));
     // They have had it since before the restarts, which others with a kept disk would not have copied.
     (0..3).for_each(|node| supply(&mut network, node, &block));
     wipe(&mut network, 0);
     await_ready(&mut network, 0);
     assert!(!network.disks[0].is_empty(), "no carrier takes it");
+}
+
+#[test]
+fn a_client_behind_nat_gets_it_too_unless_liars_alone_may_have_made_it() {
+    for holders in [1, 2] {
+        let (mut network, block) = (with_lowered_limit(5, &[0, 1, 2]), Sample::new(1, 32));
+        (1..=holders).for_each(|node| supply(&mut network, node, &block));
+        assert_eq!(keep_asking(&mut network, 0, &block).is_some(), holders == 2);
+        let is_known = |node| network.swarm(node).commitment(block.id().root).is_some();
+        assert!(holders == 2 || ![0, 3, 4].into_iter().any(is_known));
+    }
+}
+
+#[test]
+fn so_it_does_if_only_one_validator_has_an_address() {
+    let (mut network, block) = (with_lowered_limit(4, &[0, 1, 2]), Sample::new(1, 32));
+    (1..3).for_each(|node| supply(&mut network, node, &block));
+    let answer = keep_asking(&mut network, 0, &block);
+    assert!(answer.is_some(), "its carriers are too few to be believed");
+}
+
+#[test]
+fn a_liar_cannot_name_others_as_witnesses_of_a_block_over_the_limit() {
+    let config = Config { max_block_bytes: 1000, ..config(ME) };
+    let mut node = Scripted::with(config, with_hidden(4, &[]), SLOT).settled();
+    let block = Sample::new(SLOT - 9, 32);
+    let (chain, root) = (super::config(ME).chain, block.id().root);
+    node.handle(Input::Fetch(root, node.now + ms(4000)));
+    let forged = Header { proposer: key(HOLDER).public(), ..stand_in(ASKER, &block) };
+    let proposed = Header::sign(&chain, &key(HOLDER), SLOT - 9, block.header.commitment);
+    node.say(ASKER, Message::Headers(vec![stand_in(ASKER, &block), proposed, forged]));
+    assert!(node.swarm().commitment(root).is_none());
+    node.say(ASKER, Message::Headers(vec![stand_in(HOLDER, &block)]));
+    assert!(node.swarm().commitment(root).is_some());
+}
+
+#[test]
+fn a_carrier_passes_on_no_witness_that_it_has_not_checked() {
+    let config = Config { max_block_bytes: 1000, ..config(ME) };
+    let mut node = Scripted::with(config, with_hidden(4, &[2, 3]), SLOT).settled();
+    let (asker, block) = (PeerId(1), Sample::new(5, 32));
+    let [forged, sound] = [PeerId(2), HOLDER].map(|it| stand_in(it, &block));
+    let forged = Header { slot: SLOT - 1, ..forged };
+    node.say(asker, carry(block.id().root));
+    node.run(ms(250));
+    let seen = node.during(ms(500), |node| {
+        node.say(PeerId(2), Message::Headers(vec![forged]));
+        node.say(HOLDER, Message::Headers(vec![sound]));
+    });
+    assert_eq!(pick!(seen.messages(asker), Message::Headers(it) => it.clone()), [[sound]]);
+}
+
+#[test]
+fn a_live_block_does_not_end_a_loan_that_is_larger_than_all_the_room() {
+    let config =
+        Config { max_block_bytes: 50_000, max_memory_bytes: 300_000.try_into().ok(), ..config(ME) };
+    let mut node = Scripted::with(config, with_hidden(4, &[2, 3]), SLOT).settled();
+    let (old, live) = (Sample::new(5, 256), Sample::new(SLOT, 8));
+    node.say(PeerId(1), carry(old.id().root));
+    node.run(ms(250));
+    node.say(PeerId(2), Message::Headers(vec![stand_in(PeerId(2), &old)]));
+    hold(&mut node, &[(stand_in(HOLDER, &old), &old)], 10, ms(1000));
+    let is_lent = |it: &Scripted| it.swarm().transfers.held(old.id().root).is_some();
+    assert!(is_lent(&node));
+    node.announce(PROPOSER, &live);
+    assert!(node.swarm().transfers.live_alias(live.id()).is_some() && is_lent(&node));
 }
 
 #[test]
@@ -521,6 +591,25 @@ fn a_backlog_goes_to_one_carrier_while_that_brings_something_and_the_oldest_root
     assert!(blocks.iter().filter(is_repeated).count() <= 7);
     let seen = bring(&mut node, carrier, &blocks, 50..80);
     assert!(carriers(&seen).iter().any(|&it| it != carrier), "it may be a liar");
+}
+
+#[test]
+fn beyond_one_errand_for_each_root_a_busy_carrier_is_sent_the_oldest_four_and_one_other_in_2_s() {
+    let (mut node, blocks, carrier) = with_backlog();
+    let told = bring(&mut node, carrier, &blocks, 0..50).messages(carrier);
+    let count = |it: &Sample| told.iter().filter(|&told| *told == carry(it.id().root)).count();
+    assert!(blocks[..4].iter().all(|it| count(it) <= 4), "each is sent once in 1.5 s");
+    let repeats: usize = blocks[4..].iter().map(|it| count(it).saturating_sub(1)).sum();
+    assert!(repeats <= 3, "{repeats} in 5 s");
+}
+
+#[test]
+fn a_long_backlog_is_sent_to_a_busy_carrier_at_eight_roots_a_second() {
+    let (mut node, blocks, carrier) = with_backlog();
+    (2..200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + ms(20_000))));
+    let told = bring(&mut node, carrier, &blocks, 0..50).messages(carrier);
+    let errands = pick!(told, Message::Optional(CARRY, _) => ()).len();
+    assert!((10..=40).contains(&errands), "{errands} in 5 s");
 }
 
 #[test]
