@@ -42,6 +42,8 @@ const BUSY_AFTER: Duration = Duration::from_secs(1);
 const SLOW_AFTER: Duration = Duration::from_secs(5);
 /// A disk whose last save failed gets no old blocks for this long. Live ones show sooner if it has mended.
 const FAILING_FOR: Duration = Duration::from_secs(30);
+/// This is longer than a gap waits between its fetches.
+const LATELY: Duration = Duration::from_secs(90);
 /// A disk that has refused every save for this long has failed the first retry too.
 const REFUSING_AFTER: Duration = Duration::from_secs(1);
 
@@ -80,6 +82,7 @@ pub(crate) struct Custody {
     /// Since and until when the disk is taken to refuse saves.
     failing_since: Time,
     failing_until: Time,
+    failed_at: Option<Time>,
     /// The proposers' headers of blocks that the disk may have only under others.
     headers_due: BTreeMap<BlockId, Header>,
     /// Whether the disk may have blocks that could not be read.
@@ -181,6 +184,11 @@ impl Custody {
         now < self.failing_until
     }
 
+    /// Whether any has failed lately. A disk that is nearly full takes small blocks in between.
+    pub fn has_failed_lately(&self, now: Time) -> bool {
+        self.failed_at.is_some_and(|at| now - at < LATELY)
+    }
+
     /// Whether it [refuses](Self::is_refusing) saves, or has just failed one. No other may follow to show that it works.
     pub fn is_in_doubt(&self, now: Time) -> bool {
         self.is_refusing(now)
@@ -222,6 +230,7 @@ impl Custody {
             busy_since: Time::ZERO,
             failing_since: Time::ZERO,
             failing_until: Time::ZERO,
+            failed_at: None,
             headers_due: BTreeMap::new(),
             is_unread: false,
         }
@@ -288,6 +297,7 @@ impl Custody {
         if !self.is_failing(now) {
             self.failing_since = now;
         }
+        self.failed_at = result.is_err().then_some(now).or(self.failed_at);
         self.failing_until = if result.is_err() { now + FAILING_FOR } else { Time::ZERO };
     }
 

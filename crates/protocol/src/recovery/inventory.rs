@@ -567,7 +567,7 @@ impl Inventory {
                 }
             }
         }
-        self.strays.tend(now, !env.custody.is_failing(now) && !env.custody.is_slow(now));
+        self.strays.tend(now, !env.custody.has_failed_lately(now) && !env.custody.is_slow(now));
         let is_open = is_ready || self.awaits_strays(now);
         if !inherited.is_empty() || !self.unjudged.is_empty() || !is_open {
             return inherited;

@@ -63,6 +63,8 @@ const TWINS_IN_VIEW: usize = 16;
 #[derive(Clone, Copy, Default)]
 struct Attempts {
     count: u32,
+    /// How many there had been when a save last failed. Those were not the holders' fault.
+    excused: u32,
     last_at: Time,
     /// The most chunks that were on offer when one began.
     offered: u32,
@@ -230,6 +232,10 @@ impl Recovery {
         self.wake();
     }
 
+    pub fn on_save_failed(&mut self, id: BlockId) {
+        self.attempts.entry(id).and_modify(|it| it.excused = it.count);
+    }
+
     /// Whether some block as far as this slot lacks custody that a peer may yet give, and that cannot be spared.
     pub fn waits_for_custody(
         &self,
@@ -280,7 +286,7 @@ impl Recovery {
     pub fn tend_gaps(&mut self, cx: &mut Cx, inventory: &Inventory, env: &Env) {
         let open = |id| env.catalog.unexpired(id).filter(|record| owed::is_open(record, env));
         self.gaps.sift(|id| open(id).is_some());
-        let fetches = |id| self.attempts.get(&id).map_or(0, |attempts| attempts.count);
+        let fetches = |id| self.attempts.get(&id).map_or(0, |it| it.count - it.excused);
         let judged = BTreeSet::from_iter(self.gaps.viewed().chain(self.prospects.doubtful()));
         let in_view = judged.into_iter().filter_map(|id| Some((open(id)?, fetches(id))));
         self.prospects.tend(cx, in_view, |id| self.gaps.contains(id), inventory, env);

@@ -180,6 +180,8 @@ impl Engine for Swarm {
                     let is_guessed =
                         record.is_some_and(|it| it.header.is_stand_in(&self.config.chain));
                     self.retention.on_saved(now, block, is_guessed, &mut self.catalog);
+                } else {
+                    self.recovery.on_save_failed(block);
                 }
                 self.custody.on_saved(cx, block, result, &self.config);
                 self.release_verdicts();

@@ -116,6 +116,25 @@ fn so_it_does_if_that_one_is_away_for_a_restart_meanwhile() {
     assert_eq!(network.disks[2].len(), 12);
 }
 
+#[test]
+fn so_it_does_if_its_own_disk_is_full_for_a_while() {
+    for takes_small in [false, true] {
+        let mut network = settled(4, &[2, 3]);
+        network.settings = |config| config.max_memory_bytes = 20_000.try_into().ok();
+        (1..=12).for_each(|slot| supply(&mut network, 3, &Sample::new(slot, 2)));
+        network.full = Some(2);
+        wipe(&mut network, 2);
+        for _ in 0..300 {
+            network.run(ms(500));
+            let now = network.now;
+            takes_small.then(|| network.swarm_mut(2).custody.on_write(now, Ok(())));
+        }
+        network.full = None;
+        await_ready(&mut network, 2);
+        assert_eq!(network.disks[2].len(), 12, "{takes_small}");
+    }
+}
+
 fn with_lowered_limit(size: u32, hidden: &[u32]) -> Network {
     let mut network = settled(size, hidden);
     network.settings = |config| config.max_block_bytes = 1000;
@@ -552,7 +571,12 @@ fn links_that_a_liar_sends_to_ask_for_a_root_do_not_call_off_the_search_for_it()
 
 /// A node that waits for twelve blocks, and the carrier that it has just sent for the first.
 fn with_backlog() -> (Scripted, Vec<Sample>, PeerId) {
-    let mut node = Scripted::with(config(ME), with_hidden(16, &[HOLDER.0]), SLOT).settled();
+    with_backlog_among(16)
+}
+
+/// Among five, links are asked for roots twice as fast as carriers are sent, so a line forms.
+fn with_backlog_among(size: u32) -> (Scripted, Vec<Sample>, PeerId) {
+    let mut node = Scripted::with(config(ME), with_hidden(size, &[HOLDER.0]), SLOT).settled();
     let blocks = Vec::from_iter((0..12).map(|number| Sample::new(number, 640)));
     node.disconnect(HOLDER);
     for block in &blocks {
@@ -604,12 +628,13 @@ fn beyond_one_errand_for_each_root_a_busy_carrier_is_sent_the_oldest_four_and_on
 }
 
 #[test]
-fn a_long_backlog_is_sent_to_a_busy_carrier_at_eight_roots_a_second() {
-    let (mut node, blocks, carrier) = with_backlog();
+fn each_of_the_two_teams_is_sent_eight_roots_of_a_long_backlog_in_a_second() {
+    let (mut node, blocks, carrier) = with_backlog_among(5);
     (2..200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + ms(20_000))));
-    let told = bring(&mut node, carrier, &blocks, 0..50).messages(carrier);
-    let errands = pick!(told, Message::Optional(CARRY, _) => ()).len();
-    assert!((10..=40).contains(&errands), "{errands} in 5 s");
+    let seen = bring(&mut node, carrier, &blocks, 0..50);
+    let sent = |peer| pick!(seen.messages(PeerId(peer)), Message::Optional(CARRY, _) => ()).len();
+    let errands: usize = (1..5).map(sent).sum();
+    assert!((10..=2 * 8 * 5).contains(&errands), "{errands} in 5 s");
 }
 
 #[test]
@@ -625,13 +650,14 @@ fn a_root_behind_a_backlog_is_sent_at_once_and_to_others_if_the_busy_carrier_doe
 
 #[test]
 fn it_does_not_wait_until_all_of_a_long_backlog_has_been_sent() {
-    let (mut node, blocks, carrier) = with_backlog();
-    (2..200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + ms(20_000))));
-    bring(&mut node, carrier, &blocks, 0..20);
-    node.handle(Input::Fetch(root(1), node.now + ms(20_000)));
-    assert!(
-        !bring(&mut node, carrier, &blocks, 20..60).told(|it| *it == carry(root(1))).is_empty()
-    );
+    for size in [16, 5] {
+        let (mut node, blocks, carrier) = with_backlog_among(size);
+        (2..200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + ms(20_000))));
+        bring(&mut node, carrier, &blocks, 0..20);
+        node.handle(Input::Fetch(root(1), node.now + ms(20_000)));
+        let seen = bring(&mut node, carrier, &blocks, 20..60);
+        assert!(!seen.told(|it| *it == carry(root(1))).is_empty(), "among {size}");
+    }
 }
 
 #[test]

@@ -381,6 +381,31 @@ fn their_time_does_not_run_while_the_nodes_own_disk_is_full() {
 }
 
 #[test]
+fn nor_are_they_given_up_while_it_has_room_only_for_small_blocks() {
+    for seconds in [100, 700] {
+        let mut network = Network::ready(4);
+        network.settings = |config| {
+            config.retained_slots = Some(1000);
+            config.max_memory_bytes = 20_000.try_into().ok();
+        };
+        (0..4).for_each(|node| network.restart(node));
+        network.run(ms(8000));
+        let blocks = supplied(&mut network, &[1], 40);
+        network.full = Some(0);
+        wipe(&mut network, 0);
+        for _ in 0..2 * seconds {
+            network.run(ms(500));
+            let now = network.now;
+            network.swarm_mut(0).custody.on_write(now, Ok(()));
+        }
+        assert_eq!(network.swarm(0).custody_status().unobtainable, 0);
+        network.full = None;
+        await_ready(&mut network, 0);
+        assert_eq!(network.disks[0].len(), blocks.len(), "after {seconds} s");
+    }
+}
+
+#[test]
 fn they_come_after_ten_minutes_too_if_their_lister_still_owes_them() {
     for has_listed in [true, false] {
         let mut network = Network::ready(4);
