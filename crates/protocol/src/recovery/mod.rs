@@ -63,7 +63,7 @@ const TWINS_IN_VIEW: usize = 16;
 #[derive(Clone, Copy, Default)]
 struct Attempts {
     count: u32,
-    /// How many there had been when a save last failed. Those were not the holders' fault.
+    /// Those that were not the holders' fault: each that made way for a client, and all before a save that failed.
     excused: u32,
     last_at: Time,
     /// The most chunks that were on offer when one began.
@@ -420,7 +420,12 @@ impl Recovery {
             self.is_waiting_for_room = true;
             return false;
         };
-        leaving.into_iter().for_each(|id| cx.raise(Signal::MakeWay(id)));
+        for id in leaving {
+            if applicant.is_for_client {
+                self.attempts.entry(id).and_modify(|it| it.excused = it.count.min(it.excused + 1));
+            }
+            cx.raise(Signal::MakeWay(id));
+        }
         let attempts = self.attempts.entry(id).or_default();
         attempts.count += 1;
         attempts.last_at = cx.now;

@@ -29,7 +29,7 @@ fn stand_in(signer: PeerId, block: &Sample) -> Header {
     Header::stand_in(&config(signer).chain, &key(signer), SLOT, block.header.commitment)
 }
 
-fn supply(network: &mut Network, node: usize, block: &Sample) {
+pub(super) fn supply(network: &mut Network, node: usize, block: &Sample) {
     let (header, k) = (stand_in(PeerId(node as u32), block), block.layout().k());
     let chunks = (0..k).map(|index| (index, block.encoded.chunk(index))).collect();
     network.disks[node].insert(header.id(), (header, chunks));

@@ -405,6 +405,30 @@ fn nor_are_they_given_up_while_it_has_room_only_for_small_blocks() {
     }
 }
 
+/// Their holder is too slow to send one between two pairs of the clients' fetches.
+#[test]
+fn clients_that_keep_taking_its_places_do_not_make_it_give_them_up() {
+    let mut network = Network::ready(4);
+    network.settings = |config| config.max_memory_bytes = 20_000.try_into().ok();
+    (0..4).for_each(|node| network.restart(node));
+    network.run(ms(8000));
+    let blocks = supplied(&mut network, &[1], 2);
+    network.withholders.insert(1);
+    wipe(&mut network, 0);
+    for step in 0..100 {
+        network.run(ms(500));
+        for block in [1000 + 2 * step, 1001 + 2 * step].map(|it| Sample::new(it, 1)) {
+            super::errands::supply(&mut network, 2, &block);
+            network.handle(0, Input::Fetch(block.id().root, network.now + ms(2000)));
+        }
+    }
+    assert!(!network.swarm(0).is_ready());
+    network.withholders.clear();
+    network.restart(1);
+    await_ready(&mut network, 0);
+    assert!(blocks.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+}
+
 #[test]
 fn they_come_after_ten_minutes_too_if_their_lister_still_owes_them() {
     for has_listed in [true, false] {

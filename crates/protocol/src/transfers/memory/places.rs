@@ -62,7 +62,7 @@ enum Hold {
     Saved,
     /// The same, since the disk has had its time.
     Unsaved,
-    /// For a client, whose block it would have to wait for anyway; and for others if the room is stuck.
+    /// For a client's fetch from peers, which it would have to wait for anyway; and for others if the room is stuck.
     ForCustody,
     /// For another client, if the room is stuck.
     ForClient,
@@ -148,7 +148,9 @@ impl Places {
         };
         match occupant.hold {
             Hold::Saved | Hold::Unsaved => true,
-            Hold::ForCustody => applicant.is_for_client || has_had_turn(),
+            Hold::ForCustody => {
+                (applicant.is_for_client && !applicant.place.is_read) || has_had_turn()
+            }
             Hold::ForClient => applicant.is_for_client && has_had_turn(),
             Hold::Busy => false,
         }

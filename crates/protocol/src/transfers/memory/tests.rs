@@ -98,6 +98,25 @@ fn reads_share_half_of_the_memory_and_none_makes_way_however_slow_the_disk_and_t
 }
 
 #[test]
+fn a_read_waits_for_the_one_before_it_and_takes_no_place_from_a_fetch_for_custody() {
+    let mut rig = Rig::new();
+    rig.transfers.memory.max_bytes = 4 * WHOLE;
+    let blocks = [OLD, OLD + 1, OLD + 2, OLD + 3, OLD + 4].map(|slot| Sample::new(slot, 32));
+    blocks[2..4].iter().for_each(|block| rig.world.custody.restore(&block.header, set(0..32)));
+    blocks[..3].iter().for_each(|block| _ = rig.fetch(block.header, Goal::Block));
+    let mut is_placed = |header: Header| {
+        rig.world.call(|cx, env| {
+            let place = Place::new(&header, &Goal::Block, env);
+            let applicant = Applicant { id: header.id(), place, is_for_client: true, attempts: 0 };
+            let is_requested = |root| root == blocks[2].id().root;
+            rig.transfers.places(cx.now, is_requested).apply(&applicant, env).is_some()
+        })
+    };
+    assert!(!is_placed(blocks[3].header));
+    assert!(is_placed(blocks[4].header), "a client's fetch from peers does take one");
+}
+
+#[test]
 fn a_fetch_makes_way_only_when_the_room_is_stuck_and_then_the_one_that_has_least() {
     let mut rig = Rig::new();
     rig.transfers.memory.max_bytes = 4 * WHOLE;
