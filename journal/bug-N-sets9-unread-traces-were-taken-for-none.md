@@ -17,5 +17,6 @@ It first asked only whether the directory had been used, which a second start un
 
 **Cost.** If most nodes restart with unread disks, nobody signs until those can be read.
 
-**What is left.** A third or less cannot be heeded, since liars could then take every turn. Test: `known_issue_n_sets9_…`.
+**What is left.** A third or less cannot be heeded: liars can send the same messages for ever, and the node must have its turns among those. Such a block had no certificate. Test: `known_issue_n_sets9_…`.
 Nor can a node with an old disk heed more. It sees just what one with a sound disk sees, so one rich validator's bad sector would again stop every node that restarts or has a new set ([N-seal7](bug-N-seal7-one-bad-sector-took-every-turn.md)).
+That part is a choice between two promises, and the other choice was tried: it was the second fix as first made.

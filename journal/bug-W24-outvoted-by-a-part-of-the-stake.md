@@ -23,3 +23,7 @@ Tests: `a_node_none_of_whose_links_differs_…` and `a_neighbour_with_over_a_thi
 Tests: `so_does_one_that_can_dial_neither_…` and `among_few_it_is_outvoted_…`. It costs up to 28 short messages on each link, once each time that a node is outvoted.
 
 **What is left.** A pledge goes through one peer. Further than that, nodes would keep each other outvoted by old pledges after their signers had gone or come round. Test: `known_issue_w24_…`.
+
+That test's node hears only one link say that it is outvoted. A liar can say as much, and one liar must not make a node unready, so no rule at that node can mend it. Nor can any make a peer of `1192605` pass a word on.
+What could be mended is a longer way through peers of this release, by sending each [challenge](bug-N-oath4-a-set-too-many-behind-nat.md) further. That would flood a large network at any liar's word, and has not been built.
+Up to 128 validators it takes a cut, since every node with an address is linked to all.
