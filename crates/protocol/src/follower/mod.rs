@@ -525,10 +525,10 @@ impl Follower {
         let (answering, calendar) = (Vec::from_iter(answering), self.swarm.calendar());
         if let Some((to, slots)) =
             self.gaps.next_look(now, (calendar, self.swarm.slot()), &answering)
-            && let Some(question) =
-                self.gaps.on_look(calendar, &slots, &self.swarm.blocks_in(&slots))
         {
-            self.upstreams[to].send(question);
+            self.swarm.read_twins(&slots);
+            let question = self.gaps.on_look(calendar, &slots, &self.swarm.blocks_in(&slots));
+            question.into_iter().for_each(|question| self.upstreams[to].send(question));
         }
         let filling = self.arrivals.iter().filter(|it| self.gaps.is_sought(it.id.root)).count();
         let room = if answering.is_empty() { 0 } else { MAX_FILLING.saturating_sub(filling) };

@@ -155,6 +155,29 @@ fn bytes_that_are_proposed_again_are_kept_for_the_new_slot_and_not_asked_for() {
 }
 
 #[test]
+fn so_are_bytes_that_it_had_before_a_restart_and_that_were_proposed_again_while_it_was_away() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    let again = block.clone().signed_for(SLOT + 60);
+    rig.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    rig.handle(Input::Slot(SLOT + 70));
+    rig.links[0].send(Message::Synced { slot: SLOT + 70, has_blocks: true });
+    rig.links[0].send(Message::Headers(vec![again.header]));
+    rig.run(ms(3000));
+    for (id, chunks) in pick!(rig.outputs, Output::Load(id, chunks) => (*id, chunks.clone())) {
+        rig.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
+    }
+    rig.run(ms(100));
+    for id in pick!(rig.outputs, Output::Rebuild(id, ..) => *id) {
+        rig.handle(Input::Rebuilt(id, block.verdict()));
+    }
+    assert!(
+        pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id).contains(&again.id())
+    );
+    assert_eq!(pick!(rig.outputs, Output::Save(header, _) => header.id()), [again.id()]);
+    assert!(rig.stripes().is_empty(), "it asks for bytes that it has");
+}
+
+#[test]
 fn it_dials_its_upstreams_and_nobody_else_and_is_ready_with_one() {
     let mut rig = Rig::new();
     rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use swell_codec::{Root, Verdict};
@@ -28,6 +29,9 @@ const MAX_GREETING: usize = 64;
 
 /// An answer to a follower's Sync ends with the height at which it has so many headers, or at the second number.
 const MAX_LISTED: (usize, usize) = (4 * Message::MAX_BATCH, 16 * Message::MAX_BATCH);
+
+/// At each look for gaps a follower reads so many repeated blocks from its disk, which has so long for them.
+const TWINS_READ: (usize, Duration) = (8, Duration::from_secs(2));
 
 /// Serving followers.
 impl Swarm {
@@ -427,6 +431,18 @@ impl Swarm {
             .filter(|it| it.is_for_all())
             .map(|it| it.header.id());
         ids.map(|id| (id, *roots.entry(id.root).or_insert_with(|| is_lacking(id.root)))).collect()
+    }
+
+    /// Reads the blocks of these slots whose bytes only the disk has, from an earlier process and for other slots.
+    /// Their verdict is then reported, and they are owed and saved for these too.
+    pub(crate) fn read_twins(&mut self, slots: &RangeInclusive<Slot>) {
+        let unsaved = self.catalog.in_slots(slots.clone()).filter(|it| it.lease.is_none());
+        let roots = unsaved.filter(|it| it.is_for_all()).map(|it| it.header.id().root);
+        let unread = roots.filter(|&root| !self.has_verdict(root) && !self.lacks(root));
+        let until = self.cx.now + TWINS_READ.1;
+        for root in BTreeSet::from_iter(unread).into_iter().take(TWINS_READ.0) {
+            self.recovery.on_request(&mut self.cx, root, until);
+        }
     }
 
     /// The roots that clients wait for, and that must come from elsewhere.
