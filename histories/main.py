@@ -146,7 +146,7 @@ def tell(path, block, node):
     """Prints what happened to one block, among the faults and the sets."""
     checker = model.Model()
     quiet = ("begin", "tell", "name", "status", "known", "ahead", "network")
-    quiet += ("turn", "listening", "explain")
+    quiet += ("turn", "listening", "explain", "asking")
     records = [json.loads(line) for line in open(path)]
     list(map(checker.take, records))
     for record in records:

@@ -7,7 +7,7 @@ promise applies, it takes it not to. Ages go by the chain's true height, and no 
 import collections
 import itertools
 
-from world import Debt, World, indexes_of, k_of, set_of
+from world import RECOVER_SECONDS, Debt, World, indexes_of, k_of, set_of
 
 # Failures that look like these bugs are labelled. Take a label out when its bug is mended.
 KNOWN = {"W1", "W2", "N-keep9"}
@@ -41,7 +41,6 @@ class Model(World):
     def __init__(self):
         super().__init__()
         self.failures, self.counts = [], collections.Counter()
-        self.refusals = []
 
     def take(self, record):
         self.now = record["t"]
@@ -69,7 +68,7 @@ class Model(World):
     def on_start(self, record, node):
         node.run, node.verdicts, node.is_old = record["run"], {}, record.get("is_old", False)
         node.announced, node.unreported, node.reported = {}, {}, set()
-        node.refilled_at = record["t"]
+        node.refilled_at = node.leased_at = record["t"]
         node.sets.update({slot: record["t"] for slot in node.filed if slot not in node.sets})
         if not record["is_started"]:
             self.fail(record, "a node does not start")
@@ -123,8 +122,8 @@ class Model(World):
         if record.get("is_quiet") and self.now - self.touched_at > 1.6 * self.retention * self.pace:
             self.counts["judged disks"] += 1
             if record["custody_blocks"] or record["custody_bytes"]:
-                has_left = not self.is_clock and not self.is_served(record["node"])
-                self.fail(record, "old blocks are not deleted", known=has_left and "N-keep9")
+                known = self.has_unwitnessed_leases(record["node"]) and "N-keep9"
+                self.fail(record, "old blocks are not deleted", known=known)
         for slot in {*record["sets"]} & {*node.filed}:
             node.sets.setdefault(slot, record["t"])
         slot, is_sure = record["slot"], self.is_clock or record["run"] in node.told
@@ -140,6 +139,19 @@ class Model(World):
                 since = signed_at if "sign" in record["fault"] else node.saved_at
                 if not self.was_troubled(node, min(since, record["t0"]), record["t"]):
                     self.fail(record, "a sound disk has a fault", record["fault"][:30])
+
+    def has_unwitnessed_leases(self, number):
+        """Whether a node has started, or taken a block, since peers may last have heard it."""
+        if self.is_clock or self.is_served(number):
+            return False
+        node = self.nodes[number]
+        if self.is_follower(number):
+            return bool(node.placed) or self.is_followed(number)
+        heard_at = self.admitted_until(number) - RECOVER_SECONDS
+        for began, ended, *_ in sorted(node.pauses + self.cuts, key=lambda it: -it[0]):
+            if began <= heard_at + RECOVER_SECONDS and heard_at <= ended:
+                heard_at = began - RECOVER_SECONDS
+        return node.leased_at >= heard_at
 
     # Debts.
 
@@ -211,16 +223,18 @@ class Model(World):
         for event in self.early_events.pop(root, []):
             self.on_event(event, self.nodes[event["node"]])
 
-    def on_end(self, *_):
-        """A get takes room from when it begins, and is recorded only when it ends."""
-        for record in self.refusals:
-            if sum(at < record["t"] for at in self.nodes[record["node"]].asked.values()) < 100:
-                self.fail(record, "a supply is refused with room to spare")
+    def on_asking(self, record, node):
+        """A get takes room from when it begins, unless the node has the proposer's header."""
+        if not self.knows_retained({"t0": record["t"], **record}, node):
+            node.placed.add(record["block"])
 
     def on_supply(self, record, node):
         node.asked.setdefault(record["block"], record["t0"])
-        if record["status"] == 409 and not node.is_old:
-            self.refusals.append(record)
+        if record["status"] != 409:
+            node.placed.add(record["block"])
+            node.leased_at = record["t"]
+        elif len(node.placed) < 100:
+            self.fail(record, "a supply is refused with room to spare")
         slots = node.announced.get(record["block"], {}) if record["run"] == node.run else {}
         first_live = (self.height_at(record["t"]) - 1) * self.rounds
         live = [when for slot, when in slots.items() if slot >= first_live]
@@ -419,6 +433,7 @@ class Model(World):
     def on_get(self, record, node):
         block, error = record["block"], record.get("error")
         node.asked.setdefault(block, record["t0"])
+        self.on_asking(record, node)
         debts = [debt for debt in self.judged_debts(record, node) if debt.is_whole]
         if debts and record["status"]:
             self.counts["judged gets" + " while cut off" * ("is_alone" in record)] += 1
@@ -435,6 +450,8 @@ class Model(World):
             if not any(self.has_most_stake(record["node"], set) for set in self.sets):
                 self.fail(record, "a node answers before it has heard a peer", error)
         elif record["status"] == 200 and is_current:
+            if block not in node.verdicts and block in node.placed:
+                node.leased_at = record["t"]
             if block not in node.verdicts and not self.attempts[block]:
                 self.owe_fetched(record, node, block)
             self.on_verdict(node, block, record["t"])

@@ -82,11 +82,13 @@ class Node:
     backup: tuple = ({}, {})  # the debts and the sets that are in its last backup
     is_old: bool = False  # whether it runs the earlier release
     refilled_at: float = -1  # when it last started, or had a verdict that nobody asked for
+    leased_at: float = -1  # when it last started, or may have saved a block under a stand-in
     is_promoted: bool = False
     announced: dict = field(default_factory=dict)  # block: {slot: when}, in this process
     unreported: dict = field(default_factory=dict)  # (block, slot): when a get returned it, or None
     reported: set = field(default_factory=set)  # (block, slot) of each `available` event
     asked: dict = field(default_factory=dict)  # block: when it was first asked for it, or given it
+    placed: set = field(default_factory=set)  # the blocks that may have taken a stand-in's room
 
 
 class World:
@@ -97,6 +99,7 @@ class World:
         self.supplied = {}  # block: when first
         self.early_events = collections.defaultdict(list)  # of roots that no call has returned yet
         self.times, self.heights, self.proposers = [], [], {}
+        self.cuts = []  # [from when, until when, one side]
         self.now = self.touched_at = 0
 
     # Time and the chain.
@@ -140,6 +143,16 @@ class World:
         """Whether all the slots of this set have, and `spare` heights more."""
         ends = [set["slot"] + spare * self.rounds for set in self.sets if set["slot"] > first_slot]
         return bool(ends) and not self.is_retained(ends[0], self.now)
+
+    def admitted_until(self, number):
+        """When the last set expired that has begun with this validator in it."""
+        pairs = zip(self.sets, self.sets[1:])
+        ends = [after["slot"] // self.rounds for set, after in pairs if number in set["members"]]
+        ends = [end for end in ends if end <= self.height_at(self.now)]
+        if not ends:
+            return float("-inf")
+        begun = bisect.bisect_left(self.heights, max(ends) + self.retention)
+        return self.times[begun] if begun < len(self.times) else self.now
 
     def is_behind(self, node, run, time):
         return not self.is_clock and node.told.get(run, 0) // self.rounds < self.height_at(time)
@@ -205,6 +218,12 @@ class World:
 
     def on_promoted(self, _, node):
         node.is_promoted = True
+
+    def on_cut(self, record, _):
+        self.cuts.append([record["t"], float("inf"), record["nodes"]])
+
+    def on_cut_ends(self, record, _):
+        next(it for it in self.cuts if it[1:] == [float("inf"), record["nodes"]])[1] = record["t"]
 
     def on_pause(self, record, node):
         node.pauses.append([record["t"], float("inf")])
