@@ -1,14 +1,18 @@
-# N-hist14: a refill outlasts its peers' blocks (open)
+# N-hist14: a refill outlasts its peers' blocks (shortened; the rest is open)
 
-**Who found it.** A random history (132056), in two runs of three.
+**Who found it.** Random histories (132056 and 140090).
 
-**How it showed.** Three validators retain 100 told slots of 100 ms. One was emptied. After 40 s, at the end of a quiet spell, it was not ready, had 435 blocks to fetch and still held 75. Its peers held none.
-Nothing was lost, and no answer was wrong. Whether it becomes ready later was not seen.
+**How it showed.** Validators retain 100 told slots of 100 ms. One that was emptied or restarted fetched hundreds of supplied blocks, and was then unready for 13 s more over the last two.
+Or, at the end of a quiet spell, it still held some of them, while its peers held none. Nothing was lost, and no answer was wrong.
 
-**The cause.** Not fully traced. On links of 10 Mbps it went on saving blocks, up to 20 a second, until a few seconds before the end, so this is largely [N-hist4](bug-N-hist4-the-status-hid-strays.md).
-With told slots each stray that its lister has deleted is waited for during 12 s ([N-hist9](bug-N-hist9-waits-began-with-a-blocks-turn.md)), and each that comes late gets a whole lease.
-Look first at whether such strays leave the window of 16, so that the rest are waited for in turn.
+**The cause.** The oldest strays come last, and their lister has deleted them by then. It answers nothing about a root that it does not know. With told slots that was waited out for 12 s, and not
+[the 4 s that the clock allows](bug-N-hist9-waits-began-with-a-blocks-turn.md). And each copy has a whole lease from its save, so the disk empties later by as long as the refill took ([N-hist4](bug-N-hist4-the-status-hid-strays.md)).
 
-**The fix.** None was tried.
+**The fix.** A stray has 4 s if its time with its listers is over and all that are linked are silent about it. It is still sought afterwards.
 
-**Test.** `known_issue_n_hist14_…` in `swarm/tests/pace.rs`, which is expected to fail. There the refill outlasts the peer's last block by about 10 s.
+**What is left.** With the second that shows silence, the refill ends about 6 s late. A lister under a proposer's cap can take seconds to answer, so that was not cut further.
+The lease was not shortened either: a node owes what it has listed as its custody.
+
+**Tests.** `with_told_slots_too_a_stray_that_its_lister_has_deleted_…` in `swarm/tests/pace.rs`. `known_issue_n_hist14_…` beside it asks for 5 s, and is expected to fail.
+
+**What it cost.** Nothing.

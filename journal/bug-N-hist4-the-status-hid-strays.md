@@ -18,7 +18,7 @@ To go faster takes a message that asks for many blocks, or a higher limit, which
 The wait for blocks that nobody has any more is [N-hist9](bug-N-hist9-waits-began-with-a-blocks-turn.md).
 
 Since a node that has only restarted takes young strays too ([N-list2](bug-N-list2-a-backup-restored-in-place.md)), this fails 3 in 100 random histories, all with `floods`: 130009, 130032 and 130059, and with `--also extras` 130136, 130140, 130180 and 130199.
-In 130199, which repeats, two nodes draw on one lister of 10 Mbps while the chain stands still. Most requests to it are found late and put again, and 10 blocks come in a second. Why it is late has not been found.
+In 130199 ten blocks came in a second, which was [N-hist15](bug-N-hist15-trains-could-not-raise-an-estimate.md).
 The headers of stand-ins of the current slot are also refused after their fetch, which costs the link as much again.
 History 100008 with `--long` fails so too. Three of five validators miss 85 to 130 blocks across a cut or a pause, and get 2 to 5 a second while slots of 500 ms go on.
 That has not been traced, nor run on idle cores. With such slots each is under its proposer's cap all the time, which leaves little for questions.

@@ -196,6 +196,11 @@ impl HolderLookup {
             || self.unanswered.get(&peer).is_some_and(is_silent)
     }
 
+    /// Whether this peer has said nothing since it was last asked.
+    pub fn is_unanswered(&self, peer: PeerId) -> bool {
+        self.unanswered.contains_key(&peer)
+    }
+
     /// How often peers have been asked.
     pub fn waves(&self) -> u32 {
         self.waves

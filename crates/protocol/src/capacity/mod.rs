@@ -419,8 +419,9 @@ impl Capacity {
     }
 
     /// A node with a ceiling on its downlink tells each peer its part of it, since trains need no grant.
-    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId) {
-        let part = self.down().controller.ceiling() / MAX_HELPERS as f64;
+    /// Where it has only few `others`, their parts are larger, or no train of theirs could show a link's rate.
+    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId, others: usize) {
+        let part = self.down().controller.ceiling() / others.clamp(1, MAX_HELPERS) as f64;
         if part.is_finite() {
             cx.send(peer, Message::LimitTrains((part / 1e3) as u32));
         }

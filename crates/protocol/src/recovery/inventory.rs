@@ -157,9 +157,11 @@ impl Inventory {
         now - self.listed_at
     }
 
-    /// Whether a stray's listers owe it no longer by the clock. Its own lease began only with its turn.
-    pub fn has_run_out(&self, now: Time, record: &Record) -> bool {
-        let lease = record.inherited.filter(|_| record.is_stand_in && self.slots_follow_clock);
+    /// Whether a stray's listers owe it no longer. Its own lease began only with its turn. With told slots they
+    /// owe it for heights too, so its time shows that only if they `are_silent`, as one is that has deleted it.
+    pub fn has_run_out(&self, now: Time, record: &Record, are_silent: bool) -> bool {
+        let is_by_time = record.is_stand_in && (self.slots_follow_clock || are_silent);
+        let lease = record.inherited.filter(|_| is_by_time);
         lease.is_some_and(|it| self.age(now) >= it.ends_at - record.seen_at)
     }
 

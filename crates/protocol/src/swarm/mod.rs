@@ -341,7 +341,10 @@ impl Swarm {
         self.overlays.report_to(cx, peer, is_active, &self.peers.for_overlay());
         self.transfers.on_link_up(cx, peer);
         self.recovery.on_link_up(cx, peer, &self.catalog);
-        self.peers.capacity.on_link_up(cx, peer);
+        let set = self.peers.members.current_epoch();
+        let is_member = set.find(&self.peers.members.key()).is_some();
+        let others = set.roster().validators().len() - usize::from(is_member);
+        self.peers.capacity.on_link_up(cx, peer, others);
         self.agreement.on_link_up(cx, peer);
     }
 

@@ -8,7 +8,7 @@ use super::refill::{await_ready, wipe};
 use super::scripted::Scripted;
 use crate::fixture::*;
 use crate::wire::Message;
-use crate::{Config, Header, PeerId, Slot};
+use crate::{BYTES_PER_MBIT, Config, Header, Input, PeerId, Slot};
 
 /// Node 0 has been emptied, and has the first of 80 blocks that only node 3 has, which has left.
 fn refilling_from_a_leaver(network: &mut Network) {
@@ -112,6 +112,22 @@ fn known_issue_n_hist4_small_blocks_come_at_fifty_a_second_from_one_peer() {
     assert!(await_ready(&mut network, 0) < ms(7000), "one link takes too few questions");
 }
 
+/// A spell of loss leaves such an estimate, and old blocks keep below it.
+#[test]
+fn among_a_few_nodes_with_ceilings_a_lister_finds_that_its_estimate_is_too_low() {
+    const CEILING: Option<f64> = Some(10.0 * BYTES_PER_MBIT);
+    let mut network = supplied_apart(&[1], 300);
+    network.settings = |it| (it.max_up, it.max_down) = (CEILING, CEILING);
+    (0..4).for_each(|node| network.restart(node));
+    network.run(ms(30_000));
+    network.handle(1, Input::Falsify { up: 0.04, down: 1.0 });
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    let mbps = network.swarm(1).status().up_mbps;
+    assert!(mbps > 5.0, "it stays at {mbps} Mbps");
+    assert_eq!(network.disks[0].len(), 300);
+}
+
 #[test]
 fn a_block_of_which_its_lister_has_only_a_part_is_not_waited_for_long_after_the_rest() {
     let (mut network, block) = (supplied_apart(&[1], 320), Sample::new(1, 32));
@@ -167,7 +183,7 @@ fn a_peer_that_links_late_has_nothing_saved_again() {
 fn a_save_that_has_failed_once_holds_up_no_refill() {
     let mut network = supplied_apart(&[1], 40);
     empty_the_first(&mut network);
-    network.handle(0, crate::Input::SupplyFailed);
+    network.handle(0, Input::SupplyFailed);
     assert!(await_ready(&mut network, 0) < ms(8000));
     assert_eq!(network.disks[0].len(), 40);
 }
@@ -182,9 +198,8 @@ fn strays_take_no_room_from_what_peers_want_after_a_restart() {
     assert!(node.catalog.has_room_for_peers(&node.peers.members), "they take that room");
 }
 
-#[test]
-#[should_panic(expected = "it outlasts its peers' blocks")]
-fn known_issue_n_hist14_a_refill_ends_when_its_peers_have_deleted_all() {
+/// Whether an emptied node is ready so many told slots of 100 ms after its lister has deleted all.
+fn is_ready_after_deletion(slots: u32) -> bool {
     let mut network = Network::ready(4);
     network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(100), ms(100));
     network.set_rounds(NonZeroU64::MIN, SLOT);
@@ -192,11 +207,22 @@ fn known_issue_n_hist14_a_refill_ends_when_its_peers_have_deleted_all() {
     supplied(&mut network, &[1], 600);
     wipe(&mut network, 0);
     let mut slots_with_none = 0;
-    while slots_with_none < 50 {
+    while slots_with_none < slots {
         assert!(network.slot < SLOT + 300, "the peer deletes nothing");
         network.begin_slot(network.slot + 1);
         network.run(ms(100));
         slots_with_none += u32::from(network.disks[1].is_empty());
     }
-    assert!(network.swarm(0).is_ready(), "it outlasts its peers' blocks");
+    network.swarm(0).is_ready()
+}
+
+#[test]
+fn with_told_slots_too_a_stray_that_its_lister_has_deleted_is_not_waited_for_long() {
+    assert!(is_ready_after_deletion(80));
+}
+
+#[test]
+#[should_panic(expected = "it outlasts its peers' blocks")]
+fn known_issue_n_hist14_a_refill_ends_when_its_peers_have_deleted_all() {
+    assert!(is_ready_after_deletion(50), "it outlasts its peers' blocks");
 }
