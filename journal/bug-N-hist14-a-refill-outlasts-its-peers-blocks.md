@@ -9,10 +9,11 @@ Or, at the end of a quiet spell, it still held some of them, while its peers hel
 [the 4 s that the clock allows](bug-N-hist9-waits-began-with-a-blocks-turn.md). And each copy has a whole lease from its save, so the disk empties later by as long as the refill took ([N-hist4](bug-N-hist4-the-status-hid-strays.md)).
 
 **The fix.** A stray has 4 s if its time with its listers is over and all that are linked are silent about it. It is still sought afterwards.
+One that went during its fetch no longer gives its place to the next, which had gone too and was waited for in turn. Those behind stayed in `to_fetch` for ten minutes, and no longer do.
 
 **What is left.** With the second that shows silence, the refill ends about 6 s late. A lister under a proposer's cap can take seconds to answer, so that was not cut further.
 The lease was not shortened either: a node owes what it has listed as its custody.
 
-**Tests.** `with_told_slots_too_a_stray_that_its_lister_has_deleted_…` in `swarm/tests/pace.rs`. `known_issue_n_hist14_…` beside it asks for 5 s, and is expected to fail.
+**Tests.** `with_told_slots_too_a_stray_that_its_lister_has_deleted_…` and the test after it, in `swarm/tests/pace.rs`. `known_issue_n_hist14_…` beside them asks for 5 s, and is expected to fail.
 
 **What it cost.** Nothing.

@@ -1,6 +1,6 @@
 # N-hist15: among a few nodes with ceilings, no train could raise an estimate
 
-**Who found it.** Random histories (130199 and 150000), played again with every packet logged.
+**Who found it.** Random histories (130199, 150000, and 100008 with `--long`), played again with every packet logged.
 
 **How it showed.** After a spell in which 30% of all packets were lost, a refill got ten small blocks a second from a peer on 10 Mbps, and most requests were found late.
 The node was not ready for over 25 s.

@@ -12,13 +12,12 @@
 
 **What it cost.** Nothing.
 
-**Still open: the pace.** Each block costs its lister's link a Watch, a Want and a Stop. That is 4 of the 150 a second that a search may have of the 200 that a peer allows, and Sync takes some too.
-So 700 small blocks take 21 s from one lister, and 16 s from two. Asking only the lister at first gave 14 s for two and nothing for one, and was not kept.
+**Still open: the pace.** Each block costs its lister's link a Watch and a Want. That is 3 of the 150 a second that a search may have of the 200 that a peer allows, and Sync takes some too.
+So 600 small blocks take 14 s from one lister. They took 18 s until [N-hist16](bug-N-hist16-a-stray-cost-its-link-too-much.md). Asking only the lister at first gained an eighth with two listers and nothing with one, and was not kept.
+And the smallest block takes 14 kB on the wire, so 10 Mbps bring under 90 a second.
 To go faster takes a message that asks for many blocks, or a higher limit, which earlier releases would not honour. `known_issue_n_hist4_…`, in `swarm/tests/pace.rs`, shows it.
 The wait for blocks that nobody has any more is [N-hist9](bug-N-hist9-waits-began-with-a-blocks-turn.md).
 
-Since a node that has only restarted takes young strays too ([N-list2](bug-N-list2-a-backup-restored-in-place.md)), this fails 3 in 100 random histories, all with `floods`: 130009, 130032 and 130059, and with `--also extras` 130136, 130140, 130180 and 130199.
-In 130199 ten blocks came in a second, which was [N-hist15](bug-N-hist15-trains-could-not-raise-an-estimate.md).
-The headers of stand-ins of the current slot are also refused after their fetch, which costs the link as much again.
-History 100008 with `--long` fails so too. Three of five validators miss 85 to 130 blocks across a cut or a pause, and get 2 to 5 a second while slots of 500 ms go on.
-That has not been traced, nor run on idle cores. With such slots each is under its proposer's cap all the time, which leaves little for questions.
+Since a node that has only restarted takes young strays too ([N-list2](bug-N-list2-a-backup-restored-in-place.md)), this failed 3 in 100 random histories, all with `floods`.
+Those in which only 2 to 10 blocks came in a second (130199, and 100008 with `--long`) were [N-hist15](bug-N-hist15-trains-could-not-raise-an-estimate.md), and now pass.
+History 151023 `--with floods,kills,lost_disks` still fails: it has 1,600 blocks to fetch over 10 Mbps, beside its clients' gets.

@@ -111,6 +111,11 @@ pub(crate) struct Lease {
 }
 
 impl Record {
+    /// Whether it was taken from the list of a few peers, under a stand-in.
+    pub fn is_stray(&self) -> bool {
+        self.is_stand_in && self.inherited.is_some()
+    }
+
     /// Whether it is kept as a stand-in is, as a live block that has been supplied.
     pub fn has_guessed_lease(&self) -> bool {
         self.lease.is_some_and(|lease| lease.is_guessed)

@@ -143,8 +143,9 @@ impl Inventory {
     }
 
     /// How many listed blocks have yet to become gaps, at least.
-    pub fn count_waiting(&self, now: Time) -> usize {
-        self.strays.count_waiting(now) + if self.has_kept_disk { 0 } else { self.unjudged.len() }
+    pub fn count_waiting(&self, now: Time, is_gap: impl Fn(Root) -> bool) -> usize {
+        self.strays.count_waiting(now, is_gap)
+            + if self.has_kept_disk { 0 } else { self.unjudged.len() }
     }
 
     /// The peers that have listed a root which this node lacked.
@@ -158,11 +159,25 @@ impl Inventory {
     }
 
     /// Whether a stray's listers owe it no longer. Its own lease began only with its turn. With told slots they
-    /// owe it for heights too, so its time shows that only if they `are_silent`, as one is that has deleted it.
-    pub fn has_run_out(&self, now: Time, record: &Record, are_silent: bool) -> bool {
-        let is_by_time = record.is_stand_in && (self.slots_follow_clock || are_silent);
+    /// owe it for heights too, so its time shows that only if they [are silent](Self::are_silent).
+    pub fn has_run_out(&self, now: Time, record: &Record, env: &Env) -> bool {
+        let is_by_time = record.is_stand_in
+            && (self.slots_follow_clock || self.are_silent(record.header.id().root, env));
         let lease = record.inherited.filter(|_| is_by_time);
         lease.is_some_and(|it| self.age(now) >= it.ends_at - record.seen_at)
+    }
+
+    /// Whether some of a root's listers are linked, and none of those answers about it, as if it had deleted it.
+    fn are_silent(&self, root: Root, env: &Env) -> bool {
+        let mut linked = self.listers(root).filter(|&it| env.peers.links.is_live(it)).peekable();
+        let is_silent = |it| env.holders.get(root).is_some_and(|lookup| lookup.is_unanswered(it));
+        linked.peek().is_some() && linked.all(is_silent)
+    }
+
+    /// Whether a stray has gone in its time. If one did so during its fetch, that is no reason to try those behind it.
+    fn is_deleted(&self, now: Time, root: Root, env: &Env) -> bool {
+        let newest = env.catalog.with_root(root).next();
+        self.are_silent(root, env) && newest.is_some_and(|it| self.has_run_out(now, it, env))
     }
 
     /// Whether this node need not wait for a block that it has only missed.
@@ -580,7 +595,9 @@ impl Inventory {
         };
         let room = (env.catalog.room_for_strays(members), env.peers.capacity.downlink());
         let is_there = |peer| env.peers.links.is_live(peer) || members.is_hidden(peer);
-        strays.set_aside(|peer, root| is_there(peer) && has_failed(root));
+        strays.set_aside(|peer, root| {
+            is_there(peer) && has_failed(root) && !self.is_deleted(now, root, env)
+        });
         let has_come = |it: &Header| {
             owed::has_whole(it, env) || env.catalog.waiting_for_room(it.id().root).is_some()
         };

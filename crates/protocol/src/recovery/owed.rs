@@ -22,8 +22,7 @@ pub(super) fn is_open(record: &Record, env: &Env) -> bool {
 pub(super) fn is_covered(record: &Record, env: &Env) -> bool {
     let held = env.custody.held_of(record.header.id().root);
     // A stray is taken because those would go too soon.
-    let is_stray = record.is_stand_in && record.inherited.is_some();
-    (held.len() >= k_of(record) && !is_stray)
+    (held.len() >= k_of(record) && !record.is_stray())
         || (missing(record, env).is_subset(&held) && !owes_block(record, env))
 }
 

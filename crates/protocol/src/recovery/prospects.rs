@@ -109,14 +109,12 @@ impl Prospects {
             // A block can wait behind others for long, and what is waited out may be over by its turn.
             let is_past_cap =
                 |it| inventory.age(cx.now) >= LONG_PATIENCE && has_claim(it, record, env);
-            let is_silent = |it| env.holders.get(id.root).is_some_and(|all| all.is_unanswered(it));
-            let are_silent = is_listed && listers().all(is_silent);
             let patience = match fetches {
                 _ if inventory.is_recovering() && !gone.is_empty() => {
                     let is_afar = |&it: &PeerId| members.is_hidden(it) && members.is_out_of_reach();
                     if gone.iter().all(is_afar) { super::afar::PATIENCE } else { ABSENCE }
                 }
-                _ if inventory.has_run_out(cx.now, record, are_silent) => PATIENCE,
+                _ if inventory.has_run_out(cx.now, record, env) => PATIENCE,
                 0 if listers().all(is_past_cap) => PATIENCE,
                 _ => LONG_PATIENCE,
             };

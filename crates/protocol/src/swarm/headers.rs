@@ -247,7 +247,14 @@ impl Swarm {
         }
         // Chunks that are sought by name are taken under any header that has their root.
         let is_taken = |refusal| refusal != Refusal::Forged && label.block().is_some();
-        let asker = || self.transfers.asker_of(id.root);
+        // A stray's early header is tried again after its fetch. To refuse it then would cost as much as that did.
+        let fetched = || match self.announcements.meaning(peer, theirs) {
+            Meaning::Block(ours) if !is_new => {
+                self.catalog.get(self.catalog.id_of(ours)?)?.is_stray().then_some(ours)
+            }
+            _ => None,
+        };
+        let asker = || self.transfers.asker_of(id.root).or_else(fetched);
         let judged = own.or_else(|refusal| asker().filter(|_| is_taken(refusal)).ok_or(refusal));
         // Such a header may yet be its slot's own, which must not be lost for that.
         let is_pending = own == Err(Refusal::Early) && id.slot >= self.peers.members.slot();

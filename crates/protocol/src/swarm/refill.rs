@@ -71,7 +71,8 @@ impl Swarm {
         let is_live = |&id: &BlockId| self.transfers.live_alias(id).is_some();
         let (to_fetch, unobtainable) =
             self.recovery.count_gaps(self.transfers.ids().filter(is_live));
-        let to_fetch = to_fetch + self.inventory.count_waiting(self.cx.now);
+        let is_gap = |root| self.is_refilling() || self.recovery.lacks(root, &self.catalog);
+        let to_fetch = to_fetch + self.inventory.count_waiting(self.cx.now, is_gap);
         CustodyStatus { refilling: self.is_refilling(), to_fetch, unobtainable }
     }
 

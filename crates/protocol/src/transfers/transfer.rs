@@ -450,6 +450,11 @@ impl Transfer {
             return self.mend_if_ready(cx);
         };
         fetcher.finish(cx, &self.held, env);
+        // Strays are many and small, and a Stop would take a quarter of what a link may ask for one.
+        if env.catalog.get(self.id()).is_some_and(|it| it.is_stray()) {
+            let done = self.senders.iter().filter(|&it| !fetcher.is_owed(PeerId(it), &self.held));
+            self.stopped.add_all(&done.collect());
+        }
         // Honest senders that raced for a lane have sent duplicates, which must not slow the next block.
         for peer in self.senders.iter().filter(|_| !self.label.is_items()) {
             cx.raise(Signal::Forgive(PeerId(peer)));

@@ -184,9 +184,13 @@ impl Strays {
         room / sharers
     }
 
-    /// How many wait, at least. Several peers may have listed the same.
-    pub fn count_waiting(&self, now: Time) -> usize {
-        let queues = self.queues.values().filter(|_| self.are_awaited(now));
+    /// How many wait, at least. Several peers may have listed the same. Those behind a whole window that has lapsed
+    /// will have no turn.
+    pub fn count_waiting(&self, now: Time, is_gap: impl Fn(Root) -> bool) -> usize {
+        let moves = |it: &&Queue| {
+            it.under_way.len() < WINDOW || it.under_way.iter().any(|it| is_gap(it.id().root))
+        };
+        let queues = self.queues.values().filter(|_| self.are_awaited(now)).filter(moves);
         queues.map(|queue| queue.waiting.len()).max().unwrap_or(0)
     }
 

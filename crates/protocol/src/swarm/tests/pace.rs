@@ -8,7 +8,7 @@ use super::refill::{await_ready, wipe};
 use super::scripted::Scripted;
 use crate::fixture::*;
 use crate::wire::Message;
-use crate::{BYTES_PER_MBIT, Config, Header, Input, PeerId, Slot};
+use crate::{BYTES_PER_MBIT, Config, CustodyStatus, Dropped, Header, Input, PeerId, Slot};
 
 /// Node 0 has been emptied, and has the first of 80 blocks that only node 3 has, which has left.
 fn refilling_from_a_leaver(network: &mut Network) {
@@ -112,6 +112,26 @@ fn known_issue_n_hist4_small_blocks_come_at_fifty_a_second_from_one_peer() {
     assert!(await_ready(&mut network, 0) < ms(7000), "one link takes too few questions");
 }
 
+#[test]
+fn a_lister_that_has_sent_all_that_was_asked_needs_no_stop() {
+    let mut network = supplied_apart(&[1], 600);
+    empty_the_first(&mut network);
+    let wait = await_ready(&mut network, 0);
+    assert!(wait < ms(16_000), "{wait:?}");
+    assert_eq!(network.disks[0].len(), 600);
+}
+
+#[test]
+fn nor_are_its_stand_ins_refused_once_they_have_come_while_the_chain_stands_still() {
+    let mut network = Network::ready(4);
+    supplied(&mut network, &[2], 300);
+    empty_the_first(&mut network);
+    await_ready(&mut network, 0);
+    network.run(ms(5000));
+    assert_eq!(network.disks[0].len(), 300);
+    assert_eq!(network.swarm(0).cx.counters.dropped.get(Dropped::FutureHeader), 0);
+}
+
 /// A spell of loss leaves such an estimate, and old blocks keep below it.
 #[test]
 fn among_a_few_nodes_with_ceilings_a_lister_finds_that_its_estimate_is_too_low() {
@@ -148,10 +168,10 @@ fn nor_are_those_that_their_lister_has_let_go_in_their_time() {
     network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(100), ms(110));
     (0..4).for_each(|node| network.restart(node));
     network.run(ms(5000));
-    supplied(&mut network, &[1], 600);
+    supplied(&mut network, &[1], 800);
     wipe(&mut network, 0);
     network.run(ms(12_500));
-    assert!((100..500).contains(&network.disks[0].len()));
+    assert!((100..700).contains(&network.disks[0].len()));
     wipe(&mut network, 1);
     assert!(await_ready(&mut network, 0) < ms(9000));
 }
@@ -198,8 +218,8 @@ fn strays_take_no_room_from_what_peers_want_after_a_restart() {
     assert!(node.catalog.has_room_for_peers(&node.peers.members), "they take that room");
 }
 
-/// Whether an emptied node is ready so many told slots of 100 ms after its lister has deleted all.
-fn is_ready_after_deletion(slots: u32) -> bool {
+/// Node 0 was refilling when its lister deleted all, so many told slots of 100 ms ago.
+fn after_deletion(slots: u32) -> Network {
     let mut network = Network::ready(4);
     network.settings = |it| (it.retained_slots, it.slot_duration) = (Some(100), ms(100));
     network.set_rounds(NonZeroU64::MIN, SLOT);
@@ -213,16 +233,22 @@ fn is_ready_after_deletion(slots: u32) -> bool {
         network.run(ms(100));
         slots_with_none += u32::from(network.disks[1].is_empty());
     }
-    network.swarm(0).is_ready()
+    network
 }
 
 #[test]
 fn with_told_slots_too_a_stray_that_its_lister_has_deleted_is_not_waited_for_long() {
-    assert!(is_ready_after_deletion(80));
+    assert!(after_deletion(80).swarm(0).is_ready());
+}
+
+#[test]
+fn those_behind_it_are_no_longer_counted_once_it_has_lapsed() {
+    let network = after_deletion(150);
+    assert_eq!(network.swarm(0).custody_status(), CustodyStatus::default());
 }
 
 #[test]
 #[should_panic(expected = "it outlasts its peers' blocks")]
 fn known_issue_n_hist14_a_refill_ends_when_its_peers_have_deleted_all() {
-    assert!(is_ready_after_deletion(50), "it outlasts its peers' blocks");
+    assert!(after_deletion(50).swarm(0).is_ready(), "it outlasts its peers' blocks");
 }

@@ -218,6 +218,11 @@ impl Fetcher {
         self.requests.iter().map(|(&peer, request)| (peer, request.chunks.len()))
     }
 
+    /// Whether this holder has been asked for chunks that are not `held`.
+    pub fn is_owed(&self, peer: PeerId, held: &Verified) -> bool {
+        self.requests.get(&peer).is_some_and(|request| !request.chunks.is_subset(held.chunks()))
+    }
+
     /// The members that were asked for a lane and are not its provider, and the share of the downlink for each.
     pub fn lane_shares(&self, now: Time, env: &Env) -> impl Iterator<Item = (PeerId, f64)> {
         self.lanes.iter().flat_map(move |lanes| lanes.shares(now, env.overlays.of(lanes.epoch())))
