@@ -16,3 +16,6 @@ The random history 92118 is what no rule can mend. That node was alone in the la
 It saw just what the only validator of a chain sees: the same set, the same slots, and no packet. That one must say *expired* of a block that it once had, and this one must not.
 "Ask again" for both would leave every chain of one validator without that answer for good. So a chain must give a node each set, also one that leaves it out.
 `known_issue_n_hub7_…` shows that.
+
+**What was tried.** A lone validator said *expired* only while it had a signed block of a retained slot. That mends the test. But the only validator of a chain that had published nothing for a retention then said "ask again" for good.
+And one that has just been replaced has such blocks, so it would still be wrong. It was left out.

@@ -14,7 +14,10 @@ Its peers are bounded too, so asking them does not help. Each way round gives up
 - A filter fills up, and then calls roots expired that never were.
 - "Ask again" for every unknown root, once any has been forgotten, ends *missing* after two days. A chain needs that answer for its votes.
 
-A longer list only moves the limit. A get that names the slot is not affected.
+**What was tried.** A filter of 1 MiB took each forgotten root, and the node said "ask again" of whatever matched. It then called none of them missing. But nor did it ever say *missing*
+of 0.05% of other roots after a month of 6 s slots, 4% after three, and 70% after a year, which is six days of 100 ms slots. A chain would then wait in vain at a withheld block, so it was left out.
+
+A longer list, or a filter that forgets, only moves the limit. A get that names the slot is not affected.
 
 **Tests.** `known_issue_n_keep10_…`, in `swarm/tests/debts.rs`.
 
