@@ -13,4 +13,5 @@ So a leaver that was in step empties its disk. After a later supply or a restart
 
 **What it cost.** Such a node, and a follower that has no other upstream, keep their supplied blocks within their room, and then refuse more with 409.
 A chain that goes on and one that replays tell it the same slots at the same times, so no rule can delete in the one and keep in the other. The debt wins.
+The test of the replay and that of the known issue give it the same calls, and differ only in their length. So any count after which it deletes loses data in a longer replay.
 `known_issue_n_keep9_…` shows that, and the random histories label it.
