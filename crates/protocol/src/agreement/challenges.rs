@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use swell_codec::Root;
 
 use super::pledges::MAX_BROUGHT;
@@ -91,10 +92,11 @@ impl Challenges {
         may_expire
     }
 
-    /// Puts the challenge that has waited longest to the links that `lack` its sender's set, or did.
+    /// Puts one challenge to the links that `lack` its sender's set, or did. It is drawn, so that where many wait
+    /// each bearer puts others.
     pub fn put_one(&mut self, cx: &mut Cx, lack: impl Fn(PeerId) -> Vec<PeerId>) {
         let due = self.errands.iter_mut().filter(|(_, it)| it.is_due && it.free_at <= cx.now);
-        let Some((&asker, errand)) = due.min_by_key(|(_, it)| it.free_at) else { return };
+        let Some((&asker, errand)) = due.choose(&mut cx.rng) else { return };
         let lackers = BTreeSet::from_iter(lack(asker));
         errand.awaited = &lackers | &errand.lackers;
         (errand.lackers, errand.is_due, errand.free_at) = (lackers, false, cx.now + GAP);
