@@ -105,6 +105,8 @@ pub(crate) struct Record {
     is_supplied: bool,
     /// Its proposer lacks a certificate, so this node should have all of it, and not only its lane.
     pub is_receipt_overdue: bool,
+    /// An emptied node is to get back all of it, since it cannot be sure of its lane.
+    pub is_owed_whole: bool,
     /// It was taken on the word of peers, with this left of their leases. It is listed to others only for so long,
     /// or nodes that are emptied in turn would keep it for ever.
     pub inherited: Option<Lease>,
@@ -455,6 +457,11 @@ impl Catalog {
         is_replaced
     }
 
+    /// Says whether that is news.
+    pub fn owe_whole(&mut self, id: BlockId) -> bool {
+        self.records.get_mut(&id).is_some_and(|it| !std::mem::replace(&mut it.is_owed_whole, true))
+    }
+
     fn record(&mut self, now: Time, header: Header, is_scheduled: bool) -> &mut Record {
         let known = self.get(header.id()).map(|record| record.alias);
         let alias = known.unwrap_or_else(|| self.take_alias(header.id()));
@@ -476,6 +483,7 @@ impl Catalog {
             is_for_follower: false,
             is_supplied: false,
             is_receipt_overdue: false,
+            is_owed_whole: false,
             inherited: None,
             lease: None,
             is_hearsay: false,

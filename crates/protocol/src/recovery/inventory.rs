@@ -16,7 +16,7 @@ mod lists;
 mod pages;
 mod strays;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use swell_codec::Root;
 use self::hidden::HiddenLists;
 pub(crate) use self::hidden::{LIST_VIA, LISTED_VIA, Via, answer_via};
 pub(crate) use self::listers::has_an_honest;
-use self::listers::{Listers, are_over};
+use self::listers::{Listers, are_mostly_of, are_over};
 use self::lists::{Lists, Open};
 use self::pages::{END, End, FIRST, MAX_HEADERS, MAX_PRINTS, read_listed};
 pub(crate) use self::pages::{Holding, LIST, LIST_END, LISTED, Question, Stock};
@@ -99,6 +99,8 @@ pub(crate) struct Inventory {
     strays: Strays,
     /// The gaps among the other headers that have just been listed, and for which part of a lease each is owed.
     judged: Vec<(BlockId, f64)>,
+    /// The signed blocks that have been listed to an emptied node, until it has looked at their sets.
+    signed: BTreeSet<BlockId>,
     roots: BTreeMap<Root, Listers>,
     listed_at: Time,
     recall_at: Time,
@@ -225,6 +227,7 @@ impl Inventory {
             brought: BTreeMap::new(),
             strays: Strays::new(config.max_block_bytes),
             judged: Vec::new(),
+            signed: BTreeSet::new(),
             roots: BTreeMap::new(),
             listed_at: Time::ZERO,
             recall_at: Time::ZERO,
@@ -267,7 +270,7 @@ impl Inventory {
 
     fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
         (self.lists, self.is_late, self.unjudged, self.brought, self.hidden) = Default::default();
-        self.strays = Strays::new(self.max_block_bytes);
+        (self.strays, self.signed) = (Strays::new(self.max_block_bytes), BTreeSet::new());
         self.roots.retain(|&root, _| is_lacked(root));
     }
 
@@ -484,6 +487,7 @@ impl Inventory {
         if !has_room {
             cx.count_drop(Dropped::Claim);
         } else if !held.is_stand_in() && !owed::has_whole(&header, env) {
+            self.signed.extend((!self.has_kept_disk).then_some(id));
             let listers = self.listers_of(id);
             listers.all.insert(peer.0);
             if held.is_whole() {
@@ -608,6 +612,28 @@ impl Inventory {
             inherited.push(Inherited::Stray(peer, header, left));
         }
         inherited
+    }
+
+    /// Once those have been taken in: the blocks of which a lane may be too little. Peers do not compare past sets, so
+    /// this node may lack theirs. The one that it takes for theirs will do only if most of that one hold them.
+    pub fn take_laneless(&mut self, env: &Env) -> Vec<Header> {
+        let members = &env.peers.members;
+        let ids =
+            if self.unjudged.is_empty() { std::mem::take(&mut self.signed) } else { [].into() };
+        let is_laneless = |record: &&Record| {
+            let id = record.header.id();
+            let listers =
+                IndexSet::from_iter(self.listers(id.root).chain(members.me()).map(|it| it.0));
+            let will_do = |epoch: &Arc<Epoch>| match self.is_mesh(members.current_epoch()) {
+                true => are_over(2, &listers, epoch)[0],
+                false => are_mostly_of(&listers, epoch),
+            };
+            id.slot < members.current_epoch().first_slot()
+                && !record.is_stand_in
+                && !(record.is_for_all() && members.epoch_of(id.slot).is_some_and(will_do))
+        };
+        let records = ids.into_iter().filter_map(|id| env.catalog.unexpired(id));
+        records.filter(is_laneless).map(|it| it.header).collect()
     }
 
     /// Whether a stray is not safe, and is within the limit or was when an honest peer took it. A proposer must not

@@ -1,7 +1,7 @@
 //! What a node owes to custody for one block, and what a fetch could bring of that.
 //!
 //! It owes its lane of every scheduled block, every chunk that it has had on disk, and k chunks of a root
-//! that has had its verdict, whose proposer waits for a receipt, or that it has inherited with no lanes to go by.
+//! that has had its verdict, whose proposer waits for a receipt, or that it has inherited with no lanes that it can trust.
 //! For an invalid root those are the evidence.
 
 use swell_codec::Root;
@@ -50,7 +50,7 @@ fn owes_block(record: &Record, env: &Env) -> bool {
     let is_inherited = record.inherited.is_some() && !has_lanes(record, env);
     owes_receipt
         || (is_inherited && !env.custody.can_rebuild(id))
-        || (record.outcome.is_some() && !has_whole(&record.header, env))
+        || ((record.outcome.is_some() || record.is_owed_whole) && !has_whole(&record.header, env))
 }
 
 /// Whether it is known who keeps which part of a block. A node outside that set keeps none.

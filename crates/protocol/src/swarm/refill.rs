@@ -171,6 +171,12 @@ impl Swarm {
                 self.inventory.inherit((now, !self.is_refilling()), is_kept, has_failed, env);
             let has_vouched = blocks.iter().any(|it| matches!(it, Inherited::Vouched(..)));
             blocks.into_iter().for_each(|block| self.inherit(block));
+            for header in self.inventory.take_laneless(env!(self)) {
+                if self.catalog.owe_whole(header.id()) {
+                    self.recovery.review_custody(&header);
+                    self.wait_until(header.slot);
+                }
+            }
             self.route();
             // The disk hides a block of an expired slot until it is told that this is spared.
             if has_vouched {

@@ -41,3 +41,9 @@ pub(super) fn are_over(thirds: u128, peers: &IndexSet, epoch: &Epoch) -> [bool; 
     let all = epoch.roster().validators().len() as u128;
     [3 * members().count() as u128 > thirds * all, 3 * stake > thirds * epoch.total_stake()]
 }
+
+/// Whether over half of these peers are in a set.
+pub(super) fn are_mostly_of(peers: &IndexSet, epoch: &Epoch) -> bool {
+    let members = peers.iter().filter(|&peer| epoch.validator(PeerId(peer)).is_some());
+    2 * members.count() > peers.len() as usize
+}

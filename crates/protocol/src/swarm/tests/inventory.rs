@@ -845,6 +845,30 @@ fn blocks_of_a_set_that_the_node_was_not_given_come_back() {
 }
 
 #[test]
+fn also_those_that_seem_to_be_of_an_earlier_set_with_other_lanes() {
+    // The blocks' set has one founder, or only founders.
+    for (members, last) in [(11..15, SLOT + 9), (11..15, SLOT + 150), (8..12, SLOT + 9)] {
+        let nodes = Vec::from_iter(members.clone().map(|it| it as usize));
+        let founders = Roster::new(validators(0..12)).unwrap();
+        let genesis = Epoch::first(0, founders, [1; 32], Arc::new(Listed(vec![11])));
+        let mut network = Network::with(15, Arc::new(genesis));
+        network.down = (0..15).filter(|it| !nodes.contains(it)).collect();
+        (SLOT + 1..SLOT + 3).for_each(|first| network.add_epoch(first, members.clone(), 0));
+        let (block, signer) = (Sample::new(SLOT + 1, 32), config(PeerId(11)));
+        let header = Header::sign(&signer.chain, &signer.key, SLOT + 1, block.header.commitment);
+        nodes.iter().for_each(|&node| put(&mut network, node, header, &block));
+        network.set_rounds(NonZeroU64::MIN, last);
+        network.run(ms(5000));
+        network.epochs.remove(1);
+        for &node in &nodes {
+            wipe(&mut network, node);
+            await_ready(&mut network, node);
+            assert!(chunks_at(&network, node, &block).len() >= 32, "{node} in slot {last}");
+        }
+    }
+}
+
+#[test]
 fn a_node_whose_clock_is_a_retention_ahead_gets_its_custody_back() {
     let (mut network, blocks) = with_blocks(4, 3);
     network.slot += 1200;
