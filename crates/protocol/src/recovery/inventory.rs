@@ -94,6 +94,8 @@ pub(crate) struct Inventory {
     is_late: bool,
     late_until: Option<Time>,
     unjudged: BTreeMap<BlockId, Vec<Unjudged>>,
+    /// Whether the lists have once ended, and all of those been decided on.
+    has_headers: bool,
     /// How many of those each peer has brought.
     brought: BTreeMap<PeerId, usize>,
     strays: Strays,
@@ -118,6 +120,11 @@ impl Inventory {
     /// Whether the disk has had all that it should, as far as this node can tell.
     pub fn has_kept_disk(&self) -> bool {
         self.has_kept_disk
+    }
+
+    /// Whether the lists may yet bring headers that this node has lost, and that no survey covers.
+    pub fn awaits_headers(&self) -> bool {
+        !self.has_headers && self.is_recovering()
     }
 
     pub fn awaits_strays(&self, now: Time) -> bool {
@@ -224,6 +231,7 @@ impl Inventory {
             is_late: false,
             late_until: None,
             unjudged: BTreeMap::new(),
+            has_headers: false,
             brought: BTreeMap::new(),
             strays: Strays::new(config.max_block_bytes),
             judged: Vec::new(),
@@ -237,7 +245,7 @@ impl Inventory {
     /// What has been listed is out of date.
     pub fn begin_again(&mut self) {
         self.end(|_| false);
-        self.lists = Some(Lists::default());
+        (self.lists, self.has_headers) = (Some(Lists::default()), false);
     }
 
     /// The lists have ended, and the node waits for nothing more. While peers `may_owe` what it had, it goes on with
@@ -588,6 +596,7 @@ impl Inventory {
                 }
             }
         }
+        self.has_headers |= self.unjudged.is_empty();
         self.strays.tend(now, !env.custody.has_failed_lately(now) && !env.custody.is_slow(now));
         let is_open = is_ready || self.awaits_strays(now);
         if !inherited.is_empty() || !self.unjudged.is_empty() || !is_open {

@@ -94,7 +94,7 @@ impl Swarm {
                 !matches!(self.refill, Refill::Surveying(_)) && self.cx.now >= self.cut.ends_at
             }
         };
-        self.is_caught_up() && is_listed && !self.has_left()
+        self.is_caught_up() && is_listed && !self.inventory.awaits_headers() && !self.has_left()
     }
 
     /// Whether it is a validator that has peers, and no link to any, or to so many that they can certify a block.

@@ -61,6 +61,18 @@ fn what_a_fast_chain_has_outrun_within_its_ten_minutes_comes_back() {
 }
 
 #[test]
+fn its_header_is_not_called_missing_meanwhile() {
+    let (mut network, block) = outrun(4, |_| ());
+    network.cut_off = Some(3);
+    wipe(&mut network, 0);
+    while !network.swarm(0).knows_headers() {
+        network.run(ms(2));
+    }
+    assert_eq!(network.swarm(0).header(block.id().root), Some(block.header));
+    assert!(await_ready(&mut network, 0) < ms(5000));
+}
+
+#[test]
 fn so_does_what_it_outruns_while_the_node_is_fetching() {
     let mut network = Network::ready(4);
     let blocks = Vec::from_iter((SLOT - 90..SLOT - 50).map(|slot| Sample::new(slot, 32)));
