@@ -20,6 +20,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use swell_codec::Root;
@@ -79,6 +80,8 @@ pub struct Guard {
     doubted_slots: u64,
     rounds: u64,
     state: Mutex<State>,
+    /// Whether the page of roots could not be read at the start.
+    has_unread_roots: AtomicBool,
 }
 
 #[derive(Default)]
@@ -114,7 +117,8 @@ enum Claim {
 impl Guard {
     /// It refuses everything until it has been [opened](Self::open).
     pub(crate) fn new(seal: Seal, Options { doubted_slots, rounds, .. }: Options) -> Self {
-        Self { file: Mutex::default(), seal, doubted_slots, rounds, state: Mutex::default() }
+        let (file, state, has_unread_roots) = Default::default();
+        Self { file, seal, doubted_slots, rounds, state, has_unread_roots }
     }
 
     /// Reads the file, unless that has been done. `used` says that a node has run here, so that a
@@ -400,19 +404,39 @@ impl Guard {
         state.spans.sort_by_key(|span| (span.start, span.end));
         state.spans.dedup();
         // Without its root a slot is only refused, so a bad sector here need not stop anything.
-        let mut roots = &read(ROOTS).unwrap_or_default().unwrap_or_default()[..];
-        while let Some((slot, rest)) = roots.split_first_chunk()
-            && let Some((root, rest)) = rest.split_first_chunk()
-        {
-            let signed = Claim::Signed(Root::from_bytes(*root));
-            let claim = state.slots.entry(Slot::from_le_bytes(*slot)).and_modify(|it| *it = signed);
+        for (slot, root) in self.read_roots(file) {
+            let claim = state.slots.entry(slot).and_modify(|it| *it = Claim::Signed(root));
             // Its reservation may be the one that was lost.
             if state.is_in_doubt {
                 claim.or_insert(Claim::Unknown);
             }
-            roots = rest;
         }
         Ok(state)
+    }
+
+    fn read_roots(&self, file: &dyn File) -> Vec<(Slot, Root)> {
+        let page = self.seal.read(file, NAME, ROOTS);
+        self.has_unread_roots.store(page.is_err(), Relaxed);
+        let page = page.unwrap_or_default().unwrap_or_default();
+        let entry = |bytes: &[u8]| {
+            let (slot, root) = bytes.split_first_chunk()?;
+            Some((Slot::from_le_bytes(*slot), Root::from_bytes(*root.first_chunk()?)))
+        };
+        page.chunks(size_of::<Slot>() + size_of::<Root>()).filter_map(entry).collect()
+    }
+
+    pub(crate) fn has_unread_roots(&self) -> bool {
+        self.has_unread_roots.load(Relaxed)
+    }
+
+    /// Reads those again, so that the last blocks can be published again. It takes no lock across the read.
+    pub(crate) fn retry(&self) {
+        let Some(file) = self.file().ok().filter(|_| self.has_unread_roots()) else { return };
+        for (slot, root) in self.read_roots(&*file) {
+            if let Some(claim @ Claim::Unknown) = locked(&self.state).slots.get_mut(&slot) {
+                *claim = Claim::Signed(root);
+            }
+        }
     }
 }
 

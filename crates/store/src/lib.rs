@@ -351,6 +351,7 @@ impl Store {
     /// still fails, and goes on from there when it is next called. See [`take_found`](Self::take_found).
     pub fn retry(&self) {
         self.try_opening();
+        self.guard.retry();
         self.custody.survey();
         self.custody.reread();
         self.aside.retry(&*self.disk, &self.seal);
@@ -368,6 +369,7 @@ impl Store {
         let has_complained = locked(&self.health).has_complained;
         has_complained
             || self.traces.has_failed()
+            || self.guard.has_unread_roots()
             || self.unread().is_some()
             || self.custody.index().is_incomplete()
     }

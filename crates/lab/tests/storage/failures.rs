@@ -485,6 +485,19 @@ fn a_bad_sector_anywhere_costs_only_what_it_held_and_no_turn() {
 }
 
 #[test]
+fn roots_that_were_unread_at_the_start_may_be_signed_again_once_they_are_read() {
+    let (_, disk, blocks, _) = used();
+    let (slot, root) = (blocks[2].header.slot, blocks[2].root());
+    disk.1.lock().unwrap().bad_page = Some(("guard", 2 * 4096));
+    let store = open(&disk);
+    store.retry();
+    assert!(!signs(&store, slot, root) && store.has_unread());
+    disk.recover();
+    store.retry();
+    assert!(!signs(&store, slot, OTHER) && signs(&store, slot, root) && !store.has_unread());
+}
+
+#[test]
 fn an_unread_guard_signs_nothing_and_is_not_overwritten() {
     let (below, disk, _, _) = used();
     let before = contents(&below);

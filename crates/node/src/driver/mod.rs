@@ -392,7 +392,12 @@ impl Driver {
     }
 
     pub fn set_proposer(&mut self, slot: Slot, key: PublicKey) -> Result<(), Error> {
-        self.swarm().may_name_proposer(slot, key)?;
+        match self.swarm().may_name_proposer(slot, key) {
+            Err(_) if self.sets.is_unread_at(&self.addresses, slot) => {
+                return Err(Error::Unreadable);
+            }
+            judged => judged?,
+        }
         self.handle(Input::Proposer(slot, key));
         Ok(())
     }

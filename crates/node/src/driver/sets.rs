@@ -351,6 +351,15 @@ impl Sets {
         }
     }
 
+    /// Whether the disk has yet to say which set `slot` has.
+    pub fn is_unread_at(&self, book: &AddressBook, slot: Slot) -> bool {
+        let is_unread = |first_slot| {
+            matches!(self.sequence[&first_slot], State::Sound | State::Unread(_))
+                && book.set(first_slot).is_none()
+        };
+        self.unlisted.is_some() || self.begun_by(slot).is_some_and(is_unread)
+    }
+
     /// Whether `slot` may have another set than the one in use, during `now`.
     fn lacks(&self, book: &AddressBook, slot: Slot, now: Slot) -> bool {
         let has_expired = slot < self.terms.calendar.oldest(now);

@@ -76,7 +76,8 @@ impl Node {
     /// Names the proposer of `slot`, in a set whose turns are [told](crate::Turns::Told).
     ///
     /// Tell every node, as soon as it is known: before the slot, or as it begins. Saying the same
-    /// again is harmless. A restarted node has forgotten it.
+    /// again is harmless. A restarted node has forgotten it. While it has yet to read the slot's set from its
+    /// disk, it may give [`Error::Unreadable`]: say it again.
     pub async fn set_proposer(&self, slot: Slot, key: PublicKey) -> Result<(), Error> {
         if slot > MAX_SLOT {
             return Err(Error::SlotTooLarge);

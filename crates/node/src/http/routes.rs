@@ -229,6 +229,7 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
     responses(
         (status = 204),
         (status = 409, body = Problem, description = "The slot has another, or the key is no validator"),
+        (status = 503, body = Problem, description = "The slot's validator set has yet to be read from the disk"),
     )
 )]
 pub async fn set_proposer(

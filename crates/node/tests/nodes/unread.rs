@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use swell_node::{Error, Node, Outcome, Root, Slot};
+use swell_node::{Error, Node, Outcome, Root, Slot, Turns};
 use swell_protocol::wire::Packet;
 use swell_protocol::{BlockId, Engine, Event, Input, Output, PeerId, Swarm, Time};
 use swell_store::{Directory, Disk, File, Lock};
@@ -545,6 +545,27 @@ async fn a_node_neither_signs_nor_says_missing_in_the_slots_of_a_set_that_is_unr
     assert!(matches!(refused, Err(Error::Refused(swell_node::PublishError::CatchingUp))));
     *refusal.lock().unwrap() = None;
     eventually(async || node.publish(20, "a block").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn no_name_is_called_wrong_while_the_set_of_its_slot_is_unread() {
+    for refused in [("list", ""), ("read", "20.epoch")] {
+        let cluster = Cluster::new(1);
+        let node = cluster.builder(0).start().unwrap();
+        node.set_validators(Cluster::set(20, &cluster.validators).taking(Turns::Told))
+            .await
+            .unwrap();
+        node.shutdown().await;
+        let (node, refusal) = start(&cluster, Some(refused));
+        node.advance_slot(20).await.unwrap();
+        let own = cluster.validators[0].key;
+        assert!(node.set_proposer(21, key(7).public()).await.unwrap_err().is_transient());
+        *refusal.lock().unwrap() = None;
+        eventually(async || known(&node).await == [0, 20]).await;
+        let refused = node.set_proposer(21, key(7).public()).await;
+        assert!(matches!(refused, Err(Error::NotProposer(_))));
+        node.set_proposer(21, own).await.unwrap();
+    }
 }
 
 #[tokio::test]
