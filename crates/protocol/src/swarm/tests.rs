@@ -19,6 +19,7 @@ mod explaining;
 mod fetching;
 mod inventory;
 mod leases;
+mod liars;
 mod lone;
 mod names;
 mod network;

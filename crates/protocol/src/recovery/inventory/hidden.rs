@@ -26,6 +26,8 @@ pub(crate) const LISTED_VIA: u8 = 164;
 /// An answer has so many headers, which fit in the smallest packet, and is made from so many records.
 const MAX_HEADERS: usize = 6;
 const MAX_LOOKED: usize = 1024;
+/// No longer one is passed on. It might not fit a packet beside an acknowledgement, and its bearer would be banned.
+const MAX_BODY_BYTES: usize = 1024;
 /// A question is put again, through another link, after this long: while it is waited for, and later.
 const RETRY: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 /// A list that was not whole is begun again after this long.
@@ -40,7 +42,8 @@ pub(crate) enum Via<'a> {
 impl<'a> Via<'a> {
     pub fn read(mut bytes: &'a [u8]) -> Option<Self> {
         let ([is_from], key) = (take(&mut bytes)?, PublicKey(take(&mut bytes)?));
-        Some(if is_from == 0 { Self::To(key, bytes) } else { Self::From(key, bytes) })
+        let via = if is_from == 0 { Self::To(key, bytes) } else { Self::From(key, bytes) };
+        (bytes.len() <= MAX_BODY_BYTES).then_some(via)
     }
 
     pub fn message(&self, tag: u8) -> Message {

@@ -17,7 +17,7 @@ const ASKER: PeerId = PeerId(2);
 const HOLDER: PeerId = PeerId(3);
 const STEP: Duration = ms(50);
 
-fn with_hidden(size: u32, hidden: &[u32]) -> Arc<Epoch> {
+pub(super) fn with_hidden(size: u32, hidden: &[u32]) -> Arc<Epoch> {
     let hide = |(it, number): (Validator, u32)| Validator {
         address: it.address.clone().filter(|_| !hidden.contains(&number)),
         ..it
@@ -36,14 +36,14 @@ pub(super) fn supply(network: &mut Network, node: usize, block: &Sample) {
     network.handle(node, Input::Supplied(header.into(), set(0..k)));
 }
 
-fn settled(size: u32, hidden: &[u32]) -> Network {
+pub(super) fn settled(size: u32, hidden: &[u32]) -> Network {
     let mut network = Network::with(size as usize, with_hidden(size, hidden));
     network.run(ms(8000));
     network
 }
 
 /// What a client that keeps asking is told within 12 s.
-fn keep_asking(network: &mut Network, node: usize, block: &Sample) -> Option<Answer> {
+pub(super) fn keep_asking(network: &mut Network, node: usize, block: &Sample) -> Option<Answer> {
     (0..6).find_map(|_| network.fetch(node, block))
 }
 

@@ -46,6 +46,10 @@ pub struct Network {
     pub disks: Vec<Disk>,
     /// The nodes whose reads never end, so that they claim chunks and send none.
     pub withholders: BTreeSet<usize>,
+    /// A node that [garbles](super::liars::garble) its optional messages, and may be banned.
+    pub liar: Option<usize>,
+    /// The optional messages that all have sent since there has been one.
+    pub overheard: Vec<(u8, Bytes)>,
     /// For each node, the parity that its drafts need, and the block that they then give.
     pub drafts: Vec<(Option<u32>, Option<Arc<Encoded>>)>,
     /// Whether proposers never hear that a peer has their blob.
@@ -94,6 +98,8 @@ impl Network {
             full: None,
             disks: vec![Disk::new(); size],
             withholders: BTreeSet::new(),
+            liar: None,
+            overheard: Vec::new(),
             drafts: vec![(None, None); size],
             loses_confirmations: false,
             waiting: Bytes::new(),
@@ -254,6 +260,14 @@ impl Network {
                     *message = Message::Keep(true);
                 }
             }
+            for (_, message) in packet.messages.iter_mut().filter(|_| self.liar.is_some()) {
+                let Message::Optional(tag, bytes) = message else { continue };
+                if self.liar != Some(node) {
+                    self.overheard.push((*tag, bytes.clone()));
+                } else if self.rng.random_bool(0.5) && bytes.len() < 1000 {
+                    *bytes = super::liars::garble(bytes, &mut self.rng);
+                }
+            }
             self.sent_bytes[node] += packet.wire_bytes() as u64;
             if self.links.contains(&(node, to.index()))
                 && self.has_path(node, to.index())
@@ -339,7 +353,7 @@ impl Network {
             Output::Refilled => self.refilled.push(node),
             Output::Depleted => self.depleted.push(node),
             Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
-            Output::Event(Event::Banned(peer, offence)) => {
+            Output::Event(Event::Banned(peer, offence)) if self.liar != Some(peer.index()) => {
                 panic!("{peer:?} is honest: {offence:?}")
             }
             Output::Event(event) => self.events[node].push(event),
