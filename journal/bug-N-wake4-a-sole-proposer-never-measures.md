@@ -1,4 +1,4 @@
-# N-wake4: a sole proposer never measures its link, and its followers slow its live blocks (open)
+# N-wake4: a sole proposer never measures its link, and its followers slow its live blocks (narrowed)
 
 **Who found it.** A tester.
 
@@ -6,6 +6,10 @@
 
 **The cause** (by reading). `Swarm::tick_capacity` allows no train while the node's turn is next, since a block may come at any moment. So it kept its guess of 100 Mbps, and served followers at that pace until loss corrected it.
 
-**Not mended,** and no change was tried. It could measure all the same while it has only a guess, at some cost to a block that comes meanwhile, or start followers slowly. With `max_up_mbps` it does not show.
+**The fix.** Until its first probe is over, its turn does not hold trains back while the chain *stands still*: a told slot has outlasted its time by a second. The tester's case now measures 20 Mbps, and its worst certificate takes 0.34 s (real, two runs).
 
-**Test.** `known_issue_n_wake4_…`, in `swarm/tests/rates.rs`, which is expected to fail. It shows that the rate is still a guess after 20 s.
+**Test.** `a_validator_whose_turn_is_always_next_measures_…`, in `swarm/tests/rates.rs`.
+
+**What it cost.** A block that ends such a pause can meet the queue of a train, once in a process.
+
+**What is left.** A node whose chain never pauses still goes by its guess, since the cap leaves no room for a train. With `max_up_mbps` it does not show. Test: `known_issue_n_wake4_…`.

@@ -503,6 +503,12 @@ impl Membership {
         elapsed >= self.slot_duration / 2 && elapsed + span <= self.slot_duration
     }
 
+    /// Whether the chain tells the slots, and has let this one's time pass by a second.
+    pub fn stands_still(&self, now: Time) -> bool {
+        let due_in = self.slot_duration + Duration::from_secs(1);
+        !self.slots_follow_clock && now - self.slot_began_at > due_in
+    }
+
     /// Whether a slot is about to begin that the chain may give this node without notice. That is an
     /// eighth of a slot either side of when it is expected, so most of any slot is left for other things.
     pub fn may_be_named_soon(&self, now: Time) -> bool {

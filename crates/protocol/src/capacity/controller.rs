@@ -273,6 +273,16 @@ impl Controller {
         }
     }
 
+    /// Begins a startup from the estimate, if real traffic has lowered that and no train has borne it out. Says whether it did.
+    pub fn doubt_fall(&mut self) -> bool {
+        let is_unchecked = self.confidence() == Confidence::Measured
+            && self.proven.is_none_or(|proven| proven > GROWTH * self.rate);
+        if is_unchecked {
+            (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);
+        }
+        is_unchecked
+    }
+
     /// The next reading is the first of a new flow. Says whether another was being read.
     pub fn end_flow(&mut self) -> bool {
         self.readings = 0;

@@ -306,6 +306,10 @@ impl Capacity {
         self.up().controller.confidence()
     }
 
+    pub fn has_probed_uplink(&self) -> bool {
+        self.prober.has_probed(self.up())
+    }
+
     pub fn down_confidence(&self) -> Confidence {
         self.down().controller.confidence()
     }
@@ -528,6 +532,7 @@ impl Capacity {
         if may_search && view.has_backlog {
             self.prober.on_backlog(now, uplink);
         }
+        self.prober.review_cap(now, view, uplink);
         let is_searching = may_search && self.prober.is_searching(uplink);
         self.is_reserved = (view.is_proposing || is_busy) && !is_searching;
         if self.is_reserved {

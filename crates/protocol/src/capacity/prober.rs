@@ -14,7 +14,7 @@ use tracing::debug;
 use super::controller::agree;
 use super::meter::median;
 use super::trains::{LONGEST_TRAIN, PADDED_BYTES, Trains};
-use super::{Contact, Direction, Gauge, Tuning};
+use super::{Contact, Direction, Gauge, Tuning, View};
 use crate::cx::Cx;
 use crate::tunable::millis;
 use crate::wire::Message;
@@ -45,6 +45,10 @@ const CREDIT: Duration = Duration::from_secs(60);
 /// A backlog has the uplink probed this long after its last train, which takes 4% of a fast link. A policer
 /// earns no longer wait, since heavy loss that has just ended looks the same.
 const BACKLOG_WAIT: Duration = Duration::from_secs(4);
+/// A cap that has lasted for this long is more than one block's, and may never leave time for a train.
+const LONG_CAP: Duration = Duration::from_secs(10);
+/// Real traffic then looks for more room: first after [`BACKLOG_WAIT`], and after twice as long each time, up to this.
+const LONGEST_DOUBT_WAIT: Duration = Duration::from_secs(32);
 /// A train of which fewer packets were read says nothing. They may be control packets that a queue has bunched.
 const MIN_READ_PACKETS: f64 = 4.0;
 /// Allowed for a helper to wake up and to answer.
@@ -85,6 +89,10 @@ pub(super) struct Prober {
     trial: Option<Trial>,
     /// When a backlog may next start a probe.
     backlog_at: Time,
+    /// When the upload last had no cap.
+    uncapped_at: Time,
+    /// When a fall was last doubted for want of trains, and how long the next must wait.
+    doubted: (Time, Duration),
     /// The peers that take only slow trains. There is one entry for each link at most.
     limits: FxHashMap<PeerId, f64>,
 }
@@ -109,6 +117,8 @@ impl Prober {
             schedules: [schedule; 2],
             trial: None,
             backlog_at: Time::ZERO,
+            uncapped_at: cx.now,
+            doubted: (cx.now, BACKLOG_WAIT),
             limits: FxHashMap::default(),
         }
     }
@@ -148,7 +158,29 @@ impl Prober {
         }
     }
 
-    /// Whether such a probe is under way.
+    /// A node whose turns follow each other closely can send no train, so a spell of loss would hold its backlog
+    /// back for good. Its live blocks look for more room instead.
+    pub fn review_cap(&mut self, now: Time, view: &View, uplink: &mut Gauge) {
+        let (at, wait) = self.doubted;
+        if !view.is_capped {
+            self.uncapped_at = now;
+        } else if view.has_backlog
+            && now - self.uncapped_at >= LONG_CAP
+            && now - at >= wait
+            && uplink.controller.doubt_fall()
+        {
+            let is_new = now - at > 2 * LONGEST_DOUBT_WAIT;
+            self.doubted =
+                (now, if is_new { BACKLOG_WAIT } else { LONGEST_DOUBT_WAIT.min(2 * wait) });
+        }
+    }
+
+    /// Whether the `uplink`'s first probe is over.
+    pub fn has_probed(&self, uplink: &Gauge) -> bool {
+        self.schedules[Direction::Up as usize].probes > 0 && uplink.controller.train().is_none()
+    }
+
+    /// Whether a probe for a backlog is under way.
     pub fn is_searching(&self, uplink: &Gauge) -> bool {
         self.schedules[Direction::Up as usize].is_for_backlog && uplink.controller.train().is_some()
     }

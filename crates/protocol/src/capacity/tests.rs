@@ -120,6 +120,25 @@ fn liars_that_have_a_relay_to_themselves_before_its_turn_do_not_slow_its_own_blo
     }
 }
 
+/// It is always capped. Its estimate falls while the link is a tenth as fast, and there may be a backlog afterwards.
+fn after_a_spell(has_backlog: bool, has_ended: bool) -> Model {
+    let mut model = measured(Model::new(Up, 100.0, QUEUE, 1));
+    (model.view.is_capped, model.view.is_proposing, model.view.is_seeding) = (true, true, true);
+    model.link.rate /= 10.0;
+    model.send(ms(4000), |_| 1.0);
+    model.link.rate *= if has_ended { 10.0 } else { 1.0 };
+    model.view.has_backlog = has_backlog;
+    model.send(ms(20_000), |_| 0.8);
+    model
+}
+
+#[test]
+fn a_node_that_is_always_capped_recovers_from_a_spell_if_it_has_a_backlog() {
+    assert_close(&after_a_spell(false, true), 0.05..0.15);
+    assert_close(&after_a_spell(true, true), 0.8..1.25);
+    assert_close(&after_a_spell(true, false), 0.8..1.25);
+}
+
 #[test]
 fn a_real_fall_between_blocks_is_believed_at_once() {
     for seed in 0..8 {

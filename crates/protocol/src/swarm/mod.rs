@@ -792,7 +792,9 @@ impl Swarm {
         let contacts = self.overlays.of(epoch).contacts();
         let live_block_bytes = self.transfers.flowing_bytes(now);
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
-        let is_next = members.turn(now, epoch.first_slot(), is_used) == Turn::Next;
+        // A node that has every turn would never measure its link.
+        let is_next = members.turn(now, epoch.first_slot(), is_used) == Turn::Next
+            && (capacity.has_probed_uplink() || !members.stands_still(now));
         let view = View {
             contacts: &contacts.all_live(links).map(contact).collect::<Vec<_>>(),
             most_liars: if contacts.is_full_mesh() {

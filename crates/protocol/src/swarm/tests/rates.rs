@@ -22,20 +22,31 @@ fn the_rosters_rates_are_the_first_guess() {
     assert!(is_near(status.up_mbps, 70.0) && is_near(status.down_mbps, 300.0), "{status:?}");
 }
 
+/// How sure a node is of its uplink after 20 s, if one validator has every turn and the chain tells so many slots.
+fn confidence_under(proposer: usize, slots: u32) -> Confidence {
+    let roster = crate::Roster::new(validators(0..4)).unwrap();
+    let schedule = std::sync::Arc::new(crate::Listed(vec![proposer]));
+    let epoch = crate::Epoch::first(0, roster, [0; 32], schedule);
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config, epoch.into(), SLOT);
+    (1..4).for_each(|it| node.connect(PeerId(it)));
+    for slot in (SLOT..).take(slots as usize) {
+        node.handle(Input::Slot(slot));
+        node.run(ms(20_000) / slots);
+    }
+    node.status().up_confidence
+}
+
+#[test]
+fn a_validator_whose_turn_is_always_next_measures_its_uplink_while_its_chain_waits() {
+    assert_eq!(confidence_under(1, 1), Confidence::Measured);
+    assert!(confidence_under(0, 1) != Confidence::Guess, "it never measures its uplink");
+}
+
 #[test]
 #[should_panic(expected = "it never measures its uplink")]
-fn known_issue_n_wake4_a_validator_whose_turn_is_always_next_measures_its_uplink() {
-    let confidence = |proposer| {
-        let roster = crate::Roster::new(validators(0..4)).unwrap();
-        let schedule = std::sync::Arc::new(crate::Listed(vec![proposer]));
-        let epoch = crate::Epoch::first(0, roster, [0; 32], schedule);
-        let config = Config { slots_follow_clock: false, ..config(ME) };
-        let mut node = Scripted::with(config, epoch.into(), SLOT);
-        node.during(ms(20_000), |node| (1..4).for_each(|it| node.connect(PeerId(it))));
-        node.status().up_confidence
-    };
-    assert_eq!(confidence(1), Confidence::Measured);
-    assert!(confidence(0) != Confidence::Guess, "it never measures its uplink");
+fn known_issue_n_wake4_so_it_does_if_its_chain_never_waits() {
+    assert!(confidence_under(0, 100) != Confidence::Guess, "it never measures its uplink");
 }
 
 #[test]
