@@ -22,8 +22,10 @@ They leave up to three of those to younger roots (`recovery/requests.rs`). Nothi
 **Cost.** Up to four more Finds on each new link, and the stranger keeps that link until its chain has heard of them. Beside a forlorn root, the newest of four younger ones loses its place until it is forlorn too.
 And one of the four oldest unknown roots, which was sure of a place, shares half of the places or more, after 12 s, with the other unknown roots that its client alone waits for.
 
-**What is left.** Such a root is now found, but after the 12 s. Test: `known_issue_n_fetch20_…`. A lot from the start would mend the second row, but would tell every chain of each block that a lone client is slow to get, and was not tried.
-No order mends the last row for every number of roots, since a node cannot tell which of them exists.
+**A later fix.** A root is now forlorn after 3 s, when it is overdue. The five rows take 6, 8, 9, 8 and 38 s, and the tests of the middle three ask for 12 s. From 1.5 s they took 6, 7, 7, 8 and 41.
+The cost is that strangers' chains hear 9 s sooner of a block that a lone client waits for and that none of its links offers.
+
+**What is left** is the last row. No order mends it for every number of roots, since a node cannot tell which of them exists. Test: `known_issue_n_fetch20_…`.
 
 **Attacked, and mended** (scripted). With one lot for all, 40 roots that a liar had signed and never sent took an unknown root's place: strangers that could be reached from 13 s on heard of it after 88 s, and after 18 s before the fix.
 Known and unknown roots now take the places in turn, and it is 18 s again. Test: `signed_decoys_do_not_take_an_unknown_roots_place_…`.

@@ -133,7 +133,7 @@ struct Request {
     sent_by_others: IndexSet,
     /// Those that are known to have a header of it that is over the limit on blocks.
     witnesses: IndexSet,
-    /// Whether it is [`LATE`], and few others look for it, in a network that has strangers.
+    /// Whether it is [`OVERDUE`], and few others look for it, in a network that has strangers.
     is_forlorn: bool,
     /// Whether most contacts look for it too, in such a network.
     is_shared: bool,
@@ -424,7 +424,7 @@ impl Requests {
         }
         for (_, request) in &mut stuck {
             let haste = (!contacts.is_full_mesh()).then(|| request.haste(now, &juries));
-            request.is_forlorn = haste == Some(Haste::Hurried) && now - request.since >= LATE;
+            request.is_forlorn = haste == Some(Haste::Hurried) && now - request.since >= OVERDUE;
             request.is_shared = haste == Some(Haste::Shared);
         }
         stuck.retain(|(_, request)| now >= request.find_at);

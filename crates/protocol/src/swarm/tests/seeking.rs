@@ -438,13 +438,13 @@ fn wait_for_strangers_to_hear_of(wanted: Root, ask: impl FnOnce(&mut Scripted)) 
 fn a_liar_that_signs_a_root_does_not_keep_it_from_strangers_chains() {
     for before in [0, 4] {
         let wait = wait_for_strangers_chains(Some(header(OLD_SLOT)), before, 0);
-        assert!(wait < 2 * LIMIT, "{wait:?} behind {before}");
+        assert!(wait < LIMIT, "{wait:?} behind {before}");
     }
 }
 
 #[test]
 fn made_up_roots_that_its_client_wants_too_do_not_keep_a_root_from_strangers_for_ever() {
-    for (before, after, most) in [(3, 0, 1), (0, 4, 1), (4, 0, 2), (0, 16, 6), (8, 8, 6)] {
+    for (before, after, most) in [(3, 0, 1), (0, 4, 1), (4, 0, 1), (0, 16, 6), (8, 8, 6)] {
         let wait = wait_for_strangers_chains(None, before, after);
         assert!(wait < most * LIMIT, "{wait:?} with {before} before it and {after} after");
     }
