@@ -370,6 +370,9 @@ impl Fetcher {
     /// Whether the subscriptions have nearly stopped bringing chunks.
     fn has_stalled(&mut self, now: Time, held: &Verified) -> bool {
         let least = held.layout().k() / STALL_PART;
+        if self.deficit(held) <= least && self.are_lanes_too_few(held) {
+            return true;
+        }
         let lanes = self.lanes.as_ref().map_or(0, |lanes| lanes.epoch().lanes().count());
         if lanes <= FEW_LANES && held.count() - self.checked_count >= least.max(1) {
             self.checked_count = held.count();
@@ -381,6 +384,14 @@ impl Fetcher {
         self.check_at = now + millis(self.tuning.stall_ms);
         let gained = held.count() - std::mem::replace(&mut self.checked_count, held.count());
         gained < least
+    }
+
+    /// Whether the lanes that have brought anything have under k chunks between them.
+    fn are_lanes_too_few(&self, held: &Verified) -> bool {
+        let Some(lanes) = self.lanes.as_ref().map(|it| it.epoch().lanes()) else { return false };
+        let all = (0..lanes.count()).map(|lane| lanes.chunks(lane, held.layout()));
+        let flowing = all.filter(|chunks| chunks.first_common(held.chunks()).is_some());
+        held.count() > 0 && flowing.map(|chunks| chunks.len()).sum::<u32>() < held.layout().k()
     }
 
     fn check_deadlines(&mut self, cx: &mut Cx, held: &Verified, is_yielding: bool, env: &Env) {
