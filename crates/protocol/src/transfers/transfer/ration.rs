@@ -100,6 +100,12 @@ fn witnesses(live: &Live, env: &Env) -> Vec<PeerId> {
     overlay.contacts().all_live(&env.peers.links).filter(|&it| live.proposer != Some(it)).collect()
 }
 
+/// Whether parts would go nowhere, since all of those have no address and so no link to each other.
+fn is_sole_relay(live: &Live, env: &Env) -> bool {
+    let witnesses = witnesses(live, env);
+    !witnesses.is_empty() && witnesses.into_iter().all(|it| env.peers.members.is_hidden(it))
+}
+
 impl Transfer {
     /// Whether a ration is holding anybody back.
     pub fn is_rationing(&self) -> bool {
@@ -161,6 +167,9 @@ impl Transfer {
 
     /// Begins a ration, or goes on with it. What this node alone has had, it has relayed from its reserve.
     pub(super) fn begin_ration(&mut self, env: &Env) {
+        if self.live.as_ref().is_some_and(|live| is_sole_relay(live, env)) {
+            return;
+        }
         let rare = if self.has_rare_chunks(env) { self.held.count() } else { 0 };
         let reserve = self.held.layout().k().div_ceil(RESERVE_PART).saturating_sub(rare);
         let ration = self.ration.get_or_insert_with(|| Ration { reserve, ..Ration::default() });
@@ -265,7 +274,7 @@ impl Transfer {
         let id = self.id();
         let Some((ration, live)) = self.ration.as_mut().zip(self.live.as_ref()) else { return };
         let Some((since, ask_at)) = &mut ration.binds else { return };
-        if cx.now - *since > PATIENCE {
+        if cx.now - *since > PATIENCE || is_sole_relay(live, env) {
             self.end_ration();
         } else if cx.now >= *ask_at {
             *ask_at = cx.now + ASK_EVERY;
