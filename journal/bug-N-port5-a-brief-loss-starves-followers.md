@@ -6,7 +6,7 @@
 
 **The cause.** A node whose turns are under 6 s apart is always capped, and so sends no train. What it sends to followers keeps below the estimate, and so could never raise that.
 
-**The fix.** If a node has been capped for 10 s, has a backlog, and its estimate is a fall that no train has borne out, it goes back into startup (`Prober::review_cap`). Its live blocks are then offered twice the estimate, and that rises by what they show.
+**The fix.** If a node has been capped for 10 s, has a backlog, and no train has borne its estimate out, it goes back into startup (`Prober::review_cap`). Its live blocks are then offered twice the estimate, and that rises by what they show.
 In two runs it had 21 to 23 Mbps 10 s after the loss, and the follower got every block.
 
 **Test.** `a_node_that_is_always_capped_recovers_…`, in `capacity/tests.rs`.

@@ -273,9 +273,10 @@ impl Controller {
         }
     }
 
-    /// Begins a startup from the estimate, if real traffic has lowered that and no train has borne it out. Says whether it did.
-    pub fn doubt_fall(&mut self) -> bool {
-        let is_unchecked = self.confidence() == Confidence::Measured
+    /// Begins a startup from the estimate, if no train has borne that out. Says whether it did.
+    pub fn doubt(&mut self) -> bool {
+        let is_unchecked = matches!(self.state, State::Steady { .. })
+            && self.rate < self.ceiling
             && self.proven.is_none_or(|proven| proven > GROWTH * self.rate);
         if is_unchecked {
             (self.state, self.confidence) = (State::Startup { best: 0.0 }, Confidence::AtLeast);

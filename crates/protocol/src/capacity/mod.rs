@@ -93,6 +93,8 @@ const STALL: Duration = Duration::from_millis(125);
 const LONG_BLOCK_MS: f64 = 400.0;
 /// If every contact is this near, the network is local.
 const LOCAL_RTT: Duration = Duration::from_millis(5);
+/// A backlog that looks for more room goes by this many times the estimate. It takes nine tenths of that.
+const REACHING_GAIN: f64 = 1.4;
 /// A peer's allowance of trains is meant for a node that has this many peers or more.
 const USUAL_PEERS: f64 = 16.0;
 
@@ -234,6 +236,8 @@ pub(crate) struct Capacity {
     received_bytes: u64,
     /// Whether a block needs the link, so that no train may run.
     is_reserved: bool,
+    /// Whether a backlog looks for more room in the place of trains.
+    is_reaching: bool,
     /// Until when the uplink's readings tell of this node's own seeds. Later ones tell of relaying.
     own_until: Time,
     /// By direction.
@@ -254,6 +258,12 @@ impl Capacity {
     /// What the uplink is believed to carry.
     pub fn uplink(&self) -> f64 {
         self.up().controller.rate()
+    }
+
+    /// What the scavenger takes it to carry.
+    pub fn scavengers_uplink(&self) -> f64 {
+        let gain = if self.is_reaching { REACHING_GAIN } else { 1.0 };
+        (gain * self.uplink()).min(self.up().controller.ceiling())
     }
 
     /// What the downlink is believed to carry.
@@ -381,6 +391,7 @@ impl Capacity {
             trains: Trains::new(),
             received_bytes: 0,
             is_reserved: false,
+            is_reaching: false,
             own_until: Time::ZERO,
             delays: [Duration::ZERO; 2],
             read_at: cx.now,
@@ -532,7 +543,7 @@ impl Capacity {
         if may_search && view.has_backlog {
             self.prober.on_backlog(now, uplink);
         }
-        self.prober.review_cap(now, view, uplink);
+        self.is_reaching = self.prober.review_cap(now, view, uplink);
         let is_searching = may_search && self.prober.is_searching(uplink);
         self.is_reserved = (view.is_proposing || is_busy) && !is_searching;
         if self.is_reserved {

@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
-use super::controller::agree;
+use super::controller::{State, agree};
 use super::meter::median;
 use super::trains::{LONGEST_TRAIN, PADDED_BYTES, Trains};
 use super::{Contact, Direction, Gauge, Tuning, View};
@@ -91,7 +91,7 @@ pub(super) struct Prober {
     backlog_at: Time,
     /// When the upload last had no cap.
     uncapped_at: Time,
-    /// When a fall was last doubted for want of trains, and how long the next must wait.
+    /// When the estimate was last doubted for want of trains, and how long the next must wait.
     doubted: (Time, Duration),
     /// The peers that take only slow trains. There is one entry for each link at most.
     limits: FxHashMap<PeerId, f64>,
@@ -158,21 +158,20 @@ impl Prober {
         }
     }
 
-    /// A node whose turns follow each other closely can send no train, so a spell of loss would hold its backlog
-    /// back for good. Its live blocks look for more room instead.
-    pub fn review_cap(&mut self, now: Time, view: &View, uplink: &mut Gauge) {
-        let (at, wait) = self.doubted;
+    /// A node whose turns follow each other closely can send no train, so a low guess or a spell of loss would
+    /// hold its backlog back for good. Real traffic looks for more room instead. Says whether it does.
+    pub fn review_cap(&mut self, now: Time, view: &View, uplink: &mut Gauge) -> bool {
         if !view.is_capped {
             self.uncapped_at = now;
-        } else if view.has_backlog
-            && now - self.uncapped_at >= LONG_CAP
-            && now - at >= wait
-            && uplink.controller.doubt_fall()
-        {
-            let is_new = now - at > 2 * LONGEST_DOUBT_WAIT;
-            self.doubted =
-                (now, if is_new { BACKLOG_WAIT } else { LONGEST_DOUBT_WAIT.min(2 * wait) });
         }
+        let (at, wait) = self.doubted;
+        let is_held_back = view.has_backlog && now - self.uncapped_at >= LONG_CAP;
+        if is_held_back && now - at >= wait && uplink.controller.doubt() {
+            let is_new = now - at > 2 * LONGEST_DOUBT_WAIT;
+            let wait = if is_new { BACKLOG_WAIT } else { LONGEST_DOUBT_WAIT.min(2 * wait) };
+            self.doubted = (now, wait);
+        }
+        is_held_back && matches!(uplink.controller.state(), State::Startup { .. })
     }
 
     /// Whether the `uplink`'s first probe is over.

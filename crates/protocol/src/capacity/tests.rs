@@ -140,6 +140,14 @@ fn a_node_that_is_always_capped_recovers_from_a_spell_if_it_has_a_backlog() {
 }
 
 #[test]
+fn so_it_finds_a_link_that_is_faster_than_its_guess() {
+    let mut model = Model::new(Up, 300.0, QUEUE, 1);
+    (model.view.is_capped, model.view.is_proposing, model.view.has_backlog) = (true, true, true);
+    model.scavenge(ms(20_000));
+    assert_close(&model, 0.8..1.25);
+}
+
+#[test]
 fn a_real_fall_between_blocks_is_believed_at_once() {
     for seed in 0..8 {
         let mut model = measured(Model::new(Up, 25.0, QUEUE, seed));

@@ -763,7 +763,7 @@ impl Swarm {
         let capacity = &self.peers.capacity;
         self.egress.update(now, capacity.send_rate(), is_flowing);
         self.holders.set_overhead(now, self.egress.overhead_rate());
-        self.egress.steer_scavenger(now, capacity.uplink(), capacity.uplink_delay());
+        self.egress.steer_scavenger(now, capacity.scavengers_uplink(), capacity.uplink_delay());
         if !self.is_follower() {
             self.peers.links.limit_dials(self.egress.affordable_dials(now));
         }

@@ -94,6 +94,14 @@ impl Model {
         &self.capacity.gauges[self.link.direction as usize].controller
     }
 
+    /// A backlog takes what the scavenger's pace allows.
+    pub fn scavenge(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() / 100 {
+            let share = 0.9 * self.capacity.scavengers_uplink() / self.capacity.send_rate();
+            self.send(ms(100), |_| share.min(1.0));
+        }
+    }
+
     /// The estimate over the truth.
     pub fn error(&self) -> f64 {
         self.controller().rate() / self.link.rate
