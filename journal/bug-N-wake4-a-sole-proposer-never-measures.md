@@ -12,4 +12,5 @@
 
 **What it cost.** A block that ends such a pause can meet the queue of a train, once in a process.
 
-**What is left.** A node whose chain never pauses still goes by its guess, since the cap leaves no room for a train. With `max_up_mbps` it does not show. Test: `known_issue_n_wake4_…`.
+**What is left.** A node whose chain never pauses still goes by its guess, since the cap leaves no room for a train. Over 70 s beside eight followers, 48 of 350 certificates then took over twice the usual, and 41 before the fix of N-port10 (real, one run each).
+With `max_up_mbps` it does not show. Test: `known_issue_n_wake4_…`.
