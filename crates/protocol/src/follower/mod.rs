@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::SliceRandom;
 use swell_codec::{Commitment, Root};
 use tracing::debug;
@@ -580,6 +581,10 @@ impl Follower {
         let room = MAX_OLD.saturating_sub(self.arrivals.len()).max(1);
         sought.shuffle(&mut self.swarm.cx(now).rng);
         sought.truncate(room);
+        // An upstream may search only for the first. By lot alone, one of a backlog could wait for very long.
+        if sought.len() > 1 && self.swarm.cx(now).rng.random() {
+            sought.sort_by_key(|&root| self.swarm.awaited_since(root));
+        }
         sought.extend(self.tend_gaps(now));
         for arrival in self.arrivals.iter_mut().filter(|it| sought.contains(&it.id.root)) {
             arrival.find_at = now + LATE;

@@ -828,6 +828,18 @@ fn the_one_upstream_that_works_gets_nearly_all_of_a_ceiling() {
     assert!(grants[0] > 27e3 && grants.iter().sum::<f64>() <= 30e3, "{grants:?}");
 }
 
+/// An upstream that lacks them searches only for the first of each pass.
+#[test]
+fn the_root_that_has_waited_longest_is_often_asked_for_first() {
+    let mut rig = Rig::new();
+    (0..16).rev().for_each(|it| rig.handle(Input::Fetch(root(it), rig.now + ms(60_000))));
+    rig.heard.clear();
+    rig.run(200 * HOUSEKEEPING);
+    let asked = pick!(rig.heard, (0, Message::Find(root)) => *root);
+    let firsts = |it| asked.chunks(MAX_OLD).filter(|round| round[0] == root(it)).count();
+    assert!(firsts(15) >= 35 && firsts(0) > 0, "{} and {}", firsts(15), firsts(0));
+}
+
 #[test]
 fn the_roots_that_clients_wait_for_take_turns_to_be_asked_for_first() {
     let mut rig = Rig::new();

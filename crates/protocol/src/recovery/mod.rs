@@ -99,6 +99,10 @@ impl Recovery {
         self.requests.since(root).is_some()
     }
 
+    pub fn requested_since(&self, root: Root) -> Option<Time> {
+        self.requests.since(root)
+    }
+
     /// Since when a whole round of the links, and this one, have been asked for a root that a client waits for.
     pub fn asked_at(&self, root: Root, peer: PeerId, link: &crate::links::Link) -> Option<Time> {
         self.requests.asked_at(root, peer, link)

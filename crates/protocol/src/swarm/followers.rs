@@ -450,6 +450,10 @@ impl Swarm {
         self.recovery.requested().filter(|&root| self.lacks(root))
     }
 
+    pub(crate) fn awaited_since(&self, root: Root) -> Option<Time> {
+        self.recovery.requested_since(root)
+    }
+
     /// Takes the verdict on a root that came from upstreams, reports it, and saves the block.
     pub(crate) fn adopt(&mut self, root: Root, verdict: &Verdict) {
         // It may be the answer to a rebuild from the disk, under an older header of that root.
