@@ -215,25 +215,36 @@ impl Inventory {
     }
 
     /// Once those have been taken in: the blocks of which a lane may be too little. Peers do not compare past sets, so
-    /// this node may lack theirs. The one that it takes for theirs will do only if most of that one hold them.
+    /// this node may lack theirs.
     pub fn take_laneless(&mut self, env: &Env) -> Vec<Header> {
         let members = &env.peers.members;
         let ids =
             if self.unjudged.is_empty() { std::mem::take(&mut self.signed) } else { [].into() };
         let is_laneless = |record: &&Record| {
             let id = record.header.id();
-            let listers =
-                IndexSet::from_iter(self.listers(id.root).chain(members.me()).map(|it| it.0));
-            let will_do = |epoch: &Arc<Epoch>| match self.is_mesh(members.current_epoch()) {
-                true => are_over(2, &listers, epoch)[0],
-                false => are_mostly_of(&listers, epoch),
-            };
+            let listers = IndexSet::from_iter(self.listers(id.root).map(|it| it.0));
+            let will_do = |epoch: &Arc<Epoch>| self.will_do(epoch, listers, members);
             id.slot < members.current_epoch().first_slot()
                 && !record.is_stand_in
                 && !(record.is_for_all() && members.epoch_of(id.slot).is_some_and(will_do))
         };
         let records = ids.into_iter().filter_map(|id| env.catalog.unexpired(id));
         records.filter(is_laneless).map(|it| it.header).collect()
+    }
+
+    /// Whether a block with these listers is safe if this node goes by this past set: most of that set must hold it. If it
+    /// gives a validator no lane, so must most of the current set, and nobody else, or the true set may be a larger one.
+    fn will_do(&self, past: &Epoch, mut listers: IndexSet, members: &Membership) -> bool {
+        let current = members.current_epoch();
+        let is_left_out =
+            past.find(&members.key()).is_none() && current.find(&members.key()).is_some();
+        let may_be_larger = listers.iter().any(|it| past.validator(PeerId(it)).is_none())
+            || !are_over(2, &listers, current)[0];
+        members.me().into_iter().for_each(|me| _ = listers.insert(me.0));
+        match self.is_mesh(current) {
+            true => are_over(2, &listers, past)[0] && !(is_left_out && may_be_larger),
+            false => are_mostly_of(&listers, past),
+        }
     }
 
     /// Whether a stray is not safe, and is within the limit or was when an honest peer took it. A proposer must not

@@ -364,11 +364,11 @@ fn a_joiner_with_a_new_key_takes_those_from_before_its_set_in_the_background() {
     let idle = await_ready(&mut joining(SLOT + 20, 0), 4);
     let mut network = joining(SLOT + 20, 100);
     assert!(await_ready(&mut network, 4) <= idle + ms(3000), "it waits for them");
-    for _ in 0..12_000 {
+    let until = network.now + ms(120_000);
+    while network.disks[4].len() < 100 {
         network.run(ms(10));
-        assert!(network.swarm(4).is_ready());
+        assert!(network.swarm(4).is_ready() && network.now < until);
     }
-    assert_eq!(network.disks[4].len(), 100);
 }
 
 #[test]
@@ -856,28 +856,46 @@ fn blocks_of_a_set_that_the_node_was_not_given_come_back() {
     assert!(chunks_at(&network, 0, &block).len() >= 32);
 }
 
+/// Empties each of these members in turn in this slot, the last first, and gives it only the founders' set and the one in
+/// force. Each must get back the block that the last founder has signed in the set between.
+fn roll_without_a_set(founders: u32, members: std::ops::Range<u32>, slot: Slot) {
+    let nodes = Vec::from_iter(members.clone().rev().map(|it| it as usize));
+    let (turns, signer) = (Listed(vec![founders as usize - 1]), config(PeerId(founders - 1)));
+    let roster = Roster::new(validators(0..founders)).unwrap();
+    let mut network =
+        Network::with(15, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(turns))));
+    network.down = (0..15).filter(|it| !nodes.contains(it)).collect();
+    (SLOT + 1..SLOT + 3).for_each(|first| network.add_epoch(first, members.clone(), 0));
+    let block = Sample::new(SLOT + 1, 32);
+    let header = Header::sign(&signer.chain, &signer.key, SLOT + 1, block.header.commitment);
+    nodes.iter().for_each(|&node| put(&mut network, node, header, &block));
+    network.set_rounds(NonZeroU64::MIN, slot);
+    network.run(ms(5000));
+    network.epochs.remove(1);
+    for &node in &nodes {
+        wipe(&mut network, node);
+        await_ready(&mut network, node);
+        assert!(chunks_at(&network, node, &block).len() >= 32, "it lacks its part: {node}");
+    }
+}
+
 #[test]
 fn also_those_that_seem_to_be_of_an_earlier_set_with_other_lanes() {
-    // The blocks' set has one founder, or only founders.
-    for (members, last) in [(11..15, SLOT + 9), (11..15, SLOT + 150), (8..12, SLOT + 9)] {
-        let nodes = Vec::from_iter(members.clone().map(|it| it as usize));
-        let founders = Roster::new(validators(0..12)).unwrap();
-        let genesis = Epoch::first(0, founders, [1; 32], Arc::new(Listed(vec![11])));
-        let mut network = Network::with(15, Arc::new(genesis));
-        network.down = (0..15).filter(|it| !nodes.contains(it)).collect();
-        (SLOT + 1..SLOT + 3).for_each(|first| network.add_epoch(first, members.clone(), 0));
-        let (block, signer) = (Sample::new(SLOT + 1, 32), config(PeerId(11)));
-        let header = Header::sign(&signer.chain, &signer.key, SLOT + 1, block.header.commitment);
-        nodes.iter().for_each(|&node| put(&mut network, node, header, &block));
-        network.set_rounds(NonZeroU64::MIN, last);
-        network.run(ms(5000));
-        network.epochs.remove(1);
-        for &node in &nodes {
-            wipe(&mut network, node);
-            await_ready(&mut network, node);
-            assert!(chunks_at(&network, node, &block).len() >= 32, "{node} in slot {last}");
-        }
-    }
+    roll_without_a_set(12, 11..15, SLOT + 9);
+    roll_without_a_set(12, 11..15, SLOT + 150);
+    roll_without_a_set(12, 8..12, SLOT + 9);
+}
+
+#[test]
+fn or_of_an_earlier_set_that_has_only_grown_since() {
+    roll_without_a_set(1, 0..4, SLOT + 150);
+    roll_without_a_set(1, 0..2, SLOT + 9);
+}
+
+#[test]
+#[should_panic(expected = "it lacks its part: 3")]
+fn known_issue_n_shelf1_or_of_one_that_has_grown_by_this_node_alone() {
+    roll_without_a_set(3, 0..4, SLOT + 9);
 }
 
 #[test]
