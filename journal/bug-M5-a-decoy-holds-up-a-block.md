@@ -66,6 +66,17 @@ What is left is that live blocks and the quarter do not both fit. Under the firs
 These did less, on seeds 101 to 104. To ask a quarter of the downlink in place of a half left 9.7 s. To put a block that had been live first among the old ones left 8.5 s, and to have them all give way to it 9.1 s.
 To halve the backstop's share while it is in advance changed nothing, and nor did bounding the giving way by the live blocks' pauses.
 
+**Three more were tried, and left out** (seeds 101 to 106, simulated). Each cell has the late pairs of all six, and the worst live block.
+
+| | slots of 3 s | slots of 2 s |
+|---|---|---|
+| as shipped | 41, 2.6 s | 610, 4.6 s |
+| a window of 200 ms for what is asked by name | 33, 2.5 s | 584, 7.7 s |
+| an eighth of the downlink in place of a quarter | 38, 2.6 s | 521, 3.7 s |
+| always giving way to a young live block | 53, 2.6 s | 499, 5.1 s |
+
+Only one run of the 36 kept the 2 s. The last two gain little for giving up what protects a wanted block from decoys. So the backstop is a small part of it, and the rest is not traced.
+
 **Not deleted.** The rules below it stay, since they decide the first 3 s, and all that no client waits for: a fetch for custody has no backstop, so each still guards that against liars.
 Four were taken out in turn, and 301 of the protocol's tests of fetching were run:
 
