@@ -144,10 +144,6 @@ impl Guard {
             tracing::warn!("the signing guard is damaged; this node will skip its next turn");
         }
         if self.rounds > 1 {
-            // An earlier release does not keep that file up, and its guard may have lost what it signed.
-            if foreign_segment(&disk.list()?).is_some() || course::is_foreign(disk, &self.seal) {
-                rounds::delete(disk)?;
-            }
             let saved = rounds::read(disk, &self.seal);
             found.last_round = found.last_round_beside(saved);
             if let Some(last) = found.last_round.filter(|&it| Some(it) != saved) {
@@ -156,6 +152,15 @@ impl Guard {
         }
         (*state, *locked(&self.file)) = (found, Some(file));
         Ok(())
+    }
+
+    /// An earlier release does not keep [`rounds`] up, and its guard may have lost what it signed. This must
+    /// come before [`open`](Self::open), and before any write that could cover that release's traces.
+    pub(crate) fn delete_stale_rounds(&self, disk: &dyn Disk) -> io::Result<()> {
+        let is_stale = self.rounds > 1
+            && !self.is_open()
+            && (foreign_segment(&disk.list()?).is_some() || course::is_foreign(disk, &self.seal));
+        if is_stale { rounds::delete(disk) } else { Ok(()) }
     }
 
     fn is_late_round(&self, slot: Slot) -> bool {

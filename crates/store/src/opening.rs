@@ -7,7 +7,7 @@ use std::io;
 
 use crate::custody::segment_number;
 use crate::frame::Mark;
-use crate::{Fault, OpenError, Store, guard, identity, locked};
+use crate::{Fault, OpenError, Store, guard, identity, locked, rounds};
 
 #[derive(Default)]
 pub(crate) struct Opening {
@@ -95,6 +95,7 @@ impl Store {
         };
         if !opening.is_identified && !is_used {
             check_seal()?;
+            self.guard.delete_stale_rounds(disk)?;
             // The guard comes first, so that a marked directory has always had one.
             self.guard.open(disk, false)?;
             identity::write(disk, chain, key)?;
@@ -121,6 +122,7 @@ impl Store {
             }
         }
         opening.is_identified = unread.is_ok();
+        self.guard.delete_stale_rounds(disk).inspect_err(|_| *step = rounds::NAME)?;
         self.disk.set_open(true);
         self.guard.open(disk, is_used).inspect_err(|_| *step = guard::NAME)?;
         unread

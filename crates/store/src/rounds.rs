@@ -10,7 +10,7 @@ use swell_protocol::Slot;
 use crate::disk::Disk;
 use crate::frame::Seal;
 
-const NAME: &str = "rounds";
+pub(crate) const NAME: &str = "rounds";
 
 pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> Option<Slot> {
     let payload = seal.read(&*disk.open(NAME).ok()?, NAME, 0).ok()??;

@@ -165,6 +165,19 @@ fn nor_does_it_if_this_release_had_made_no_segment() {
     assert_eq!([0, 30].map(|slot| sign(&store, slot, 2)), [false, false]);
 }
 
+#[test]
+fn nor_does_it_if_the_guard_was_unread_while_this_release_saved_blocks_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data");
+    assert!(sign(&with_rounds(&path), 20, 1));
+    fs::write(path.join("000000000007.custody"), "").unwrap();
+    fs::remove_file(path.join("guard")).and_then(|()| fs::create_dir(path.join("guard"))).unwrap();
+    save(&with_rounds(&path), &Block::new(3, 3000)).unwrap();
+    fs::remove_dir(path.join("guard")).unwrap();
+    let store = with_rounds(&path);
+    assert_eq!([0, 30].map(|slot| sign(&store, slot, 2)), [false, false]);
+}
+
 /// Whether round 30 is signed after a release that does not know `rounds` has lost its guard, and refused a turn.
 fn signs_after_going_back(has_saved: bool) -> bool {
     let folder = tempfile::tempdir().unwrap();
