@@ -20,5 +20,5 @@ A liar can thus do to any restarted node what it could to an emptied one: have i
 Tests: `nor_does_a_directory_that_has_been_moved_back`, in the store, and `it_does_not_if_peers_show_a_block_that_the_node_has_signed_since`.
 A directory that is only given a new name or owner now costs one whole refill, as a copy does.
 
-**What is left** takes a snapshot of the file system, at a node that has signed nothing since. A block that the other holders had before that slot, and this node only after it, is not taken (`known_issue_n_list2_…`). The node sees just what one sees that was never given it,
+**What is left** takes a snapshot of the file system, or [a move that leaves no sign](bug-N-shelf2-a-move-that-left-no-sign.md), at a node that has signed nothing since. A block that the other holders had before that slot, and this node only after it, is not taken (`known_issue_n_list2_…`). The node sees just what one sees that was never given it,
 so every restart would have to copy all its peers' supplied blocks, up to 400 times the largest, before it is ready. Nor does the note wait for a holder that is down: with a validator that stays down, restarts would pass blocks on for ever.

@@ -60,7 +60,7 @@ pub trait Disk: Debug + Send + Sync {
         Ok(None)
     }
 
-    /// When it, or a folder that it is in, was last given a name, as [`Stat::changed_at`] has it. That shows only until
+    /// When it, or a folder or link on its path, was last given a name, as [`Stat::changed_at`] has it. A folder shows that only until
     /// a file there is next made or deleted, and a change of owner or mode looks the same.
     fn moved_at(&self) -> Option<(i64, i64)> {
         None
@@ -208,7 +208,10 @@ impl Disk for Directory {
         let times = folders
             .take_while(|it| it.dev() == device)
             .map(|it| ((it.ctime(), it.ctime_nsec()), (it.mtime(), it.mtime_nsec())));
-        times.filter(|(changed, written)| changed != written).map(|(changed, _)| changed).max()
+        let renamed = times.filter(|(changed, written)| changed != written).map(|it| it.0);
+        let names = self.path.ancestors().filter_map(|it| fs::symlink_metadata(it).ok());
+        let linked = names.filter(|it| it.is_symlink()).map(|it| (it.ctime(), it.ctime_nsec()));
+        renamed.chain(linked).max()
     }
 }
 

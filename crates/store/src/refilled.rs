@@ -194,6 +194,33 @@ mod tests {
     }
 
     #[test]
+    fn nor_one_to_which_a_link_has_been_pointed_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let (link, data) = (folder.path().join("home"), folder.path().join("home/data"));
+        let point = || std::os::unix::fs::symlink(folder.path(), &link).unwrap();
+        point();
+        note(open(&data));
+        assert_eq!(open(&data).resume_refilled(), Some(7));
+        pause();
+        fs::remove_file(&link).unwrap();
+        point();
+        assert_eq!(open(&data).resume_refilled(), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for a kept disk")]
+    fn known_issue_n_shelf2_nor_one_whose_folder_has_been_moved_back_and_then_edited() {
+        let folder = tempfile::tempdir().unwrap();
+        let [home, data, aside] = ["home", "home/data", "aside"].map(|it| folder.path().join(it));
+        note(open(&data));
+        pause();
+        fs::rename(&home, &aside).unwrap();
+        fs::rename(&aside, &home).unwrap();
+        fs::write(home.join("config.toml"), "").unwrap();
+        assert_eq!(open(&data).resume_refilled(), None, "it passes for a kept disk");
+    }
+
+    #[test]
     fn nor_one_in_which_any_files_have_been_restored_unless_it_has_all_its_custody() {
         // Each bit of this says whether one of the files that have changed is put back.
         for choice in 1.. {
