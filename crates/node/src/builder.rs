@@ -417,7 +417,7 @@ impl Builder {
         config.has_unread_traces = store.has_unread_traces();
         let has_run = store.was_used();
         config.has_run = has_run;
-        config.is_key_new = self.unused_mark.is_some_and(|it| config::take_unused_mark(&it));
+        config.is_key_new = self.unused_mark.is_some_and(|it| take_unused_mark(&it));
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
@@ -581,6 +581,18 @@ fn check_place(config: &Config, epochs: &[Arc<Epoch>]) {
     if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
         tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
     }
+}
+
+/// Whether the mark of a key that has never been used was there, and has been deleted.
+fn take_unused_mark(path: &std::path::Path) -> bool {
+    let removed = crate::files::remove(path);
+    if let Err(error) = &removed
+        && path.exists()
+    {
+        let path = path.display();
+        tracing::warn!(%path, %error, "this file says that the key is unused; delete it");
+    }
+    removed.is_ok()
 }
 
 fn open_store(

@@ -5,9 +5,9 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 use std::{fs, io};
 
 use serde::de::DeserializeOwned;
@@ -248,35 +248,6 @@ pub fn write_secret(path: &Path, secret: [u8; 32]) -> Result<(), FileError> {
 /// The file beside a key that says that no node has run with it. The first to start deletes it.
 pub fn unused_mark(key_file: &Path) -> PathBuf {
     key_file.with_added_extension("unused")
-}
-
-/// Marks a key that has just been made.
-pub fn write_unused_mark(key_file: &Path) -> Result<(), FileError> {
-    let path = unused_mark(key_file);
-    let note = unused_note(&path).map_err(|error| cannot_write(&path, &error))?;
-    write_file(&path, &note)
-}
-
-/// Deletes that mark, and says whether it has shown the key to be unused.
-pub(crate) fn take_unused_mark(path: &Path) -> bool {
-    let notes = fs::read_to_string(path).ok().zip(unused_note(path).ok());
-    let is_in_place = notes.is_some_and(|(found, due)| found == due);
-    let removed = files::remove(path);
-    if let Err(error) = &removed
-        && path.exists()
-    {
-        let path = path.display();
-        tracing::warn!(%path, %error, "this file says that the key is unused; delete it");
-    }
-    is_in_place && removed.is_ok()
-}
-
-/// The mark names its folder. A copy may be a backup's, or have been where no node could delete it.
-fn unused_note(path: &Path) -> io::Result<String> {
-    let folder = fs::metadata(std::path::absolute(path)?.with_file_name("."))?;
-    let made = folder.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    let (inode, made) = (folder.ino(), made.unwrap_or_default().as_nanos());
-    Ok(format!("No node has run with this key. That holds only in this folder: {inode} {made}\n"))
 }
 
 /// Reads a validator's key.

@@ -163,39 +163,36 @@ fn half_of_a_new_network_begins_and_the_same_half_with_its_disks_lost_does_not_s
     }
 }
 
-/// Half of a new network signs a slot, and loses its disks. Each `key.unused` is still there, as where a node
-/// cannot delete it. Gives the answer to another block for that slot.
-fn sign_again_with_a_stale_mark(is_in_another_folder: bool) -> Result<(), String> {
+fn begin_and_sign_with_half(chain: &Chain) -> Result<(), String> {
+    let _running = chain.0.start(0..2);
+    [1, 5].into_iter().for_each(|height| chain.begin(0..2, height * ROUNDS, 0));
+    chain.publish(0, 5 * ROUNDS, &random_bytes()).map(drop)
+}
+
+#[test]
+fn half_of_a_new_network_begins_though_its_folders_have_been_copied() {
+    let chain = Chain(Network::init(4, OPTIONS));
+    for home in [0, 1].map(|node| chain.0.path(format!("net/validator-{node}"))) {
+        let old = home.with_extension("old");
+        fs::rename(&home, &old).and_then(|()| fs::create_dir(&home)).unwrap();
+        for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), home.join(file.file_name())).unwrap();
+        }
+    }
+    assert_eq!(begin_and_sign_with_half(&chain), Ok(()));
+}
+
+/// Each `key.unused` is still there, as where a node cannot delete it.
+#[test]
+#[should_panic(expected = "it signs again")]
+fn known_issue_n_sign6_a_mark_that_has_outlasted_a_run_lets_no_slot_be_signed_again() {
     let chain = Chain(Network::init(4, OPTIONS));
     let homes = [0, 1].map(|node| chain.0.path(format!("net/validator-{node}")));
     let marks = homes.each_ref().map(|home| fs::read(home.join("key.unused")).unwrap());
-    let sign = || {
-        let _running = chain.0.start(0..2);
-        [1, 5].into_iter().for_each(|height| chain.begin(0..2, height * ROUNDS, 0));
-        chain.publish(0, 5 * ROUNDS, &random_bytes()).map(drop)
-    };
-    sign().unwrap();
+    begin_and_sign_with_half(&chain).unwrap();
     for (home, mark) in homes.iter().zip(marks) {
         fs::remove_dir_all(home.join("data")).unwrap();
         fs::write(home.join("key.unused"), mark).unwrap();
-        if is_in_another_folder {
-            let old = home.with_extension("old");
-            fs::rename(home, &old).and_then(|()| fs::create_dir(home)).unwrap();
-            for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
-                fs::copy(file.path(), home.join(file.file_name())).unwrap();
-            }
-        }
     }
-    sign()
-}
-
-#[test]
-fn nor_does_it_if_its_keys_have_been_copied_with_their_marks() {
-    assert_eq!(sign_again_with_a_stale_mark(true), Err("503 catching_up".to_string()));
-}
-
-#[test]
-#[should_panic(expected = "it signs again")]
-fn known_issue_n_sign6_nor_if_the_marks_have_stayed_where_they_were_written() {
-    assert!(sign_again_with_a_stale_mark(false).is_err(), "it signs again");
+    assert!(begin_and_sign_with_half(&chain).is_err(), "it signs again");
 }
