@@ -405,7 +405,8 @@ impl Follower {
         roots.extend(
             awaited.into_iter().filter(|&it| has_backlog && self.swarm.commitment(it).is_some()),
         );
-        self.swarm.set_coming(roots);
+        let gathered = self.arrivals.iter().filter(|it| it.is_gathered()).map(|it| it.id.root);
+        self.swarm.set_coming(roots, gathered.collect());
     }
 
     /// Checks a piece, and says whether it was new.
@@ -437,6 +438,7 @@ impl Follower {
                     cx.output(Output::Rebuild(arrival.id, arrival.commitment, held.pieces()));
                     cx.raise(Signal::Gathered(arrival.id, first_chunk_at));
                     self.end(root);
+                    self.review_coming(now);
                 }
                 Ok(true)
             }
@@ -585,6 +587,11 @@ impl Follower {
         if sought.len() > 1 && self.swarm.cx(now).rng.random() {
             sought.sort_by_key(|&root| self.swarm.awaited_since(root));
         }
+        // An upstream that lacks a gap's block too seeks only one at a time, and forgets the others.
+        let unbegun = self.arrivals.iter().filter(|it| it.held.count() == 0 && now >= it.find_at);
+        let gaps =
+            unbegun.filter(|it| self.gaps.is_sought(it.id.root) && !sought.contains(&it.id.root));
+        sought.extend(gaps.min_by_key(|it| it.find_at).map(|it| it.id.root));
         sought.extend(self.tend_gaps(now));
         for arrival in self.arrivals.iter_mut().filter(|it| sought.contains(&it.id.root)) {
             arrival.find_at = now + LATE;

@@ -486,6 +486,34 @@ fn a_block_whose_upstreams_have_gone_is_called_missing_once() {
 }
 
 #[test]
+fn a_block_that_is_being_rebuilt_is_not_missing() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    rig.links[0].send(Message::Synced { slot: SLOT, has_blocks: true });
+    rig.announce(0, ALIAS, block.header);
+    rig.run(ms(600));
+    for (chunks, answer) in [(0..31, crate::Absence::Missing), (31..32, crate::Absence::Held)] {
+        rig.give_chunks(0, &block, chunks);
+        assert_eq!(rig.follower.swarm().absence(block.id().root, None, SLOT), answer);
+    }
+}
+
+#[test]
+fn a_gap_of_which_nothing_comes_is_asked_for_again_before_it_is_given_up() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
+    let is_asked_for = |rig: &mut Rig| {
+        rig.heard.clear();
+        rig.run(ms(3000));
+        rig.heard.contains(&(0, Message::Find(block.id().root)))
+    };
+    rig.handle(Input::Slot(SLOT + 20));
+    rig.links[0].send(Message::Synced { slot: SLOT + 20, has_blocks: true });
+    rig.links[0].send(Message::Headers(vec![block.header]));
+    assert!(is_asked_for(&mut rig));
+    rig.announce(0, ALIAS, block.header);
+    assert!(is_asked_for(&mut rig), "it waits for a search that the upstream never began");
+}
+
+#[test]
 fn it_calls_no_block_missing_while_its_disk_is_unread() {
     let (mut rig, block) = (Rig::new(), Sample::new(SLOT, 32));
     rig.handle(Input::Unread(true));

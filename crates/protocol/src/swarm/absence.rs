@@ -62,7 +62,9 @@ impl Swarm {
         let may_speak = self.is_caught_up() || slot.is_some_and(|it| self.is_past_for_peers(it));
         let is_old = self.is_old(root, slot, reached);
         let is_decoding = |id: BlockId| id.root == root && self.transfers.is_decoding(id);
-        let is_here = !self.lacks(root) || self.transfers.ids().any(is_decoding);
+        let is_here = !self.lacks(root)
+            || self.transfers.ids().any(is_decoding)
+            || self.heard.gathered.contains(&root);
         if is_here || self.custody.is_unread() || (self.has_verdict(root) && !is_old) {
             Absence::Held
         } else if !may_speak || self.is_held_up(root) {

@@ -339,8 +339,8 @@ impl Swarm {
         self.heard.has_headers = has_headers;
     }
 
-    pub(crate) fn set_coming(&mut self, roots: BTreeSet<Root>) {
-        self.heard.coming = roots;
+    pub(crate) fn set_coming(&mut self, roots: BTreeSet<Root>, gathered: Vec<Root>) {
+        (self.heard.coming, self.heard.gathered) = (roots, gathered);
     }
 
     pub(crate) fn upstreams_mut(&mut self) -> &mut [UpstreamStatus] {

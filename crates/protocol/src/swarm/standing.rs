@@ -100,8 +100,9 @@ pub(super) struct Upstreams {
     pub proven: Slot,
     /// Whether one of them has listed all the retained headers that it lacked.
     pub has_headers: bool,
-    /// The roots that they are sending.
+    /// The roots that they are sending, and those of them that are with the codec.
     pub coming: BTreeSet<Root>,
+    pub gathered: Vec<Root>,
     aged: Slot,
     is_in_touch: bool,
     /// The furthest slot of those in touch, if all run an earlier release. A debt is owed as of that.
