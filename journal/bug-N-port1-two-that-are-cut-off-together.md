@@ -11,3 +11,4 @@
 **Test.** `nor_does_one_that_is_cut_off_together_with_others`, in `swarm/tests/debts.rs`.
 
 **What it cost.** `/header` of an unknown root gives 503 while over a third of the stake is down, and for N-tail6's time afterwards. Gets are not affected.
+Meanwhile a new follower gets only the newest 4,096 heights unasked. [N-reach1](bug-N-reach1-a-restart-made-all-doubt-their-headers.md) and [N-reach2](bug-N-reach2-a-cut-behind-nat.md) followed.

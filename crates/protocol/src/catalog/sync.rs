@@ -133,6 +133,8 @@ pub(crate) struct Sync {
     ask_back_at: Time,
     /// How many questions there have been since it was synced.
     questions: u64,
+    /// They go back no further than this slot, while the headers of a short cut are awaited.
+    pub focus: Slot,
     witnesses: Witnesses,
     warnings: Warnings,
     /// When it stops waiting for more answers, and then what it withholds where too few came.
@@ -180,6 +182,7 @@ impl Sync {
             asked_back: BTreeMap::new(),
             ask_back_at: now,
             questions: 0,
+            focus: 0,
             witnesses: Witnesses::new(config.tuning.overlay.entries as usize),
             warnings: Warnings::default(),
             settles_at: Time::NEVER,
@@ -388,7 +391,7 @@ impl Sync {
             false => survey::unwanted(first, self, catalog, &peers.members),
         };
         // Most earlier rounds have no block at all, so they are asked for in only one cycle of the spans in three.
-        let cycle = self.questions / (2 * older_spans(&peers.members)).max(1);
+        let cycle = self.questions / (2 * older_spans(self.focus, &peers.members)).max(1);
         if cycle % 3 == 2 {
             known = known.difference(&with_lacked_rounds(first, catalog, &peers.members));
         }
@@ -509,17 +512,17 @@ impl Sync {
 
     fn first_to_ask(&self, members: &Membership) -> Slot {
         let (calendar, last) = (members.calendar(), *members.live_slots().end());
-        let older_spans = older_spans(members);
+        let older_spans = older_spans(self.focus, members);
         let turn =
             (self.questions / 2).checked_rem(older_spans).filter(|_| self.questions % 2 == 1);
         let spans = 1 + turn.map_or(0, |turn| turn + 1);
         calendar.before(last, spans * SPAN - 1).max(members.oldest_slot())
     }
 
-    /// Within this long it asks twice for every retained height, and for the earlier rounds of each.
-    pub fn time_of_two_passes(members: &Membership) -> Duration {
+    /// Within this long it asks twice for every retained height from its `focus` on, and for the earlier rounds of each.
+    pub fn time_of_two_passes(focus: Slot, members: &Membership) -> Duration {
         let cycles = if members.calendar().span(1) > 1 { 3 } else { 1 };
-        SYNC_GAP * (2 * cycles * (2 * older_spans(members)).max(1) as u32 + 1)
+        SYNC_GAP * (2 * cycles * (2 * older_spans(focus, members)).max(1) as u32 + 1)
     }
 
     /// Whether `slot` is past retention for an honest peer.
@@ -736,8 +739,9 @@ pub(super) fn longest_answer(known: &IndexSet) -> usize {
     if u64::from(known.len()) < SPAN { answers::MAX_LAST + answers::MAX_OTHERS } else { 0 }
 }
 
-fn older_spans(members: &Membership) -> u64 {
-    members.calendar().distance(members.oldest_slot(), *members.live_slots().end()) / SPAN
+fn older_spans(focus: Slot, members: &Membership) -> u64 {
+    let last = *members.live_slots().end();
+    members.calendar().distance(members.oldest_slot().max(focus.min(last)), last) / SPAN
 }
 
 /// The heights, counted from that of `first`, in which some round that has been named has no header.

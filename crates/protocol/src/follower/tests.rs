@@ -1007,6 +1007,59 @@ fn it_calls_no_block_expired_that_is_coming_or_waits_behind_one() {
     assert_eq!(answers(&rig), [Expired; 2], "the upstream has no more of them");
 }
 
+/// A follower whose client waits for these old blocks, of which an upstream has announced the first.
+fn waiting_for_old(blocks: &[Sample]) -> Rig {
+    let mut rig = Rig::new();
+    rig.handle(Input::Slot(SLOT + 1000));
+    rig.links[0].send(Message::Synced { slot: SLOT + 1000, has_blocks: true });
+    rig.run(ms(600));
+    blocks.iter().for_each(|it| rig.handle(Input::Fetch(it.id().root, rig.now + ms(60_000))));
+    rig.announce(0, ALIAS, blocks[0].header);
+    rig
+}
+
+fn is_called_expired(rig: &Rig, BlockId { slot, root }: BlockId) -> bool {
+    rig.follower.swarm().absence(root, Some(slot), Slot::MAX) == crate::Absence::Expired
+}
+
+#[test]
+fn nor_one_of_a_backlog_that_it_has_yet_to_be_shown() {
+    let blocks = [1, 2].map(|slot| Sample::new(slot, 32));
+    let mut rig = waiting_for_old(&blocks);
+    rig.give_chunks(0, &blocks[0], 0..32);
+    rig.handle(Input::Rebuilt(blocks[0].id(), blocks[0].verdict()));
+    for (span, is_expired) in [(500, false), (1000, true)] {
+        rig.run(ms(span));
+        assert_eq!(is_called_expired(&rig, blocks[1].id()), is_expired);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is called expired")]
+fn known_issue_n_reach3_nor_one_that_its_upstream_is_fetching_for_it() {
+    let blocks = [Sample::new(1, 32)];
+    let mut rig = waiting_for_old(&blocks);
+    rig.run(ms(2000));
+    assert!(!is_called_expired(&rig, blocks[0].id()), "it is called expired");
+}
+
+#[test]
+#[should_panic(expected = "it asks no upstream")]
+fn known_issue_n_reach4_it_seeks_a_block_for_its_follower_though_its_chain_has_supplied_many() {
+    let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
+    for number in 0..2 * rig.follower.swarm().calendar().retained() {
+        let header = rig.follower.swarm().stand_in(header_by(ME, 0, 1000 + number, 0).commitment);
+        rig.follower.handle(rig.now, Input::Supplied(header.unwrap().into(), set(0..0)));
+    }
+    rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
+    let mut link = Link::new(rig.now, PACKET_BYTES);
+    link.send(Message::Find(root(1)));
+    let packet = link.poll(rig.now, Intake { grant: 0.0, own_queue: ms(0) }, &mut Vec::new());
+    rig.handle(Input::Packet(own, packet.unwrap()));
+    rig.run(ms(600));
+    assert!(rig.heard.contains(&(0, Message::Find(root(1)))), "it asks no upstream");
+}
+
 #[test]
 fn the_slot_of_the_only_upstream_in_touch_makes_nothing_expired() {
     let mut rig = Rig::new();

@@ -23,11 +23,14 @@ use crate::{Absence, BlockId, Epoch, Event, Slot, Time};
 const ANSWER_TIME: Duration = Duration::from_millis(150);
 /// They are asked again at least this often, so one that has not been heard for longer is cut off.
 const FRESH_FOR: Duration = Duration::from_secs(5);
+/// Links may have been silent for this long before they count as lost.
+const UNNOTICED: Duration = Duration::from_secs(10);
 
 /// The last time that a validator was [cut off](Swarm::is_cut_off).
 #[derive(Default)]
 pub(super) struct Cut {
-    /// The last slot whose headers it may have missed, and until when more of those may come.
+    /// The first and the last slot whose headers it may have missed, and until when more of those may come.
+    first: Slot,
     last: Slot,
     ends_at: Time,
 }
@@ -108,10 +111,20 @@ impl Swarm {
 
     /// Housekeeping: a validator that is cut off misses headers, and gets them a few at a time afterwards.
     pub(super) fn review_cut(&mut self) {
-        if self.is_cut_off() && self.is_caught_up() {
-            self.cut.last = *self.peers.members.live_slots().end();
+        let is_cut_off = self.is_cut_off() && self.is_caught_up();
+        if is_cut_off {
+            let members = &self.peers.members;
+            let unnoticed = UNNOTICED.div_duration_f64(members.slot_duration()) as u64;
+            let has_links = self.peers.links.live().next().is_some();
+            let first = members.calendar().before(*members.live_slots().start(), unnoticed);
+            let first = if has_links { first } else { 0 };
+            let goes_on = self.cx.now < self.cut.ends_at;
+            self.cut.first = if goes_on { first.min(self.cut.first) } else { first };
+            self.cut.last = *members.live_slots().end();
             self.prolong_cut();
         }
+        let is_awaited = !is_cut_off && self.cx.now < self.cut.ends_at;
+        self.sync.focus = if is_awaited { self.cut.first } else { 0 };
     }
 
     /// While headers of a cut's slots keep coming, there may be more.
@@ -122,7 +135,8 @@ impl Swarm {
     }
 
     fn prolong_cut(&mut self) {
-        self.cut.ends_at = self.cx.now + Sync::time_of_two_passes(&self.peers.members);
+        self.cut.ends_at =
+            self.cx.now + Sync::time_of_two_passes(self.cut.first, &self.peers.members);
     }
 
     /// Whether no validator lets it in any more, so that it hears of no block.

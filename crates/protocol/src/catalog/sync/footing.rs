@@ -194,7 +194,7 @@ impl Sync {
     }
 
     /// Whether a member of a small set has no live link to over a third of its stake, though it could have.
-    /// Of a large one it then has only a few links.
+    /// Behind NAT, over half of what it can link to is enough. Of a large set it then has only a few links.
     pub fn lacks_links(&self, peers: &Peers) -> bool {
         let (members, epoch) = (&peers.members, peers.members.current_epoch());
         let Some(me) = members.me().filter(|_| !members.is_outside()) else { return false };
@@ -205,8 +205,12 @@ impl Sync {
         if !self.witnesses.is_mesh(epoch) {
             return 3 * peers.links.live().count() < linkable.take(SAMPLE / 2).count();
         }
-        let lacked = linkable.filter(|&peer| !peers.links.is_live(peer));
-        3 * lacked.map(|peer| u128::from(epoch.stake(peer))).sum::<u128>() > epoch.total_stake()
+        let (mut lacked, mut open) = (0, 0);
+        for peer in linkable {
+            open += u128::from(epoch.stake(peer));
+            lacked += u128::from(epoch.stake(peer)) * u128::from(!peers.links.is_live(peer));
+        }
+        3 * lacked > epoch.total_stake() || (members.is_hidden(me) && 2 * lacked > open)
     }
 
     /// Asks again for the words that hold the count of heights back: those that do not agree, and all

@@ -935,6 +935,8 @@ fn nor_does_one_that_is_cut_off_together_with_others() {
         (10, 0, 6, false),
         (3, 0, 1, false),
         (7, 5, 2, false),
+        (7, 4, 1, true),
+        (7, 4, 2, false),
         (200, 0, 3, true),
         (200, 0, 20, false),
     ] {
@@ -951,6 +953,29 @@ fn nor_does_one_that_is_cut_off_together_with_others() {
         assert_eq!(node.swarm().knows_headers(), !is_cut_off, "with {reached} of {size}");
         assert_eq!(node.swarm().has_all_headers(SLOT), !is_cut_off);
     }
+}
+
+#[test]
+fn a_short_absence_of_some_peers_costs_only_two_passes_over_its_own_slots() {
+    let config = Config { slots_follow_clock: false, retained_slots: Some(6000), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT + 6000);
+    PEERS.into_iter().for_each(|peer| node.connect(peer));
+    node.run(ms(30_000));
+    assert!(node.swarm().knows_headers());
+    node.unreachable = PEERS[1..].to_vec();
+    node.run(ms(6000));
+    assert!(!node.swarm().knows_headers());
+    node.unreachable.clear();
+    PEERS[1..].iter().for_each(|&peer| node.connect(peer));
+    let mut earliest_asked = |span| {
+        let seen = node.during(ms(span), |_| {});
+        let messages = Vec::from_iter(PEERS.into_iter().flat_map(|peer| seen.messages(peer)));
+        let firsts = pick!(messages, Message::Sync { first, .. } => *first);
+        (firsts.into_iter().min().unwrap(), node.swarm().knows_headers())
+    };
+    earliest_asked(300);
+    assert!(matches!(earliest_asked(3500), (first, false) if first > SLOT + 5700));
+    assert!(matches!(earliest_asked(6000), (first, true) if first < SLOT + 5700));
 }
 
 #[test]
