@@ -18,6 +18,7 @@
 
 mod challenges;
 mod pledges;
+mod unheard;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,10 +27,10 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 
-pub(crate) use self::challenges::CHALLENGE;
 use self::challenges::Challenges;
+pub(crate) use self::challenges::{CHALLENGE, SETTINGS};
 pub(crate) use self::pledges::PLEDGES;
-use self::pledges::{Pledges, richest_hidden};
+use self::pledges::Pledges;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -83,6 +84,7 @@ pub(crate) struct Agreement {
     is_alarm_said: bool,
     pledges: Pledges,
     challenges: Challenges,
+    settings_challenges: Challenges,
     status: RosterStatus,
     /// Whether the status must be worked out again.
     is_stale: bool,
@@ -120,7 +122,8 @@ impl Agreement {
             alarmed: BTreeSet::new(),
             is_alarm_said: false,
             pledges: Pledges::default(),
-            challenges: Challenges::default(),
+            challenges: Challenges::new(CHALLENGE),
+            settings_challenges: Challenges::new(SETTINGS),
             status: RosterStatus::default(),
             is_stale: true,
             slot: members.slot(),
@@ -186,16 +189,24 @@ impl Agreement {
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        bytes: Bytes,
+        (tag, bytes): (u8, Bytes),
         config: &Config,
         peers: &Peers,
     ) {
-        self.is_stale |= self.challenges.on_message(cx, peer, bytes, config, &peers.members);
+        let (members, settings) = (&peers.members, (config.max_block_bytes, self.own.settings));
+        let set = |slot| members.epoch_of(slot).map(|it| (it.first_slot(), it.fingerprint()));
+        self.is_stale |= match tag {
+            CHALLENGE => self.challenges.on_message(cx, peer, bytes, config, members, set),
+            _ => self
+                .settings_challenges
+                .on_message(cx, peer, bytes, config, members, |_| Some(settings)),
+        };
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.pledges.on_link_down(peer);
         self.challenges.on_link_down(peer);
+        self.settings_challenges.on_link_down(peer);
         // It may have been the last link that differed.
         self.is_stale |= self.heard.contains_key(&peer) | self.alarmed.remove(&peer);
         if !self.is_polling {
@@ -211,6 +222,7 @@ impl Agreement {
             self.heard.insert(peer, prints);
             self.pledges.on_rosters(peer);
             self.challenges.on_rosters(peer);
+            self.settings_challenges.on_rosters(peer);
             self.is_stale = true;
         }
     }
@@ -279,29 +291,6 @@ impl Agreement {
         self.pledges.warn(cx, if self.status.outvoted { &differ } else { &[] }, &links, peers)
     }
 
-    /// Challenges the links that may know of validators which lack this node's set, and puts one link's challenge.
-    fn tend_challenges(&mut self, cx: &mut Cx, peers: &Peers) {
-        let (epoch, me) = (peers.members.current_epoch(), peers.members.me());
-        let is_unheard = |it: PeerId| Some(it) != me && !self.heard.contains_key(&it);
-        let mut hidden = epoch.roster().validators().iter().filter(|it| it.address.is_none());
-        let is_of_use = (self.status.differing > 0 || !self.alarmed.is_empty())
-            && hidden.any(|it| epoch.find(&it.key).is_some_and(is_unheard));
-        let recent = || peers.links.live().filter(|&it| peers.links.is_recent(it));
-        let links =
-            if is_of_use { recent().filter(|&it| self.stands(it)).collect() } else { Vec::new() };
-        self.is_stale |= self.challenges.tend(cx, &links, &peers.members);
-        self.challenges.put_one(cx, |asker| {
-            let words = |peer| self.heard.get(&peer).zip(self.heard.get(&asker));
-            let lacks = |&peer: &PeerId| words(peer).is_some_and(|(its, of)| its.lacks_set(of));
-            richest_hidden(&Vec::from_iter(recent().filter(lacks)), peers)
-        });
-    }
-
-    /// Whether what a link has brought of others' words counts.
-    fn stands(&self, link: PeerId) -> bool {
-        self.differs(link) == Some(true) || self.alarmed.contains(&link)
-    }
-
     /// Brings the status up to date with what has been heard.
     pub fn refresh(&mut self, peers: &Peers) {
         let slot = peers.members.slot();
@@ -314,15 +303,13 @@ impl Agreement {
     /// Whether this node's settings let it take every block of a peer. A higher limit does no harm, so
     /// that can be raised one node at a time.
     fn suits(&self, its: &Prints) -> bool {
-        let limits = its
-            .details
-            .zip(self.own.details)
-            .map(|it| (it.0.max_block_bytes, it.1.max_block_bytes));
-        match limits {
-            Some((theirs, own)) if theirs < own => {
-                its.settings == settings_print(self.timing, theirs)
-            }
-            _ => its.settings == self.own.settings,
+        self.suits_settings(its.details.map(|it| it.max_block_bytes), its.settings)
+    }
+
+    fn suits_settings(&self, limit: Option<u64>, settings: u64) -> bool {
+        match limit.zip(self.own.details.map(|it| it.max_block_bytes)) {
+            Some((theirs, own)) if theirs < own => settings == settings_print(self.timing, theirs),
+            _ => settings == self.own.settings,
         }
     }
 
@@ -336,8 +323,9 @@ impl Agreement {
         let epoch = members.current_epoch();
         let stake = |peer| u128::from(epoch.stake(peer));
         let (mut suited, mut others) = (members.me().map_or(0, stake), 0);
-        for (&peer, its) in &self.heard {
-            *if self.suits(its) { &mut suited } else { &mut others } += stake(peer);
+        let heard = self.heard.iter().map(|(&peer, its)| (peer, self.suits(its)));
+        for (peer, suits) in heard.chain(self.unheard_settings()) {
+            *if suits { &mut suited } else { &mut others } += stake(peer);
         }
         (suited, others)
     }
@@ -408,13 +396,7 @@ impl Agreement {
                 false => differing += stake(peer),
             }
         }
-        let (stands, members) = (|link| self.stands(link), &peers.members);
-        let pledged = self.pledges.against(stands, members);
-        for signer in &pledged | &self.challenges.against(stands, members) {
-            if !self.heard.contains_key(&signer) {
-                differing += stake(signer);
-            }
-        }
+        differing += self.unheard_against(&peers.members).map(stake).sum::<u128>();
         status.differing_stake = differing as f64 / epoch.total_stake() as f64;
         // While most of those that it has drawn agree, so may all whom it has yet to try.
         let does_sample_differ =

@@ -4,6 +4,8 @@
 //! keep its old word. So the node sends a *challenge*, of its set's first slot and a random number, to each link that
 //! differs or is outvoted. That puts it to its own links that have no address and lack the set, and passes their signed
 //! answers back. An answer counts as a pledge does, but only until the node has drawn two more numbers.
+//!
+//! Settings are asked for in the same way, under a tag of their own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,13 +17,15 @@ use swell_codec::Root;
 
 use super::pledges::MAX_BROUGHT;
 use crate::cx::Cx;
-use crate::dispersal::Names;
+use crate::dispersal::{Names, SetName};
 use crate::membership::Membership;
 use crate::wire::Message;
 use crate::{BlockId, Config, PeerId, Slot, Time};
 
 /// The tag of its optional message, and of the answers.
 pub(crate) const CHALLENGE: u8 = 156;
+/// And of those about settings. Where an answer names a set, these have the longest block and the settings' fingerprint.
+pub(crate) const SETTINGS: u8 = 157;
 /// A node draws a new number this often. A link puts one challenge at each housekeeping, so 20 in this time.
 const RENEWAL: Duration = Duration::from_secs(5);
 /// And one link's no more often than this, since each costs many messages.
@@ -29,6 +33,7 @@ const GAP: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Challenge {
+    tag: u8,
     slot: Slot,
     number: u64,
 }
@@ -45,19 +50,24 @@ struct Errand {
 
 #[derive(Default)]
 pub(super) struct Challenges {
+    tag: u8,
     /// This node's last two, the newer first, and the links that have been sent that.
     own: [Option<Challenge>; 2],
     renew_at: Time,
     asked: BTreeSet<PeerId>,
-    /// The signers that each link has shown to lack this node's set, and what they have answered.
-    brought: BTreeMap<PeerId, BTreeMap<PeerId, BlockId>>,
+    /// The answers that each link has brought, by signer, and which challenge each was to.
+    brought: BTreeMap<PeerId, BTreeMap<PeerId, (BlockId, SetName)>>,
     errands: BTreeMap<PeerId, Errand>,
 }
 
 impl Challenges {
+    pub fn new(tag: u8) -> Self {
+        Self { tag, ..Self::default() }
+    }
+
     /// This node's own sets have changed.
     pub fn start_again(&mut self) {
-        *self = Self { errands: std::mem::take(&mut self.errands), ..Self::default() };
+        *self = Self { errands: std::mem::take(&mut self.errands), ..Self::new(self.tag) };
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -72,20 +82,22 @@ impl Challenges {
     }
 
     /// Challenges these links, and says whether an answer has grown too old.
-    pub fn tend(&mut self, cx: &mut Cx, links: &[PeerId], members: &Membership) -> bool {
+    pub fn tend(&mut self, cx: &mut Cx, links: &[PeerId], slot: Slot) -> bool {
         let is_due = cx.now >= self.renew_at;
         let may_expire = is_due && !self.brought.is_empty();
         if is_due {
             self.own = [None, self.own[0]];
             self.asked.clear();
             let kept = self.own[1].map(Challenge::block);
-            self.brought.values_mut().for_each(|it| it.retain(|_, block| Some(*block) == kept));
+            self.brought
+                .values_mut()
+                .for_each(|it| it.retain(|_, (block, _)| Some(*block) == kept));
             self.brought.retain(|_, it| !it.is_empty());
         }
         for &link in links.iter().filter(|&&link| self.asked.insert(link)) {
             let own = self.own[0].get_or_insert_with(|| {
                 self.renew_at = cx.now + RENEWAL;
-                Challenge { slot: members.current_epoch().first_slot(), number: cx.rng.random() }
+                Challenge { tag: self.tag, slot, number: cx.rng.random() }
             });
             cx.send(link, own.message(true));
         }
@@ -111,14 +123,15 @@ impl Challenges {
         bytes: Bytes,
         config: &Config,
         members: &Membership,
+        own_word: impl Fn(Slot) -> Option<SetName>,
     ) -> bool {
-        let challenge = Challenge::read(&bytes);
+        let challenge = Challenge::read(self.tag, &bytes);
         match challenge {
             Some((challenge, true)) => self.take_errand(cx.now, peer, challenge),
             Some((challenge, false)) => {
-                if let Some(epoch) = members.epoch_of(challenge.slot) {
-                    let answer = Names::sign(config, challenge.block(), epoch);
-                    cx.send(peer, answer.message_with_tag(CHALLENGE));
+                if let Some(word) = own_word(challenge.slot) {
+                    let answer = Names::sign_name(config, challenge.block(), word);
+                    cx.send(peer, answer.message_with_tag(self.tag));
                 }
             }
             None => {
@@ -156,34 +169,31 @@ impl Challenges {
         if signer == peer {
             for (&asker, errand) in &mut self.errands {
                 if errand.challenge.block() == block && errand.awaited.remove(&peer) {
-                    cx.send(asker, answer.message_with_tag(CHALLENGE));
+                    cx.send(asker, answer.message_with_tag(self.tag));
                 }
             }
         } else if self.own.iter().flatten().any(|it| it.block() == block) {
-            if answer.set == (epoch.first_slot(), epoch.fingerprint()) {
-                self.brought.values_mut().for_each(|it| _ = it.remove(&signer));
-            } else if self.brought.get(&peer).is_none_or(|it| it.len() < MAX_BROUGHT) {
-                self.brought.entry(peer).or_default().insert(signer, block);
+            let earlier = self.brought.values_mut().filter_map(|it| it.get_mut(&signer));
+            earlier.for_each(|(_, word)| *word = answer.set);
+            let brought = self.brought.entry(peer).or_default();
+            if brought.len() < MAX_BROUGHT || brought.contains_key(&signer) {
+                brought.insert(signer, (block, answer.set));
             }
         }
     }
 
-    /// The signers that lack this node's current set, by the word of a link that `stands`.
-    pub fn against(
-        &self,
-        stands: impl Fn(PeerId) -> bool,
-        members: &Membership,
-    ) -> BTreeSet<PeerId> {
-        let first = members.current_epoch().first_slot();
+    /// Each signer's last word on this slot, if a link that `stands` has brought one.
+    pub fn words(&self, stands: impl Fn(PeerId) -> bool, slot: Slot) -> BTreeMap<PeerId, SetName> {
         let brought = self.brought.iter().filter(|(link, _)| stands(**link)).flat_map(|(_, it)| it);
-        brought.filter(|(_, block)| block.slot == first).map(|(&signer, _)| signer).collect()
+        let of_slot = brought.filter(|(_, (block, _))| block.slot == slot);
+        of_slot.map(|(&signer, &(_, word))| (signer, word)).collect()
     }
 }
 
 impl Challenge {
     /// An answer is the [name](Names) of the signer's set for this slot, and for a root that no block or pledge has.
     fn block(self) -> BlockId {
-        let mut root = [0xff; 32];
+        let mut root = [self.tag; 32];
         root[24..].copy_from_slice(&self.number.to_be_bytes());
         BlockId { slot: self.slot, root: Root::from_bytes(root) }
     }
@@ -192,11 +202,12 @@ impl Challenge {
         let mut bytes = self.slot.to_be_bytes().to_vec();
         bytes.put_u64(self.number);
         bytes.put_u8(is_for_others.into());
-        Message::Optional(CHALLENGE, bytes.into())
+        Message::Optional(self.tag, bytes.into())
     }
 
-    fn read(mut bytes: &[u8]) -> Option<(Self, bool)> {
-        let challenge = Self { slot: bytes.try_get_u64().ok()?, number: bytes.try_get_u64().ok()? };
+    fn read(tag: u8, mut bytes: &[u8]) -> Option<(Self, bool)> {
+        let challenge =
+            Self { tag, slot: bytes.try_get_u64().ok()?, number: bytes.try_get_u64().ok()? };
         let [is_for_others] = *bytes else { return None };
         Some((challenge, is_for_others != 0))
     }

@@ -29,7 +29,10 @@ pub(crate) struct Names {
 
 impl Names {
     pub fn sign(config: &Config, block: BlockId, epoch: &Epoch) -> Self {
-        let set = (epoch.first_slot(), epoch.fingerprint());
+        Self::sign_name(config, block, (epoch.first_slot(), epoch.fingerprint()))
+    }
+
+    pub fn sign_name(config: &Config, block: BlockId, set: SetName) -> Self {
         let signature = config.key.sign(&statement(&config.chain, block, set));
         Self { block, set, signatures: vec![(config.key.public(), signature)] }
     }

@@ -6,7 +6,7 @@ use swell_codec::Root;
 use tracing::debug;
 
 use super::{Swarm, TICK};
-use crate::agreement::{CHALLENGE, OUTVOTED, PLEDGES, ROSTERS};
+use crate::agreement::{CHALLENGE, OUTVOTED, PLEDGES, ROSTERS, SETTINGS};
 use crate::blob::Label;
 use crate::catalog::{Meaning, RIVALS, SPANS, TIP, UNSURE};
 use crate::dispersal::{NAMES, Names};
@@ -397,8 +397,8 @@ impl Swarm {
             Message::Optional(PLEDGES, bytes) => {
                 self.agreement.on_pledges(cx, peer, bytes, &self.config, peers)
             }
-            Message::Optional(CHALLENGE, bytes) => {
-                self.agreement.on_challenge(cx, peer, bytes, &self.config, peers)
+            Message::Optional(tag @ (CHALLENGE | SETTINGS), bytes) => {
+                self.agreement.on_challenge(cx, peer, (tag, bytes), &self.config, peers)
             }
             Message::Optional(OUTVOTED, bytes) => self.agreement.on_outvoted(peer, &bytes),
             Message::Optional(UNSURE, why) => self.sync.on_unsure(peer, &why),

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use super::rosters::{among_hidden, hear, link, word_of};
 use super::scripted::*;
-use crate::agreement::{CHALLENGE, ROSTERS};
+use crate::agreement::{CHALLENGE, ROSTERS, SETTINGS};
 use crate::fixture::*;
 use crate::wire::Message;
-use crate::{Input, Listed, PeerId};
+use crate::{Config, Input, Listed, PeerId};
 
 const SIGNER: PeerId = PeerId(1);
 const BETWEEN: PeerId = PeerId(2);
@@ -45,7 +45,9 @@ impl Three {
         let seen = self.nodes.each_mut().map(|it| std::mem::take(&mut it.seen));
         for (from, to) in [(ME, BETWEEN), (BETWEEN, SIGNER), (SIGNER, BETWEEN), (BETWEEN, ME)] {
             for message in seen[from.index()].messages(to) {
-                let Message::Optional(tag @ (CHALLENGE | ROSTERS), _) = message else { continue };
+                let Message::Optional(tag @ (CHALLENGE | SETTINGS | ROSTERS), _) = message else {
+                    continue;
+                };
                 self.answers.extend((tag == CHALLENGE && to == ME).then(|| message.clone()));
                 self.nodes[to.index()].say(from, message);
             }
@@ -102,4 +104,35 @@ fn a_liar_has_a_challenge_put_once_in_two_seconds_and_only_to_those_that_lack_it
     hear(between, [SIGNER.0], &word_of(among_hidden(ME, true)));
     put(between);
     assert_eq!(put(between), 0);
+}
+
+/// Whether the first is outvoted on settings in each of 20 seconds, if the three have these limits on blocks.
+fn is_outvoted_on_settings(stakes: [u64; 3], limits: [u64; 3]) -> Vec<bool> {
+    let mut list = validators(0..3);
+    list.iter_mut().zip(stakes).for_each(|(it, stake)| it.stake = stake);
+    list[..2].iter_mut().for_each(|it| it.address = None);
+    let start = |me: PeerId| {
+        let config = Config { max_block_bytes: limits[me.index()], ..config(me) };
+        Scripted::with(config, epoch(list.clone()), SLOT)
+    };
+    let mut three = Three { nodes: [ME, SIGNER, BETWEEN].map(start), answers: Vec::new() };
+    for (from, to) in [(ME, BETWEEN), (BETWEEN, SIGNER), (SIGNER, BETWEEN), (BETWEEN, ME)] {
+        three.nodes[from.index()].connect(to);
+        three.nodes[from.index()].say(to, crate::links::recent());
+    }
+    three.talk(3);
+    let second = |_| {
+        three.talk(1);
+        three.nodes[0].status().peer_rosters.outvoted_on_settings
+    };
+    (0..20).map(second).collect()
+}
+
+#[test]
+fn the_settings_of_those_behind_nat_are_weighed_on_both_sides() {
+    let (low, high) = (1 << 20, 2 << 20);
+    assert_eq!(is_outvoted_on_settings([10, 62, 28], [low, high, high]), [true; 20]);
+    assert_eq!(is_outvoted_on_settings([10, 62, 28], [low, low, high]), [false; 20]);
+    assert_eq!(is_outvoted_on_settings([10, 50, 40], [low, low, high]), [false; 20]);
+    assert_eq!(is_outvoted_on_settings([10, 62, 28], [high, low, high + 1]), [false; 20]);
 }
