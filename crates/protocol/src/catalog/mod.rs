@@ -670,6 +670,13 @@ impl Catalog {
         }
     }
 
+    /// A header that has come after its root's verdict gets that, unless the chain has heard of one.
+    pub fn report_roots_verdict(&mut self, cx: &mut Cx, id: BlockId) {
+        if self.unreported.contains(&(id.root, id.slot)) {
+            self.report_verdict(cx, id, self.outcome_of(id.root));
+        }
+    }
+
     /// Reports a block's own verdict, or else one that it has `inherited`, unless that has been done.
     fn report_verdict(&mut self, cx: &mut Cx, id: BlockId, inherited: Option<Outcome>) {
         let Some(record) = self.records.get_mut(&id).filter(|it| !it.is_stand_in) else { return };

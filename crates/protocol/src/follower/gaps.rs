@@ -55,6 +55,8 @@ pub(super) struct Gaps {
     forgotten_at: Time,
     /// The upstreams that have listed while they lacked headers themselves.
     partial: BTreeSet<usize>,
+    /// Those of them that have said so, and have not only lost their link.
+    lacking: BTreeSet<usize>,
     /// How many turns in a row each has ended with neither news nor the word that it has listed all.
     silences: [u8; super::Follower::MAX_UPSTREAMS],
     /// The doubted heights, with a bit for each upstream that has yet to list all.
@@ -178,6 +180,10 @@ impl Gaps {
         self.partial.insert(upstream);
     }
 
+    pub fn lacks_headers(&self, upstream: usize) -> bool {
+        self.lacking.contains(&upstream)
+    }
+
     /// The upstream that was asked last, if it has had its time and has listed nothing new.
     pub fn silent(&self, now: Time) -> Option<(usize, Slot)> {
         let open = self.open.as_ref().filter(|_| now >= self.look_at && !self.has_news)?;
@@ -196,7 +202,10 @@ impl Gaps {
     /// Takes an upstream's word under the tag [`LISTED`].
     pub fn on_word(&mut self, calendar: Calendar, upstream: usize, bytes: &[u8]) {
         match bytes.first_chunk().copied().map(Slot::from_le_bytes) {
-            None => self.on_partial(upstream),
+            None => {
+                self.lacking.insert(upstream);
+                self.on_partial(upstream)
+            }
             Some(first) if self.awaited.starts_with(bytes) => {
                 self.on_all_listed(calendar, upstream, first)
             }
@@ -211,6 +220,7 @@ impl Gaps {
             return;
         };
         self.silences[upstream] = 0;
+        self.lacking.remove(&upstream);
         if self.partial.remove(&upstream) {
             self.listed.retain(|&(_, by)| by != upstream);
             self.has_news = true;

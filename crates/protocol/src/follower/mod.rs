@@ -508,7 +508,10 @@ impl Follower {
         } else {
             self.gaps.on_missed();
         }
-        self.swarm.set_has_headers(self.gaps.is_complete(calendar, slot));
+        // An upstream that is cut off brings no headers, and says so when it is asked.
+        let is_source = |(at, it): (usize, &Upstream)| it.answers() && !self.gaps.lacks_headers(at);
+        let has_source = self.upstreams.iter().enumerate().any(is_source);
+        self.swarm.set_has_headers(has_source && self.gaps.is_complete(calendar, slot));
     }
 
     /// Looks for gaps if it is time, and gives those to ask for now.

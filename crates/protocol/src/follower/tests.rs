@@ -178,6 +178,28 @@ fn so_are_bytes_that_it_had_before_a_restart_and_that_were_proposed_again_while_
 }
 
 #[test]
+fn an_older_slot_of_saved_bytes_is_reported_once_they_have_a_verdict_and_is_no_reason_to_read_them()
+{
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT + 60, 32));
+    let [older, oldest] = [SLOT + 30, SLOT].map(|slot| block.clone().signed_for(slot));
+    rig.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    rig.handle(Input::Slot(SLOT + 70));
+    rig.links[0].send(Message::Synced { slot: SLOT + 70, has_blocks: true });
+    rig.links[0].send(Message::Headers(vec![older.header]));
+    rig.run(ms(3000));
+    assert!(pick!(rig.outputs, Output::Load(..) => ()).is_empty(), "every start reads it");
+    rig.handle(Input::Fetch(block.id().root, rig.now + ms(2000)));
+    rig.run(ms(100));
+    rig.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..32)))));
+    rig.run(ms(100));
+    rig.handle(Input::Rebuilt(block.id(), block.verdict()));
+    rig.links[0].send(Message::Headers(vec![oldest.header]));
+    rig.run(ms(3000));
+    let reported = pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id);
+    assert_eq!(reported, [block.id(), older.id(), oldest.id()]);
+}
+
+#[test]
 fn it_dials_its_upstreams_and_nobody_else_and_is_ready_with_one() {
     let mut rig = Rig::new();
     rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));

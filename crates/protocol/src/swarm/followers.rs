@@ -109,7 +109,8 @@ impl Swarm {
         let rest = self.serving.replace_unlisted(id, None).map(|it| calendar.before(it, 0)..=it);
         let headers = self.headers_for_follower(rest.into_iter().chain(heights));
         self.serving.replace_unlisted(id, headers.get(MAX_LISTED.1 - 1).map(|it| it.slot));
-        if !has_all && !headers.is_empty() {
+        // One that has not caught up has said so already.
+        if !has_all && (!headers.is_empty() || self.is_caught_up()) {
             self.serving.send(id, Message::Optional(LISTED, Bytes::new()));
         }
         for batch in headers.chunks(Message::MAX_BATCH) {
@@ -437,8 +438,18 @@ impl Swarm {
     /// Their verdict is then reported, and they are owed and saved for these too.
     pub(crate) fn read_twins(&mut self, slots: &RangeInclusive<Slot>) {
         let unsaved = self.catalog.in_slots(slots.clone()).filter(|it| it.lease.is_none());
-        let roots = unsaved.filter(|it| it.is_for_all()).map(|it| it.header.id().root);
-        let unread = roots.filter(|&root| !self.has_verdict(root) && !self.lacks(root));
+        let ids = unsaved.filter(|it| it.is_for_all()).map(|it| it.header.id());
+        let ids = Vec::from_iter(ids.filter(|id| !self.lacks(id.root)));
+        ids.iter().for_each(|&id| self.catalog.report_roots_verdict(&mut self.cx, id));
+        // Only a root's newest slot is saved.
+        let is_newest = |id: &BlockId| {
+            self.catalog.with_root(id.root).next().is_some_and(|it| it.header.slot == id.slot)
+        };
+        let unread = ids
+            .into_iter()
+            .filter(is_newest)
+            .map(|id| id.root)
+            .filter(|&root| !self.has_verdict(root));
         let until = self.cx.now + TWINS_READ.1;
         for root in BTreeSet::from_iter(unread).into_iter().take(TWINS_READ.0) {
             self.recovery.on_request(&mut self.cx, root, until);

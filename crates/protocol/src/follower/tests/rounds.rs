@@ -145,6 +145,21 @@ fn it_gets_the_rounds_that_it_has_missed_however_long_it_was_away() {
 }
 
 #[test]
+fn it_calls_no_header_missing_while_its_upstream_is_cut_off() {
+    let mut row = Row::new();
+    six_rounds_of(0..3).for_each(|it| row.publish(it, true));
+    assert_eq!(row.missing(), NONE);
+    row.upstream.links[0].send(Message::Optional(LISTED, Vec::new().into()));
+    row.is_listed = false;
+    (3..9).for_each(|height| row.begin(slot(height, 0), true));
+    row.run(ms(5000));
+    assert!(!row.rig.follower.swarm().knows_headers());
+    row.is_listed = true;
+    row.run(ms(10_000));
+    assert!(row.rig.follower.swarm().knows_headers());
+}
+
+#[test]
 fn it_gets_all_of_a_height_that_is_longer_than_an_answer() {
     let mut row = Row::new();
     row.publish(0, true);
