@@ -1,8 +1,8 @@
 //! The lists of validators that have no address, for a node that has none either, or has left the set. The two never link.
 //!
 //! A link that has an address passes each question and answer on, or drops it, and keeps nothing. An answer is signed, so
-//! that link can only withhold it, and another is then asked. It has only stand-ins, since links know the
-//! headers of the other blocks. They become [strays](super::strays), and are sought [through carriers](crate::recovery::Afar).
+//! that link can only withhold it, and another is then asked. It has only stand-ins and blocks over the limit,
+//! since links know the headers of the others. They become [strays](super::strays), and are sought [through carriers](crate::recovery::Afar).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -68,7 +68,10 @@ pub(crate) fn answer_via<'a, I: Iterator<Item = &'a Record>>(
             next = record.header.id();
             break;
         }
-        let held = (record.is_stand_in || record.has_guessed_lease()).then(|| holding(record));
+        // The asker's links may be too few to vouch for one that is over a lowered limit.
+        let is_oversized = record.header.commitment.layout().block_bytes() > config.max_block_bytes;
+        let is_listed = record.is_stand_in || record.has_guessed_lease() || is_oversized;
+        let held = is_listed.then(|| holding(record));
         listed.extend(held.filter(|it| it.is_any()).map(|it| (it, record.header)));
     }
     let body =

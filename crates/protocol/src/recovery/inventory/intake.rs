@@ -252,8 +252,10 @@ impl Inventory {
     fn may_take(&self, header: &Header, members: &Membership) -> bool {
         let is_within = header.commitment.layout().block_bytes() <= self.max_block_bytes;
         let Some(listers) = self.roots.get(&header.id().root) else { return is_within };
+        // Once the lists are gone, a node with few links could not be shown that the limit was higher.
+        let is_last_chance = !is_within && members.is_out_of_reach();
         (is_within || self.is_vouched_for(&listers.any(), header.slot, members))
-            && !self.is_safe_with(&listers.lasting(), members)
+            && (is_last_chance || !self.is_safe_with(&listers.lasting(), members))
     }
 
     /// Whether all that was listed has been decided on, but for strays that wait behind others.

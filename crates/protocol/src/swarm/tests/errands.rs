@@ -173,6 +173,41 @@ fn so_it_does_if_only_one_validator_has_an_address() {
 }
 
 #[test]
+fn a_published_block_over_the_limit_outlasts_emptying_all_in_turn() {
+    let (mut network, block) = (with_lowered_limit(4, &[0, 1, 2]), Sample::new(SLOT - 9, 32));
+    for node in 0..4 {
+        super::inventory::put(&mut network, node, block.header, &block);
+        network.restart(node);
+    }
+    for node in 0..4 {
+        network.run(ms(8000));
+        wipe(&mut network, node);
+        await_ready(&mut network, node);
+        assert!(!network.disks[node].is_empty(), "{node} is ready without it");
+    }
+}
+
+#[test]
+fn one_that_was_away_takes_such_a_block_though_all_others_have_it() {
+    let (mut network, block) = (with_lowered_limit(4, &[0, 1, 2]), Sample::new(1, 32));
+    (1..4).for_each(|node| supply(&mut network, node, &block));
+    network.settings = |config| {
+        (config.max_block_bytes, config.has_kept_disk, config.refilled_in) = (1000, true, SLOT - 9)
+    };
+    network.restart(0);
+    await_ready(&mut network, 0);
+    assert!(keep_asking(&mut network, 0, &block).is_some());
+}
+
+#[test]
+#[should_panic(expected = "its one link is not believed")]
+fn known_issue_n_reach7_so_does_a_client_get_it_if_no_list_has_had_it() {
+    let (mut network, block) = (with_lowered_limit(4, &[0, 1, 2]), Sample::new(1, 32));
+    (1..4).for_each(|node| supply(&mut network, node, &block));
+    assert!(keep_asking(&mut network, 0, &block).is_some(), "its one link is not believed");
+}
+
+#[test]
 fn a_liar_cannot_name_others_as_witnesses_of_a_block_over_the_limit() {
     let config = Config { max_block_bytes: 1000, ..config(ME) };
     let mut node = Scripted::with(config, with_hidden(4, &[]), SLOT).settled();
