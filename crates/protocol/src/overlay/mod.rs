@@ -212,12 +212,22 @@ impl Overlays {
         takers: usize,
         view: &View,
     ) {
+        let mut epochs = self.overlays.iter().rev().map(|it| it.contacts.epoch());
         let mine =
-            self.overlays.iter().rev().find_map(|it| it.contacts.epoch().validator(view.me?));
-        let is_hidden = mine.is_some_and(|mine| mine.address.is_none());
+            epochs.find_map(|it| Some((it.first_slot(), it.validator(view.me?)?.address.clone())));
         for overlay in &mut self.overlays {
-            match turn(overlay.first_slot()) {
-                Some(turn) => overlay.tend(cx, turn, takers, is_hidden, view),
+            let epoch = overlay.contacts.epoch();
+            // A leaver whose address another has taken has moved, and nobody dials one that has lost all its links.
+            let is_hidden = || {
+                mine.as_ref().is_some_and(|(last, address)| {
+                    let is_taken =
+                        || epoch.roster().validators().iter().any(|it| it.address == *address);
+                    let is_alone = view.links.live().next().is_none();
+                    address.is_none() || (*last < epoch.first_slot() && (is_alone || is_taken()))
+                })
+            };
+            match turn(overlay.first_slot()).map(|turn| (turn, is_hidden())) {
+                Some((turn, is_hidden)) => overlay.tend(cx, turn, takers, is_hidden, view),
                 None => overlay.providers.clear(cx, &overlay.contacts),
             }
         }
@@ -282,7 +292,7 @@ impl Overlay {
         self.contacts.my_room(view)
     }
 
-    /// A node that `is_hidden` has no address. No link to it comes back unless it dials.
+    /// A node that `is_hidden` has no address at which it is dialled. No link to it comes back unless it dials.
     fn tend(&mut self, cx: &mut Cx, turn: Turn, takers: usize, is_hidden: bool, view: &View) {
         self.contacts.is_reserved = turn == Turn::Next;
         self.contacts.survey(cx.now, view);

@@ -29,6 +29,38 @@ fn with_a_leaver() -> Network {
     network
 }
 
+/// How many links a leaver has once ten validators have all been out of its reach. The first of them may have its address.
+fn links_of_a_leaver(is_address_taken: bool) -> usize {
+    let roster = |numbers: std::ops::Range<u32>| {
+        let mut all = validators(numbers);
+        all.iter_mut().for_each(|it| it.address = Some(format!("{:?}:1", it.key)));
+        all
+    };
+    let mut network = Network::with(11, epoch(roster(0..11)));
+    let (mut stayers, turns) = (roster(0..10), std::sync::Arc::new(crate::Listed(vec![1])));
+    if is_address_taken {
+        stayers[0].address = roster(10..11).remove(0).address;
+    }
+    let next =
+        network.epochs[0].next(SLOT + 1, crate::Roster::new(stayers).unwrap(), [2; 32], turns);
+    network.epochs.push(next.into());
+    network.slot = SLOT + 9;
+    (0..11).for_each(|node| network.restart(node));
+    network.run(ms(8000));
+    network.cut_off = Some(10);
+    (0..10).for_each(|node| network.disconnect(node, 10));
+    network.run(ms(15_000));
+    network.cut_off = None;
+    network.run(ms(40_000));
+    network.swarm(10).peers.links.live().count()
+}
+
+#[test]
+fn a_leaver_dials_again_those_that_were_down_and_all_of_them_if_its_address_is_taken() {
+    assert!(links_of_a_leaver(false) > 0);
+    assert_eq!(links_of_a_leaver(true), 10);
+}
+
 #[test]
 fn a_lister_that_has_left_is_dialled_again_when_its_link_ends() {
     let mut network = with_a_leaver();
