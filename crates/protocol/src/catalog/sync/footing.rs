@@ -86,8 +86,8 @@ impl Sync {
     /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier).
     pub fn is_frontier_backed(&self, now: Time, catalog: &Catalog, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
-        let is_first_time = self.is_needed_anew(members) || catalog.is_chain_growing(members);
-        if !is_first_time && !self.are_needed_later(peers) {
+        let seems_new = self.is_needed_anew(members) || catalog.is_chain_growing(members);
+        if !self.are_needed_later(seems_new, peers) {
             return false;
         } else if peers.links.live().next().is_none() {
             return self.is_backed_by_links(peers) && !members.is_out_of_step();
@@ -109,11 +109,16 @@ impl Sync {
 
     /// Whether no later set can have gone on without this node and the links that agree with it. One that
     /// has this node would tell it, if it had any link. Of a large one, links are a sample, and one will do.
-    fn are_needed_later(&self, peers: &Peers) -> bool {
+    /// If the chain `seems_new` here, sets beyond the [longest replay](LONGEST_REPLAY) are taken for plans.
+    fn are_needed_later(&self, seems_new: bool, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
         let has_link = peers.links.live().next().is_some();
-        let mut later =
-            members.epochs().iter().filter(|it| it.first_slot() > self.frontier(members));
+        let (calendar, frontier) = (members.calendar(), self.frontier(members));
+        let is_plan = |slot| {
+            seems_new && calendar.distance(slot, frontier) / LONGEST_REPLAY >= calendar.retained()
+        };
+        let later = members.epochs().iter().filter(|it| it.first_slot() > frontier);
+        let mut later = later.filter(|it| !is_plan(it.first_slot()));
         later.all(|epoch| {
             let stays = members.me().is_some_and(|me| epoch.validator(me).is_some());
             let counts = |peer| self.witnesses.words.get(&peer).is_some_and(agrees);

@@ -751,32 +751,35 @@ fn nor_do_founders_that_replay_together() {
 }
 
 /// One of so many validators, with a set planned that needs none of them and has not started.
-fn before_a_new_set(size: u32, is_key_new: bool) -> Scripted {
+fn before_a_new_set(size: u32, is_key_new: bool, ahead: u64) -> Scripted {
     let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
     let config = Config { slot_duration: ms(SLOT_MS), is_key_new, ..config };
     let mut node = Scripted::with(config, epoch(validators(0..size)), SLOT).settled();
     node.unreachable = (4..8).map(PeerId).collect();
     let roster = crate::Roster::new(validators(4..8)).unwrap();
     let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
-    node.handle(Input::Epoch(node.epoch.next(SLOT + 5000, roster, [1; 32], schedule).into()));
+    node.handle(Input::Epoch(node.epoch.next(SLOT + ahead, roster, [1; 32], schedule).into()));
     go_on(&mut node, 5, SLOT_MS);
     node
 }
 
 #[test]
 fn the_first_process_of_a_chains_only_validator_counts_heights_while_another_set_is_planned() {
-    let (mut node, block) = (before_a_new_set(1, true), Sample::new(3, 32));
+    let (mut node, block) = (before_a_new_set(1, true, 1_000_000), Sample::new(3, 32));
     supply(&mut node, &block);
     for (slots, is_kept) in [(100, true), (12, false)] {
         go_on(&mut node, slots, SLOT_MS);
         assert_eq!(node.swarm().commitment(block.id().root).is_some(), is_kept);
     }
-    assert!(!before_a_new_set(4, true).swarm().is_at_frontier(), "the others may be replaying");
+    assert!(
+        !before_a_new_set(4, true, 1_000_000).swarm().is_at_frontier(),
+        "the others may be replaying"
+    );
 }
 
 #[test]
 fn so_does_any_validator_for_as_long_as_new_blocks_keep_coming() {
-    let mut node = before_a_new_set(4, false);
+    let mut node = before_a_new_set(4, false, 1_000_000);
     for (blocks, is_counting) in [(390, false), (20, true)] {
         for _ in 0..blocks {
             go_on(&mut node, 1, 100);
@@ -791,10 +794,27 @@ fn so_does_any_validator_for_as_long_as_new_blocks_keep_coming() {
 }
 
 #[test]
+fn neither_a_key_that_passes_for_new_nor_old_blocks_that_are_published_again_make_a_replay_count() {
+    assert!(!before_a_new_set(1, true, 9000).swarm().is_at_frontier());
+    let mut node = before_a_new_set(4, false, 9000);
+    for _ in 0..410 {
+        go_on(&mut node, 1, 100);
+        node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
+    }
+    assert!(!node.swarm().is_at_frontier());
+}
+
+#[test]
+#[should_panic(expected = "it counts the replay")]
+fn known_issue_n_seat7_nor_do_they_in_one_of_over_a_hundred_retentions() {
+    assert!(!before_a_new_set(1, true, 11_000).swarm().is_at_frontier(), "it counts the replay");
+}
+
+#[test]
 #[should_panic(expected = "it counts no height")]
 fn known_issue_n_oath5_a_validator_counts_heights_before_the_set_that_replaces_its_own_has_started()
 {
-    assert!(before_a_new_set(4, false).swarm().is_at_frontier(), "it counts no height");
+    assert!(before_a_new_set(4, false, 5000).swarm().is_at_frontier(), "it counts no height");
 }
 
 #[test]
