@@ -10,4 +10,4 @@
 
 **Test.** `the_settings_of_those_behind_nat_are_weighed_on_both_sides`, in `swarm/tests/challenges.rs`.
 
-**Cost.** One more optional message, with the same bounds. None is sent while settings agree, or where all have addresses. Earlier builds skip it, and are not heard in this way.
+**Cost.** One more optional message, with the same bounds. None is sent while settings agree, or where all can be reached. Earlier builds skip it, and are not heard in this way.

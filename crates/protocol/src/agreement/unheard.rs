@@ -2,20 +2,24 @@
 
 use super::Agreement;
 use super::pledges::richest_hidden;
-use crate::PeerId;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
+use crate::{PeerId, Validator};
 
 impl Agreement {
     /// Challenges the links that may know of validators which differ, and puts one link's challenge of each kind.
     pub(super) fn tend_challenges(&mut self, cx: &mut Cx, peers: &Peers) {
         let (epoch, me) = (peers.members.current_epoch(), peers.members.me());
         let recent = || peers.links.live().filter(|&it| peers.links.is_recent(it));
-        let is_unheard = |it: PeerId| Some(it) != me && !self.heard.contains_key(&it);
-        let mut hidden = epoch.roster().validators().iter().filter(|it| it.address.is_none());
+        // An address that only this node's set has may lead nowhere.
+        let is_out_of_reach = |validator: &Validator| {
+            let unheard = |it: &PeerId| Some(*it) != me && !self.heard.contains_key(it);
+            let peer = epoch.find(&validator.key).filter(unheard);
+            peer.is_some_and(|it| validator.address.is_none() || peers.links.seems_down(it))
+        };
         let is_of_use = self.status.differing + self.status.other_settings + self.alarmed.len() > 0
-            && hidden.any(|it| epoch.find(&it.key).is_some_and(is_unheard));
+            && epoch.roster().validators().iter().any(is_out_of_reach);
         let links = || recent().take_while(|_| is_of_use);
         let on_sets = Vec::from_iter(links().filter(|&it| self.stands(it)));
         let on_settings = Vec::from_iter(links().filter(|&it| self.is_unsuited(it)));

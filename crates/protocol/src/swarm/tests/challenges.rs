@@ -7,7 +7,7 @@ use super::scripted::*;
 use crate::agreement::{CHALLENGE, ROSTERS, SETTINGS};
 use crate::fixture::*;
 use crate::wire::Message;
-use crate::{Config, Input, Listed, PeerId};
+use crate::{Config, Input, Listed, PeerId, Roster};
 
 const SIGNER: PeerId = PeerId(1);
 const BETWEEN: PeerId = PeerId(2);
@@ -72,6 +72,22 @@ fn a_node_with_a_set_too_many_is_outvoted_by_those_behind_nat_for_as_long_as_the
         three.talk(2);
         assert_eq!(three.talk(20), [false; 20], "once {comes_round:?} has the set");
     }
+}
+
+#[test]
+fn so_is_one_whose_set_gives_them_an_address_that_leads_nowhere() {
+    let mut three = Three::new();
+    let node = &mut three.nodes[0];
+    let mut list = node.epoch.roster().validators().to_vec();
+    list[SIGNER.index()].address = Some("nowhere:1".into());
+    let set =
+        node.epoch.next(SLOT + 1, Roster::new(list).unwrap(), [2; 32], Arc::new(Listed(vec![2])));
+    node.handle(Input::Epoch(set.into()));
+    three.nodes.iter_mut().for_each(|it| it.handle(Input::Slot(SLOT + 1)));
+    three.talk(1);
+    three.nodes[0].handle(Input::Disconnected(SIGNER));
+    three.talk(3);
+    assert_eq!(three.talk(20), [true; 20], "it stays ready");
 }
 
 #[test]
