@@ -13,3 +13,6 @@ A get looks only at the twins that are in memory, and what the disk has of a roo
 **Test.** `twins_share_one_rebuilt_block_and_leave_memory_as_others_do` and `small_blocks_that_the_disk_refuses_are_bounded_by_their_number_too`, in `swarm/tests/twins.rs`.
 
 **Cost.** With a full disk, a small block that has a keeper leaves memory after 256 newer ones, and is fetched again if it is asked for.
+
+**An hour of it.** Four real nodes at `83749bda`, with slots of 100 ms by the clock and the default retention, certified 36,024 empty blocks, and none failed. From the twelfth minute, when the retention was full,
+each took 3.7 to 4.6% of a core, 43 to 44 MB of memory and 256 to 266 MB of disk, with no trend. Half of the certificates came within 14 ms, and all within 0.32 s.
