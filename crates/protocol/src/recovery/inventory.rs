@@ -90,6 +90,8 @@ pub(crate) struct Inventory {
     is_late: bool,
     late_until: Option<Time>,
     unjudged: BTreeMap<BlockId, Vec<Unjudged>>,
+    /// Those that too few had listed. Links that come late may yet vouch for them.
+    unvouched: BTreeMap<BlockId, Vec<Unjudged>>,
     /// Whether the lists have once ended, and all of those been decided on.
     has_headers: bool,
     /// How many of those each peer has brought.
@@ -227,6 +229,7 @@ impl Inventory {
             is_late: false,
             late_until: None,
             unjudged: BTreeMap::new(),
+            unvouched: BTreeMap::new(),
             has_headers: false,
             brought: BTreeMap::new(),
             strays: Strays::new(config.max_block_bytes),
@@ -275,6 +278,7 @@ impl Inventory {
     fn end(&mut self, is_lacked: impl Fn(Root) -> bool) {
         (self.lists, self.is_late, self.unjudged, self.brought, self.hidden) = Default::default();
         (self.strays, self.signed) = (Strays::new(self.max_block_bytes), BTreeSet::new());
+        self.unvouched.clear();
         self.roots.retain(|&root, _| is_lacked(root));
     }
 

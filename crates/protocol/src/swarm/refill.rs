@@ -246,7 +246,11 @@ impl Swarm {
                 let is_known =
                     self.catalog.unexpired(header.id()).is_some_and(|it| !it.is_stand_in);
                 let lasts = |it: &Record| self.retention.lasts(now, (it, left), members);
+                // A stray has the bytes, but an emptied node is to have a signed header too.
+                let has_header = self.inventory.has_kept_disk()
+                    || self.catalog.with_root(header.id().root).any(|it| !it.is_stand_in);
                 let is_needless = header.slot < members.oldest_slot()
+                    && has_header
                     && is_seen_to(header.id().root, lasts, env!(self));
                 // A peer may call a stand-in anything.
                 if is_known

@@ -127,6 +127,9 @@ impl Inventory {
         (held, header): (Holding, Header),
         most: usize,
     ) -> bool {
+        if let Some(earlier) = self.unvouched.remove(&header.id()) {
+            self.unjudged.entry(header.id()).or_default().extend(earlier);
+        }
         let mut rivals = self.unjudged.get_mut(&header.id()).into_iter().flatten();
         if let Some(known) = rivals.find(|it| it.header == header) {
             known.listers.insert(peer.0);
@@ -185,6 +188,9 @@ impl Inventory {
                         MAX_UNJUDGED / peers,
                     );
                 }
+            }
+            if !is_vouched_for && !self.has_kept_disk {
+                self.unvouched.entry(header.id()).or_default().push(Unjudged { left: 0.0, ..it });
             }
         }
         self.has_headers |= self.unjudged.is_empty();

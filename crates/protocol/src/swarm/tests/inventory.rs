@@ -73,6 +73,18 @@ fn its_header_is_not_called_missing_meanwhile() {
 }
 
 #[test]
+fn its_header_comes_back_though_its_listers_link_one_by_one() {
+    let (mut network, block) = outrun(4, |_| ());
+    network.down = [2, 3].into();
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    network.down.remove(&2);
+    network.run(ms(20_000));
+    assert_eq!(network.swarm(0).header(block.id().root), Some(block.header));
+    assert!(network.swarm(0).is_ready());
+}
+
+#[test]
 fn so_does_what_it_outruns_while_the_node_is_fetching() {
     let mut network = Network::ready(4);
     let blocks = Vec::from_iter((SLOT - 90..SLOT - 50).map(|slot| Sample::new(slot, 32)));
