@@ -392,12 +392,13 @@ impl Driver {
     }
 
     pub fn set_proposer(&mut self, slot: Slot, key: PublicKey) -> Result<(), Error> {
-        match self.swarm().may_name_proposer(slot, key) {
-            Err(_) if self.sets.is_unread_at(&self.addresses, slot) => {
-                return Err(Error::Unreadable);
-            }
-            judged => judged?,
+        let judged = self.swarm().may_name_proposer(slot, key);
+        // A name that only agrees with a schedule is not noted.
+        let is_noted = judged.is_ok() && self.epoch_of(slot).is_some_and(|it| it.is_told());
+        if !is_noted && self.sets.is_unread_at(&self.addresses, slot) {
+            return Err(Error::Unreadable);
         }
+        judged?;
         self.handle(Input::Proposer(slot, key));
         Ok(())
     }

@@ -559,7 +559,10 @@ async fn no_name_is_called_wrong_while_the_set_of_its_slot_is_unread() {
         let (node, refusal) = start(&cluster, Some(refused));
         node.advance_slot(20).await.unwrap();
         let own = cluster.validators[0].key;
-        assert!(node.set_proposer(21, key(7).public()).await.unwrap_err().is_transient());
+        // The schedule of the set before it agrees with the second.
+        for name in [key(7).public(), own] {
+            assert!(node.set_proposer(21, name).await.unwrap_err().is_transient());
+        }
         *refusal.lock().unwrap() = None;
         eventually(async || known(&node).await == [0, 20]).await;
         let refused = node.set_proposer(21, key(7).public()).await;

@@ -231,6 +231,8 @@ pub(crate) struct Capacity {
     gauges: [Gauge; 2],
     grants: Grants,
     ceiling: DownlinkCeiling,
+    /// Into how many parts that is divided for peers' trains.
+    parts: usize,
     prober: Prober,
     trains: Trains,
     received_bytes: u64,
@@ -387,6 +389,7 @@ impl Capacity {
             ],
             grants: Grants::new(tuning),
             ceiling: DownlinkCeiling::new(config.max_down),
+            parts: MAX_HELPERS,
             prober: Prober::new(cx, tuning),
             trains: Trains::new(),
             received_bytes: 0,
@@ -434,11 +437,19 @@ impl Capacity {
     }
 
     /// A node with a ceiling on its downlink tells each peer its part of it, since trains need no grant.
-    /// Where it has only few `others`, their parts are larger, or no train of theirs could show a link's rate.
-    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId, others: usize) {
-        let part = self.down().controller.ceiling() / others.clamp(1, MAX_HELPERS) as f64;
+    pub fn on_link_up(&self, cx: &mut Cx, peer: PeerId) {
+        let part = self.down().controller.ceiling() / self.parts as f64;
         if part.is_finite() {
             cx.send(peer, Message::LimitTrains((part / 1e3) as u32));
+        }
+    }
+
+    /// So many `others` may have a link. If they are few their parts are larger, or no train of theirs could
+    /// show a link's rate. Those that are `linked` are told if their parts have shrunk.
+    pub fn set_others(&mut self, cx: &mut Cx, others: usize, linked: &[PeerId]) {
+        let before = std::mem::replace(&mut self.parts, others.clamp(1, MAX_HELPERS));
+        if self.parts > before {
+            linked.iter().for_each(|&peer| self.on_link_up(cx, peer));
         }
     }
 

@@ -320,7 +320,7 @@ impl Swarm {
             peers,
             config,
         };
-        swarm.peers.links.set_keys(swarm.peers.members.key_count());
+        swarm.count_keys();
         swarm.catalog.expire(swarm.peers.members.oldest_slot());
         swarm.overlays.add(&mut swarm.cx, epoch, &swarm.peers.for_overlay());
         swarm.on_schedule_changed();
@@ -341,10 +341,7 @@ impl Swarm {
         self.overlays.report_to(cx, peer, is_active, &self.peers.for_overlay());
         self.transfers.on_link_up(cx, peer);
         self.recovery.on_link_up(cx, peer, &self.catalog);
-        let set = self.peers.members.current_epoch();
-        let is_member = set.find(&self.peers.members.key()).is_some();
-        let others = set.roster().validators().len() - usize::from(is_member);
-        self.peers.capacity.on_link_up(cx, peer, others);
+        self.peers.capacity.on_link_up(cx, peer);
         self.agreement.on_link_up(cx, peer);
     }
 
@@ -425,7 +422,7 @@ impl Swarm {
         if !self.peers.members.add_epoch(&epoch) {
             return;
         }
-        self.peers.links.set_keys(self.peers.members.key_count());
+        self.count_keys();
         self.sync.prune(&self.peers.members);
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         if epoch.first_slot() <= self.slot() {
@@ -626,6 +623,15 @@ impl Swarm {
             self.review_restart();
             self.shut_twins(id.root);
         }
+    }
+
+    /// What links may ask for and send is shared among all the keys that may have one.
+    fn count_keys(&mut self) {
+        let Peers { members, links, capacity, .. } = &mut self.peers;
+        let keys = members.key_count();
+        links.set_keys(keys);
+        let others = keys.saturating_sub(members.is_validator(&members.key()).into());
+        capacity.set_others(&mut self.cx, others, links.linked());
     }
 
     fn grant_proposers(&mut self) {

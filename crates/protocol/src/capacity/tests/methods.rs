@@ -206,7 +206,7 @@ fn only_a_node_with_a_ceiling_on_its_downlink_limits_each_peers_trains() {
     let limit = (PROPOSER, Message::LimitTrains(50));
     for (max_down, sent) in [(None, vec![]), (Some(ceiling), vec![limit])] {
         let mut node = Node::with(|config| config.max_down = max_down);
-        node.capacity.on_link_up(&mut node.world.cx, PROPOSER, 999);
+        node.capacity.on_link_up(&mut node.world.cx, PROPOSER);
         assert_eq!(node.world.sent(), sent);
     }
 }
@@ -215,7 +215,8 @@ fn only_a_node_with_a_ceiling_on_its_downlink_limits_each_peers_trains() {
 fn a_few_peers_have_all_of_that_ceiling_between_them() {
     for (others, kb_per_s) in [(0, 1200), (3, 400), (MAX_HELPERS, 37)] {
         let mut node = Node::with(|config| config.max_down = Some(1.2e6));
-        node.capacity.on_link_up(&mut node.world.cx, PROPOSER, others);
+        node.capacity.set_others(&mut node.world.cx, others, &[]);
+        node.capacity.on_link_up(&mut node.world.cx, PROPOSER);
         assert_eq!(node.world.sent(), [(PROPOSER, Message::LimitTrains(kb_per_s))]);
     }
 }

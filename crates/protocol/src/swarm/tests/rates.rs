@@ -124,6 +124,19 @@ fn a_node_with_a_ceiling_on_its_downlink_limits_each_new_peers_trains() {
 }
 
 #[test]
+fn the_joiners_of_a_coming_set_have_their_parts_of_that_ceiling_too() {
+    let mut node = with_downlink_ceiling(2, 8.8);
+    let is_part = |kb_per_s| move |it: &Message| *it == Message::LimitTrains(kb_per_s);
+    let seen = node.during(ms(1000), |node| node.connect(PeerId(1)));
+    assert_eq!(seen.told(is_part(1100)), [PeerId(1)]);
+    let seen = node.during(ms(1000), |node| {
+        node.add_epoch(SLOT + 1000, 12, PROPOSER);
+        node.connect(PeerId(11));
+    });
+    assert_eq!(seen.told(is_part(100)), [PeerId(1), PeerId(11)]);
+}
+
+#[test]
 fn a_peer_that_limits_trains_gets_less_padding_than_others() {
     let mut node = Scripted::new(16, SLOT);
     let seen = node.during(ms(8000), |node| {
