@@ -10,4 +10,4 @@
 
 **Test.** `an_older_slot_of_saved_bytes_is_reported_…`, in `follower/tests.rs`.
 
-**What it cost.** Nothing. An older slot whose header first comes after a restart is reported only once something has had its block read.
+**What it cost.** Nothing. An older slot whose header first comes after a restart is reported only once something has had its block read. Test: `known_issue_n_reach6_…`.

@@ -200,6 +200,21 @@ fn an_older_slot_of_saved_bytes_is_reported_once_they_have_a_verdict_and_is_no_r
 }
 
 #[test]
+#[should_panic(expected = "it is not reported")]
+fn known_issue_n_reach6_it_is_reported_though_nobody_asks_for_them() {
+    let (mut rig, block) = (Rig::new(), Sample::new(SLOT + 60, 32));
+    let older = block.clone().signed_for(SLOT + 30);
+    rig.handle(Input::Restored { header: block.header.into(), chunks: set(0..32) });
+    rig.handle(Input::Slot(SLOT + 70));
+    rig.links[0].send(Message::Synced { slot: SLOT + 70, has_blocks: true });
+    rig.links[0].send(Message::Headers(vec![older.header]));
+    rig.run(ms(6000));
+    let is_read = !pick!(rig.outputs, Output::Load(..) => ()).is_empty();
+    let reported = pick!(rig.outputs, Output::Event(Event::Available(id, _)) => *id);
+    assert!(is_read || reported.contains(&older.id()), "it is not reported");
+}
+
+#[test]
 fn it_dials_its_upstreams_and_nobody_else_and_is_ready_with_one() {
     let mut rig = Rig::new();
     rig.handle(Input::Fetch(root(1), rig.now + ms(9000)));
