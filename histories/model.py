@@ -502,7 +502,9 @@ class Model(World):
             height = self.height_at(record["t0"])
             if not self.is_clock:
                 height = min(height, node.told.get(record["run"], 0) // self.rounds)
-            if height > record["slot"] // self.rounds + self.retention + 40:
+            # The bytes may be on their way again, for a slot that the client has yet to hear of.
+            latest = max(record["slot"], *(slot for slot, _ in self.attempts[block]))
+            if height > latest // self.rounds + self.retention + 40:
                 self.fail(record, "an expired block is called missing")
 
     # What a calm network owes.

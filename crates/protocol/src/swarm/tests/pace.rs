@@ -181,6 +181,20 @@ fn among_a_few_nodes_with_ceilings_a_lister_finds_that_its_estimate_is_too_low()
 }
 
 #[test]
+#[should_panic(expected = "its trains never end")]
+fn known_issue_n_hist20_idle_nodes_with_a_low_ceiling_on_the_downlink_alone_send_little_padding() {
+    const CEILING: f64 = 2.0 * BYTES_PER_MBIT;
+    let mut network = Network::ready(2);
+    network.settings = |it| it.max_down = Some(CEILING);
+    (0..2).for_each(|node| network.restart(node));
+    network.run(ms(15_000));
+    let before = network.sent_bytes[0];
+    network.run(ms(25_000));
+    let share = (network.sent_bytes[0] - before) as f64 / 25.0 / CEILING;
+    assert!(share < 0.05, "its trains never end: {share}");
+}
+
+#[test]
 fn a_block_of_which_its_lister_has_only_a_part_is_not_waited_for_long_after_the_rest() {
     let (mut network, block) = (supplied_apart(&[1], 320), Sample::new(1, 32));
     let Config { chain, key, .. } = config(PeerId(1));

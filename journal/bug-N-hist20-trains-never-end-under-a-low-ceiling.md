@@ -1,0 +1,12 @@
+# N-hist20: trains never end among a few nodes with a low ceiling (open)
+
+**Who found it.** A tester, beside [N-reach8](bug-N-reach8-joiners-trains-passed-a-ceiling.md).
+
+**How it showed.** Two or four idle nodes had `max_down_mbps = 2`, and no ceiling on their uplinks. Padding took a fifth of that ceiling for as long as they ran. With 5 Mbps it took 7.5%.
+Before the fix of [N-hist15](bug-N-hist15-trains-could-not-raise-an-estimate.md) it was 2 to 6%. The ceiling itself is kept.
+
+**The cause.** No train that the peers allow can fill the uplink, so its estimate stays a guess of 100 Mbps. A guess is probed as soon as the last probe is paid for, and that is priced at the guess.
+
+**The fix.** None was tried. To price such a train at its own rate would make those probes rare. That also changes when every other node with a guess probes again.
+
+**Test.** `known_issue_n_hist20_…`, in `swarm/tests/pace.rs`.
