@@ -15,4 +15,4 @@ An answer counts as a pledge does, for 10 s at most. If its signer gets the set 
 
 **Cost.** The optional message Challenge, which earlier builds skip: through or from those, the node hears no more than before. Nothing is sent while all agree, or where all can be reached.
 Otherwise a node sends one to each link that differs in 5 s, and passes on 112 a second at most. A liar can keep a node outvoted for 10 s after those who really lacked its set have got it.
-So each node with an address serves 20 such nodes at a time. On real nodes, 18 of 30 stayed outvoted through a single one.
+So each node with an address serves 20 such nodes at a time. On real nodes, all 18 that had the set stayed outvoted through a single one. Both limits are listed with W24, and have tests: `known_issue_w24_…`.

@@ -152,3 +152,35 @@ fn the_settings_of_those_behind_nat_are_weighed_on_both_sides() {
     assert_eq!(is_outvoted_on_settings([10, 50, 40], [low, low, high]), [false; 20]);
     assert_eq!(is_outvoted_on_settings([10, 62, 28], [high, low, high + 1]), [false; 20]);
 }
+
+/// Fifty nodes have a set too many, and one link to the validator that outvotes them.
+#[test]
+#[should_panic(expected = "some stay ready")]
+fn known_issue_w24_one_bearer_puts_every_challenge_before_its_answer_would_be_too_old() {
+    let mut list = validators(0..52);
+    list[1..].iter_mut().for_each(|it| it.address = None);
+    let start = || Scripted::with(config(ME), epoch(list.clone()), SLOT);
+    let (mut bearer, mut asker) = (start(), start());
+    asker.add_epoch(SLOT, 52, PROPOSER);
+    let new = word_of(asker);
+    link(&mut bearer, SIGNER, &word_of(start()));
+    let seen = bearer.during(ms(10_000), |it| {
+        for asker in (2..52).map(PeerId) {
+            link(it, asker, &new);
+            it.say(asker, Message::Optional(CHALLENGE, vec![1; 17].into()));
+        }
+    });
+    let put = pick!(seen.messages(SIGNER), Message::Optional(CHALLENGE, _) => ()).len();
+    assert!(put >= 30, "the case is not set up");
+    assert_eq!(put, 50, "some stay ready");
+}
+
+#[test]
+#[should_panic(expected = "it is outvoted")]
+fn known_issue_w24_a_liars_answer_ends_as_soon_as_its_signer_has_the_set() {
+    let mut three = Three::new();
+    three.talk(2);
+    three.give_set(SIGNER);
+    // The bearer still says that it differs, and passes nothing more on.
+    assert!(!hear(&mut three.nodes[0], [], &Message::Keep(true)).outvoted, "it is outvoted");
+}
