@@ -6,8 +6,9 @@
 
 **Cause.** So that a block larger than the whole budget could be sent, every answer was charged a quarter of it at most.
 
-**Fix.** An answer is charged its length. Only one that is longer than the budget is charged less, namely all of it, and so goes alone.
+**Fix.** An answer is charged its length. Only one that is longer than the budget is charged less, namely just over half of it, so that one such goes at a time.
+At first it was charged all of it, and a tester found that 47% of the gets of small blocks had 429 meanwhile.
 
 **Test.** `answers_keep_to_their_memory_once_the_limit_is_lowered` in `crates/swell/tests/cli/clients.rs`.
 
-**Cost.** While such a block is being sent, other gets have 429, for 2 s at most.
+**Cost.** While such a block is being sent, a get of another like it has 429, and others have half of the memory.

@@ -6,8 +6,8 @@
 
 **Cause.** The memory for answers follows the limit, and that one block was larger than all of it.
 
-**Fix.** An answer is charged all of that memory at most. At first it was a quarter, which caused [N-room1](bug-N-room1-answers-passed-their-memory.md).
+**Fix.** Such an answer is charged just over half of that memory. At first none was charged over a quarter, which caused [N-room1](bug-N-room1-answers-passed-their-memory.md).
 
 **Test.** `a_block_that_is_larger_than_the_memory_for_answers_is_served_once_the_limit_is_lowered` in `crates/swell/tests/cli/clients.rs`.
 
-**Cost.** Such a block goes alone.
+**Cost.** Such blocks go one at a time.

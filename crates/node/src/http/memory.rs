@@ -86,10 +86,11 @@ impl Budget {
     }
 
     /// Charges for `bytes` until the connection has written them all. A block from before the limit on
-    /// blocks was lowered can be larger than the whole budget, and then goes alone.
+    /// blocks was lowered can be larger than the whole budget, and is then charged just over half:
+    /// one such goes at a time, and leaves room for others.
     pub fn send(self: &Arc<Self>, bytes: Bytes, to: Arc<Connection>) -> Result<Bytes, Failure> {
         let hold = self.hold(bytes.as_ptr().addr() as Key, to, Turn::First);
-        hold.grow_to(bytes.len().min(self.limit))?;
+        hold.grow_to(if bytes.len() > self.limit { self.limit / 2 + 1 } else { bytes.len() })?;
         Ok(Bytes::from_owner(Held { bytes, _hold: hold }))
     }
 

@@ -250,7 +250,15 @@ fn a_block_that_is_larger_than_the_memory_for_answers_is_served_once_the_limit_i
     drop(process);
     let node = Alone::of_blocks(network, "-n 256", 1_000_000);
     node.insist("POST /v1/slots/2", b"");
-    assert!(node.insist(&format!("GET {path}?timeout_ms=50000"), b"") == vec![1; bytes]);
+    let get = format!("GET {path}?timeout_ms=50000");
+    assert!(node.insist(&get, b"") == vec![1; bytes]);
+    // It leaves room for the blocks of now.
+    let small = format!("GET {}?timeout_ms=50000", node.publish(3, 1000));
+    let reader = node.begin(&get, "");
+    reader.peek(&mut [0]).unwrap();
+    let before = node.shed("download_memory");
+    assert_eq!(node.insist(&small, b""), [3; 1000]);
+    assert_eq!(node.shed("download_memory"), before);
 }
 
 #[test]
