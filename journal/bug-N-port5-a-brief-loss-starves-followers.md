@@ -11,4 +11,4 @@ In two runs it had 21 to 23 Mbps 10 s after the loss, and the follower got every
 
 **Test.** `a_node_that_is_always_capped_recovers_…`, in `capacity/tests.rs`.
 
-**What it cost.** If the link has really become slower and followers keep it full, live blocks overfill it for about 0.4 s, up to once in 32 s.
+**What it cost.** If the link has really become slower and followers keep it full, live blocks overfill it for about 0.4 s, after 4, 8 and 16 s and then once in 32 s.

@@ -46,6 +46,7 @@ fn a_validator_whose_turn_is_always_next_measures_its_uplink_while_its_chain_wai
 #[test]
 #[should_panic(expected = "it never measures its uplink")]
 fn known_issue_n_wake4_so_it_does_if_its_chain_never_waits() {
+    assert_eq!(confidence_under(1, 100), Confidence::Measured);
     assert!(confidence_under(0, 100) != Confidence::Guess, "it never measures its uplink");
 }
 
