@@ -59,7 +59,7 @@ const UNASKED_ROOTS: usize = 2;
 /// retained slot. Further roots are fetched under stand-ins.
 const MAX_FOR_CLIENTS: usize = 4096;
 /// A chain that makes new blocks for so many retentions is not replaying its way to a slot that has only
-/// stand-ins, however many validators were told that one. Nor is it to a later validator set.
+/// stand-ins, however many validators were told that one.
 const NO_REPLAY: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -183,8 +183,6 @@ pub(crate) struct Catalog {
     tip: Slot,
     /// How many live slots far before the tip have had a new block.
     blocks_before_tip: u64,
-    /// How many have had one since a whole retention last went without, and the last of those.
-    run_of_blocks: (u64, Slot),
     /// Earlier slots have expired.
     oldest: Slot,
 }
@@ -314,7 +312,6 @@ impl Catalog {
             traces: sync::Traces::new(&config.traces, config.has_unread_traces),
             tip: 0,
             blocks_before_tip: 0,
-            run_of_blocks: (0, 0),
             oldest: 0,
         }
     }
@@ -521,22 +518,6 @@ impl Catalog {
         }
     }
 
-    fn prolong_run(&mut self, slot: Slot, members: &Membership) {
-        if members.live_slots().contains(&slot) {
-            self.run_of_blocks = (self.run_of_blocks(members) + 1, slot);
-        }
-    }
-
-    fn run_of_blocks(&self, members: &Membership) -> u64 {
-        let (count, last) = self.run_of_blocks;
-        if last >= members.oldest_slot() { count } else { 0 }
-    }
-
-    /// Whether new blocks have kept coming for longer than they could in a replay.
-    pub fn is_chain_growing(&self, members: &Membership) -> bool {
-        self.run_of_blocks(members) >= NO_REPLAY * members.calendar().retained()
-    }
-
     pub fn tip(&self) -> Slot {
         self.tip
     }
@@ -566,7 +547,6 @@ impl Catalog {
         let alias = record.alias;
         if is_scheduled && rivals.is_empty() {
             self.doubt_tip(header.slot, &peers.members);
-            self.prolong_run(header.slot, &peers.members);
         }
         debug!(block = ?header.id(), is_scheduled, "a header is admitted");
         explain::open(cx, header.id(), Origin::Unasked, peers);

@@ -172,7 +172,7 @@ impl Swarm {
                 false if self.has_left() => {
                     self.retention.is_after_leases(frontier) && !self.peers.members.is_out_of_step()
                 }
-                false => self.sync.is_frontier_backed(now, &self.catalog, &self.peers),
+                false => self.sync.is_frontier_backed(now, &self.peers),
             };
             is_backed && !self.has_later_block(frontier)
         };

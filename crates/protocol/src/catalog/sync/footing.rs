@@ -10,7 +10,6 @@ use rand::seq::IteratorRandom;
 
 use super::witnesses::{Word, count_others};
 use super::{DIALS, HEARING, SYNC_GAP, Sync};
-use crate::catalog::Catalog;
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -84,10 +83,9 @@ impl Sync {
     }
 
     /// Whether peers have lately shown that the chain is not beyond the [frontier](Self::frontier).
-    pub fn is_frontier_backed(&self, now: Time, catalog: &Catalog, peers: &Peers) -> bool {
+    pub fn is_frontier_backed(&self, now: Time, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
-        let seems_new = self.is_needed_anew(members) || catalog.is_chain_growing(members);
-        if !self.are_needed_later(seems_new, peers) {
+        if !self.are_needed_later(peers) {
             return false;
         } else if peers.links.live().next().is_none() {
             return self.is_backed_by_links(peers) && !members.is_out_of_step();
@@ -100,25 +98,13 @@ impl Sync {
             && self.do_enough_agree(peers)
     }
 
-    /// Whether the set in force cannot end without this node, and no earlier process can have seen it end.
-    fn is_needed_anew(&self, members: &Membership) -> bool {
-        let epoch = self.epoch_in_force(members);
-        let own = members.me().map_or(0, |me| epoch.stake(me));
-        self.is_key_new && 3 * u128::from(own) > epoch.total_stake()
-    }
-
     /// Whether no later set can have gone on without this node and the links that agree with it. One that
     /// has this node would tell it, if it had any link. Of a large one, links are a sample, and one will do.
-    /// If the chain `seems_new` here, sets beyond the [longest replay](LONGEST_REPLAY) are taken for plans.
-    fn are_needed_later(&self, seems_new: bool, peers: &Peers) -> bool {
+    fn are_needed_later(&self, peers: &Peers) -> bool {
         let (members, agrees) = (&peers.members, self.agrees(&peers.members));
         let has_link = peers.links.live().next().is_some();
-        let (calendar, frontier) = (members.calendar(), self.frontier(members));
-        let is_plan = |slot| {
-            seems_new && calendar.distance(slot, frontier) / LONGEST_REPLAY >= calendar.retained()
-        };
-        let later = members.epochs().iter().filter(|it| it.first_slot() > frontier);
-        let mut later = later.filter(|it| !is_plan(it.first_slot()));
+        let mut later =
+            members.epochs().iter().filter(|it| it.first_slot() > self.frontier(members));
         later.all(|epoch| {
             let stays = members.me().is_some_and(|me| epoch.validator(me).is_some());
             let counts = |peer| self.witnesses.words.get(&peer).is_some_and(agrees);

@@ -764,50 +764,16 @@ fn before_a_new_set(size: u32, is_key_new: bool, ahead: u64) -> Scripted {
 }
 
 #[test]
-fn the_first_process_of_a_chains_only_validator_counts_heights_while_another_set_is_planned() {
-    let (mut node, block) = (before_a_new_set(1, true, 1_000_000), Sample::new(3, 32));
-    supply(&mut node, &block);
-    for (slots, is_kept) in [(100, true), (12, false)] {
-        go_on(&mut node, slots, SLOT_MS);
-        assert_eq!(node.swarm().commitment(block.id().root).is_some(), is_kept);
-    }
-    assert!(
-        !before_a_new_set(4, true, 1_000_000).swarm().is_at_frontier(),
-        "the others may be replaying"
-    );
-}
-
-#[test]
-fn so_does_any_validator_for_as_long_as_new_blocks_keep_coming() {
-    let mut node = before_a_new_set(4, false, 1_000_000);
-    for (blocks, is_counting) in [(390, false), (20, true)] {
-        for _ in 0..blocks {
+fn neither_a_key_that_passes_for_new_nor_old_blocks_that_are_published_again_make_a_replay_count() {
+    for ahead in [9000, 11_000] {
+        assert!(!before_a_new_set(1, true, ahead).swarm().is_at_frontier());
+        let mut node = before_a_new_set(4, false, ahead);
+        for _ in 0..410 {
             go_on(&mut node, 1, 100);
             node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
         }
-        assert_eq!(node.swarm().is_at_frontier(), is_counting);
+        assert!(!node.swarm().is_at_frontier());
     }
-    go_on(&mut node, 110, 100);
-    node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
-    go_on(&mut node, 1, 100);
-    assert!(!node.swarm().is_at_frontier(), "one block is taken for a chain");
-}
-
-#[test]
-fn neither_a_key_that_passes_for_new_nor_old_blocks_that_are_published_again_make_a_replay_count() {
-    assert!(!before_a_new_set(1, true, 9000).swarm().is_at_frontier());
-    let mut node = before_a_new_set(4, false, 9000);
-    for _ in 0..410 {
-        go_on(&mut node, 1, 100);
-        node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
-    }
-    assert!(!node.swarm().is_at_frontier());
-}
-
-#[test]
-#[should_panic(expected = "it counts the replay")]
-fn known_issue_n_seat7_nor_do_they_in_one_of_over_a_hundred_retentions() {
-    assert!(!before_a_new_set(1, true, 11_000).swarm().is_at_frontier(), "it counts the replay");
 }
 
 #[test]
