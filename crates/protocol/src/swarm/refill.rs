@@ -167,8 +167,14 @@ impl Swarm {
                     &self.catalog,
                 )
             };
-            let blocks =
-                self.inventory.inherit((now, !self.is_refilling()), is_kept, has_failed, env);
+            let is_held_up = self.transfers.ids().any(|id| {
+                self.recovery.has_client(id.root)
+                    && self.transfers.is_under_way(id, true)
+                    && self.transfers.live_alias(id).is_none()
+                    && self.lacks(id.root)
+            });
+            let state = (now, !self.is_refilling(), is_held_up);
+            let blocks = self.inventory.inherit(state, is_kept, has_failed, env);
             let has_vouched = blocks.iter().any(|it| matches!(it, Inherited::Vouched(..)));
             blocks.into_iter().for_each(|block| self.inherit(block));
             for header in self.inventory.take_laneless(env!(self)) {

@@ -154,10 +154,10 @@ impl Inventory {
     }
 
     /// Once the lists have ended: the next blocks to fetch beyond those that were judged, and that are not `seen_to`.
-    /// Strays whose time is over wait until the node `is_ready`.
+    /// Strays whose time is over wait until the node `is_ready`. It does not run while the node `is_held_up` by clients' fetches.
     pub fn inherit(
         &mut self,
-        (now, is_ready): (Time, bool),
+        (now, is_ready, is_held_up): (Time, bool, bool),
         is_seen_to: impl Fn(Root, f64) -> bool,
         has_failed: impl Fn(Root) -> bool,
         env: &Env,
@@ -194,7 +194,8 @@ impl Inventory {
             }
         }
         self.has_headers |= self.unjudged.is_empty();
-        self.strays.tend(now, !env.custody.has_failed_lately(now) && !env.custody.is_slow(now));
+        let takes_saves = !env.custody.has_failed_lately(now) && !env.custody.is_slow(now);
+        self.strays.tend(now, takes_saves && !is_held_up);
         let is_open = is_ready || self.awaits_strays(now);
         if !inherited.is_empty() || !self.unjudged.is_empty() || !is_open {
             return inherited;

@@ -103,10 +103,10 @@ impl Strays {
         true
     }
 
-    /// Their time runs only while this node could fetch them, and its disk `takes_saves`.
-    pub fn tend(&mut self, now: Time, takes_saves: bool) {
+    /// Their time runs only while this node looks at them, and `could_fetch` and save them.
+    pub fn tend(&mut self, now: Time, could_fetch: bool) {
         let last = std::mem::replace(&mut self.looked_at, now);
-        if !takes_saves || now - last > PAUSE {
+        if !could_fetch || now - last > PAUSE {
             self.ends_at = self.ends_at.map(|at| if last < at { at + (now - last) } else { at });
         }
     }

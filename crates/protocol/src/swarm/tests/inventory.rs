@@ -454,6 +454,29 @@ fn clients_that_keep_taking_its_places_do_not_make_it_give_them_up() {
 }
 
 #[test]
+fn their_time_does_not_run_while_clients_fetches_go_first() {
+    let mut network = Network::ready(4);
+    network.settings = |config| {
+        (config.max_memory_bytes, config.retained_slots) = (20_000.try_into().ok(), Some(1000));
+    };
+    (0..4).for_each(|node| network.restart(node));
+    network.run(ms(8000));
+    let blocks = supplied(&mut network, &[1], 40);
+    network.work_time = ms(1000);
+    wipe(&mut network, 0);
+    for step in 0..650 {
+        for block in [1000 + 2 * step, 1001 + 2 * step].map(|it| Sample::new(it, 1)) {
+            super::errands::supply(&mut network, 2, &block);
+            network.handle(0, Input::Fetch(block.id().root, network.now + ms(6000)));
+        }
+        network.run(ms(1000));
+    }
+    network.work_time = ms(5);
+    await_ready(&mut network, 0);
+    assert!(blocks.iter().all(|block| !chunks_at(&network, 0, block).is_empty()));
+}
+
+#[test]
 fn they_come_after_ten_minutes_too_if_their_lister_still_owes_them() {
     for has_listed in [true, false] {
         let mut network = Network::ready(4);
