@@ -550,15 +550,15 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-fill1: a node aborted when the slot of a block on loan expired](bug-N-fill1-an-outrun-loan-killed-the-node.md)
 - [N-fill2: on slow links an emptied validator behind NAT gave up on blocks that were coming](bug-N-fill2-slow-links-ended-the-wait.md)
 - [N-fill3: each plain rolling restart saved the supplied blocks once more](bug-N-fill3-restarts-renewed-each-others-copies.md)
-- [N-fill4: no block over a lowered limit passes between validators behind NAT (open)](bug-N-fill4-no-carrier-takes-a-block-over-the-limit.md)
+- [N-fill4: no block over a lowered limit passes between validators behind NAT](bug-N-fill4-no-carrier-takes-a-block-over-the-limit.md)
 - [N-fill5: a restart of the holder behind NAT ended another such one's refill](bug-N-fill5-one-try-decided.md)
-- [N-fill6: a joiner with a new key copies what one peer was supplied with (open)](bug-N-fill6-a-joiner-copies-what-was-supplied.md)
+- [N-fill6: a joiner with a new key copies what one peer was supplied with](bug-N-fill6-a-joiner-copies-what-was-supplied.md)
 - [N-hist5: nobody dialled a lister that had left](bug-N-hist5-a-lister-that-had-left-was-not-dialled.md)
 - [N-hist6: a node waited a minute for a lister that could never link again](bug-N-hist6-a-minute-for-a-peer-in-no-set.md)
 - [N-hist7: a node that is in no set keeps its supplied blocks (open)](bug-N-hist7-a-node-in-no-set-keeps-its-blocks.md)
 - [N-hist8: a survey waited for silent peers three at a time](bug-N-hist8-silent-peers-were-waited-for-in-turn.md)
 - [N-hist9: the wait for a block that nobody had began only with its turn](bug-N-hist9-waits-began-with-a-blocks-turn.md)
-- [N-hist10: after a restart, strays take the room for blocks that peers want (open)](bug-N-hist10-strays-take-the-peers-room-after-a-restart.md)
+- [N-hist10: after a restart, strays take the room for blocks that peers want](bug-N-hist10-strays-take-the-peers-room-after-a-restart.md)
 - [N-hist11: blocks that a lister had deleted held up those that it still had](bug-N-hist11-deleted-strays-held-up-the-rest.md)
 - [N-hist12: `explain` subtracted bytes that had left from bytes that had come](bug-N-hist12-explain-mixed-the-two-directions.md)
 - [N-hist13: one failed save stopped a refill for 30 s](bug-N-hist13-one-failed-save-stopped-a-refill.md)
@@ -581,7 +581,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-oath1: a pledge that came before its set's first slot was never weighed](bug-N-oath1-an-early-pledge-was-never-weighed.md)
 - [N-oath2: founders that had left backed each other's replay](bug-N-oath2-founders-backed-each-others-replay.md)
 - [N-oath3: an upgrade that saved no block left a record of rounds that was trusted](bug-N-oath3-a-short-upgrade-left-no-mark.md)
-- [N-oath4: a node with a set too many is not outvoted by those that it cannot reach (open)](bug-N-oath4-a-set-too-many-behind-nat.md)
+- [N-oath4: a node with a set too many is not outvoted by those that it cannot reach](bug-N-oath4-a-set-too-many-behind-nat.md)
 - [N-oath5: a coming set that has not started stops the leases (open)](bug-N-oath5-a-coming-set-stops-the-leases.md)
 - [N-oath6: a link that has one of two later sets passes no pledge to a node that has neither](bug-N-oath6-a-bearer-between-two-sets.md)
 - [N-oath7: a node that was wiped long ago loses its turns in a new set, beside an unread disk](bug-N-oath7-a-new-set-puts-a-wiped-node-in-the-dark.md)
@@ -613,10 +613,65 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-vow6: a peer's mistaken set stopped a certificate long after it was put right (open)](bug-N-vow6-a-claim-was-never-taken-back.md)
 - [N-vow7: an old signer's receipt counted if a collector brought it, though others had named a later set](bug-N-vow7-a-collected-receipt-with-no-name.md)
 - [N-vow8: a founder backed its own replay](bug-N-vow8-a-founder-backed-its-own-replay.md)
-- [N-vow9: one get at a validator that has left keeps its supplied blocks for good (open)](bug-N-vow9-a-get-keeps-a-leavers-blocks.md)
+- [N-vow9: one get at a validator that has left keeps its supplied blocks for good](bug-N-vow9-a-get-keeps-a-leavers-blocks.md)
 - [N-wake1: followers waited for each other's lists](bug-N-wake1-followers-waited-for-each-others-lists.md)
 - [N-wake2: a node that replayed dialled every past address of a peer first](bug-N-wake2-past-addresses-came-first.md)
 - [N-wake3: late headers were lost with a follower's link](bug-N-wake3-late-headers-were-lost-with-the-link.md)
 - [N-wake4: a sole proposer never measures its link, and its followers slow its live blocks (open)](bug-N-wake4-a-sole-proposer-never-measures.md)
 - [N-wake5: late announcements piled up on a follower's link](bug-N-wake5-late-announcements-piled-up.md)
 - [N-hist14: a refill outlasts its peers' blocks (open)](bug-N-hist14-a-refill-outlasts-its-peers-blocks.md)
+- [N-desk1: a nearly full disk made blocks unobtainable that a peer served](bug-N-desk1-a-nearly-full-disk-blames-the-holders.md)
+- [N-desk2: clients that read blocks made a refill give up](bug-N-desk2-clients-make-a-refill-give-up.md)
+- [N-desk3: a reload said nothing of a new token or key](bug-N-desk3-a-reload-was-silent-on-a-new-token.md)
+- [N-desk4: the doctor failed a sound node of an earlier release](bug-N-desk4-the-doctor-failed-an-earlier-release.md)
+- [N-desk5: an emptied node refilled by the lanes of a set that was not its block's](bug-N-desk5-a-refill-by-the-wrong-sets-lanes.md)
+- [N-desk6: clients that read blocks kept a refill from ending](bug-N-desk6-reads-keep-a-refill-from-ending.md)
+- [N-heart1: a liar's invalid strays took the room for the chain's own supplies](bug-N-heart1-invalid-strays-took-the-chains-room.md)
+- [N-heart2: a pair that was cut off gave 404 for certified headers](bug-N-heart2-a-cut-off-pair-gave-404.md)
+- [N-heart3: an emptied node called the header of an outrun block missing](bug-N-heart3-an-outrun-header-was-called-missing.md)
+- [N-hist15: among a few nodes with ceilings, no train could raise an estimate](bug-N-hist15-trains-could-not-raise-an-estimate.md)
+- [N-hist16: each stray cost its link messages that said nothing](bug-N-hist16-a-stray-cost-its-link-too-much.md)
+- [N-hist17: a proposer's name was judged while its set was unread](bug-N-hist17-a-name-was-judged-by-the-wrong-set.md)
+- [N-hist18: the guard's page of roots was read only once](bug-N-hist18-the-guards-roots-were-read-once.md)
+- [N-hist19: a follower's backlog was drawn by lot](bug-N-hist19-a-followers-backlog-was-drawn-by-lot.md)
+- [N-hist20: trains never end among a few nodes with a low ceiling (open)](bug-N-hist20-trains-never-end-under-a-low-ceiling.md)
+- [N-keep15: a short get went by the time at which the node had last woken](bug-N-keep15-a-short-get-went-by-a-stale-time.md)
+- [N-keep16: a follower called a block missing that it was rebuilding](bug-N-keep16-a-follower-called-a-gathered-block-missing.md)
+- [N-keep17: a follower of a joiner hardly filled its gaps](bug-N-keep17-a-joiners-follower-hardly-filled-its-gaps.md)
+- [N-port1, N-heart2: two validators that were cut off together called headers missing](bug-N-port1-two-that-are-cut-off-together.md)
+- [N-port2: a follower called a block expired that it was downloading](bug-N-port2-a-follower-called-a-coming-block-expired.md)
+- [N-port3: a follower's own gets shut out its followers](bug-N-port3-a-followers-gets-shut-out-its-followers.md)
+- [N-port4: the advice to make a leaver a follower left out the new key](bug-N-port4-a-leaver-cannot-follow-with-its-key.md)
+- [N-port5: after a brief loss, a validator that proposes often starved its followers for good](bug-N-port5-a-brief-loss-starves-followers.md)
+- [N-port6: a follower dropped a block that was repeated while it was down](bug-N-port6-a-follower-dropped-a-repeated-block.md)
+- [N-port7: nodes behind NAT waited a second for their last chunks (narrowed) (open)](bug-N-port7-half-of-the-lanes-are-out-of-reach.md)
+- [N-port8: with half behind NAT, links with nothing to spare miss the 2 s (open)](bug-N-port8-half-behind-nat-on-full-links.md)
+- [N-port9: a block with a recipe was 6 s late behind NAT (narrowed) (open)](bug-N-port9-a-ration-for-nodes-that-cannot-relay.md)
+- [N-port10: a validator that started on a busy chain kept its guess, and starved its followers](bug-N-port10-a-busy-upstream-keeps-its-guess.md)
+- [N-reach1: one restart made all other validators doubt their headers for minutes](bug-N-reach1-a-restart-made-all-doubt-their-headers.md)
+- [N-reach2: a validator behind NAT did not see that it was cut off](bug-N-reach2-a-cut-behind-nat.md)
+- [N-reach3: a follower called a block expired in a backlog (mended), or while its upstream fetched it (open)](bug-N-reach3-expired-in-a-backlog-or-a-hop-further.md)
+- [N-reach4: a follower's supplied blocks shut out its followers (open)](bug-N-reach4-a-followers-supplies-shut-out-its-followers.md)
+- [N-reach5: the follower of an upstream that was cut off called certified headers missing](bug-N-reach5-a-cut-off-upstreams-follower-calls-headers-missing.md)
+- [N-reach6: a follower skipped `available` for some repeated blocks, and repeated it at each start (open)](bug-N-reach6-a-follower-skips-the-event-of-a-repeated-block.md)
+- [N-reach7: behind NAT, too few links vouched for a block over a lowered limit (narrowed) (open)](bug-N-reach7-too-few-links-vouch-for-a-block-over-the-limit.md)
+- [N-reach8: the trains of a coming set's joiners passed a ceiling](bug-N-reach8-joiners-trains-passed-a-ceiling.md)
+- [N-room1: after the limit on blocks was lowered, answers could pass their memory (open)](bug-N-room1-answers-passed-their-memory.md)
+- [N-seat1: an upgrade on an unread guard covered the traces of an earlier release](bug-N-seat1-an-unread-guard-hid-an-earlier-release.md)
+- [N-seat2: keys of `swell init` that were copied began no chain](bug-N-seat2-copied-keys-began-no-chain.md)
+- [N-seat3: a node behind NAT was never outvoted on settings by others behind NAT](bug-N-seat3-settings-behind-nat-were-not-weighed.md)
+- [N-seat4: a leaver on another port served only four validators](bug-N-seat4-a-moved-leaver-served-only-four.md)
+- [N-seat5: a leaver on another port never dialled again a validator that had been down](bug-N-seat5-a-moved-leaver-stopped-dialling.md)
+- [N-seat6: a key that has run from a copy still passes for new in the original (open)](bug-N-seat6-a-key-that-ran-from-a-copy.md)
+- [N-seat7: a founder's replay passed for a new chain](bug-N-seat7-a-founders-replay-passed-for-a-new-chain.md)
+- [N-seat8: a rolling restart left a leaver with no links](bug-N-seat8-a-rolling-restart-cut-a-leaver-off.md)
+- [N-seat9: a set too many that gave a hidden validator an address still left the node ready](bug-N-seat9-an-address-that-led-nowhere.md)
+- [N-seat10: a name was confirmed by the wrong set, and dropped](bug-N-seat10-a-name-was-confirmed-and-dropped.md)
+- [N-seek20: a client behind NAT got no block over a lowered limit if few validators had an address](bug-N-seek20-too-few-carriers-to-be-believed.md)
+- [N-seek21: a liar could have an honest validator banned by one behind NAT, or the reverse](bug-N-seek21-a-long-list-gets-its-bearer-banned.md)
+- [N-shelf1: on a chain that had only grown, emptied joiners left a founder's blocks to the founders (open)](bug-N-shelf1-a-sole-founders-blocks-were-lost.md)
+- [N-shelf2: some ways of going back to an earlier directory left no sign](bug-N-shelf2-a-move-that-left-no-sign.md)
+- [N-shelf4: peers that linked one by one never vouched for a header](bug-N-shelf4-late-listers-never-added-up.md)
+- [N-sign6: a used key can pass for new, and sign a slot again (open)](bug-N-sign6-a-used-key-passed-for-new.md)
+- [N-sign7: the guide asked for a retention between keys that are replaced in place](bug-N-sign7-the-guide-had-a-leaver-stop.md)
+- [N-stock1: behind NAT, blocks that nobody has took the turns of those that a peer had listed](bug-N-stock1-blocks-that-nobody-has-took-every-turn.md)

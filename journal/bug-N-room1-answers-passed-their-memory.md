@@ -12,3 +12,5 @@ At first it was charged all of it, and a tester found that 47% of the gets of sm
 **Test.** `answers_keep_to_their_memory_once_the_limit_is_lowered` in `crates/swell/tests/cli/clients.rs`.
 
 **Cost.** While such a block is being sent, a get of another like it has 429, and others have half of the memory.
+
+**What is left.** That one block passes the bound, since it is checked whole before any of it is sent. Refusing it was N-tool9. Test: `known_issue_n_room1_…`.

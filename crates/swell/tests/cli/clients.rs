@@ -262,6 +262,22 @@ fn a_block_that_is_larger_than_the_memory_for_answers_is_served_once_the_limit_i
 }
 
 #[test]
+#[should_panic(expected = "an answer passes its memory")]
+fn known_issue_n_room1_a_block_from_before_a_lowered_limit_fits_the_memory_for_answers() {
+    let bytes = 34_000_000;
+    let node = Alone::of_blocks(Network::init(1, ""), "-n 256", bytes);
+    let path = node.publish(1, bytes);
+    node.insist("POST /v1/blocks", &vec![1; bytes]);
+    let Alone { process, network, .. } = node;
+    drop(process);
+    let node = Alone::of_blocks(network, "-n 256", 1_000_000);
+    node.insist("POST /v1/slots/2", b"");
+    // An answer is one buffer, until its last byte has been written.
+    let held = node.insist(&format!("GET {path}?timeout_ms=50000"), b"").len();
+    assert!(held <= 32 << 20, "an answer passes its memory");
+}
+
+#[test]
 fn answers_keep_to_their_memory_once_the_limit_is_lowered() {
     let node = Alone::start();
     let paths = [1, 2, 3].map(|slot| {
