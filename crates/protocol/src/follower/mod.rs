@@ -93,8 +93,6 @@ pub struct Follower {
     uplink: Uplink,
     /// All that its own followers had been sent at the last housekeeping.
     served_bytes: u64,
-    /// When an old block that is waited for last gained.
-    backlog_at: Time,
     housekeeping_at: Time,
 }
 
@@ -219,7 +217,6 @@ impl Follower {
             ceiling,
             uplink,
             served_bytes,
-            backlog_at: Time::ZERO,
             housekeeping_at,
         }
     }
@@ -395,22 +392,19 @@ impl Follower {
     }
 
     /// Tells the swarm which blocks must not be called expired. An upstream does not say how much it has, so
-    /// they are those that gain, and those that may only be waiting behind an old one that does.
+    /// they are those that gain, and those that it has shown and that may only be waiting behind one.
     fn review_coming(&mut self, now: Time) {
         let gains = |it: &Arrival| {
             let has_gained = it.held.count() > 0 && it.idle < LATE && now - it.gained_at < GIVE_UP;
             it.is_gathered() || has_gained
         };
         let awaited = BTreeSet::from_iter(self.swarm.awaited());
-        let is_old = |it: &Arrival| awaited.contains(&it.id.root) && !self.swarm.is_new(it.id);
-        let old = self.arrivals.iter().filter(|it| gains(it) && is_old(it));
-        let gained_at = old.map(|it| it.gained_at).max();
-        self.backlog_at = self.backlog_at.max(gained_at.unwrap_or(Time::ZERO));
-        let has_backlog = gained_at.is_some() || now - self.backlog_at < STALLED;
+        let has_backlog = self.arrivals.iter().any(|it| gains(it) && awaited.contains(&it.id.root));
         let coming = self.arrivals.iter().filter(|it| gains(it) || now - it.gained_at < STALLED);
         let mut roots = BTreeSet::from_iter(coming.map(|it| it.id.root));
-        let is_behind = |&root: &Root| self.swarm.awaited_since(root) <= Some(self.backlog_at);
-        roots.extend(awaited.into_iter().filter(|it| has_backlog && is_behind(it)));
+        roots.extend(
+            awaited.into_iter().filter(|&it| has_backlog && self.swarm.commitment(it).is_some()),
+        );
         let gathered = self.arrivals.iter().filter(|it| it.is_gathered()).map(|it| it.id.root);
         self.swarm.set_coming(roots, gathered.collect());
     }

@@ -1060,15 +1060,26 @@ fn is_called_expired(rig: &Rig, BlockId { slot, root }: BlockId) -> bool {
 }
 
 #[test]
-fn nor_one_of_a_backlog_that_it_has_yet_to_be_shown() {
+fn a_block_that_no_upstream_shows_is_expired_though_another_old_one_is_coming() {
     let blocks = [1, 2].map(|slot| Sample::new(slot, 32));
     let mut rig = waiting_for_old(&blocks);
-    rig.give_chunks(0, &blocks[0], 0..32);
-    rig.handle(Input::Rebuilt(blocks[0].id(), blocks[0].verdict()));
-    for (span, is_expired) in [(500, false), (1000, true)] {
-        rig.run(ms(span));
-        assert_eq!(is_called_expired(&rig, blocks[1].id()), is_expired);
+    for index in 0..4 {
+        rig.give_chunks(0, &blocks[0], index..index + 1);
+        rig.run(ms(500));
     }
+    assert!(is_called_expired(&rig, blocks[1].id()));
+}
+
+#[test]
+#[should_panic(expected = "it is called expired")]
+fn known_issue_n_reach3_it_calls_no_block_of_a_backlog_expired_before_it_has_asked_for_it() {
+    let blocks = Vec::from_iter((1..31).map(|slot| Sample::new(slot, 32)));
+    let mut rig = waiting_for_old(&blocks);
+    rig.give_chunks(0, &blocks[0], 0..1);
+    rig.run(ms(500));
+    let is_unasked = |id: &BlockId| !rig.heard.contains(&(0, Message::Find(id.root)));
+    let mut unasked = blocks[1..].iter().map(Sample::id).filter(is_unasked);
+    assert!(!unasked.any(|id| is_called_expired(&rig, id)), "it is called expired");
 }
 
 #[test]

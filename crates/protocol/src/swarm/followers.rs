@@ -386,7 +386,7 @@ impl Swarm {
         self.catalog.get(header.id()).is_some_and(|it| !it.is_stand_in)
     }
 
-    pub(crate) fn is_new(&self, id: BlockId) -> bool {
+    fn is_new(&self, id: BlockId) -> bool {
         self.catalog.get(id).is_some_and(|record| self.is_live(record) && record.outcome.is_none())
     }
 
