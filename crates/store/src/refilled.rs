@@ -221,6 +221,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it passes for a kept disk")]
+    fn known_issue_n_final2_nor_one_whose_link_leads_to_another_that_has_been_pointed_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let [home, inner, data] = ["home", "inner", "home/data"].map(|it| folder.path().join(it));
+        let point = || std::os::unix::fs::symlink(folder.path(), &inner).unwrap();
+        point();
+        std::os::unix::fs::symlink(&inner, home).unwrap();
+        note(open(&data));
+        pause();
+        fs::remove_file(&inner).unwrap();
+        point();
+        assert_eq!(open(&data).resume_refilled(), None, "it passes for a kept disk");
+    }
+
+    #[test]
     fn nor_one_in_which_any_files_have_been_restored_unless_it_has_all_its_custody() {
         // Each bit of this says whether one of the files that have changed is put back.
         for choice in 1.. {
