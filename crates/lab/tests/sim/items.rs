@@ -332,6 +332,20 @@ fn that_node_sends_no_more_beyond_its_lane_than_a_proposer_may() {
 }
 
 #[test]
+#[should_panic(expected = "it sent")]
+fn known_issue_n_close2_so_does_the_only_relay_for_those_behind_nat() {
+    let text = "blocks = { size_mb = 1, items.compress_to = 0.9, list = [{ slot = 0, proposer = 1 }] }
+        [validators]
+        count = 8
+        classes = [{ name = 'home', share = 0.75, mbps = 50, behind_nat = true }, { name = 'rest', mbps = 50 }]";
+    let outcome =
+        run(Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap());
+    // Validators 1 and 5 have addresses.
+    let sent: u64 = outcome.remains[&5].status.blocks.iter().map(|it| it.sent_bytes).sum();
+    assert!(sent as f64 <= 2.4 * SIZE_BYTES + 256e3, "it sent {sent} bytes");
+}
+
+#[test]
 fn that_node_keeps_the_cap_among_many_askers_though_some_lie() {
     let liars = "[[adversaries]]\nwho = { share = 0.2 }\ndo = ['withhold']";
     for liars in ["", liars] {
