@@ -264,7 +264,8 @@ impl Gaps {
             |&it: &u64| it > last || is_whole(it) || self.listed.contains(&(it, self.upstream));
         let heights = first..first + WINDOW;
         let known: IndexSet = heights.filter(is_known).map(|it| (it - first) as u32).collect();
-        let is_needed = !(first..=last).all(is_whole);
+        // Only its own word shows that an upstream no longer lacks headers.
+        let is_needed = self.lacks_headers(self.upstream) || !(first..=last).all(is_whole);
         self.awaited = all_listed(*slots.start(), &known);
         if !is_needed {
             self.on_all_listed(calendar, self.upstream, *slots.start());
@@ -316,4 +317,22 @@ pub(crate) fn all_listed(first: Slot, known: &IndexSet) -> Vec<u8> {
 
 fn has_rounds(calendar: Calendar) -> bool {
     calendar.span(1) > 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::*;
+
+    #[test]
+    fn a_window_that_has_all_its_blocks_does_not_pass_for_a_cut_off_upstreams_word() {
+        let (mut gaps, calendar) = (Gaps::default(), config(ME).calendar());
+        let (_, slots) = gaps.next_look(START, (calendar, SLOT), &[0]).unwrap();
+        let blocks =
+            Vec::from_iter(slots.clone().map(|slot| (BlockId { slot, root: root(0) }, false)));
+        gaps.on_word(calendar, 0, &[]);
+        assert!(gaps.on_look(calendar, &slots, &blocks).is_some() && gaps.lacks_headers(0));
+        gaps.on_word(calendar, 0, &slots.start().to_le_bytes());
+        assert!(!gaps.lacks_headers(0));
+    }
 }
