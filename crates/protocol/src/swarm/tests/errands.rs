@@ -83,6 +83,23 @@ fn an_emptied_validator_behind_nat_gets_back_what_only_another_such_holds() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it saves them twice")]
+fn known_issue_n_final3_it_saves_blocks_over_a_lowered_limit_once() {
+    let mut network = settled(4, &[2, 3]);
+    let blocks = Vec::from_iter((1..=20).map(|back| Sample::new(SLOT - 5 - back, 32)));
+    for block in &blocks {
+        (0..4).for_each(|node| super::inventory::put(&mut network, node, block.header, block));
+    }
+    network.settings = |config| config.max_block_bytes = 1000;
+    (0..4).for_each(|node| network.restart(node));
+    network.run(ms(8000));
+    wipe(&mut network, 2);
+    await_ready(&mut network, 2);
+    assert!(blocks.iter().all(|block| network.disks[2].contains_key(&block.id())));
+    assert_eq!(network.disks[2].len(), blocks.len(), "it saves them twice");
+}
+
 /// As when a proposer has sent only a little of each of its blocks.
 #[test]
 fn so_it_does_beside_many_blocks_that_nobody_can_give() {
