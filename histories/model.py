@@ -256,11 +256,14 @@ class Model(World):
 
     def on_publishing(self, record, _):
         self.attempts[record["block"]].setdefault((record["slot"], record["node"]), record["t"])
+        self.unrefused[record["block"]][record["slot"]] += 1
 
     def on_publish(self, record, node):
         slot, block, number = record["slot"], record["block"], record["node"]
         set, knows_set = set_of(self.sets, slot), self.knows_set(node, slot, record["t0"])
         error = record.get("error")
+        if error in ("out_of_turn", "wrong_time", "already_signed", "catching_up"):
+            self.unrefused[block][slot] -= 1
         signed, signed_at = node.signed.get(slot, (None, 0))
         if record["status"] == 200 or error in ("not_dispersed", "cannot_disperse"):
             if signed not in (None, block):
@@ -503,7 +506,7 @@ class Model(World):
             if not self.is_clock:
                 height = min(height, node.told.get(record["run"], 0) // self.rounds)
             # The bytes may be on their way again, for a slot that the client has yet to hear of.
-            latest = max(record["slot"], *(slot for slot, _ in self.attempts[block]))
+            latest = max([record["slot"], *+self.unrefused[block]])
             if height > latest // self.rounds + self.retention + 40:
                 self.fail(record, "an expired block is called missing")
 

@@ -96,6 +96,7 @@ class World:
         self.roots, self.blocks = {}, {}
         self.attempts = collections.defaultdict(dict)  # block: {(slot, node): when it began}
         self.published = collections.defaultdict(dict)  # block: {slot: (when, is certified)}
+        self.unrefused = collections.defaultdict(collections.Counter)  # block: {slot: publishes}
         self.supplied = {}  # block: when first
         self.early_events = collections.defaultdict(list)  # of roots that no call has returned yet
         self.times, self.heights, self.proposers = [], [], {}

@@ -1,4 +1,4 @@
-# N-hist18: the guard's page of roots was read only once
+# N-hist18: the guard's page of roots was read only once (narrowed; the rest is open)
 
 **Who found it.** A random history (153015, `--also extras`).
 
@@ -10,4 +10,6 @@
 
 **Test.** `roots_that_were_unread_at_the_start_may_be_signed_again_once_they_are_read`, in the lab's `storage/failures.rs`.
 
-**What it cost.** Nothing. A signature for a new slot still overwrites an unread page, since that is what mends a bad sector. The earlier slots then stay refused.
+**What it cost.** Nothing.
+
+**What is left.** A signature for a new slot still overwrites an unread page, since that is what mends a bad sector. The earlier slots then stay refused. `known_issue_n_hist18_…` shows that.

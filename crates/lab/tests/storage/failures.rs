@@ -498,6 +498,19 @@ fn roots_that_were_unread_at_the_start_may_be_signed_again_once_they_are_read() 
 }
 
 #[test]
+#[should_panic(expected = "the unread roots were overwritten")]
+fn known_issue_n_hist18_so_may_they_if_a_new_slot_was_signed_meanwhile() {
+    let (_, disk, blocks, _) = used();
+    disk.1.lock().unwrap().bad_page = Some(("guard", 2 * 4096));
+    let store = open(&disk);
+    assert!(signs(&store, 100, OTHER));
+    disk.recover();
+    store.retry();
+    let (slot, root) = (blocks[2].header.slot, blocks[2].root());
+    assert!(signs(&store, slot, root), "the unread roots were overwritten");
+}
+
+#[test]
 fn an_unread_guard_signs_nothing_and_is_not_overwritten() {
     let (below, disk, _, _) = used();
     let before = contents(&below);
