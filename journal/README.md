@@ -632,7 +632,7 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-hist15: among a few nodes with ceilings, no train could raise an estimate](bug-N-hist15-trains-could-not-raise-an-estimate.md)
 - [N-hist16: each stray cost its link messages that said nothing](bug-N-hist16-a-stray-cost-its-link-too-much.md)
 - [N-hist17: a proposer's name was judged while its set was unread](bug-N-hist17-a-name-was-judged-by-the-wrong-set.md)
-- [N-hist18: the guard's page of roots was read only once](bug-N-hist18-the-guards-roots-were-read-once.md)
+- [N-hist18: the guard's page of roots was read only once (narrowed; the rest is open)](bug-N-hist18-the-guards-roots-were-read-once.md)
 - [N-hist19: a follower's backlog was drawn by lot](bug-N-hist19-a-followers-backlog-was-drawn-by-lot.md)
 - [N-hist20: trains never end among a few nodes with a low ceiling (open)](bug-N-hist20-trains-never-end-under-a-low-ceiling.md)
 - [N-keep15: a short get went by the time at which the node had last woken](bug-N-keep15-a-short-get-went-by-a-stale-time.md)
