@@ -33,6 +33,8 @@ pub(super) struct Cut {
     first: Slot,
     last: Slot,
     ends_at: Time,
+    /// The time of the last housekeeping, and the first live slot then.
+    reviewed: Option<(Time, Slot)>,
 }
 
 impl Swarm {
@@ -111,12 +113,18 @@ impl Swarm {
 
     /// Housekeeping: a validator that is cut off misses headers, and gets them a few at a time afterwards.
     pub(super) fn review_cut(&mut self) {
-        let is_cut_off = self.is_cut_off() && self.is_caught_up();
+        let (now, members) = (self.cx.now, &self.peers.members);
+        let live = *members.live_slots().start();
+        let (reviewed_at, was_live) = self.cut.reviewed.replace((now, live)).unwrap_or((now, live));
+        // A process that was paused has missed as much, though its links may seem sound.
+        let was_paused = now - reviewed_at >= UNNOTICED / 2
+            && !self.is_follower()
+            && members.current_epoch().roster().validators().len() > 1;
+        let is_cut_off = (was_paused || self.is_cut_off()) && self.is_caught_up();
         if is_cut_off {
-            let members = &self.peers.members;
             let unnoticed = UNNOTICED.div_duration_f64(members.slot_duration()) as u64;
             let has_links = self.peers.links.live().next().is_some();
-            let first = members.calendar().before(*members.live_slots().start(), unnoticed);
+            let first = members.calendar().before(was_live.min(live), unnoticed);
             let first = if has_links { first } else { 0 };
             let goes_on = self.cx.now < self.cut.ends_at;
             self.cut.first = if goes_on { first.min(self.cut.first) } else { first };

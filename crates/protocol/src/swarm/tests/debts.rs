@@ -965,6 +965,22 @@ fn a_short_absence_of_some_peers_costs_only_two_passes_over_its_own_slots() {
 }
 
 #[test]
+fn a_pause_of_its_own_is_a_cut_from_the_slot_in_which_it_began() {
+    let mut node = start(true, Some(6000), SLOT + 6000);
+    PEERS.into_iter().for_each(|peer| node.connect(peer));
+    node.run(ms(30_000));
+    assert!(node.swarm().knows_headers());
+    node.now += ms(600_000);
+    node.handle(Input::Slot(SLOT + 6600));
+    PEERS.into_iter().for_each(|peer| node.connect(peer));
+    node.run(ms(500));
+    assert!(!node.swarm().knows_headers(), "it has not noticed");
+    assert!(node.swarm().sync.focus < SLOT + 6000, "it asks only for the last slots");
+    node.run(ms(160_000));
+    assert!(node.swarm().knows_headers());
+}
+
+#[test]
 #[should_panic(expected = "it counts no height")]
 fn known_issue_n_keep3_a_block_that_over_a_third_have_of_a_false_slot_does_not_stop_the_leases() {
     let node = after_blocks(header(SLOT + 5000), Some(SLOT + 5000), 105);
