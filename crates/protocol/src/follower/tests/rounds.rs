@@ -160,6 +160,23 @@ fn it_calls_no_header_missing_while_its_upstream_is_cut_off() {
 }
 
 #[test]
+#[should_panic(expected = "it never asks")]
+fn known_issue_n_close4_nor_does_it_while_its_chain_waits_in_a_slot() {
+    let mut row = Row::new();
+    six_rounds_of(0..6).for_each(|it| row.publish(it, true));
+    row.run(ms(10_000));
+    let rig = &mut row.upstream;
+    assert!(rig.follower.swarm().knows_headers());
+    for _ in 0..100 {
+        rig.run(ms(100));
+        if rig.heard.drain(..).any(|it| matches!(it.1, Message::Sync { .. })) {
+            rig.links[0].send(Message::Optional(LISTED, Vec::new().into()));
+        }
+    }
+    assert!(!rig.follower.swarm().knows_headers(), "it never asks");
+}
+
+#[test]
 fn it_gets_all_of_a_height_that_is_longer_than_an_answer() {
     let mut row = Row::new();
     row.publish(0, true);
