@@ -675,3 +675,12 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-sign6: a used key can pass for new, and sign a slot again (open)](bug-N-sign6-a-used-key-passed-for-new.md)
 - [N-sign7: the guide asked for a retention between keys that are replaced in place](bug-N-sign7-the-guide-had-a-leaver-stop.md)
 - [N-stock1: behind NAT, blocks that nobody has took the turns of those that a peer had listed](bug-N-stock1-blocks-that-nobody-has-took-every-turn.md)
+- [N-close1: one reader of old blocks hid every expired at a follower](bug-N-close1-a-reader-hid-expired-at-a-follower.md)
+- [N-close2: the only relay for those behind NAT takes no cap (open)](bug-N-close2-a-sole-relay-has-no-cap.md)
+- [N-close3: with a long retention, a cut-off upstream's follower still called headers missing](bug-N-close3-a-long-retention-undoes-the-doubt.md)
+- [N-close4: a follower whose chain waits never learns that its upstream is cut off (open)](bug-N-close4-a-waiting-follower-never-learns-of-a-cut.md)
+- [N-final1: a long pause was taken for a short cut](bug-N-final1-a-pause-was-taken-for-a-short-cut.md)
+- [N-final2: a link that is not named in the directory's path is pointed back unnoticed (open)](bug-N-final2-a-link-outside-the-path.md)
+- [N-final3: behind NAT, blocks over a lowered limit are saved twice (open)](bug-N-final3-larger-blocks-are-saved-twice.md)
+- [N-shelf3: clients' fetches used up the ten minutes for strays](bug-N-shelf3-a-replay-used-up-the-strays-time.md)
+- [N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients (open)](bug-N-sign8-two-carriers-never-got-a-block.md)

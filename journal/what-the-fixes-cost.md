@@ -47,3 +47,6 @@ a third of a second for each 256, and is not ready until it has its custody back
 At 6845b3d7, with 8 seeds, the p99 differs from 1192605's by -1 ± 3 ms in `scaled`, -5 ± 5 in `scaled-storm` and 3 ± 7 in `brief-storm`. No block was late or lost.
 A restarted node now fetches what few of its peers were supplied with while it was away, and a joiner all of that, before they are ready (N-hist4, N-fill6).
 A node that cannot tell whether its chain replays keeps its supplied blocks (N-age6, N-keep9, N-oath5).
+
+At cc63b82d, with 8 seeds, the p99 differs from 1192605's by -1 ± 3 ms in `scaled`, -5 ± 5 in `scaled-storm` and 3 ± 7 in `brief-storm`. No block was late or lost. One run of `thousand` had a p99 of 1.710 s, against 1.704.
+A joiner with a new key no longer waits for supplied blocks (N-fill6). A lone relay for validators behind NAT sends more (N-close2), and idle nodes under a low ceiling send more padding (N-hist20).
