@@ -684,4 +684,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-final3: behind NAT, blocks over a lowered limit are saved twice (open)](bug-N-final3-larger-blocks-are-saved-twice.md)
 - [N-shelf3: clients' fetches used up the ten minutes for strays](bug-N-shelf3-a-replay-used-up-the-strays-time.md)
 - [N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients (open)](bug-N-sign8-two-carriers-never-got-a-block.md)
-- [N-final4: a long list from behind NAT hides the supplied blocks at its end (open)](bug-N-final4-a-long-hidden-list-hides-supplied-blocks.md)
+- [N-final4: a long list from behind NAT hid the supplied blocks at its end](bug-N-final4-a-long-hidden-list-hides-supplied-blocks.md)

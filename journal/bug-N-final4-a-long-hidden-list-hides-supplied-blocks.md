@@ -1,4 +1,4 @@
-# N-final4: a long list from behind NAT hides the supplied blocks at its end (open)
+# N-final4: a long list from behind NAT hid the supplied blocks at its end
 
 **Who found it.** A tester, in the fix of [N-reach7](bug-N-reach7-too-few-links-vouch-for-a-block-over-the-limit.md).
 
@@ -6,6 +6,8 @@
 
 **The cause** (by reading). Such a list now has every block over the limit, six to a round trip and in order of slots, so stand-ins come last. It is waited for during 60 s in all.
 
-**Not mended,** and no change was tried. Listing stand-ins first would mend it. N-reach7's fix stays, since that lost certified blocks, however few they were.
+**The fix.** An answer that passes a block over the limit which the asker knows uses none of the 60 s.
 
-**Test.** `known_issue_n_final4_…`, in `swarm/tests/errands.rs`, which is expected to fail.
+**Test.** `a_long_list_of_blocks_over_the_limit_does_not_hide_a_supplied_one`, in `swarm/tests/errands.rs`.
+
+**What it cost.** While such blocks are retained, a restart behind NAT waits for the whole list, and a liar can add the wait for one answer for each of them.

@@ -347,6 +347,10 @@ impl Swarm {
                         (link, peer),
                         answer,
                         &self.config.chain,
+                        |header| {
+                            header.commitment.layout().block_bytes() > self.config.max_block_bytes
+                                && self.catalog.get(header.id()).is_some()
+                        },
                     );
                     self.review_refill();
                 }

@@ -152,12 +152,16 @@ impl HiddenLists {
     }
 
     /// What this validator has listed, if a `link` has brought its answer to the open question.
+    ///
+    /// Blocks over a lowered limit can make a list long. So an answer that passes one which this node knows,
+    /// and that `is_excused`, uses none of the list's time. A liar can pass each only once.
     pub fn on_answer(
         &mut self,
         cx: &mut Cx,
         (link, peer): (PeerId, PeerId),
         mut body: &[u8],
         chain: &ChainId,
+        is_excused: impl Fn(&Header) -> bool,
     ) -> Option<Vec<(Holding, Header)>> {
         let list = self.0.get_mut(&peer).filter(|it| it.from < END)?;
         let signature = Signature(take(&mut body)?);
@@ -165,6 +169,12 @@ impl HiddenLists {
             .signed(&statement(chain, (list.salt, list.from), body), &signature)
             .then_some(())?;
         let (next, [is_partial]) = (take_id(&mut body)?, take(&mut body)?);
+        let listed = Vec::from_iter(read_headers(body).take(MAX_HEADERS));
+        if let Some([began, went_on]) = &mut list.times
+            && listed.iter().any(|(_, it)| (list.from..next).contains(&it.id()) && is_excused(it))
+        {
+            *began = *began + (cx.now - *went_on);
+        }
         list.is_partial |= is_partial != 0;
         list.from = if next > list.from { next } else { END };
         (list.salt, list.link, list.due_at) = (cx.rng.random(), Some(link), cx.now);
@@ -172,6 +182,6 @@ impl HiddenLists {
         if list.from == END && std::mem::take(&mut list.is_partial) {
             (list.from, list.due_at) = (list.first, cx.now + PARTIAL_GAP);
         }
-        Some(read_headers(body).take(MAX_HEADERS).collect())
+        Some(listed)
     }
 }

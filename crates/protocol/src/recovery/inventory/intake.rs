@@ -54,9 +54,11 @@ impl Inventory {
         (link, peer): (PeerId, PeerId),
         bytes: &[u8],
         chain: &ChainId,
+        is_excused: impl Fn(&Header) -> bool,
     ) {
         let most = MAX_UNJUDGED / self.hidden.len().max(1);
-        for listed in self.hidden.on_answer(cx, (link, peer), bytes, chain).unwrap_or_default() {
+        let answer = self.hidden.on_answer(cx, (link, peer), bytes, chain, is_excused);
+        for listed in answer.unwrap_or_default() {
             self.listed_at = cx.now;
             if !self.add_stray(peer, listed, most) {
                 cx.count_drop(Dropped::Claim);

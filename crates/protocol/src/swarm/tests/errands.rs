@@ -225,8 +225,7 @@ fn known_issue_n_reach7_so_does_a_client_get_it_if_no_list_has_had_it() {
 }
 
 #[test]
-#[should_panic(expected = "it is ready before the list has ended")]
-fn known_issue_n_final4_a_long_list_of_blocks_over_the_limit_does_not_hide_a_supplied_one() {
+fn a_long_list_of_blocks_over_the_limit_does_not_hide_a_supplied_one() {
     let (mut network, block) = (with_lowered_limit(4, &[0, 1]), Sample::new(1, 0));
     for it in (0..1000).map(|nth| Sample::new(2000 + nth, 1).signed_for(SLOT - 1 - nth % 90)) {
         (0..2).for_each(|node| super::inventory::put(&mut network, node, it.header, &it));
