@@ -173,7 +173,7 @@ impl HiddenLists {
         if let Some([began, went_on]) = &mut list.times
             && listed.iter().any(|(_, it)| (list.from..next).contains(&it.id()) && is_excused(it))
         {
-            *began = *began + (cx.now - *went_on);
+            *began += cx.now - *went_on;
         }
         list.is_partial |= is_partial != 0;
         list.from = if next > list.from { next } else { END };
