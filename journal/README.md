@@ -685,3 +685,5 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-shelf3: clients' fetches used up the ten minutes for strays](bug-N-shelf3-a-replay-used-up-the-strays-time.md)
 - [N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients (open)](bug-N-sign8-two-carriers-never-got-a-block.md)
 - [N-final4: a long list from behind NAT hid the supplied blocks at its end](bug-N-final4-a-long-hidden-list-hides-supplied-blocks.md)
+- [N-end1: a long list from behind NAT hides the supplied blocks from an emptied node (open)](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md)
+- [N-end2: with told slots, a pause is taken for a cut of no slots (open)](bug-N-end2-a-pause-with-told-slots.md)

@@ -11,3 +11,5 @@
 **Test.** `a_pause_of_its_own_is_a_cut_from_the_slot_in_which_it_began`, in `swarm/tests/debts.rs`.
 
 **What it cost.** After such a pause, `/header` of an unknown root gives 503 for two passes over its slots.
+
+**What is left** is [N-end2](bug-N-end2-a-pause-with-told-slots.md).

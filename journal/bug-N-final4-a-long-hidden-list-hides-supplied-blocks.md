@@ -11,3 +11,5 @@
 **Test.** `a_long_list_of_blocks_over_the_limit_does_not_hide_a_supplied_one`, in `swarm/tests/errands.rs`.
 
 **What it cost.** While such blocks are retained, a restart behind NAT waits for the whole list, and a liar can add the wait for one answer for each of them.
+
+**What is left** is [N-end1](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md).

@@ -981,6 +981,27 @@ fn a_pause_of_its_own_is_a_cut_from_the_slot_in_which_it_began() {
 }
 
 #[test]
+#[should_panic(expected = "it does not doubt the slots of its pause")]
+fn known_issue_n_end2_a_pause_is_a_cut_also_if_the_slot_is_told_a_moment_later() {
+    let doubts = |told_after| {
+        let mut node = start(true, Some(6000), SLOT + 6000);
+        PEERS.into_iter().for_each(|peer| node.connect(peer));
+        node.run(ms(30_000));
+        node.now += ms(35_000);
+        if told_after > 0 {
+            PEERS.into_iter().for_each(|peer| node.connect(peer));
+            node.run(ms(told_after));
+        }
+        node.handle(Input::Slot(SLOT + 7500));
+        PEERS.into_iter().for_each(|peer| node.connect(peer));
+        node.run(ms(8000));
+        !node.swarm().knows_headers()
+    };
+    assert!(doubts(0));
+    assert!(doubts(500), "it does not doubt the slots of its pause");
+}
+
+#[test]
 #[should_panic(expected = "it counts no height")]
 fn known_issue_n_keep3_a_block_that_over_a_third_have_of_a_false_slot_does_not_stop_the_leases() {
     let node = after_blocks(header(SLOT + 5000), Some(SLOT + 5000), 105);

@@ -241,6 +241,23 @@ fn a_long_list_of_blocks_over_the_limit_does_not_hide_a_supplied_one() {
 }
 
 #[test]
+#[should_panic(expected = "it is ready before the list has ended")]
+fn known_issue_n_end1_nor_does_it_at_an_emptied_node() {
+    let (mut network, block) = (with_lowered_limit(4, &[0, 1]), Sample::new(1, 0));
+    for it in (0..1000).map(|nth| Sample::new(2000 + nth, 1).signed_for(SLOT - 1 - nth % 90)) {
+        (0..2).for_each(|node| super::inventory::put(&mut network, node, it.header, &it));
+    }
+    network.restart(1);
+    network.run(ms(8000));
+    supply(&mut network, 1, &block);
+    network.delay = ms(150);
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    let has_it = network.disks[0].keys().any(|id| id.root == block.id().root);
+    assert!(has_it, "it is ready before the list has ended");
+}
+
+#[test]
 fn a_liar_cannot_name_others_as_witnesses_of_a_block_over_the_limit() {
     let config = Config { max_block_bytes: 1000, ..config(ME) };
     let mut node = Scripted::with(config, with_hidden(4, &[]), SLOT).settled();
