@@ -687,3 +687,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-final4: a long list from behind NAT hid the supplied blocks at its end](bug-N-final4-a-long-hidden-list-hides-supplied-blocks.md)
 - [N-end1: a long list from behind NAT hides the supplied blocks from an emptied node (open)](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md)
 - [N-end2: with told slots, a pause is taken for a cut of no slots (open)](bug-N-end2-a-pause-with-told-slots.md)
+- [N-hist21: custody that had just been confirmed was not listed after a leap (open)](bug-N-hist21-custody-unlisted-after-a-leap.md)

@@ -1,6 +1,6 @@
 # N-end2: with told slots, a pause is taken for a cut of no slots (open)
 
-**Who found it.** A tester, in the fix of [N-final1](bug-N-final1-a-pause-was-taken-for-a-short-cut.md). It came with N-reach1's fix.
+**Who found it.** A tester, in the fix of [N-final1](bug-N-final1-a-pause-was-taken-for-a-short-cut.md). It shows at 83749bda too.
 
 **How it showed.** One validator of four was suspended while the chain made 1,500 slots in 35 s. From 6 s after it woke, over half of 500 certified headers gave 404, and a third still did at 25 s.
 
