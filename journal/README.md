@@ -688,3 +688,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-end1: a long list from behind NAT hides the supplied blocks from an emptied node (open)](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md)
 - [N-end2: with told slots, a pause is taken for a cut of no slots (open)](bug-N-end2-a-pause-with-told-slots.md)
 - [N-hist21: custody that had just been confirmed was not listed after a leap (open)](bug-N-hist21-custody-unlisted-after-a-leap.md)
+- [N-end3: with very short slots, the passes after a pause never reach its slots (open)](bug-N-end3-passes-that-never-reach-a-pause.md)

@@ -1002,6 +1002,42 @@ fn known_issue_n_end2_a_pause_is_a_cut_also_if_the_slot_is_told_a_moment_later()
 }
 
 #[test]
+#[should_panic(expected = "its passes leave slots out")]
+fn known_issue_n_end3_a_doubt_lasts_until_the_slots_of_a_pause_have_been_asked_for() {
+    // Whether it asks for all of the 750 slots that it has missed, before its doubt ends.
+    let asks_for_all = |slots_a_step: u64, steps_before| {
+        let config = Config { slot_duration: ms(20), retained_slots: Some(6000), ..config(ME) };
+        let (mut node, mut slot) = (Scripted::with(config, epoch(validators(0..4)), 0), 0);
+        PEERS.into_iter().for_each(|peer| node.connect(peer));
+        for _ in 0..steps_before {
+            slot += 5;
+            node.handle(Input::Slot(slot));
+            node.run(ms(100));
+        }
+        let mut missed = Vec::from_iter(slot + 1..slot + 750);
+        (node.now, slot) = (node.now + ms(15_000), slot + 750);
+        node.handle(Input::Slot(slot));
+        PEERS.into_iter().for_each(|peer| node.connect(peer));
+        for step in 0..3000 {
+            let seen = node.during(ms(100), |_| {});
+            let messages = Vec::from_iter(PEERS.into_iter().flat_map(|peer| seen.messages(peer)));
+            for first in pick!(messages, Message::Sync { first, .. } => *first) {
+                missed.retain(|it| !(first..first + 256).contains(it));
+            }
+            if step > 10 && node.swarm().knows_headers() {
+                break;
+            }
+            slot += slots_a_step;
+            node.handle(Input::Slot(slot));
+        }
+        missed.is_empty()
+    };
+    assert!([50, 80, 110].into_iter().all(|before| asks_for_all(0, before)));
+    let is_whole = [50, 80, 110].into_iter().all(|before| asks_for_all(5, before));
+    assert!(is_whole, "its passes leave slots out");
+}
+
+#[test]
 #[should_panic(expected = "it counts no height")]
 fn known_issue_n_keep3_a_block_that_over_a_third_have_of_a_false_slot_does_not_stop_the_leases() {
     let node = after_blocks(header(SLOT + 5000), Some(SLOT + 5000), 105);
