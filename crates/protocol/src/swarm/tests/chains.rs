@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 
 use super::epochs::DEFAULT_LEASE;
+use super::network::Network;
 use super::scripted::{Scripted, at_any_time};
 use super::*;
 use crate::{Absence, ProposerError, Roster, Told};
@@ -387,4 +388,43 @@ fn items_are_taken_for_no_more_coming_rounds_than_a_cache_has_room_for() {
     };
     assert!([0, 1, ROUNDS, 2 * ROUNDS].iter().all(|later| is_taken(HEIGHT + later)));
     assert!(![2, ROUNDS + 1, 2 * ROUNDS + 3].iter().any(|later| is_taken(HEIGHT + later)));
+}
+
+#[test]
+fn a_node_that_has_twice_refused_a_header_gets_its_block_by_name_from_the_same_holder() {
+    for wait in [0, 1000, 5000] {
+        let roster = Roster::new(validators(0..4)).unwrap();
+        let mut net = Network::with(4, Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Told))));
+        net.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
+        net.run(ms(5000));
+        let (proposer, block) = (PROPOSER.0 as usize, Sample::new(HEIGHT, 64));
+        net.handle(proposer, Input::Proposer(HEIGHT, key(PROPOSER).public()));
+        net.publish(proposer, &block);
+        net.run(ms(1000));
+        // The second announcement is held as the first was, and its sender is not told again.
+        let asker = PEER.0 as usize;
+        let want = Message::Want { block: block.id(), proofs: set(0..1), chunks: IndexSet::EMPTY };
+        net.say(asker, proposer, want);
+        net.run(ms(wait));
+        let answer = (0..6).find_map(|_| net.fetch(asker, &block));
+        assert!(matches!(answer, Some(crate::Answer::Available(_))), "{wait}");
+    }
+}
+
+#[test]
+fn a_block_is_announced_again_only_to_a_peer_that_has_looked_for_it_since() {
+    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 1, 32));
+    begin(&mut node, HEIGHT + 1, PROPOSER);
+    assert!(node.during(ms(3000), |node| seed(node, &block)).has(&block));
+    let want = Message::Want { block: block.id(), proofs: set(0..1), chunks: set(0..1) };
+    let mut announced = |messages: &[Message]| {
+        let seen = node.during(ms(200), |it| messages.iter().for_each(|m| it.say(PEER, m.clone())));
+        pick!(seen.messages(PEER), Message::Announce(..) => ()).len()
+    };
+    let watch = Message::Watch(Box::new(block.header));
+    announced(std::slice::from_ref(&want));
+    assert_eq!(announced(std::slice::from_ref(&want)), 0);
+    assert_eq!(announced(std::slice::from_ref(&watch)), 0);
+    assert_eq!(announced(&[want.clone(), want.clone()]), 1);
+    assert_eq!(announced(&[watch.clone(), watch, want]), 1);
 }
