@@ -1,12 +1,15 @@
-# N-hist21: custody that had just been confirmed was not listed after a leap (open)
+# N-hist21: custody that had just been confirmed was not listed after a leap
 
-**Found by** a random history: 160182, with `--strict`. Two replays passed.
+**Who found it.** A random history (160182, with `--strict`).
 
-**How it showed.** A validator that lagged was paused for 13 s while two gets waited. On waking it was told a slot 110 heights on, where 100 are retained. Half a second later it raised `custody` for the block, with no slot.
-0.1 s after that `/custody` listed nothing, and a chunk gave 404. Another 0.1 s later it raised `custody` for the block's own slot, and a get had the bytes.
+**How it showed.** A validator's slot leapt by over a retention while a get waited. It then raised `custody` for the block, but `/custody` listed nothing and a chunk gave 404, until the next slot or for a second.
+With a fetch over a slow link, and a leap in the middle of it, that showed every time.
 
-**Cause.** Not found. The stand-in was probably of the slot from before the leap, so what `Driver::listing` and `is_promised` make of such a one is where to look. Whether the chunks were on disk meanwhile is not known.
+**The cause.** The store hides expired slots, but for the blocks that it was last told to spare, which are those with leases. A block that is only awaited outlasts its slot too, and gets its lease later.
+So it was saved under a slot that the store was hiding. It was on the disk all the while, and no pruning could take it: each comes with a new list.
 
-**Tried.** No mend was tried.
+**The fix.** The store spares what it saves under an expired slot, until it is given the next list. It did so already for what it finds on the disk.
 
-**Test.** There is none that fails steadily.
+**Test.** `a_block_that_is_saved_after_its_slot_has_expired_is_served_until_the_next_expiry`, in the lab's `tests/storage/custody.rs`.
+
+**What it cost.** Nothing.

@@ -309,8 +309,10 @@ impl Index {
         self.segments.entry(segment).and_modify(|segment| segment.file_bytes = None);
     }
 
-    /// Lists a batch that has been saved to a segment that has been added.
+    /// Lists a batch that has been saved to a segment that has been added. It is about to be confirmed, so it is
+    /// spared if its slot has expired: the caller could not name it while there was nothing to keep.
     pub fn add(&mut self, segment: u64, batch: Batch) {
+        self.spared.extend(Some(batch.header.id()).filter(|block| block.slot < self.oldest));
         self.segments.entry(segment).and_modify(|segment| segment.file_bytes = Some(batch.end()));
         let ((damaged, unreadable, unproven), batch) = (Default::default(), Arc::new(batch));
         self.list(Entry { segment, batch, damaged, unreadable, unproven, is_synced: true });

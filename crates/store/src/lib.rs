@@ -648,7 +648,8 @@ impl Store {
         self.expire_except(before, []);
     }
 
-    /// The same, but for the `spared` blocks, which are not pruned either until the next call.
+    /// The same, but for the `spared` blocks, which are not pruned either until the next call. Nor are those
+    /// that are saved meanwhile.
     pub fn expire_except(&self, before: Slot, spared: impl IntoIterator<Item = BlockId>) {
         let spared = spared.into_iter().collect();
         self.custody.index().expire(before, spared);

@@ -114,6 +114,21 @@ fn a_block_that_is_spared_is_served_and_keeps_only_its_own_segment() {
     assert_eq!(files(&disk, ".custody"), [""; 0]);
 }
 
+/// A block that a client waits for outlasts a leap of the slot, and is spared by name only once it has a lease.
+#[test]
+fn a_block_that_is_saved_after_its_slot_has_expired_is_served_until_the_next_expiry() {
+    let disk = MemoryDisk::default();
+    let (store, block) = (open(&disk), Block::new(1, 3_000));
+    store.expire(200);
+    store.save(&block.header, block.pieces(0..8)).unwrap();
+    assert_eq!(store.indexes_by_slot(block.root()), [(1, (0..8).into())]);
+    store.prune_expired();
+    assert!(store.chunk(block.root(), 0).unwrap().is_some());
+    store.expire(200);
+    store.prune_expired();
+    assert_eq!(files(&disk, ".custody"), [""; 0]);
+}
+
 #[test]
 fn a_block_that_is_discarded_keeps_no_segment_and_takes_no_other_with_it() {
     let disk = MemoryDisk::default();
