@@ -12,4 +12,4 @@
 
 **What it cost.** After such a pause, `/header` of an unknown root gives 503 for two passes over its slots.
 
-**What is left** is [N-end2](bug-N-end2-a-pause-with-told-slots.md).
+**What it left** was [N-end2](bug-N-end2-a-pause-with-told-slots.md).

@@ -39,7 +39,7 @@ pub(crate) use self::retention::{Deletion, Lease, Retention};
 pub(crate) use self::rivals::RIVALS;
 pub(crate) use self::room::NO_ALIAS;
 pub use self::roots::REMEMBERED_ROOTS;
-pub(crate) use self::sync::{Answers, MAX_SPANS, SPANS, Survey, Sync, UNSURE};
+pub(crate) use self::sync::{Answers, MAX_SPANS, Passes, SPANS, Survey, Sync, UNSURE};
 pub use self::sync::{Aside, Span, spans_from_bytes, spans_to_bytes};
 pub(crate) use self::sync::{BACKED_FOR, TIP, Tip, shows_replay};
 use crate::blob::Label;

@@ -11,6 +11,7 @@
 mod answers;
 mod footing;
 mod jury;
+mod passes;
 mod survey;
 mod traces;
 mod warnings;
@@ -26,6 +27,7 @@ pub use self::answers::Aside;
 pub(crate) use self::answers::{Answers, UNSURE};
 pub(crate) use self::footing::{BACKED_FOR, TIP, Tip, shows_replay};
 use self::jury::Jury;
+pub(crate) use self::passes::Passes;
 pub(crate) use self::survey::Survey;
 pub(crate) use self::traces::{MAX_SPANS, SPANS, Traces};
 pub use self::traces::{Span, spans_from_bytes, spans_to_bytes};
@@ -133,8 +135,7 @@ pub(crate) struct Sync {
     ask_back_at: Time,
     /// How many questions there have been since it was synced.
     questions: u64,
-    /// They go back no further than this slot, while the headers of a short cut are awaited.
-    pub focus: Slot,
+    pub passes: Passes,
     witnesses: Witnesses,
     warnings: Warnings,
     /// When it stops waiting for more answers, and then what it withholds where too few came.
@@ -182,7 +183,7 @@ impl Sync {
             asked_back: BTreeMap::new(),
             ask_back_at: now,
             questions: 0,
-            focus: 0,
+            passes: Passes::new(),
             witnesses: Witnesses::new(config.tuning.overlay.entries as usize),
             warnings: Warnings::default(),
             settles_at: Time::NEVER,
@@ -384,14 +385,15 @@ impl Sync {
         if peers.links.live().next().is_none() {
             return;
         }
-        let first = self.first_to_ask(&peers.members);
+        let older = self.passes.next(&peers.members).filter(|_| self.questions % 2 == 1);
+        let first = older.unwrap_or_else(|| passes::newest_span(&peers.members));
         let mut known = match self.is_synced {
             true => known_from(first, catalog, &peers.members),
             // These first questions also serve the survey.
             false => survey::unwanted(first, self, catalog, &peers.members),
         };
         // Most earlier rounds have no block at all, so they are asked for in only one cycle of the spans in three.
-        let cycle = self.questions / (2 * older_spans(self.focus, &peers.members)).max(1);
+        let cycle = self.questions / (2 * self.passes.spans(&peers.members)).max(1);
         if cycle % 3 == 2 {
             known = known.difference(&with_lacked_rounds(first, catalog, &peers.members));
         }
@@ -400,6 +402,7 @@ impl Sync {
         for peer in peers.links.live().filter(is_new).choose_multiple(&mut cx.rng, count) {
             self.asked_at = cx.now;
             self.ask_at = cx.now + SYNC_GAP;
+            older.into_iter().for_each(|first| self.passes.on_asked(first));
             let own = !self.is_synced
                 || (contacts.contains(&peer) && self.needs_own(cx.now, peer, &peers.members));
             self.asked.insert(peer, own);
@@ -508,21 +511,6 @@ impl Sync {
         for peer in unheard.choose_multiple(&mut cx.rng, DIALS) {
             cx.raise(Signal::Connect(peer, HEARING));
         }
-    }
-
-    fn first_to_ask(&self, members: &Membership) -> Slot {
-        let (calendar, last) = (members.calendar(), *members.live_slots().end());
-        let older_spans = older_spans(self.focus, members);
-        let turn =
-            (self.questions / 2).checked_rem(older_spans).filter(|_| self.questions % 2 == 1);
-        let spans = 1 + turn.map_or(0, |turn| turn + 1);
-        calendar.before(last, spans * SPAN - 1).max(members.oldest_slot())
-    }
-
-    /// Within this long it asks twice for every retained height from its `focus` on, and for the earlier rounds of each.
-    pub fn time_of_two_passes(focus: Slot, members: &Membership) -> Duration {
-        let cycles = if members.calendar().span(1) > 1 { 3 } else { 1 };
-        SYNC_GAP * (2 * cycles * (2 * older_spans(focus, members)).max(1) as u32 + 1)
     }
 
     /// Whether `slot` is past retention for an honest peer.
@@ -737,11 +725,6 @@ impl Sync {
 /// The most headers of other validators that answer a question about the heights that are not `known`.
 pub(super) fn longest_answer(known: &IndexSet) -> usize {
     if u64::from(known.len()) < SPAN { answers::MAX_LAST + answers::MAX_OTHERS } else { 0 }
-}
-
-fn older_spans(focus: Slot, members: &Membership) -> u64 {
-    let last = *members.live_slots().end();
-    members.calendar().distance(members.oldest_slot().max(focus.min(last)), last) / SPAN
 }
 
 /// The heights, counted from that of `first`, in which some round that has been named has no header.

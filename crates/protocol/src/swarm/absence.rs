@@ -16,7 +16,7 @@ use swell_codec::Root;
 
 use super::Swarm;
 use super::refill::Refill;
-use crate::catalog::{Record, Sync};
+use crate::catalog::{Passes, Record};
 use crate::{Absence, BlockId, Epoch, Event, Slot, Time};
 
 /// Peers that were asked for a root have had the time to answer after this long, and two round trips.
@@ -25,6 +25,8 @@ const ANSWER_TIME: Duration = Duration::from_millis(150);
 const FRESH_FOR: Duration = Duration::from_secs(5);
 /// Links may have been silent for this long before they count as lost.
 const UNNOTICED: Duration = Duration::from_secs(10);
+/// A node that is not told its chain's slot within this long of a cut has found that it is behind, and surveys.
+const TOLD_WITHIN: Duration = Duration::from_secs(15);
 
 /// The last time that a validator was [cut off](Swarm::is_cut_off).
 #[derive(Default)]
@@ -33,6 +35,8 @@ pub(super) struct Cut {
     first: Slot,
     last: Slot,
     ends_at: Time,
+    /// Until when a leap of the slot adds to them.
+    open_until: Time,
     /// The time of the last housekeeping, and the first live slot then.
     reviewed: Option<(Time, Slot)>,
 }
@@ -121,18 +125,29 @@ impl Swarm {
             && !self.is_follower()
             && members.current_epoch().roster().validators().len() > 1;
         let is_cut_off = (was_paused || self.is_cut_off()) && self.is_caught_up();
+        let (calendar, last) = (members.calendar(), *members.live_slots().end());
+        // A chain that tells the slots may do so only now. The slots that it leaps over are of the cut too.
+        let has_leapt =
+            now < self.cut.open_until && live > calendar.after(was_live, calendar.leeway);
+        let goes_on = now < self.cut.ends_at;
         if is_cut_off {
             let unnoticed = UNNOTICED.div_duration_f64(members.slot_duration()) as u64;
             let has_links = self.peers.links.live().next().is_some();
-            let first = members.calendar().before(was_live.min(live), unnoticed);
-            let first = if has_links { first } else { 0 };
-            let goes_on = self.cx.now < self.cut.ends_at;
+            let first = if has_links { calendar.before(was_live.min(live), unnoticed) } else { 0 };
             self.cut.first = if goes_on { first.min(self.cut.first) } else { first };
-            self.cut.last = *members.live_slots().end();
+            self.cut.open_until = now + TOLD_WITHIN;
+        }
+        if has_leapt || (is_cut_off && !goes_on) {
+            self.sync.passes.begin_again();
+        }
+        // A clock may have gone back.
+        self.cut.last = self.cut.last.min(last);
+        if is_cut_off || has_leapt {
+            self.cut.last = last;
             self.prolong_cut();
         }
-        let is_awaited = !is_cut_off && self.cx.now < self.cut.ends_at;
-        self.sync.focus = if is_awaited { self.cut.first } else { 0 };
+        let is_awaited = !is_cut_off && now < self.cut.ends_at;
+        self.sync.passes.focus_on(is_awaited.then_some(self.cut.first..=self.cut.last));
     }
 
     /// While headers of a cut's slots keep coming, there may be more.
@@ -143,8 +158,8 @@ impl Swarm {
     }
 
     fn prolong_cut(&mut self) {
-        self.cut.ends_at =
-            self.cx.now + Sync::time_of_two_passes(self.cut.first, &self.peers.members);
+        let slots = self.cut.first..=self.cut.last;
+        self.cut.ends_at = self.cx.now + Passes::time_of_two(&slots, &self.peers.members);
     }
 
     /// Whether no validator lets it in any more, so that it hears of no block.

@@ -975,14 +975,16 @@ fn a_pause_of_its_own_is_a_cut_from_the_slot_in_which_it_began() {
     PEERS.into_iter().for_each(|peer| node.connect(peer));
     node.run(ms(500));
     assert!(!node.swarm().knows_headers(), "it has not noticed");
-    assert!(node.swarm().sync.focus < SLOT + 6000, "it asks only for the last slots");
+    assert!(
+        *node.swarm().sync.passes.focus.start() < SLOT + 6000,
+        "it asks only for the last slots"
+    );
     node.run(ms(160_000));
     assert!(node.swarm().knows_headers());
 }
 
 #[test]
-#[should_panic(expected = "it does not doubt the slots of its pause")]
-fn known_issue_n_end2_a_pause_is_a_cut_also_if_the_slot_is_told_a_moment_later() {
+fn a_pause_is_a_cut_also_if_the_slot_is_told_a_moment_later() {
     let doubts = |told_after| {
         let mut node = start(true, Some(6000), SLOT + 6000);
         PEERS.into_iter().for_each(|peer| node.connect(peer));
@@ -1002,8 +1004,25 @@ fn known_issue_n_end2_a_pause_is_a_cut_also_if_the_slot_is_told_a_moment_later()
 }
 
 #[test]
-#[should_panic(expected = "its passes leave slots out")]
-fn known_issue_n_end3_a_doubt_lasts_until_the_slots_of_a_pause_have_been_asked_for() {
+fn the_doubt_ends_though_the_slot_goes_on_leaping_or_goes_back() {
+    for is_put_right in [false, true] {
+        let mut node = start(is_put_right, Some(100), SLOT).settled();
+        node.now += ms(6000);
+        PEERS.into_iter().for_each(|peer| node.connect(peer));
+        node.run(ms(500));
+        for step in 1..40 {
+            let leaps = if is_put_right { 5000 * u64::from(step == 1) } else { 50 * step };
+            node.handle(Input::Slot(SLOT + step + leaps));
+            node.say(PROPOSER, Message::Headers(vec![header(node.swarm().slot())]));
+            node.run(ms(SLOT_MS));
+            assert!(step > 1 || !node.swarm().knows_headers());
+        }
+        assert!(node.swarm().knows_headers(), "it says to ask again for good");
+    }
+}
+
+#[test]
+fn a_doubt_lasts_until_the_slots_of_a_pause_have_been_asked_for() {
     // Whether it asks for all of the 750 slots that it has missed, before its doubt ends.
     let asks_for_all = |slots_a_step: u64, steps_before| {
         let config = Config { slot_duration: ms(20), retained_slots: Some(6000), ..config(ME) };
