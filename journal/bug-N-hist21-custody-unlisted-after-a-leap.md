@@ -1,9 +1,9 @@
 # N-hist21: custody that had just been confirmed was not listed after a leap
 
-**Who found it.** A random history (160182, with `--strict`).
+**Who found it.** A random history (160182, with `--strict`). A tester found it too, as N-marrow1.
 
 **How it showed.** A validator's slot leapt by over a retention while a get waited. It then raised `custody` for the block, but `/custody` listed nothing and a chunk gave 404, until the next slot or for a second.
-With a fetch over a slow link, and a leap in the middle of it, that showed every time.
+With a fetch over a slow link, and a leap in the middle of it, that showed for most blocks. It does not show at `1192605`.
 
 **The cause.** The store hides expired slots, but for the blocks that it was last told to spare, which are those with leases. A block that is only awaited outlasts its slot too, and gets its lease later.
 So it was saved under a slot that the store was hiding. It was on the disk all the while, and no pruning could take it: each comes with a new list.

@@ -223,6 +223,11 @@ impl Retention {
         self.promised.map_or(0, |span| span.div_duration_f64(self.slot_duration).ceil() as u64)
     }
 
+    /// How many of those are beyond the retention, where slots are so short that even the longest is over sooner.
+    fn slots_beyond(&self) -> u64 {
+        self.promised_slots().saturating_sub(self.calendar.retained())
+    }
+
     /// The slots before this one are known to have had the time that is promised, if any is.
     pub fn aged_slot(&self, now: Time) -> Option<Slot> {
         let span = self.promised?;
@@ -370,9 +375,7 @@ impl Retention {
         members: &Membership,
     ) -> bool {
         let owed = debt.map_or(0, |debt| debt.slot).max(record.header.slot);
-        // Where slots are so short that the longest retention is, the promised time lasts for more.
-        let owed =
-            owed.saturating_add(self.promised_slots().saturating_sub(self.calendar.retained()));
+        let owed = owed.saturating_add(self.slots_beyond());
         let retains = |slot| owed >= members.calendar().oldest_listed(slot);
         // A peer's word may be late, and that must not add to the leeway.
         let peer_retains = |slot| owed >= members.calendar().oldest(slot);
@@ -456,8 +459,10 @@ impl Retention {
         }
         let promised = self.promised.filter(|_| self.readings.is_none());
         let recent = promised.map(|span| *calendar.live(self.recent.take(now, slot, span)).start());
-        let outrun =
-            first_spared.filter(|_| self.readings.is_none()).into_iter().chain(recent).min();
+        let outrun = match self.readings {
+            None => first_spared.into_iter().chain(recent).min(),
+            Some(_) => Some(calendar.before(before, self.slots_beyond())).filter(|&it| it < before),
+        };
         let is_young = promised.is_some_and(|span| now - self.started_at < span);
         Deletion { first_kept, spared, discarded, outrun, is_young, aliases }
     }

@@ -404,6 +404,17 @@ fn a_node_with_no_block_of_an_outrun_epoch_deals_with_its_validators_for_ten_min
 }
 
 #[test]
+fn so_does_one_whose_clock_goes_through_the_longest_retention_sooner() {
+    let config = Config { slot_duration: ms(10), ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    node.add_epoch(SLOT + 1, 2, PROPOSER);
+    for (slots, is_admitted) in [(21_000, true), (60_000, true), (60_010, false)] {
+        node.handle(Input::Slot(SLOT + slots));
+        assert_eq!(node.swarm().peers.members.admits(PEER), is_admitted, "after {slots} slots");
+    }
+}
+
+#[test]
 fn a_young_node_dials_those_who_left_before_its_start_only_for_a_block_that_does_not_come() {
     let mut node = start(false, None, SLOT + 1000);
     node.add_epoch(SLOT + 1, 2, PROPOSER);
