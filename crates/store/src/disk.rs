@@ -15,6 +15,9 @@ use crate::volume::Volume;
 /// The unit in which a disk writes, tears and goes bad.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
+/// A path that leads through more links than this cannot be opened.
+const MAX_LINKS: usize = 40;
+
 /// Holds a [`Disk::lock`] until it is dropped, or its process dies.
 pub type Lock = Box<dyn Debug + Send + Sync>;
 
@@ -101,6 +104,8 @@ pub trait File: Debug + Send + Sync {
 #[derive(Debug)]
 pub struct Directory {
     path: PathBuf,
+    /// The same by way of `$PWD`, which alone has the links that led to the working directory. It may be out of date.
+    shells_path: PathBuf,
     /// Where it was when it was last locked.
     volume: Mutex<Option<Volume>>,
 }
@@ -108,9 +113,13 @@ pub struct Directory {
 impl Directory {
     /// The directory at `path`, which is made if it is missing.
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
-        let path = std::path::absolute(path.into())?;
+        Self::found_from(&PathBuf::from(std::env::var_os("PWD").unwrap_or_default()), &path.into())
+    }
+
+    fn found_from(shells_folder: &Path, path: &Path) -> io::Result<Self> {
+        let (shells_path, path) = (shells_folder.join(path), std::path::absolute(path)?);
         make_directory(&path)?;
-        Ok(Self { path, volume: Mutex::default() })
+        Ok(Self { path, shells_path, volume: Mutex::default() })
     }
 
     /// Its path, unless that now leads beneath a mount point.
@@ -209,10 +218,26 @@ impl Disk for Directory {
             .take_while(|it| it.dev() == device)
             .map(|it| ((it.ctime(), it.ctime_nsec()), (it.mtime(), it.mtime_nsec())));
         let renamed = times.filter(|(changed, written)| changed != written).map(|it| it.0);
-        let names = self.path.ancestors().filter_map(|it| fs::symlink_metadata(it).ok());
-        let linked = names.filter(|it| it.is_symlink()).map(|it| (it.ctime(), it.ctime_nsec()));
-        renamed.chain(linked).max()
+        let is_it = |it: &&PathBuf| it.canonicalize().is_ok_and(|it| it == path);
+        let ways = [&self.path, &self.shells_path].into_iter().filter(is_it);
+        renamed.chain(ways.filter_map(|it| linked_at(it))).max()
     }
+}
+
+/// When the newest was made of the links that are followed on the way to this path.
+fn linked_at(path: &Path) -> Option<(i64, i64)> {
+    let (mut paths, mut newest) = (vec![path.to_path_buf()], None);
+    for _ in 0..=MAX_LINKS {
+        let Some(path) = paths.pop() else { break };
+        // A path that ends in a slash would be followed.
+        for name in path.components().as_path().ancestors() {
+            if let (Ok(target), Ok(link)) = (fs::read_link(name), fs::symlink_metadata(name)) {
+                newest = newest.max(Some((link.ctime(), link.ctime_nsec())));
+                paths.push(name.with_file_name(target));
+            }
+        }
+    }
+    newest
 }
 
 /// An open file, and where a restart would look for it.
@@ -326,5 +351,17 @@ mod tests {
         let disk = Directory::new(&link).unwrap();
         *locked(&disk.volume) = Some(Volume::away_from(&point));
         assert!(disk.lock().is_ok());
+    }
+
+    /// The path is relative, and leads up from the working directory to the root, and from there to the directory.
+    #[test]
+    fn a_link_counts_that_a_shell_has_followed_to_the_working_directory() {
+        let (folder, here) = (tempfile::tempdir().unwrap(), std::env::current_dir().unwrap());
+        let [data, link] = ["data", "link"].map(|it| folder.path().join(it));
+        let up = PathBuf::from_iter(here.ancestors().skip(1).map(|_| ".."));
+        let path = up.join(data.strip_prefix("/").unwrap());
+        std::os::unix::fs::symlink(&here, &link).unwrap();
+        let disk = Directory::found_from(&link, &path).unwrap();
+        assert!(disk.moved_at() >= linked_at(&link) && linked_at(&link).is_some());
     }
 }

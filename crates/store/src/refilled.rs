@@ -221,8 +221,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it passes for a kept disk")]
-    fn known_issue_n_final2_nor_one_whose_link_leads_to_another_that_has_been_pointed_back() {
+    fn nor_one_whose_link_leads_to_another_that_has_been_pointed_back() {
         let folder = tempfile::tempdir().unwrap();
         let [home, inner, data] = ["home", "inner", "home/data"].map(|it| folder.path().join(it));
         let point = || std::os::unix::fs::symlink(folder.path(), &inner).unwrap();
@@ -232,6 +231,19 @@ mod tests {
         pause();
         fs::remove_file(&inner).unwrap();
         point();
+        assert_eq!(open(&data).resume_refilled(), None, "it passes for a kept disk");
+    }
+
+    /// A process that no shell has started sees its working directory only by the path that the link led to.
+    #[test]
+    #[should_panic(expected = "it passes for a kept disk")]
+    fn known_issue_n_final2_nor_one_whose_link_was_followed_before_the_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let [link, home] = ["link", "home"].map(|it| folder.path().join(it));
+        note(open(&home.join("data")));
+        pause();
+        std::os::unix::fs::symlink(&home, &link).unwrap();
+        let data = link.canonicalize().unwrap().join("data");
         assert_eq!(open(&data).resume_refilled(), None, "it passes for a kept disk");
     }
 
