@@ -127,6 +127,11 @@ impl Certifier {
         self.certificate.is_none() && (self.is_possible || (self.is_owed && !self.has_spread))
     }
 
+    /// Whether no other validator is to get the block from this one.
+    pub fn is_alone(&self) -> bool {
+        !self.is_owed
+    }
+
     pub fn has_spread(&self) -> bool {
         self.has_spread
     }

@@ -107,6 +107,11 @@ impl Dispersal {
         self.own.get(&id).is_some_and(Certifier::is_needed)
     }
 
+    /// The blocks that this node has lately published as its set's only validator.
+    pub fn lone_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.own.iter().filter(|(_, it)| it.is_alone()).map(|(&id, _)| id)
+    }
+
     /// Whether a peer has lately asked for this block's receipt, so that asking again costs nothing.
     pub fn has_been_asked(&self, id: BlockId) -> bool {
         self.requests.contains_key(&id)

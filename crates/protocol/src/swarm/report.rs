@@ -291,8 +291,18 @@ impl Swarm {
     }
 
     /// Whether a block that it is publishing could be lost if it stopped now, and saved if it stayed.
+    /// A set's only validator has nobody to give it to but its own disk and its followers.
     pub fn is_needed(&self) -> bool {
-        self.dispersal.is_needed()
+        let is_on_disk = |id: BlockId| {
+            let held = self.custody.held_of(id.root).len();
+            self.commitment(id.root).is_some_and(|it| held >= it.layout().k())
+        };
+        let is_on_its_way = |id: BlockId| {
+            self.custody.saving().any(|it| it == id)
+                || (self.transfers.has_verdict(id) && !is_on_disk(id))
+                || self.serving.unfinished().any(|(_, it)| it == id)
+        };
+        self.dispersal.is_needed() || self.dispersal.lone_blocks().any(is_on_its_way)
     }
 
     /// How many of its peers' handshakes the driver may have under way, if this node's upload is

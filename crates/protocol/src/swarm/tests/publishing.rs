@@ -29,6 +29,38 @@ fn seeds_stop_once_the_contacts_have_signed_for_the_block() {
     assert_eq!(seen.piece_bytes(), 0);
 }
 
+/// A set's only validator, which has just published this block.
+fn alone(block: &Sample, prepare: fn(&mut Scripted)) -> Scripted {
+    let epoch = epoch(validators(0..1));
+    let mut node = Scripted::with(config(ME), epoch, block.id().slot);
+    node.run(ms(5000));
+    prepare(&mut node);
+    node.during(ms(250), |node| node.publish(block));
+    node
+}
+
+#[test]
+fn the_only_validator_is_needed_until_its_disk_has_its_block() {
+    let block = Sample::new(MY_SLOT, 32);
+    assert!(!alone(&block, |_| {}).swarm().is_needed());
+    assert!(alone(&block, |node| node.is_disk_stalled = true).swarm().is_needed());
+    let mut node = alone(&block, |node| node.is_disk_full = true);
+    assert!(node.swarm().is_needed());
+    node.is_disk_full = false;
+    node.run(ms(2000));
+    assert!(!node.swarm().is_needed());
+}
+
+#[test]
+fn and_while_a_follower_draws_it() {
+    let (block, follower) = (Sample::new(MY_SLOT, 1024), FollowerId(0).connection());
+    let mut node = alone(&block, |node| node.connect(FollowerId(0).connection()));
+    node.say(follower, Message::Follow(block.id(), Stripe { index: 0, count: 1 }));
+    assert!(node.swarm().is_needed());
+    node.say(follower, Message::Stop(block.id()));
+    assert!(!node.swarm().is_needed());
+}
+
 #[test]
 fn a_block_that_has_spread_is_not_seeded_when_it_is_published_again() {
     let mut node = Scripted::ready(4, MY_SLOT);
