@@ -10,4 +10,4 @@
 
 **Test.** `a_save_that_has_failed_once_holds_up_no_refill`, in `swarm/tests/pace.rs`.
 
-**What it cost.** A disk that stays full may be given a few more blocks in vain. One that has failed for longer still keeps an idle node unready for up to 30 s after it works again (153031).
+**What it cost.** A disk that stays full may be given a few more blocks in vain. One that has failed for longer still keeps an idle node unready for up to 30 s after it works again ([N-hist22](bug-N-hist22-nothing-tries-a-disk-that-has-failed.md)).

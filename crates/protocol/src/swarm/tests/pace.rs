@@ -255,6 +255,17 @@ fn a_save_that_has_failed_once_holds_up_no_refill() {
 }
 
 #[test]
+#[should_panic(expected = "nothing tries the disk")]
+fn known_issue_n_hist22_an_idle_node_is_ready_soon_after_its_disk_has_recovered() {
+    let mut network = Network::ready(4);
+    for _ in 0..2 {
+        network.handle(0, Input::SupplyFailed);
+        network.run(ms(1500));
+    }
+    assert!(await_ready(&mut network, 0) < ms(10_000), "nothing tries the disk");
+}
+
+#[test]
 fn strays_take_no_room_from_what_peers_want_after_a_restart() {
     let mut network = supplied_apart(&[1, 2, 3], 70);
     empty_the_first(&mut network);
