@@ -1,4 +1,4 @@
-# N-end1: a long list from behind NAT hides the supplied blocks from an emptied node (open)
+# N-end1: a long list from behind NAT hid the supplied blocks from an emptied node
 
 **Who found it.** A tester, in the fix of [N-final4](bug-N-final4-a-long-hidden-list-hides-supplied-blocks.md). Like that, it came with N-reach7's fix.
 
@@ -6,6 +6,8 @@
 
 **The cause** (by reading). N-final4's fix spares the list's time only for blocks that the asker knows. An emptied node takes headers over the limit only once all lists have ended.
 
-**Not mended.** Two changes are left to try: spare the time also for headers that enough links have listed, or list stand-ins first. N-reach7's fix stays, since that bug lost certified blocks, however few they were.
+**The fix.** The time is also spared for a header that so many have listed that one is honest. And in an emptied node's first ten minutes it is spared for any block over the limit, since the lister may be its only holder.
 
-**Test.** `known_issue_n_end1_…`, in `swarm/tests/errands.rs`, which is expected to fail.
+**Tests.** `nor_does_it_at_an_emptied_node` and the two after it, in `swarm/tests/errands.rs`.
+
+**What it cost.** A liar with no address can keep an emptied node that has none waiting for its list for eleven minutes, and not one, and strays are fetched only then. It could do as much with strays.

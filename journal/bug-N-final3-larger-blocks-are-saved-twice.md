@@ -1,4 +1,4 @@
-# N-final3: behind NAT, blocks over a lowered limit are saved twice (open)
+# N-final3: behind NAT, blocks over a lowered limit were saved twice
 
 **Who found it.** A tester, in the attack on the fix of [N-reach7](bug-N-reach7-too-few-links-vouch-for-a-block-over-the-limit.md), which by reading brought it.
 
@@ -6,6 +6,8 @@
 
 **The cause.** The other one lists every block over the limit through a third peer. They become strays, although links list their signed headers too.
 
-**It is open.** No mend was tried. That fix stays, since it mends lost data.
+**The fix.** An emptied node takes such a signed header as it does a link's, so it becomes a stray only if too few list it. The lister marks one whose block was supplied as a stand-in, as links do.
 
-**Test.** `known_issue_n_final3_…`, in `swarm/tests/errands.rs`, which is expected to fail.
+**Test.** `it_saves_blocks_over_a_lowered_limit_once`, in `swarm/tests/errands.rs`.
+
+**What it cost.** Nothing. A node that has kept its disk still takes those of the slots that it missed as strays.

@@ -12,4 +12,4 @@
 
 **What it cost.** While such blocks are retained, a restart behind NAT waits for the whole list, and a liar can add the wait for one answer for each of them.
 
-**What is left** is [N-end1](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md).
+**What it left** was [N-end1](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md).

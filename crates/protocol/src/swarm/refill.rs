@@ -342,16 +342,9 @@ impl Swarm {
             }
             Some(Via::From(key, answer)) => {
                 if let Some(peer) = find(key) {
-                    self.inventory.on_listed_via(
-                        &mut self.cx,
-                        (link, peer),
-                        answer,
-                        &self.config.chain,
-                        |header| {
-                            header.commitment.layout().block_bytes() > self.config.max_block_bytes
-                                && self.catalog.get(header.id()).is_some()
-                        },
-                    );
+                    let (chain, env) = (&self.config.chain, env!(self));
+                    self.inventory.on_listed_via(&mut self.cx, (link, peer), answer, chain, env);
+                    self.lease_judged();
                     self.review_refill();
                 }
             }

@@ -2,7 +2,7 @@
 //!
 //! A link that has an address passes each question and answer on, or drops it, and keeps nothing. An answer is signed, so
 //! that link can only withhold it, and another is then asked. It has only stand-ins and blocks over the limit,
-//! since links know the headers of the others. They become [strays](super::strays), and are sought [through carriers](crate::recovery::Afar).
+//! since links know the headers of the others. Most become [strays](super::strays), and are sought [through carriers](crate::recovery::Afar).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -71,8 +71,9 @@ pub(crate) fn answer_via<'a, I: Iterator<Item = &'a Record>>(
         // The asker's links may be too few to vouch for one that is over a lowered limit.
         let is_oversized = record.header.commitment.layout().block_bytes() > config.max_block_bytes;
         let is_listed = record.is_stand_in || record.has_guessed_lease() || is_oversized;
-        let held = is_listed.then(|| holding(record));
-        listed.extend(held.filter(|it| it.is_any()).map(|it| (it, record.header)));
+        let held = is_listed.then(|| holding(record)).filter(|it| it.is_any());
+        let held = held.map(|it| if record.has_guessed_lease() { it.as_stand_in() } else { it });
+        listed.extend(held.map(|it| (it, record.header)));
     }
     let body =
         Vec::from_iter(id_bytes(next).chain([is_partial.into()]).chain(listed_bytes(&listed)));
@@ -153,8 +154,8 @@ impl HiddenLists {
 
     /// What this validator has listed, if a `link` has brought its answer to the open question.
     ///
-    /// Blocks over a lowered limit can make a list long. So an answer that passes one which this node knows,
-    /// and that `is_excused`, uses none of the list's time. A liar can pass each only once.
+    /// Blocks over a lowered limit can make a list long. So an answer that passes one which `is_excused` uses none of
+    /// the list's time. A liar can pass each only once.
     pub fn on_answer(
         &mut self,
         cx: &mut Cx,

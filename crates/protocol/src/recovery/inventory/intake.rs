@@ -7,7 +7,7 @@ use swell_codec::Root;
 use super::listers::{Listers, are_mostly_of, are_over};
 use super::lists::Lists;
 use super::pages::{End, Holding, Stock, read_listed};
-use super::strays::Stray;
+use super::strays::{self, Stray};
 use super::{Inherited, Inventory, LINKS_TIME, Unjudged};
 use crate::catalog::Record;
 use crate::cx::Cx;
@@ -54,21 +54,56 @@ impl Inventory {
         (link, peer): (PeerId, PeerId),
         bytes: &[u8],
         chain: &ChainId,
-        is_excused: impl Fn(&Header) -> bool,
+        env: &Env,
     ) {
         let most = MAX_UNJUDGED / self.hidden.len().max(1);
-        let answer = self.hidden.on_answer(cx, (link, peer), bytes, chain, is_excused);
-        for listed in answer.unwrap_or_default() {
-            self.listed_at = cx.now;
-            if !self.add_stray(peer, listed, most) {
+        let (mut hidden, now) = (std::mem::take(&mut self.hidden), cx.now);
+        let is_excused = |header: &Header| self.is_excused(now, peer, header, env);
+        let answer = hidden.on_answer(cx, (link, peer), bytes, chain, is_excused);
+        self.hidden = hidden;
+        for (held, header) in answer.unwrap_or_default() {
+            self.listed_at = now;
+            // An emptied node keeps a published block under its own header, if enough list that.
+            if !self.has_kept_disk && !held.is_stand_in() && self.is_oversized(&header) {
+                self.add_within(cx, (peer, most), (held, header), env);
+            } else if !self.add_stray(peer, (held, header), most) {
                 cx.count_drop(Dropped::Claim);
             }
         }
     }
 
-    /// A peer holds this block.
-    pub fn add(&mut self, cx: &mut Cx, peer: PeerId, (held, header): (Holding, Header), env: &Env) {
-        let Some(peers) = self.lists.as_ref().map(|lists| lists.len().max(1)) else { return };
+    /// Whether such a peer's list has more time for this block, which must be over the limit. It has if the block is no
+    /// liar's junk. An emptied node can tell that of too few, so it first gives any as long as it gives strays.
+    fn is_excused(&self, now: Time, peer: PeerId, header: &Header, env: &Env) -> bool {
+        let rivals = self.unjudged.get(&header.id()).into_iter().flatten();
+        let others = rivals.filter(|it| it.header == *header).flat_map(|it| it.listers.iter());
+        let listers = IndexSet::from_iter(others.chain([peer.0]));
+        let is_early = self.lists.as_ref().is_some_and(|it| it.age(now) < strays::TIME);
+        self.is_oversized(header)
+            && (env.catalog.get(header.id()).is_some()
+                || self.is_vouched_for(&listers, header.slot, &env.peers.members)
+                || (is_early && !self.has_kept_disk))
+    }
+
+    fn is_oversized(&self, header: &Header) -> bool {
+        header.commitment.layout().block_bytes() > self.max_block_bytes
+    }
+
+    /// A link holds this block.
+    pub fn add(&mut self, cx: &mut Cx, peer: PeerId, listed: (Holding, Header), env: &Env) {
+        if let Some(peers) = self.lists.as_ref().map(|lists| lists.len().max(1)) {
+            self.add_within(cx, (peer, MAX_UNJUDGED / peers), listed, env);
+        }
+    }
+
+    /// A peer holds this block, and may bring the `most` that are new.
+    fn add_within(
+        &mut self,
+        cx: &mut Cx,
+        (peer, most): (PeerId, usize),
+        (held, header): (Holding, Header),
+        env: &Env,
+    ) {
         let id = header.id();
         self.listed_at = cx.now;
         let known = env.catalog.unexpired(id).filter(|it| !it.is_stand_in && !held.is_stand_in());
@@ -78,12 +113,8 @@ impl Inventory {
             self.judged.push((id, held.left()));
         }
         let has_room = match held.is_stand_in() {
-            true => {
-                !self.doubts(id.slot) || self.add_stray(peer, (held, header), MAX_UNJUDGED / peers)
-            }
-            false => {
-                known.is_some() || self.add_unjudged(peer, (held, header), MAX_UNJUDGED / peers)
-            }
+            true => !self.doubts(id.slot) || self.add_stray(peer, (held, header), most),
+            false => known.is_some() || self.add_unjudged(peer, (held, header), most),
         };
         if !has_room {
             cx.count_drop(Dropped::Claim);
@@ -259,7 +290,7 @@ impl Inventory {
     /// Whether a stray is not safe, and is within the limit or was when an honest peer took it. A proposer must not
     /// get a chain to vote for a block over the limit.
     fn may_take(&self, header: &Header, members: &Membership) -> bool {
-        let is_within = header.commitment.layout().block_bytes() <= self.max_block_bytes;
+        let is_within = !self.is_oversized(header);
         let Some(listers) = self.roots.get(&header.id().root) else { return is_within };
         // Once the lists are gone, a node with few links could not be shown that the limit was higher.
         let is_last_chance = !is_within && members.is_out_of_reach();

@@ -68,6 +68,11 @@ impl Holding {
         Self(u8::from(is_whole) * Self::WHOLE + u8::from(is_stand_in) * Self::STAND_IN + left)
     }
 
+    /// The same, for a signed header whose block is kept as a stand-in's is.
+    pub(super) fn as_stand_in(self) -> Self {
+        Self(self.0 | Self::STAND_IN)
+    }
+
     pub fn is_any(self) -> bool {
         self.0 != 0
     }
@@ -144,7 +149,7 @@ impl Question {
                 None => others.push((held, record.header)),
             }
             if self.with_stand_ins && !held.is_stand_in() && record.has_guessed_lease() {
-                others.push((Holding(held.0 | Holding::STAND_IN), record.header));
+                others.push((held.as_stand_in(), record.header));
             }
         }
         let batches = others.chunks(Message::MAX_BATCH).map(|batch| listed(self.salt, batch));

@@ -16,7 +16,7 @@ const WINDOW: usize = 16;
 const MAX_REPEATED: usize = 8192;
 /// A slow lister looks like a liar that drips its junk, so they are waited for during only so long, and then taken in the
 /// background. Each that comes adds a moment, and some times what the downlink needs for it.
-const TIME: Duration = Duration::from_secs(600);
+pub(super) const TIME: Duration = Duration::from_secs(600);
 const MOMENT: Duration = Duration::from_millis(200);
 const LINK_TIMES: f64 = 4.0;
 /// A node that has not looked at them for this long was paused, behind or cut off.

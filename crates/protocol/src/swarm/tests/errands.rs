@@ -84,8 +84,7 @@ fn an_emptied_validator_behind_nat_gets_back_what_only_another_such_holds() {
 }
 
 #[test]
-#[should_panic(expected = "it saves them twice")]
-fn known_issue_n_final3_it_saves_blocks_over_a_lowered_limit_once() {
+fn it_saves_blocks_over_a_lowered_limit_once() {
     let mut network = settled(4, &[2, 3]);
     let blocks = Vec::from_iter((1..=20).map(|back| Sample::new(SLOT - 5 - back, 32)));
     for block in &blocks {
@@ -241,8 +240,7 @@ fn a_long_list_of_blocks_over_the_limit_does_not_hide_a_supplied_one() {
 }
 
 #[test]
-#[should_panic(expected = "it is ready before the list has ended")]
-fn known_issue_n_end1_nor_does_it_at_an_emptied_node() {
+fn nor_does_it_at_an_emptied_node() {
     let (mut network, block) = (with_lowered_limit(4, &[0, 1]), Sample::new(1, 0));
     for it in (0..1000).map(|nth| Sample::new(2000 + nth, 1).signed_for(SLOT - 1 - nth % 90)) {
         (0..2).for_each(|node| super::inventory::put(&mut network, node, it.header, &it));
@@ -255,6 +253,36 @@ fn known_issue_n_end1_nor_does_it_at_an_emptied_node() {
     await_ready(&mut network, 0);
     let has_it = network.disks[0].keys().any(|id| id.root == block.id().root);
     assert!(has_it, "it is ready before the list has ended");
+}
+
+/// So many blocks over the limit at these nodes, of which node 1 lists six in 3 s. Node 0 is then emptied.
+fn with_slow_list(holders: &[usize], count: Slot) -> Network {
+    let mut network = with_lowered_limit(4, &[0, 1]);
+    for it in (0..count).map(|nth| Sample::new(2000 + nth, 1).signed_for(SLOT - 1 - nth % 90)) {
+        holders.iter().for_each(|&node| super::inventory::put(&mut network, node, it.header, &it));
+    }
+    holders.iter().for_each(|&node| network.restart(node));
+    network.run(ms(8000));
+    network.delay = ms(700);
+    wipe(&mut network, 0);
+    network
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn many_more_that_no_other_has_keep_an_emptied_node_waiting_for_eleven_minutes_at_most() {
+    let mut network = with_slow_list(&[1], 1800);
+    network.run(ms(600_000));
+    assert!(!network.swarm(0).is_ready());
+    assert!(await_ready(&mut network, 0) < ms(75_000));
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn many_more_are_waited_for_longer_if_enough_have_listed_them() {
+    let mut network = with_slow_list(&[1, 2], 1800);
+    network.run(ms(720_000));
+    assert!(!network.swarm(0).is_ready() && network.disks[0].is_empty());
 }
 
 #[test]
