@@ -2,7 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Command;
@@ -119,6 +119,16 @@ impl Alone {
     }
 }
 
+/// Waits for a byte, or gives 0 at the end. A socket with a timeout is interrupted when any test's process ends.
+fn peek(stream: &TcpStream) -> Result<usize, ErrorKind> {
+    loop {
+        match stream.peek(&mut [0]).map_err(|error| error.kind()) {
+            Err(ErrorKind::Interrupted) => {}
+            peeked => return peeked,
+        }
+    }
+}
+
 /// Gives nothing if the connection ends before the reply does.
 fn read_reply(stream: &TcpStream) -> Option<Reply> {
     let mut reader = BufReader::new(stream);
@@ -162,7 +172,7 @@ fn strangers_cannot_displace_a_connection_that_showed_the_token_where_none_is_ne
 
     let _strangers: Vec<_> = (0..CROWD).map(|_| node.connect()).collect();
     // The quietest stranger goes first, and the guesser was the last of these to be active.
-    assert_eq!(guesser.read(&mut [0]).unwrap(), 0);
+    assert_eq!(peek(&guesser).unwrap(), 0);
     for (path, mut stream) in shown {
         let token = &node.token;
         write!(stream, "GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").ok();
@@ -194,10 +204,10 @@ fn a_get_ends_when_its_client_hangs_up_though_another_was_sent_ahead() {
     let node = Alone::start();
     let get = format!("GET /v1/blocks/{:064x}?timeout_ms=3600000", 1);
     let token = format!("Authorization: Bearer {}\r\n", node.token);
-    let mut stream = node.begin(&format!("{get} HTTP/1.1\r\n{token}\r\n{get}"), "");
+    let stream = node.begin(&format!("{get} HTTP/1.1\r\n{token}\r\n{get}"), "");
     stream.shutdown(std::net::Shutdown::Write).unwrap();
-    let end = stream.read(&mut [0]).map_err(|error| error.kind());
-    assert!(matches!(end, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{end:?}");
+    let end = peek(&stream);
+    assert!(matches!(end, Ok(0) | Err(ErrorKind::ConnectionReset)), "{end:?}");
 }
 
 /// Asks for a root that does not exist, and sends further requests until the socket takes no more.
@@ -255,7 +265,7 @@ fn a_block_that_is_larger_than_the_memory_for_answers_is_served_once_the_limit_i
     // It leaves room for the blocks of now.
     let small = format!("GET {}?timeout_ms=50000", node.publish(3, 1000));
     let reader = node.begin(&get, "");
-    reader.peek(&mut [0]).unwrap();
+    peek(&reader).unwrap();
     let before = node.shed("download_memory");
     assert_eq!(node.insist(&small, b""), [3; 1000]);
     assert_eq!(node.shed("download_memory"), before);
@@ -294,7 +304,7 @@ fn answers_keep_to_their_memory_once_the_limit_is_lowered() {
         let get = format!("GET {path}?timeout_ms=50000");
         node.insist(&get, b"");
         let reader = node.begin(&get, "");
-        reader.peek(&mut [0]).unwrap();
+        peek(&reader).unwrap();
         reader
     });
     assert!(node.shed("download_memory") + node.shed("slow_reader") > 0);
@@ -320,12 +330,12 @@ fn the_soft_limit_on_descriptors_is_raised() {
 #[test]
 fn a_request_that_never_ends_is_ended() {
     let node = Alone::start();
-    let mut silent = node.connect();
+    let silent = node.connect();
     let mut half_a_head = node.connect();
     half_a_head.write_all(b"GET /healthz HTTP/1.1\r\n").unwrap();
     let no_body = node.begin("POST /v1/slots/0/block", "Content-Length: 1000\r\n");
-    assert_eq!(silent.read(&mut [0]).unwrap(), 0);
-    assert_eq!(half_a_head.read(&mut [0]).unwrap(), 0);
+    assert_eq!(peek(&silent).unwrap(), 0);
+    assert_eq!(peek(&half_a_head).unwrap(), 0);
     assert_eq!(read_reply(&no_body).unwrap().status, 408);
     assert_eq!([node.shed("idle"), node.shed("slow_upload")], [2, 1]);
 }
@@ -368,7 +378,7 @@ fn readers_that_never_read_cannot_pin_every_block() {
     for slot in 1..=12 {
         let get = format!("GET {}?timeout_ms=50000", node.publish(slot, MAX_BLOCK_BYTES));
         let reader = node.begin(&get, "");
-        reader.peek(&mut [0]).unwrap();
+        peek(&reader).unwrap();
         readers.push(reader);
         assert!(node.insist(&get, b"") == vec![slot; MAX_BLOCK_BYTES]);
     }
