@@ -173,8 +173,9 @@ async fn by_default_a_chain_that_outruns_its_estimate_still_has_ten_minutes() {
     let mut nodes = vec![start(0), start(1)];
     ready(&nodes).await;
     let bytes = block(1, 100_000);
-    let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
-    eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
+    let publication = nodes[0].publish(0, bytes.clone()).await.unwrap();
+    let (root, k) = (publication.root(), publication.commitment.layout().k());
+    eventually(async || nodes[1].custody(root).unwrap().len() >= k).await;
     advance(&nodes, 110).await;
     for node in nodes.drain(..) {
         node.shutdown().await;

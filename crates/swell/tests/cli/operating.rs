@@ -263,6 +263,8 @@ fn flags_override_the_environment_which_overrides_the_file() {
 fn a_ceiling_is_shown_everywhere_and_the_rates_outlast_a_restart() {
     let network = Network::init(4, "--slot-ms 3600000");
     network.edit_roster(|roster| roster.epochs[0].schedule = Some(vec![0]));
+    // Rates are kept once neither is a guess. Even a busy host bears this one out.
+    network.edit_roster(|roster| roster.epochs[0].validators[0].down_mbps = Some(1.0));
     network.fails("run --max-up-mbps 0 @0", "max_up_mbps is out of range");
     assert_says(
         &doctor(&network, "--max-down-mbps NaN @0"),

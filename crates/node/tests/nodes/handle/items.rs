@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use swell_node::items::{BadItems, Batch, MAX_ITEM_BYTES};
 use swell_node::status::ItemsStatus;
-use swell_node::{AheadError, Builder, Error, Node, Root, Slot};
+use swell_node::{AheadError, Builder, Clock, Error, Node, Root, Slot};
 
 use crate::common::slow_motion::SlowMotion;
 use crate::common::*;
@@ -31,6 +31,19 @@ async fn received(node: &Node) -> u64 {
     counts.values().sum()
 }
 
+/// Items go ahead only while they come on time and cost little, so a host that stalls would rightly end that.
+fn unhurried(builder: Builder) -> Builder {
+    builder.clock(Clock::stretched(5.0))
+}
+
+async fn start_unhurried(cluster: &Cluster) -> Vec<Node> {
+    let start = |index| unhurried(cluster.builder(index)).start().unwrap();
+    let nodes = Vec::from_iter((0..cluster.validators.len()).map(start));
+    ready(&nodes).await;
+    nodes
+}
+
+/// The nodes must be [`unhurried`].
 async fn send_ahead(nodes: &[Node], proposer: usize, slot: Slot, items: &[Bytes]) {
     nodes[proposer].ahead(slot, items).await.unwrap();
     for node in nodes {
@@ -98,7 +111,7 @@ async fn known_items_do_not_travel_again_and_those_that_a_node_lacks_are_mended(
 #[tokio::test]
 async fn items_that_went_ahead_are_found_in_any_order_and_need_not_be_used() {
     let cluster = Cluster::new(4);
-    let (nodes, slow) = start_with_slow_motion(&cluster, |_, builder| builder).await;
+    let (nodes, slow) = start_with_slow_motion(&cluster, |_, builder| unhurried(builder)).await;
     let items = items(2, 5000);
     send_ahead(&nodes, 1, 1, &items[500..]).await;
     deliver_in(&slow, &nodes, 1, 1, &block_of(&items[..4500])).await;
@@ -112,7 +125,7 @@ async fn items_that_went_ahead_are_found_in_any_order_and_need_not_be_used() {
 #[tokio::test]
 async fn items_still_go_ahead_after_a_publish_was_cancelled() {
     let (cluster, items) = (Cluster::new(4), items(2, 4000));
-    let nodes = cluster.start().await;
+    let nodes = start_unhurried(&cluster).await;
     advance(&nodes, 1).await;
     send_ahead(&nodes, 1, 1, &items[..2000]).await;
     tokio::select! {
@@ -141,7 +154,8 @@ async fn a_block_that_compresses_travels_compressed_unless_its_proposer_is_told_
 async fn a_node_with_no_cache_gets_the_block_and_sends_its_own() {
     let cluster = Cluster::new(4);
     let cache_bytes = |index| if index == 3 { 0 } else { 64_000_000 };
-    let start = |index| cluster.builder(index).cache_bytes(cache_bytes(index)).start().unwrap();
+    let start =
+        |index| unhurried(cluster.builder(index)).cache_bytes(cache_bytes(index)).start().unwrap();
     let nodes = [0, 1, 2, 3].map(start);
     ready(&nodes).await;
     let items = items(3, 4000);
@@ -169,12 +183,13 @@ async fn a_proposer_whose_known_items_nobody_has_is_only_late() {
 #[tokio::test]
 async fn restarts_between_sending_ahead_and_publishing_cost_only_time() {
     let cluster = Cluster::new(4);
-    let mut nodes = cluster.start().await;
+    let mut nodes = start_unhurried(&cluster).await;
     for (slot, restarted) in [(1, 1), (2, 0)] {
         let items = items(slot as u8, 2000);
         send_ahead(&nodes, slot, slot as Slot, &items).await;
         nodes[restarted].shutdown().await;
-        nodes[restarted] = cluster.builder(restarted).slot(slot as Slot).start().unwrap();
+        nodes[restarted] =
+            unhurried(cluster.builder(restarted)).slot(slot as Slot).start().unwrap();
         ready(&nodes).await;
         deliver(&nodes, slot, slot as Slot, &block_of(&items)).await;
     }
@@ -203,7 +218,7 @@ async fn a_proposer_that_restarts_may_publish_the_same_block_with_another_recipe
 #[tokio::test]
 async fn a_slot_that_changes_hands_after_items_went_ahead_costs_only_time() {
     let cluster = Cluster::new(4);
-    let nodes = cluster.start().await;
+    let nodes = start_unhurried(&cluster).await;
     let items = items(6, 4000);
     send_ahead(&nodes, 1, 1, &items[..3000]).await;
     let reordered = [2, 3, 0, 1].map(|index| cluster.validators[index].clone());
