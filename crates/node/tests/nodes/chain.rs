@@ -72,8 +72,14 @@ async fn expires_and_is_supplied(step: u64) {
     let mut nodes: Vec<_> = (0..3).map(start).collect();
     ready(&nodes).await;
     let (bytes, soon) = (block(1, 500_000), Duration::from_millis(50));
-    let root = nodes[0].publish(0, bytes.clone()).await.unwrap().root();
+    let publication = nodes[0].publish(0, bytes.clone()).await.unwrap();
+    let (root, k) = (publication.root(), publication.commitment.layout().k());
     assert_everywhere(&nodes, root, &bytes).await;
+    // A block whose slot expires before the protocol has heard of its save is kept for a moment.
+    for node in &nodes {
+        let blocks = async || node.status().await.unwrap().swarm.blocks;
+        eventually(async || blocks().await.iter().any(|it| it.custody_chunks >= k)).await;
+    }
     for slot in (step..=300).step_by(step as usize) {
         advance(&nodes, slot).await;
     }

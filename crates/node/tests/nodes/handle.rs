@@ -31,7 +31,15 @@ async fn a_root_may_be_asked_for_before_it_exists_and_missing_is_not_final() {
     let nodes = Cluster::new(3).start().await;
     let block = block(1, 50_000);
     let root = swell_codec::encode(block.clone()).unwrap().commitment().root();
-    assert_eq!(nodes[1].get(root, Duration::from_millis(50)).await.unwrap(), Outcome::Missing);
+    // A busy machine may need more than the grace, and then the node says so.
+    eventually(async || match nodes[1].get(root, Duration::from_millis(50)).await {
+        Err(Error::Unresponsive) => false,
+        outcome => {
+            assert_eq!(outcome.unwrap(), Outcome::Missing);
+            true
+        }
+    })
+    .await;
     let (early, published) =
         tokio::join!(nodes[1].get(root, PATIENCE), nodes[0].publish(0, block.clone()));
     assert_eq!(published.unwrap().root(), root);

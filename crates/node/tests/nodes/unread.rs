@@ -528,7 +528,10 @@ async fn the_sets_of_a_deleted_directory_are_written_again_with_the_next() {
     let cluster = with_three_sets().await;
     let node = cluster.builder(0).start().unwrap();
     give(&node, &cluster, 30).await.unwrap();
-    std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
+    // The node may make a file in it while it is being emptied.
+    while let Err(error) = std::fs::remove_dir_all(cluster.data_dir(0)) {
+        assert_eq!(error.kind(), io::ErrorKind::DirectoryNotEmpty);
+    }
     node.advance_slot(1).await.unwrap();
     eventually(async || give(&node, &cluster, 40).await.is_ok()).await;
     assert_eq!(known_after_restart(node, &cluster).await, [0, 10, 20, 30, 40]);

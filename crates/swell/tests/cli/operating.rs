@@ -239,6 +239,8 @@ fn a_lone_validator_waits_for_nobody_when_it_stops() {
     let node = network.start(0..1).remove(0);
     fs::write(network.path("block"), block(0, 1000)).unwrap();
     network.succeeds("publish block @0");
+    // It does wait for its own disk.
+    eventually("the save", || network.status(0).swarm.blocks.iter().any(|b| b.custody_chunks > 0));
     let log = node.terminate();
     assert!(!log.contains("dispersed"), "{log}");
 }
