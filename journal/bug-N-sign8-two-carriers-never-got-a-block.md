@@ -1,12 +1,17 @@
-# N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients (open)
+# N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients
 
 **Found by** a random history: 3920028, `--with lost_disks,republish,late_sets,sets,rewinds --also releases,nat,backups,clocks`. It showed again in one of about 30 replays.
 
-**How it showed.** Four validators on 10 Mbps had just been restarted in turn. A follower asked for a block of 1.3 MB that no validator held, and both its upstreams sought it. A third validator's chain supplied it.
-1.6 s later the clients of those two upstreams began to ask for it. For 26 s, until they gave up, both were told *missing*. The links were idle, and the holder still listed its chunks afterwards. Nothing was lost.
+**How it showed.** Two validators were carrying a supplied block for a follower when their own clients asked for it. For 26 s, until they gave up, both were told *missing*. The links were idle, and the holder had the block.
 
-**Cause.** Not found. Both times the clients came while the upstreams were probably carrying the block, so the change from a loan to a request (`stop_carrying`) is where to look.
+**The cause.** A carrier that needs the block itself ends the loan, and forgets the holder's alias with that record. The holder announced its alias once for as long as the block stayed in its memory,
+and the two askers kept it there. So every piece came under an unknown alias.
 
-**Tried.** The same steps on real nodes, with no restarts and pauses of 1.5 to 3.5 s, brought the block within 4.3 s in all of 42 trials. No mend was tried.
+Earlier trials missed it, because a stand-in of the current slot is judged again and again, and then refused, which has it announced anew. That does not happen once the slot has moved on,
+or if the holder is that slot's proposer, as it was both times. With that, the steps showed it on real nodes at the first try.
 
-**Test.** There is none that fails steadily.
+**The fix.** A holder that is told Stop for an old block announces it again at that peer's next Want. The same steps then take 3.4 s at most.
+
+**Test.** `so_it_does_while_the_block_stays_in_its_holders_memory`, in `swarm/tests/errands.rs`.
+
+**What it cost.** One more Announce for each fetch that resumes. A holder of an earlier release still announces only once.

@@ -102,7 +102,7 @@ pub(super) struct Transfer {
     used_at: Time,
     /// The peers that know our alias.
     announced: IndexSet,
-    /// Those that have looked for the root since they were told it, and so may have refused or forgotten it.
+    /// Those that have looked for the root, or stopped an old block, since they were told it, and so may have refused or forgotten it.
     seekers: IndexSet,
     /// The peers that are sending pieces, and those that were told to stop.
     senders: IndexSet,

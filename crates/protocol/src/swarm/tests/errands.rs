@@ -621,6 +621,31 @@ fn a_client_gets_a_block_that_is_being_carried_or_has_been_and_it_is_then_kept()
     }
 }
 
+/// A carrier forgets the holder's alias with its loan, and another asker keeps the holder from forgetting that it gave one.
+#[test]
+fn so_it_does_while_the_block_stays_in_its_holders_memory() {
+    let (mut network, block) = (settled(4, &[3]), Sample::new(5, 1800));
+    let (id, root) = (stand_in(HOLDER, &block).id(), block.id().root);
+    network.delay = ms(100);
+    supply(&mut network, 3, &block);
+    // A stand-in of the current slot would be judged again and again, and at last refused.
+    network.begin_slot(SLOT + 1);
+    network.say(2, 0, carry(root));
+    let carried = |it: &Network| it.swarm(0).transfers.held(root).map_or(0, |held| held.count());
+    (0..100).find(|_| {
+        network.run(STEP);
+        carried(&network) > 0
+    });
+    assert!((1..1800).contains(&carried(&network)));
+    network.handle(0, Input::Fetch(root, network.now + ms(12_000)));
+    for step in 1..=24 {
+        network.say(1, 3, Message::Want { block: id, proofs: set(0..1), chunks: IndexSet::EMPTY });
+        network.run(ms(500));
+        assert!(step != 3 || carried(&network) > 0, "it cannot tell whose the pieces are");
+    }
+    assert!(network.swarm(0).has_verdict(root));
+}
+
 #[test]
 fn a_root_that_is_being_carried_comes_once_as_a_live_block() {
     for slot in [SLOT, SLOT + 1] {

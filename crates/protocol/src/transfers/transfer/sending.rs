@@ -133,8 +133,12 @@ impl Transfer {
         self.seekers.insert(peer.0);
     }
 
+    /// So is one that has stopped an old block. It may be ending a loan, and need not look for the root anew.
     pub fn on_stop(&mut self, peer: PeerId) {
         self.feeds.stop(peer);
+        if !self.is_live() {
+            self.on_seeker(peer);
+        }
     }
 
     /// The peer has dropped the header. It is announced again if the peer asks for pieces.
