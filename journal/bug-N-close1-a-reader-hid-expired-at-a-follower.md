@@ -10,4 +10,4 @@
 
 **Test.** `a_block_that_no_upstream_shows_is_expired_though_another_old_one_is_coming`, in `follower/tests.rs`.
 
-**What it cost.** N-reach3's backlog is open again.
+**What it cost.** Nothing: N-reach3's backlog has since been mended another way.

@@ -1,13 +1,14 @@
-# N-reach4: a follower's supplied blocks shut out its followers (open)
+# N-reach4: a follower's supplied blocks shut out its followers
 
 **Who found it.** A tester, in the mend of [N-port3](bug-N-port3-a-followers-gets-shut-out-its-followers.md).
 
 **How it showed.** A follower's chain supplied it with 210 old blocks. Until those expired, its own follower got no other old block, and said *missing*.
 
-**The cause.** A search for a follower begins only while half of the room for supplied blocks is free, since the chain may answer it with one more. A validator then carries the block without saving it, but a follower cannot.
+**The cause.** A search for a follower began only while half of the room for supplied blocks was free, since the chain may answer it with one more. A validator then carries the block without saving it, but a follower cannot.
 
-**Not mended.** Leaving supplies out of that count would let followers take room that is promised to the chain, and have its supplies refused.
+**The fix.** At a follower, only what has been fetched for its own followers counts against such searches. If the chain answers one when peers have no room left,
+the block counts as fetched for them, so half of the room stays the chain's.
 
-**Test.** `known_issue_n_reach4_…`, in `follower/tests.rs`.
+**Test.** `it_seeks_a_block_for_its_follower_though_its_chain_has_supplied_many`, in `follower/tests.rs`.
 
-**What to do.** Give such a follower a validator as a further upstream.
+**What it cost.** Nothing. The disk could already hold as many, if the followers' blocks came first.

@@ -68,9 +68,15 @@ impl Catalog {
         self.has_fewer_stand_ins(members, |max| (max / 2).saturating_sub(others), counts)
     }
 
+    /// The same at a follower, which cannot carry a block instead. What its chain has supplied takes none either.
+    pub fn has_room_to_pass_on(&self, others: u64, members: &Membership) -> bool {
+        let counts = |record: &Record| record.is_for_follower;
+        self.has_fewer_stand_ins(members, |max| (max / 2).saturating_sub(others), counts)
+    }
+
     /// This stand-in has just been added for a follower's sake alone.
     pub fn on_fetched_for_follower(&mut self, id: BlockId) {
-        self.records.entry(id).and_modify(|record| record.is_for_follower = true);
+        self.records.entry(id).and_modify(|it| (it.is_fetched, it.is_for_follower) = (true, true));
     }
 
     /// Whether one more may be kept that only followers want. They get a quarter.

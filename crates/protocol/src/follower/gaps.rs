@@ -270,7 +270,12 @@ impl Gaps {
         if !is_needed {
             self.on_all_listed(calendar, self.upstream, *slots.start());
         }
-        is_needed.then_some(Message::Sync { first: *slots.start(), known, own: false })
+        // Nor does it say unasked that it has been cut off, and a chain that waits leaves no height empty.
+        (is_needed || self.was_complete).then_some(Message::Sync {
+            first: *slots.start(),
+            known,
+            own: false,
+        })
     }
 
     /// An upstream has sent a header of this retained height.

@@ -7,6 +7,7 @@
 //! Headers, verdicts, the disk and this node's own followers are left to a [`Swarm`] that has no
 //! peers. It checks each header as a validator does, and this engine checks each piece likewise.
 
+mod backlog;
 mod gaps;
 mod grant;
 mod uplink;
@@ -21,6 +22,7 @@ use rand::seq::SliceRandom;
 use swell_codec::{Commitment, Root};
 use tracing::debug;
 
+use self::backlog::Backlog;
 use self::gaps::Gaps;
 pub(crate) use self::gaps::{LISTED, WINDOW, all_listed};
 use self::uplink::Uplink;
@@ -86,6 +88,7 @@ pub struct Follower {
     /// The blocks that no upstream is asked for any more, and when each is given up.
     dropped: Vec<(BlockId, Time)>,
     gaps: Gaps,
+    backlog: Backlog,
     /// Whether a piece has come since the last housekeeping.
     is_busy: bool,
     /// The most that all upstreams together may be granted.
@@ -213,6 +216,7 @@ impl Follower {
             arrivals,
             dropped,
             gaps,
+            backlog: Backlog::default(),
             is_busy,
             ceiling,
             uplink,
@@ -372,9 +376,11 @@ impl Follower {
         if self.arrivals.iter().filter(|arrival| arrival.is_gathered()).count() >= MAX_FEEDS {
             return None;
         }
-        let sharers = (self.swarm.upstreams_mut().iter().zip(&self.upstreams).enumerate()).filter(
-            |(at, (named, it))| named.key != header.proposer && (*at == from || it.answers()),
-        );
+        // One that has signed only a stand-in has no cap. If it is still fetching, its stripe shows that.
+        let signer = self.swarm.upstreams_mut().iter().position(|it| it.key == header.proposer);
+        let proposer = signer.filter(|_| self.swarm.is_proposal(&header));
+        let sharers = (self.upstreams.iter().enumerate())
+            .filter(|&(at, it)| Some(at) != proposer && (at == from || it.answers()));
         let sharers = sharers.map(|(at, _)| at).collect();
         self.swarm.explain_arrival(header.id());
         self.arrivals.push(Arrival {
@@ -392,7 +398,7 @@ impl Follower {
     }
 
     /// Tells the swarm which blocks must not be called expired. An upstream does not say how much it has, so
-    /// they are those that gain, and those that it has shown and that may only be waiting behind one.
+    /// they are those that gain, and those that may only be waiting behind one: shown, or yet to be asked for.
     fn review_coming(&mut self, now: Time) {
         let gains = |it: &Arrival| {
             let has_gained = it.held.count() > 0 && it.idle < LATE && now - it.gained_at < GIVE_UP;
@@ -400,8 +406,10 @@ impl Follower {
         };
         let awaited = BTreeSet::from_iter(self.swarm.awaited());
         let has_backlog = self.arrivals.iter().any(|it| gains(it) && awaited.contains(&it.id.root));
+        self.backlog.review(now, &awaited, has_backlog);
         let coming = self.arrivals.iter().filter(|it| gains(it) || now - it.gained_at < STALLED);
         let mut roots = BTreeSet::from_iter(coming.map(|it| it.id.root));
+        roots.extend(self.backlog.waiting(now));
         roots.extend(
             awaited.into_iter().filter(|&it| has_backlog && self.swarm.commitment(it).is_some()),
         );
@@ -568,7 +576,6 @@ impl Follower {
         self.share_ceiling();
         self.housekeeping_at = now + HOUSEKEEPING;
         self.give_up_stalled(now);
-        self.review_coming(now);
         let has_resumed = |id: BlockId| self.arrivals.iter().any(|it| it.id.root == id.root);
         for (id, _) in self.dropped.extract_if(.., |&mut (id, at)| now > at && !has_resumed(id)) {
             self.swarm.on_given_up(id);
@@ -585,7 +592,9 @@ impl Follower {
         let mut sought = Vec::from_iter(self.swarm.awaited().filter(|&root| !is_coming(root)));
         let room = MAX_OLD.saturating_sub(self.arrivals.len()).max(1);
         sought.shuffle(&mut self.swarm.cx(now).rng);
-        sought.truncate(room);
+        let passed_over = sought.split_off(room.min(sought.len()));
+        self.backlog.on_pass(now, &sought, &passed_over);
+        self.review_coming(now);
         // An upstream may search only for the first. By lot alone, one of a backlog could wait for very long.
         if sought.len() > 1 && self.swarm.cx(now).rng.random() {
             sought.sort_by_key(|&root| self.swarm.awaited_since(root));

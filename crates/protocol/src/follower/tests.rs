@@ -281,6 +281,15 @@ fn the_proposer_gets_no_stripe() {
     assert_eq!(rig.stripes(), [(1, 0, 0), (0, 0, 2), (2, 1, 2)]);
 }
 
+/// With none it would send nothing until it had all, and the block would be called expired meanwhile.
+#[test]
+fn an_upstream_that_has_signed_only_a_stand_in_gets_one() {
+    let (mut rig, commitment) = (Rig::new(), Sample::new(1, 32).header.commitment);
+    rig.handle(Input::Fetch(commitment.root(), rig.now + ms(2000)));
+    rig.announce(1, ALIAS, Header::stand_in(&config(ME).chain, &key(PeerId(12)), SLOT, commitment));
+    assert_eq!(rig.stripes(), [(1, 1, 3)]);
+}
+
 #[test]
 fn an_upstream_that_is_away_gets_no_stripe() {
     let mut rig = Rig::new();
@@ -1071,8 +1080,7 @@ fn a_block_that_no_upstream_shows_is_expired_though_another_old_one_is_coming() 
 }
 
 #[test]
-#[should_panic(expected = "it is called expired")]
-fn known_issue_n_reach3_it_calls_no_block_of_a_backlog_expired_before_it_has_asked_for_it() {
+fn it_calls_no_block_of_a_backlog_expired_before_it_has_asked_for_it() {
     let blocks = Vec::from_iter((1..31).map(|slot| Sample::new(slot, 32)));
     let mut rig = waiting_for_old(&blocks);
     rig.give_chunks(0, &blocks[0], 0..1);
@@ -1083,8 +1091,22 @@ fn known_issue_n_reach3_it_calls_no_block_of_a_backlog_expired_before_it_has_ask
 }
 
 #[test]
+fn a_backlog_is_expired_once_it_has_been_asked_for_or_if_nothing_comes() {
+    for chunks in [0, 24] {
+        let blocks = Vec::from_iter((1..31).map(|slot| Sample::new(slot, 32)));
+        let mut rig = waiting_for_old(&blocks);
+        rig.run(ms(500));
+        for index in 0..chunks {
+            rig.give_chunks(0, &blocks[0], index..index + 1);
+            rig.run(ms(500));
+        }
+        assert!(blocks[1..].iter().all(|it| is_called_expired(&rig, it.id())), "{chunks} chunks");
+    }
+}
+
+#[test]
 #[should_panic(expected = "it is called expired")]
-fn known_issue_n_reach3_nor_one_that_its_upstream_is_fetching_for_it() {
+fn known_issue_n_reach3_nor_one_that_its_upstream_has_shown_and_has_yet_to_get_any_of() {
     let blocks = [Sample::new(1, 32)];
     let mut rig = waiting_for_old(&blocks);
     rig.run(ms(2000));
@@ -1092,20 +1114,28 @@ fn known_issue_n_reach3_nor_one_that_its_upstream_is_fetching_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "it asks no upstream")]
-fn known_issue_n_reach4_it_seeks_a_block_for_its_follower_though_its_chain_has_supplied_many() {
+fn it_seeks_a_block_for_its_follower_though_its_chain_has_supplied_many() {
     let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
     for number in 0..2 * rig.follower.swarm().calendar().retained() {
         let header = rig.follower.swarm().stand_in(header_by(ME, 0, 1000 + number, 0).commitment);
         rig.follower.handle(rig.now, Input::Supplied(header.unwrap().into(), set(0..0)));
     }
     rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });
-    let mut link = Link::new(rig.now, PACKET_BYTES);
-    link.send(Message::Find(root(1)));
+    let (mut link, block) = (Link::new(rig.now, PACKET_BYTES), Sample::new(1, 32));
+    rig.run(ms(260));
+    link.send(Message::Find(block.id().root));
     let packet = link.poll(rig.now, Intake { grant: 0.0, own_queue: ms(0) }, &mut Vec::new());
     rig.handle(Input::Packet(own, packet.unwrap()));
     rig.run(ms(600));
-    assert!(rig.heard.contains(&(0, Message::Find(root(1)))), "it asks no upstream");
+    assert!(rig.heard.contains(&(0, Message::Find(block.id().root))), "it asks no upstream");
+
+    rig.handle(Input::Lent(block.encoded.clone()));
+    assert!(rig.follower.swarm().has_verdict(block.id().root));
+    for number in 0..2 * rig.follower.swarm().calendar().retained() {
+        let header = rig.follower.swarm().stand_in(header_by(ME, 0, 5000 + number, 0).commitment);
+        let header = header.expect("the chain's answer has taken from the chain's half");
+        rig.follower.handle(rig.now, Input::Supplied(header.into(), set(0..0)));
+    }
 }
 
 #[test]

@@ -162,10 +162,13 @@ impl Swarm {
             // request stands, which is beyond `until`.
             let is_open = |other: &Root| *other != root && self.recovery.is_requested(*other);
             let others = self.serving.searched().filter(is_open).count() as u64;
-            let has_room = self.catalog.has_room_for_search(others, &self.peers.members);
+            let may_seek = match self.is_follower() {
+                true => self.catalog.has_room_to_pass_on(others, &self.peers.members),
+                false => is_old && self.catalog.has_room_for_search(others, &self.peers.members),
+            };
             let is_known =
                 self.catalog.with_root(root).any(|it| !self.catalog.is_lent(it.header.id()));
-            if is_known || (has_room && (self.is_follower() || is_old)) {
+            if is_known || may_seek {
                 self.stop_carrying(root);
                 self.recovery.on_request(&mut self.cx, root, until);
             } else if !self.is_follower() {
@@ -379,6 +382,11 @@ impl Swarm {
     pub(crate) fn still_lacks(&self, id: BlockId) -> bool {
         let is_new = |it: &Record| self.is_live(it) && it.outcome.is_none();
         self.catalog.unexpired(id).is_some_and(|it| is_new(it) || self.lacks(id.root))
+    }
+
+    /// Whether a header was signed for its slot's block, and is not an upstream's stand-in.
+    pub(crate) fn is_proposal(&self, header: &Header) -> bool {
+        self.has_admitted(header) || !header.is_stand_in(&self.config.chain)
     }
 
     /// Whether a header's block has a record, and not only a stand-in.

@@ -56,6 +56,11 @@ impl Swarm {
             return self.end_loans();
         }
         self.catalog.give_room(header.id());
+        // A follower's searches have a room of their own, and half of the other must stay the chain's.
+        let is_sought = self.is_follower() && is_requested && !self.recovery.has_client(root);
+        if is_sought && known.is_none() && !self.catalog.has_room_for_peers(members) {
+            self.catalog.on_fetched_for_follower(header.id());
+        }
         let record = self.catalog.get(header.id()).expect("it has just been given an alias");
         // A block that has a header, or that a client waits for, is kept as if it had been fetched.
         if known.is_some() || is_requested {

@@ -160,8 +160,7 @@ fn it_calls_no_header_missing_while_its_upstream_is_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "it never asks")]
-fn known_issue_n_close4_nor_does_it_while_its_chain_waits_in_a_slot() {
+fn nor_does_it_while_its_chain_waits_in_a_slot() {
     let mut row = Row::new();
     six_rounds_of(0..6).for_each(|it| row.publish(it, true));
     row.run(ms(10_000));
