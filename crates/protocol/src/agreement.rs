@@ -240,6 +240,11 @@ impl Agreement {
         self.status = status;
     }
 
+    /// Whether an upstream's word shows that it goes by another set.
+    pub fn differs_from(&self, word: Bytes) -> bool {
+        Prints::read(word).is_some_and(|its| !self.own.agrees(&its))
+    }
+
     /// Says whether this node's own epochs have changed.
     pub fn tend(&mut self, cx: &mut Cx, peers: &Peers) -> bool {
         let epochs = epochs_of(&peers.members);

@@ -511,7 +511,11 @@ impl Follower {
             self.gaps.on_missed();
         }
         // An upstream that is cut off brings no headers, and says so when it is asked.
-        let is_source = |(at, it): (usize, &Upstream)| it.answers() && !self.gaps.lacks_headers(at);
+        // Nor does one that has not caught up, and those of one that goes by another set cannot be admitted.
+        let is_source = |(at, it): (usize, &Upstream)| {
+            let differs = it.rosters().is_some_and(|its| self.swarm.differs_from(its));
+            it.answers() && !(self.gaps.lacks_headers(at) || it.is_unsure() || differs)
+        };
         let has_source = self.upstreams.iter().enumerate().any(is_source);
         self.swarm.set_has_headers(has_source && self.gaps.is_complete(calendar, slot));
     }

@@ -244,6 +244,24 @@ fn it_is_not_ready_while_all_of_its_upstreams_go_by_another_validator_set() {
 }
 
 #[test]
+fn it_calls_no_header_missing_while_only_upstreams_that_are_unsure_go_by_its_set() {
+    let word = |size| {
+        let world = World::new(size);
+        crate::agreement::Agreement::new(&config(ME), &world.peers.members).message()
+    };
+    let mut rig = Rig::new();
+    for (link, size) in rig.links.iter_mut().zip([40, 41, 41]) {
+        link.send(word(size));
+    }
+    for is_unsure in [false, true, false] {
+        rig.links[0].send(Message::Optional(UNSURE, vec![is_unsure.into()].into()));
+        rig.run(ms(8000));
+        assert!(rig.follower.swarm().is_ready());
+        assert_eq!(rig.follower.swarm().knows_headers(), !is_unsure);
+    }
+}
+
+#[test]
 fn it_looks_for_a_block_that_its_own_follower_asks_for() {
     let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
     rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });

@@ -206,6 +206,10 @@ impl Upstream {
         self.connection.iter_mut().for_each(|it| it.is_unsure = is_unsure);
     }
 
+    pub fn is_unsure(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| it.is_unsure)
+    }
+
     /// What it has said of the chain.
     pub fn hearsay(&self, now: Time) -> Hearsay {
         let connection = self.connection.as_ref().filter(|it| it.session.link.rtt().is_some());

@@ -339,6 +339,10 @@ impl Swarm {
         self.review_step();
     }
 
+    pub(crate) fn differs_from(&self, rosters: Bytes) -> bool {
+        self.agreement.differs_from(rosters)
+    }
+
     pub(crate) fn set_has_headers(&mut self, has_headers: bool) {
         self.heard.has_headers = has_headers;
     }

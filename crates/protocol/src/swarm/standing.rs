@@ -210,6 +210,9 @@ impl Swarm {
             let aged = self.retention.aged_slot(self.cx.now).unwrap_or(0);
             let tip = Tip { newest, aged, is_backed };
             self.cx.send(peer, tip.message());
+        } else if self.peers.members.is_hidden(peer) && self.is_cut_off() {
+            // That peer sees too little of the cut to know of it.
+            self.cx.send(peer, Tip::default().message());
         }
     }
 

@@ -4,6 +4,7 @@
 //! their slot nor their newest block is beyond it. No chain goes on without some of those, so this is no replay.
 //! Silence backs nothing, and a node outside the set needs the same word as one within it.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -185,7 +186,7 @@ impl Sync {
     }
 
     /// Whether a member of a small set has no live link to over a third of its stake, though it could have.
-    /// Behind NAT, over half of what it can link to is enough. Of a large set it then has only a few links.
+    /// Behind NAT, over half of what it can link to is enough, or any if its links are cut off. Of a large set it then has only a few links.
     pub fn lacks_links(&self, peers: &Peers) -> bool {
         let (members, epoch) = (&peers.members, peers.members.current_epoch());
         let Some(me) = members.me().filter(|_| !members.is_outside()) else { return false };
@@ -201,7 +202,17 @@ impl Sync {
             open += u128::from(epoch.stake(peer));
             lacked += u128::from(epoch.stake(peer)) * u128::from(!peers.links.is_live(peer));
         }
-        3 * lacked > epoch.total_stake() || (members.is_hidden(me) && 2 * lacked > open)
+        let is_split = || 2 * lacked > open || (lacked > 0 && self.are_links_cut_off(peers));
+        3 * lacked > epoch.total_stake() || (members.is_hidden(me) && is_split())
+    }
+
+    /// Whether the last two live links to answer were not backed by their own. They can see what a node behind NAT
+    /// cannot: on which side of a cut the others behind NAT are.
+    fn are_links_cut_off(&self, peers: &Peers) -> bool {
+        let words = peers.links.live().filter_map(|peer| self.witnesses.words.get(&peer));
+        let mut words = Vec::from_iter(words);
+        words.sort_by_key(|word| Reverse(word.at));
+        !words.is_empty() && words.iter().take(2).all(|it| it.tip.is_some_and(|tip| !tip.is_backed))
     }
 
     /// Asks again for the words that hold the count of heights back: those that do not agree, and all

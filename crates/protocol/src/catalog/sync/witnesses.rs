@@ -27,7 +27,7 @@ const MEMORY: Duration = Duration::from_secs(30);
 pub(super) struct Word {
     pub at: Time,
     pub slot: Slot,
-    /// There is none by the clock, or from an earlier release.
+    /// There is none from an earlier release, and by the clock only from a peer that is cut off.
     pub tip: Option<super::Tip>,
     /// By the clock, how many slots have begun here since. As many have begun there.
     pub gained: u64,

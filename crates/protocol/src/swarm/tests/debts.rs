@@ -941,6 +941,32 @@ fn nor_does_one_that_is_cut_off_together_with_others() {
     }
 }
 
+/// Three of seven have no address. One of those stays with two or three of the others, and the rest can certify blocks.
+#[test]
+fn nor_does_one_behind_nat_whose_links_are_cut_off() {
+    for (is_told, far, is_cut_off) in [
+        (true, vec![3, 4, 5, 6], true),
+        (true, vec![4, 5, 6], true),
+        (true, vec![3, 4], false),
+        (false, vec![4, 5, 6], true),
+        (false, vec![3, 4], false),
+    ] {
+        let mut network = super::errands::settled(7, &[0, 5, 6]);
+        if is_told {
+            network.set_rounds(1.try_into().unwrap(), SLOT);
+            network.run(ms(12_000));
+        }
+        assert!(network.swarm(0).has_all_headers(SLOT));
+        network.down.extend(&far);
+        network.run(ms(15_000));
+        assert_eq!(network.swarm(0).knows_headers(), !is_cut_off, "{is_told}, {far:?}");
+        assert_eq!(network.swarm(0).has_all_headers(SLOT), !is_cut_off);
+        network.down.clear();
+        network.run(ms(30_000));
+        assert!(network.swarm(0).has_all_headers(SLOT), "it never ends: {is_told}, {far:?}");
+    }
+}
+
 #[test]
 fn a_short_absence_of_some_peers_costs_only_two_passes_over_its_own_slots() {
     let config = Config { slots_follow_clock: false, retained_slots: Some(6000), ..config(ME) };
