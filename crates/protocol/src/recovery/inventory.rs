@@ -129,6 +129,12 @@ impl Inventory {
         self.strays.are_awaited(now)
     }
 
+    /// Whether this node may have lost its disk, and still has time for listers that are slow.
+    pub fn is_patient(&self, now: Time) -> bool {
+        let is_early = self.lists.as_ref().is_some_and(|it| it.age(now) < strays::TIME);
+        !self.has_kept_disk && (is_early || self.strays.is_time_running(now))
+    }
+
     /// Whether a stray is left to the background: this node's key seems new, and no set had it when the block was listed.
     pub fn is_from_before_joining(&self, now: Time, root: Root, members: &Membership) -> bool {
         let listed_in = self.roots.get(&root).and_then(|it| it.last_slot);

@@ -366,7 +366,9 @@ impl Recovery {
                 // One that must wait looks for holders meanwhile, or the first would get its whole window.
                 let holders = if may_start { 0 } else { transfers.holders_sought() };
                 let Some(goal) = self.pursue(cx, record, holders, env) else { continue };
-                if !(may_start || (may_rescue && self.is_overdue(cx.now, id.root))) {
+                let under_way = transfers.ids().filter(|&it| transfers.is_fetching(it));
+                let is_held_up = turn.is_none() && self.prospects.waits_for_listers(id, under_way);
+                if is_held_up || !(may_start || (may_rescue && self.is_overdue(cx.now, id.root))) {
                     self.is_waiting_for_room = true;
                 } else if self.try_start(cx, record, goal, &mut places, env) {
                     (may_start, may_rescue) = (false, false);

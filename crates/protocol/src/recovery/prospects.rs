@@ -3,6 +3,8 @@
 //! A gap is *hopeless* once the links have had their say and too little has been on offer for a while, or once a
 //! few peers' claims have failed again and again. It is sought all the same, but keeps no node from being ready.
 //! A question that waits, or a claim that was late, is nobody's say. So a node that is busy gives up on nothing.
+//! A lister with a slow disk fails most fetches, the more so the more there are at once. So while it sends something, an
+//! emptied node counts none of those, and tries those blocks one at a time.
 //!
 //! Links lead to every lane of the current set. The holders of an earlier set's block may all have left, so
 //! they are dialled: quickly until the gap is hopeless, and then now and then. So are those who have listed a
@@ -18,7 +20,7 @@ use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::signal::Signal;
 use crate::transfers::Env;
-use crate::{BlockId, Epoch, PeerId, Time};
+use crate::{BlockId, Epoch, IndexSet, PeerId, Time};
 
 /// A holder that is slow to answer has so long, which is also time for the links of a start to come up.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -26,6 +28,10 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const LONG_PATIENCE: Duration = Duration::from_secs(12);
 /// Liars can claim anything. After so many fetches, claims count only if over a third of the links claim it all.
 const MAX_FETCHES: u32 = 5;
+/// Fewer fetches of a gap can fail by mishap.
+const SLOW_AFTER: u32 = 2;
+/// A lister is *at work* for so long after it has sent what it was asked for. A gap waits less between its fetches.
+const AT_WORK: Duration = Duration::from_secs(90);
 /// So many links must all have their say. Of more, two thirds will do, and those that have listed the block.
 const FEW_LINKS: usize = 8;
 /// The time between dials, while some gap has hope and while none has.
@@ -41,6 +47,8 @@ pub(super) struct Prospects {
     /// Since when each of these gaps could not be filled.
     stuck: BTreeMap<BlockId, Time>,
     hopeless: BTreeSet<BlockId>,
+    /// The listers at work of each gap in view that has had [`SLOW_AFTER`] fetches, while this node has time for those.
+    slow: BTreeMap<BlockId, IndexSet>,
     /// When each validator was last dialled for a gap, and when any was.
     dialled: BTreeMap<PeerId, Time>,
     dialled_at: Option<Time>,
@@ -53,6 +61,14 @@ impl Prospects {
 
     pub fn is_stuck(&self, id: BlockId) -> bool {
         self.stuck.contains_key(&id)
+    }
+
+    /// Whether a gap's listers are slow, and all have another such gap among those that are `under_way`.
+    pub fn waits_for_listers(&self, id: BlockId, under_way: impl Iterator<Item = BlockId>) -> bool {
+        let Some(listers) = self.slow.get(&id) else { return false };
+        let mut busy = IndexSet::EMPTY;
+        under_way.filter_map(|it| self.slow.get(&it)).for_each(|it| busy.add_all(it));
+        listers.is_subset(&busy)
     }
 
     /// The gaps that are stuck, and not yet hopeless.
@@ -87,11 +103,19 @@ impl Prospects {
         self.stuck.retain(|&id, _| is_in_touch && is_gap(id));
         self.hopeless.retain(|id| self.stuck.contains_key(id));
         let (mut strangers, mut absent, mut has_hope) = (BTreeMap::new(), BTreeSet::new(), false);
+        let (now, is_patient) = (cx.now, inventory.is_patient(cx.now));
+        self.slow.clear();
         for (record, fetches) in in_view.filter(|_| is_in_touch) {
             let id = record.header.id();
             let listers = || inventory.listers(id.root).filter(|&it| env.peers.links.is_live(it));
             let is_listed = listers().next().is_some();
-            match is_stuck(cx.now, record, fetches, listers(), env) {
+            let is_slow =
+                |&it: &PeerId| is_patient && fetches >= SLOW_AFTER && is_at_work(now, it, env);
+            let slow = IndexSet::from_iter(listers().filter(is_slow).map(|it| it.0));
+            let is_excused = slow.iter().any(|it| has_claim(PeerId(it), record, env));
+            let failures = if is_excused { SLOW_AFTER } else { fetches };
+            self.slow.extend((!slow.is_empty()).then_some((id, slow)));
+            match is_stuck(now, record, failures, listers(), env) {
                 Some(true) => {}
                 Some(false) => {
                     self.forget(id);
@@ -127,7 +151,7 @@ impl Prospects {
         }
         let gap = if has_hope { DIAL_GAP } else { HOPELESS_DIAL_GAP };
         if self.dialled_at.is_none_or(|at| cx.now - at >= gap) {
-            let (now, epochs) = (cx.now, env.peers.members.epochs());
+            let epochs = env.peers.members.epochs();
             absent.retain(|&peer| epochs.iter().any(|it| env.peers.can_dial(now, it, peer)));
             self.dial(cx, strangers.into_values().flatten().chain(absent), env);
         }
@@ -172,6 +196,12 @@ fn is_stuck(
                 && listers.all(has_had_say))
     };
     (!is_stuck || have_had_say()).then_some(is_stuck)
+}
+
+/// An earlier release gives no list, and is only taken to have what it has the headers of.
+fn is_at_work(now: Time, peer: PeerId, env: &Env) -> bool {
+    env.peers.links.is_recent(peer)
+        && env.peers.scores.delivered_at(peer).is_some_and(|at| now - at < AT_WORK)
 }
 
 fn has_claim(peer: PeerId, record: &Record, env: &Env) -> bool {

@@ -207,6 +207,10 @@ impl Transfers {
         })
     }
 
+    pub fn is_fetching(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(|transfer| transfer.fetcher().is_some())
+    }
+
     /// Whether the block is in memory, and waits for its verdict.
     pub fn is_decoding(&self, id: BlockId) -> bool {
         self.memory.get(id).is_some_and(Transfer::is_decoding)

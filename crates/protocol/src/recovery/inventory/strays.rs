@@ -125,6 +125,11 @@ impl Strays {
         self.ends_at.is_none_or(|at| now < at)
     }
 
+    /// Whether it has begun too.
+    pub fn is_time_running(&self, now: Time) -> bool {
+        self.ends_at.is_some_and(|at| now < at)
+    }
+
     /// The next to fetch, with their listers. All together may have so many `bytes`.
     pub fn take(
         &mut self,

@@ -43,6 +43,8 @@ pub struct Network {
     pub disk_errors: f64,
     /// The node whose every save fails.
     pub full: Option<usize>,
+    /// The node whose disk does one read at a time, how long a seek takes there, and when its last read ends.
+    pub slow_reader: Option<(usize, Duration, Time)>,
     pub disks: Vec<Disk>,
     /// The nodes whose reads never end, so that they claim chunks and send none.
     pub withholders: BTreeSet<usize>,
@@ -96,6 +98,7 @@ impl Network {
             work_time: ms(5),
             disk_errors: 0.0,
             full: None,
+            slow_reader: None,
             disks: vec![Disk::new(); size],
             withholders: BTreeSet::new(),
             liar: None,
@@ -342,7 +345,14 @@ impl Network {
                     let chunk = |index| self.disks[node].get(&id)?.1.get(&index).cloned();
                     asked.iter().filter_map(chunk).collect()
                 });
-                self.post(self.work_time, node, Input::Loaded(id, result));
+                let mut time = self.work_time;
+                if let Some((_, each, ends_at)) =
+                    self.slow_reader.as_mut().filter(|it| it.0 == node)
+                {
+                    *ends_at = self.now.max(*ends_at) + *each * (2 + asked.len() / 32);
+                    time = *ends_at - self.now;
+                }
+                self.post(time, node, Input::Loaded(id, result));
             }
             Output::Delete { before, spared } => {
                 self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id));

@@ -265,6 +265,37 @@ fn known_issue_n_hist22_an_idle_node_is_ready_soon_after_its_disk_has_recovered(
     assert!(await_ready(&mut network, 0) < ms(10_000), "nothing tries the disk");
 }
 
+/// Node 1 alone has twenty supplied blocks, on a disk whose seeks take 60 ms. Node 0 has just been emptied.
+fn with_slow_lister() -> Network {
+    let mut network = Network::ready(4);
+    let Config { chain, key, .. } = config(PeerId(1));
+    for block in (1..=20).map(|it| Sample::new(it, 1024)) {
+        let header = Header::stand_in(&chain, &key, SLOT - 9, block.header.commitment);
+        put(&mut network, 1, header, &block);
+    }
+    network.restart(1);
+    network.slow_reader = Some((1, ms(60), network.now));
+    empty_the_first(&mut network);
+    network
+}
+
+#[test]
+fn an_emptied_node_gets_all_from_a_lister_whose_disk_is_slow() {
+    let mut network = with_slow_lister();
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), 20);
+}
+
+#[test]
+fn it_gives_up_on_one_whose_disk_then_hangs() {
+    let mut network = with_slow_lister();
+    network.run(ms(10_000));
+    network.withholders.insert(1);
+    network.run(ms(60_000));
+    assert!(!network.swarm(0).is_ready());
+    await_ready(&mut network, 0);
+}
+
 #[test]
 fn strays_take_no_room_from_what_peers_want_after_a_restart() {
     let mut network = supplied_apart(&[1, 2, 3], 70);
