@@ -15,3 +15,10 @@ So a leaver that was in step empties its disk. After a later supply or a restart
 A chain that goes on and one that replays tell it the same slots at the same times, so no rule can delete in the one and keep in the other. The debt wins.
 The test of the replay and that of the known issue give it the same calls, and differ only in their length. So any count after which it deletes loses data in a longer replay.
 `known_issue_n_keep9_…` shows that, and the random histories label it.
+
+**Tried since.** Two rules were built. Each empties the disk in the known issue's test, and each lost a confirmed block on real nodes. There a leaver's chain fell 2,000 heights behind, and replayed while the true one stood still.
+
+- *A leaver that was in step goes on counting after a later supply.* The block went after 130 replayed heights, at a true age of none. The test of the replay fails too.
+- *It counts again once it has been told one and a half retentions of heights since the supply.* The block went after 280, and three tests of founders that replay fail. A wider margin only takes a longer replay.
+
+The present rule kept the block through all 800. To do better a leaver would need a witness, and so a link to validators that no longer know its key.
