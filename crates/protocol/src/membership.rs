@@ -373,6 +373,18 @@ impl Membership {
         self.epochs.iter().rev().flat_map(|epoch| epoch.roster().validators()).map(|it| &it.key)
     }
 
+    /// The epochs that are held and have expired, though they have a slot from this one on.
+    pub fn expired_since(&self, slot: Slot) -> &[Arc<Epoch>] {
+        let expired = &self.epochs[..self.epochs.len() - self.epochs().len()];
+        &expired[self.position(slot).unwrap_or(0).min(expired.len())..]
+    }
+
+    /// The first slot of the newest epoch that is held and has this node.
+    pub fn last_own_epoch(&self) -> Option<Slot> {
+        let me = self.me?;
+        self.epochs.iter().rfind(|it| it.validator(me).is_some()).map(|it| it.first_slot())
+    }
+
     /// Whether the epoch with this first slot is still held, expired or not.
     pub fn has_epoch(&self, first_slot: Slot) -> bool {
         self.epochs.iter().any(|epoch| epoch.first_slot() == first_slot)

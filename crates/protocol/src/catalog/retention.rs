@@ -141,7 +141,7 @@ pub(crate) struct Deletion {
 #[derive(Default)]
 struct Pass {
     before: Slot,
-    /// The first slot of a spared block that has its proposer's header.
+    /// The first slot of a spared block whose set is still needed.
     first_spared: Option<Slot>,
     next_at: Time,
 }
@@ -438,8 +438,14 @@ impl Retention {
                 .partition(|&id| self.is_owed(now, id, before, (catalog, custody)));
             aliases.add_all(&catalog.forget(over));
             let dated = |&(id, lease): &(BlockId, Lease)| (!lease.is_guessed).then_some(id.slot);
+            let first_spared = spared
+                .iter()
+                .find_map(dated)
+                .into_iter()
+                .chain(self.first_outrun(now, catalog))
+                .min();
             let next_at = if spared.len() < MANY_SPARED { now } else { now + REVIEW };
-            self.pass = Pass { before, first_spared: spared.iter().find_map(dated), next_at };
+            self.pass = Pass { before, first_spared, next_at };
             let mut spared = Vec::from_iter(spared.into_iter().map(|(id, _)| id).chain(owed));
             spared.sort();
             (before, spared)
@@ -459,12 +465,21 @@ impl Retention {
         }
         let promised = self.promised.filter(|_| self.readings.is_none());
         let recent = promised.map(|span| *calendar.live(self.recent.take(now, slot, span)).start());
+        let is_young = promised.is_some_and(|span| now - self.started_at < span);
+        // A leaver's disk may not show when it left, and the others of its last set may need what it has.
+        let own = members.last_own_epoch().filter(|_| is_young && members.is_outside());
         let outrun = match self.readings {
-            None => first_spared.into_iter().chain(recent).min(),
+            None => [first_spared, recent, own].into_iter().flatten().min(),
             Some(_) => Some(calendar.before(before, self.slots_beyond())).filter(|&it| it < before),
         };
-        let is_young = promised.is_some_and(|span| now - self.started_at < span);
         Deletion { first_kept, spared, discarded, outrun, is_young, aliases }
+    }
+
+    /// The first told slot that has expired before its block has had its time, under whichever header. Heights
+    /// hold no set, since they may never be counted.
+    fn first_outrun(&self, now: Time, catalog: &Catalog) -> Option<Slot> {
+        let mut old = catalog.leased_before(catalog.oldest).take_while(|_| self.readings.is_none());
+        old.find(|(_, lease)| now < lease.ends_at).map(|(id, _)| id.slot)
     }
 
     /// The stand-ins beyond the clock's live slots that have had their time. Told slots have none, since

@@ -301,7 +301,9 @@ impl Swarm {
         };
         let members = &self.peers.members;
         let are_most = |epoch: &Arc<Epoch>| self.sync.are_most(epoch, has_spoken, &self.peers);
-        let mut begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= self.slot());
-        begun.all(are_most) && slot.is_none_or(|slot| members.epoch_of(slot).is_some_and(are_most))
+        let begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= self.slot());
+        // A young process deals with no set that ended before its start, though that may have been a moment ago.
+        let mut sets = members.expired_since(self.aged_slot()).iter().chain(begun);
+        sets.all(are_most) && slot.is_none_or(|slot| members.epoch_of(slot).is_some_and(are_most))
     }
 }

@@ -726,6 +726,34 @@ fn leavers_keep_what_a_fast_chain_has_outrun_though_the_new_set_has_nothing() {
 }
 
 #[test]
+fn leavers_that_have_restarted_or_been_emptied_still_let_each_other_in() {
+    let mut network = Network::with(6, epoch(validators(0..3)));
+    network.add_epoch(SLOT + 1, 3..6, 1);
+    network.settings = |config| config.is_key_new = true;
+    network.set_rounds(NonZeroU64::MIN, SLOT);
+    network.run(ms(10_000));
+    network.settings = |_| ();
+    let blocks = supplied(&mut network, &[0, 1, 2], 1);
+    network.run(ms(5000));
+    for slot in SLOT + 1..SLOT + 130 {
+        network.run(ms(50));
+        network.begin_slot(slot);
+    }
+    assert!((3..6).all(|node| network.disks[node].is_empty()), "the new set has it");
+    for node in 0..3 {
+        network.restart(node);
+        await_ready(&mut network, node);
+        network.run(ms(2000));
+    }
+    for node in 0..3 {
+        wipe(&mut network, node);
+        await_ready(&mut network, node);
+        network.run(ms(2000));
+        assert!(!chunks_at(&network, node, &blocks[0]).is_empty(), "at {node}");
+    }
+}
+
+#[test]
 fn a_proposers_further_roots_are_not_taken_on_its_own_word() {
     let mut network = Network::ready(4);
     for block in (1..9).map(|it| Sample::new(it, 1).signed_for(SLOT - 9)) {

@@ -1,9 +1,10 @@
 //! What was saved stays for the retention, whatever the clock, the pace of the chain or a peer says.
 
 use super::scripted::*;
+use crate::catalog::Tip;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
-use crate::{Age, BlockId, Config, Header, Input, Output, PeerId, Slot, Supplying};
+use crate::{Absence, Age, BlockId, Config, Header, Input, Output, PeerId, Slot, Supplying};
 
 const PEER: PeerId = PeerId(2);
 const SLOT_MS: u64 = 1000;
@@ -834,6 +835,41 @@ fn with_short_slots_a_late_word_of_a_peer_does_not_add_to_the_leeway_of_the_list
         node.say(PEER, Message::Synced { slot: SLOT + word, has_blocks: true });
         assert_eq!(node.swarm().is_promised(block.id()), is_listed, "{word}");
         assert!(node.swarm().may_be_promised(block.id()));
+    }
+}
+
+#[test]
+fn it_lets_them_in_for_the_time_that_it_owes_a_block_which_was_supplied_in_their_slots() {
+    for earliest_slot in [None, Some(0)] {
+        let config = Config { slots_follow_clock: false, earliest_slot, ..config(ME) };
+        let Config { chain, key, .. } = &config;
+        let header = Header::stand_in(chain, key, SLOT, Sample::new(SLOT, 32).header.commitment);
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT + 1000);
+        node.add_epoch(SLOT + 1, 2, PROPOSER);
+        node.handle(Input::Restored { header: header.into(), chunks: set(0..32) });
+        node.connect(PROPOSER);
+        for (pause_ms, is_admitted) in [(30_000, true), (600_000, false)] {
+            node.run(ms(pause_ms));
+            assert!(node.swarm().is_ready() && node.swarm().is_promised(header.id()));
+            assert_eq!(node.swarm().peers.members.admits(PEER), is_admitted, "{earliest_slot:?}");
+        }
+    }
+}
+
+#[test]
+fn it_calls_no_block_expired_that_they_may_have_certified_within_ten_minutes() {
+    for (stayers, aged, is_expired) in [(2, 0, false), (2, SLOT + 1, true), (3, 0, true)] {
+        let config = Config { slots_follow_clock: false, deleted: vec![root(1)], ..config(ME) };
+        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT + 1000);
+        node.peers_tip = Some(Tip { aged, ..Tip::default() });
+        node.add_epoch(SLOT + 1, stayers, PROPOSER);
+        (1..stayers).for_each(|peer| node.connect(PeerId(peer)));
+        node.run(ms(30_000));
+        node.handle(Input::Fetch(root(1), node.now + ms(1000)));
+        node.handle(Input::Asked(root(1), None));
+        node.run(ms(1000));
+        let expected = if is_expired { Absence::Expired } else { Absence::CatchingUp };
+        assert_eq!(node.swarm().absence(root(1), None, SLOT + 1000), expected, "{stayers} {aged}");
     }
 }
 
