@@ -178,15 +178,33 @@ func (c *Client) upload(ctx context.Context, path string, block []byte) (Root, e
 	return answer.Root, err
 }
 
+// call gives the whole of a successful answer. One that is cut short is asked for again.
 func (c *Client) call(ctx context.Context, method, path, kind string, body []byte) ([]byte, error) {
-	response, _, err := c.open(ctx, method, path, kind, body)
-	if err != nil {
-		return nil, err
+	for {
+		response, _, err := c.open(ctx, method, path, kind, body)
+		if err != nil {
+			return nil, err
+		}
+		answer := bytes.NewBuffer(make([]byte, 0, max(response.ContentLength, 0)+bytes.MinRead))
+		_, err = answer.ReadFrom(response.Body)
+		response.Body.Close()
+		if err == nil {
+			return answer.Bytes(), nil
+		}
+		if !pause(ctx) {
+			return nil, errors.Join(ctx.Err(), err)
+		}
 	}
-	defer response.Body.Close()
-	answer := bytes.NewBuffer(make([]byte, 0, max(response.ContentLength, 0)+bytes.MinRead))
-	_, err = answer.ReadFrom(response.Body)
-	return answer.Bytes(), err
+}
+
+// pause waits between two tries, and says whether the context allows another.
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryPause):
+		return true
+	}
 }
 
 // open gives a successful response, whose body is yet to be read, and how many tries that took.
@@ -211,10 +229,8 @@ func (c *Client) open(ctx context.Context, method, path, kind string, body []byt
 				return nil, tries, err
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !pause(ctx) {
 			return nil, tries, errors.Join(ctx.Err(), err)
-		case <-time.After(retryPause):
 		}
 	}
 }

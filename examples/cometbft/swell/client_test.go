@@ -35,6 +35,17 @@ func TestABusyNodeGetsTheWholeRequestAgain(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatIsCutShortIsAskedForAgain(t *testing.T) {
+	var tries atomic.Int32
+	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "5")
+		fmt.Fprint(w, "block"[:min(5, 2*tries.Add(1))])
+	})
+	if block, err := client.Get(t.Context(), Root{}, 1, 0); string(block) != "block" || err != nil {
+		t.Fatalf("%q %v", block, err)
+	}
+}
+
 func TestRefusalsAreToldApartByTheirWords(t *testing.T) {
 	client := serve(t, func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"error":"expired","message":"too old"}`, 404)
