@@ -276,6 +276,9 @@ impl Follower {
                 }
                 _ => {
                     let is_admitted = self.swarm.has_admitted(&header);
+                    if !is_admitted {
+                        self.swarm.on_unjudged(header.id());
+                    }
                     self.gaps.on_listed(from, calendar.height(header.slot), is_admitted)
                 }
             }

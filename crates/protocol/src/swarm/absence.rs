@@ -168,11 +168,11 @@ impl Swarm {
     }
 
     /// Whether a root's latest header has lost its slot to a validator set that may not be the last word.
-    /// Late sets come one by one, and the next may give the slot back.
+    /// Late sets come one by one, and the next may give the slot back. Or a follower has only one that it cannot judge.
     pub fn is_header_in_doubt(&self, root: Root) -> bool {
         let is_settled = self.is_caught_up() && self.cx.now >= self.sets_settle_at;
         let latest = self.catalog.with_root(root).find(|record| !record.is_stand_in);
-        !is_settled && latest.is_some_and(|record| !record.is_scheduled)
+        latest.map_or_else(|| self.awaits_name(root), |record| !is_settled && !record.is_scheduled)
     }
 
     /// A client has begun to wait. If only the peers' word is lacking for *expired*, they are asked at once.

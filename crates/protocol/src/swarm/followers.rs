@@ -33,6 +33,9 @@ const MAX_LISTED: (usize, usize) = (4 * Message::MAX_BATCH, 16 * Message::MAX_BA
 /// At each look for gaps a follower reads so many repeated blocks from its disk, which has so long for them.
 const TWINS_READ: (usize, Duration) = (8, Duration::from_secs(2));
 
+/// A follower remembers so many listed headers whose rounds have no name. They are listed again every minute.
+const MAX_UNNAMED: usize = 16_384;
+
 /// Serving followers.
 impl Swarm {
     /// Takes an input that comes from a follower, and gives back any other.
@@ -380,6 +383,21 @@ impl Swarm {
             Err(refusal) if refusal == Refusal::Forged || !is_asked_for => Err(refusal),
             _ => Ok(is_asked_for || self.is_new(header.id())),
         }
+    }
+
+    /// An upstream has listed a header that cannot be judged. If its round has no name, it may well be true.
+    pub(crate) fn on_unjudged(&mut self, id: BlockId) {
+        if self.peers.members.is_untold(id.slot) {
+            self.heard.unnamed.truncate(MAX_UNNAMED - 1);
+            self.heard.unnamed.push_front(id);
+        }
+    }
+
+    /// Whether an upstream has listed this root for a retained round that has yet to be named.
+    pub(super) fn awaits_name(&self, root: Root) -> bool {
+        let members = &self.peers.members;
+        let is_open = |slot| slot >= members.oldest_slot() && members.is_untold(slot);
+        self.heard.unnamed.iter().any(|id| id.root == root && is_open(id.slot))
     }
 
     /// Whether a block that was wanted when it was announced has neither come nor expired since.

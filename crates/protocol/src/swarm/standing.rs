@@ -4,7 +4,7 @@
 //! of those, never its own slot. Each word names the followers that it has come through, and is worth
 //! nothing to them. So all of it comes from a validator, even where followers follow each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use swell_codec::Root;
 use super::Swarm;
 use crate::catalog::{Footing, Tip, UNSURE, shows_replay};
 use crate::wire::Message;
-use crate::{Epoch, FollowerId, PeerId, PublicKey, Slot, Time};
+use crate::{BlockId, Epoch, FollowerId, PeerId, PublicKey, Slot, Time};
 
 /// The tag of the optional message that has a [`Standing`].
 pub(crate) const STANDING: u8 = 147;
@@ -103,6 +103,8 @@ pub(super) struct Upstreams {
     /// The roots that they are sending, and those of them that are with the codec.
     pub coming: BTreeSet<Root>,
     pub gathered: Vec<Root>,
+    /// The last blocks that they have listed in rounds which the chain has not named, newest first.
+    pub unnamed: VecDeque<BlockId>,
     aged: Slot,
     is_in_touch: bool,
     /// The furthest slot of those in touch, if all run an earlier release. A debt is owed as of that.

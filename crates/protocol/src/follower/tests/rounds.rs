@@ -202,6 +202,36 @@ fn it_gets_the_rounds_whose_proposers_are_named_late() {
     }
 }
 
+/// It has been away for ten heights, and is named only the last.
+fn back_with_no_names() -> Row {
+    let mut row = Row::new();
+    row.cut();
+    (0..10).for_each(|height| row.publish(slot(height, 0), height == 9));
+    row.connect();
+    row.run(ms(5000));
+    row
+}
+
+#[test]
+fn it_calls_no_listed_header_missing_while_its_round_is_retained_and_has_no_name() {
+    let mut row = back_with_no_names();
+    let is_in_doubt =
+        |row: &Row, it| row.rig.follower.swarm().is_header_in_doubt(signed(it).id().root);
+    assert!(row.rig.follower.swarm().knows_headers());
+    assert!(is_in_doubt(&row, slot(2, 0)) && !is_in_doubt(&row, slot(2, 1)));
+    row.rig.handle(Input::Proposer(slot(2, 0), key(PeerId(0)).public()));
+    assert!(!is_in_doubt(&row, slot(2, 0)), "the round was another's");
+    assert!(is_in_doubt(&row, slot(3, 0)));
+    row.begin(slot(500, 0), true);
+    assert!(!is_in_doubt(&row, slot(3, 0)));
+}
+
+#[test]
+#[should_panic(expected = "it lacks them")]
+fn known_issue_n_gate4_it_gets_the_rounds_that_it_has_missed_with_no_names() {
+    assert!(back_with_no_names().missing().is_empty(), "it lacks them");
+}
+
 #[test]
 fn it_asks_again_for_what_its_upstream_had_only_half_of() {
     let mut row = Row::new();
