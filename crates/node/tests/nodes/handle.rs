@@ -369,9 +369,12 @@ async fn an_inconsistent_block_is_invalid_with_evidence() {
     let builders = [liar].into_iter().chain((1..4).map(|index| cluster.builder(index)));
     let nodes: Vec<_> = builders.map(|builder| builder.start().unwrap()).collect();
     ready(&nodes).await;
-    nodes[0].publish(0, "anything").await.unwrap();
-    for node in &nodes[1..] {
-        let Outcome::Invalid(Some(evidence)) = node.get(root, PATIENCE).await.unwrap() else {
+    // All ask at once: one that asks seconds after its verdict waits only so long for the evidence.
+    let gets = futures_util::future::join_all(nodes[1..].iter().map(|it| it.get(root, PATIENCE)));
+    let (outcomes, published) = tokio::join!(gets, nodes[0].publish(0, "anything"));
+    published.unwrap();
+    for outcome in outcomes {
+        let Outcome::Invalid(Some(evidence)) = outcome.unwrap() else {
             panic!("no evidence");
         };
         assert_eq!(Evidence::verify(evidence.to_bytes()).unwrap().commitment().root(), root);
