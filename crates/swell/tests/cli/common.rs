@@ -1,6 +1,5 @@
 //! Networks made by `swell init`, run by `swell run`.
 
-use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -22,13 +21,25 @@ pub struct Network {
 /// A validator's process, which does not outlive the test.
 pub struct Running(Option<Child>);
 
+/// The ports in use, where the kernel lists them. A trial would leave its socket open in any process that
+/// another test is just starting, and the port could still be taken when a node needs it.
+fn used_ports() -> Vec<u16> {
+    const TIME_WAIT: &str = "06";
+    let table = |name| std::fs::read_to_string(format!("/proc/net/{name}")).unwrap_or_default();
+    let port = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+        [_, local, _, state, ..] if state != TIME_WAIT => {
+            u16::from_str_radix(local.split_once(':')?.1, 16).ok()
+        }
+        _ => None,
+    };
+    ["tcp", "tcp6", "udp", "udp6"].map(table).concat().lines().filter_map(port).collect()
+}
+
 /// Ten free ports, below those that the kernel hands out.
 fn free_ports() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let is_free = |port| {
-        UdpSocket::bind(("127.0.0.1", port)).is_ok()
-            && TcpListener::bind(("127.0.0.1", port)).is_ok()
-    };
+    let used = used_ports();
+    let is_free = |port| !used.contains(&port);
     let first = 20_000 + (std::process::id() % 50) as u16 * 200;
     let candidates = std::iter::repeat_with(|| first + TAKEN.fetch_add(10, Ordering::Relaxed));
     candidates.take(100).find(|&port| (port..port + 10).all(is_free)).expect("no free ports")
