@@ -96,7 +96,8 @@ pub(crate) struct HolderLookup {
     /// The links that have shown the header, and those that have said what they hold.
     leads: IndexSet,
     answered: IndexSet,
-    /// When the last of those first showed it.
+    /// The leads that the question has reached, and when the last was still waiting for it.
+    reached: IndexSet,
     lead_at: Time,
     /// Those whose claims failed while enough was on offer, and that have not spoken since.
     doubted: IndexSet,
@@ -135,6 +136,7 @@ impl HolderLookup {
             turns: BTreeMap::new(),
             leads: IndexSet::EMPTY,
             answered: IndexSet::EMPTY,
+            reached: IndexSet::EMPTY,
             lead_at: now,
             doubted: IndexSet::EMPTY,
             doubted_at: now,
@@ -179,9 +181,18 @@ impl HolderLookup {
 
     /// The same, and each that has shown the header has answered, or has been asked and has had its time.
     pub fn is_settled(&self, now: Time) -> bool {
-        let has_had_time =
-            |peer| self.turns.contains_key(&PeerId(peer)) && now - self.lead_at >= ASK_AGAIN;
-        self.is_exhausted && self.leads.difference(&self.answered).iter().all(has_had_time)
+        self.is_exhausted && !self.awaits_lead(now)
+    }
+
+    /// Whether one that has shown the header may yet answer.
+    pub fn awaits_lead(&self, now: Time) -> bool {
+        let has_had_time = |peer| self.reached.contains(peer) && now - self.lead_at >= ASK_AGAIN;
+        !self.leads.difference(&self.answered).iter().all(has_had_time)
+    }
+
+    /// Since when those that have shown the header, and have not answered, have had the question.
+    pub fn silent_since(&self) -> Option<Time> {
+        (!self.leads.is_subset(&self.answered)).then_some(self.lead_at)
     }
 
     /// Whether enough was on offer from a peer that may only have been slow, or behind a full link.
@@ -421,9 +432,7 @@ impl Holders {
         if lookup.doubted.contains(peer.0) {
             lookup.doubted_at = cx.now;
         }
-        if lookup.leads.insert(peer.0) {
-            lookup.lead_at = cx.now;
-        }
+        lookup.leads.insert(peer.0);
         let has_claimed = lookup.whole_holders().any(|holder| holder == peer);
         match lookup.asked.get_mut(&peer) {
             Some(asked) if !has_claimed => asked.wait = Some(WAVE_GAP),
@@ -508,10 +517,25 @@ impl Holders {
             }
             lookup.forget(peer);
             lookup.asked.remove(&peer);
-            for peers in [&mut lookup.leads, &mut lookup.answered, &mut lookup.doubted] {
+            let HolderLookup { leads, answered, reached, doubted, .. } = lookup;
+            for peers in [leads, answered, reached, doubted] {
                 peers.remove(peer.0);
             }
             lookup.unanswered.remove(&peer);
+        }
+    }
+
+    /// Housekeeping: a lead's time to answer begins once it has had the question, which may wait long for room.
+    pub fn review_leads(&mut self, now: Time, peers: &Peers) {
+        for lookup in self.lookups.values_mut() {
+            let waiting = lookup.leads.difference(&lookup.answered).difference(&lookup.reached);
+            for peer in waiting.iter().map(PeerId) {
+                let link = peers.links.get(peer).filter(|_| lookup.asked.contains_key(&peer));
+                if link.is_some_and(|link| !link.has_queued(&watch(&lookup.header))) {
+                    lookup.reached.insert(peer.0);
+                }
+                lookup.lead_at = now;
+            }
         }
     }
 

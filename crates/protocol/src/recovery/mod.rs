@@ -113,8 +113,20 @@ impl Recovery {
         self.requests.is_confirmed(root, peer, since)
     }
 
-    pub fn ask_anew(&mut self, cx: &mut Cx, root: Option<Root>) {
-        self.requests.ask_anew(cx, root);
+    pub fn on_needed(&mut self, at: Time, root: Root) {
+        self.requests.on_needed(at, root);
+    }
+
+    pub fn confirming(&self) -> impl Iterator<Item = Root> {
+        self.requests.confirming()
+    }
+
+    pub fn stale(&self, root: Option<Root>) -> Vec<Root> {
+        self.requests.stale(root)
+    }
+
+    pub fn ask_anew(&mut self, cx: &mut Cx, stale: Vec<Root>) {
+        self.requests.ask_anew(cx, stale);
     }
 
     pub fn on_slot_named(&mut self, root: Root, slot: Option<crate::Slot>) {

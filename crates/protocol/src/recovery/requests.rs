@@ -105,6 +105,10 @@ impl Question {
         }
     }
 
+    fn is_stale(&self, needed_at: Time) -> bool {
+        self.put_at < needed_at && self.anew_at.is_none() && self.is_confirmed != Some(false)
+    }
+
     fn is_delivered(&self, root: Root, link: &Link) -> bool {
         self.has_arrived || !link.has_queued(&Message::Find(root))
     }
@@ -220,29 +224,38 @@ impl Requests {
         question.is_some_and(|it| it.is_confirmed == Some(true) && it.put_at >= since)
     }
 
-    /// Asks again those links whose answers are older than the last get: for a `root` whose get has just
-    /// begun, or else for all that have had to wait, the longest first.
-    pub fn ask_anew(&mut self, cx: &mut Cx, root: Option<Root>) {
-        if let Some(request) = root.and_then(|root| self.roots.get_mut(&root)) {
-            request.needed_at = cx.now;
-        }
-        let is_stale = |needed_at, it: &Question| {
-            it.put_at < needed_at && it.anew_at.is_none() && it.is_confirmed != Some(false)
-        };
+    /// The links' word is needed from this time on, as when a get begins.
+    pub fn on_needed(&mut self, at: Time, root: Root) {
+        self.roots.entry(root).and_modify(|request| request.needed_at = at.max(request.needed_at));
+    }
+
+    /// The roots of which some link has been asked to confirm its answer.
+    pub fn confirming(&self) -> impl Iterator<Item = Root> {
+        let is_asked = |it: &Request| it.questions.values().any(|it| it.is_confirmed.is_some());
+        self.roots.iter().filter(move |it| is_asked(it.1)).map(|(&root, _)| root)
+    }
+
+    /// The roots with an answer that is older than their last get, the oldest first: of all, or of this one.
+    pub fn stale(&self, root: Option<Root>) -> Vec<Root> {
         let oldest = |it: &Request| {
-            let stale = it.questions.values().filter(|question| is_stale(it.needed_at, question));
+            let stale = it.questions.values().filter(|question| question.is_stale(it.needed_at));
             stale.map(|question| question.put_at).min()
         };
         let all = root.map_or(self.roots.range(..), |root| self.roots.range(root..=root));
         let mut due = Vec::from_iter(all.filter_map(|(&root, it)| Some((oldest(it)?, root))));
         due.sort_unstable();
-        for (_, root) in due {
+        due.into_iter().map(|(_, root)| root).collect()
+    }
+
+    /// Asks again the links that gave those answers, as far as the budget goes.
+    pub fn ask_anew(&mut self, cx: &mut Cx, stale: Vec<Root>) {
+        for root in stale {
             if self.anew_until > cx.now + FIRST_FIND {
                 break;
             }
             let Request { questions, needed_at, .. } =
                 self.roots.get_mut(&root).expect("it is due");
-            for (&peer, question) in questions.iter_mut().filter(|it| is_stale(*needed_at, it.1)) {
+            for (&peer, question) in questions.iter_mut().filter(|it| it.1.is_stale(*needed_at)) {
                 self.anew_until = self.anew_until.max(cx.now) + ANEW_GAP;
                 cx.send(peer, Message::Find(root));
                 if question.is_confirmed.is_some() {

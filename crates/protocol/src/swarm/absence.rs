@@ -186,7 +186,21 @@ impl Swarm {
         }
         self.recovery.ask_at_once(&mut self.cx, root, &self.peers);
         self.recovery.confirm(&mut self.cx, root, &self.peers);
-        self.recovery.ask_anew(&mut self.cx, Some(root));
+        self.recovery.on_needed(self.cx.now, root);
+        self.ask_anew(Some(root));
+    }
+
+    /// No word makes a block expired that may be coming, and the questions would hold up its fetch.
+    fn ask_anew(&mut self, root: Option<Root>) {
+        let awaits_lead =
+            |root| self.holders.get(root).is_some_and(|it| it.awaits_lead(self.cx.now));
+        let mut stale = self.recovery.stale(root);
+        stale.retain(|&root| !awaits_lead(root) && !self.is_coming(root));
+        self.recovery.ask_anew(&mut self.cx, stale);
+    }
+
+    fn silent_since(&self, root: Root) -> Option<Time> {
+        self.holders.get(root)?.silent_since()
     }
 
     fn may_be_old(&self, root: Root, slot: Option<Slot>) -> bool {
@@ -201,7 +215,12 @@ impl Swarm {
                 self.recovery.confirm(&mut self.cx, root, &self.peers);
             }
         }
-        self.recovery.ask_anew(&mut self.cx, None);
+        for root in Vec::from_iter(self.recovery.confirming()) {
+            if let Some(at) = self.silent_since(root) {
+                self.recovery.on_needed(at, root);
+            }
+        }
+        self.ask_anew(None);
         self.answer_inquiries();
     }
 
@@ -287,10 +306,12 @@ impl Swarm {
     /// Whether so many have been asked for a root, and have had their say, that one of them has signed
     /// any certificate of it. A follower has only the word of an upstream that has done so.
     fn is_sought(&self, root: Root, slot: Option<Slot>, wait: Range<Time>) -> bool {
-        let (since, now, links) = (wait.start, wait.end, &self.peers.links);
         if self.is_follower() {
-            return self.inquiries.is_expired((root, slot), since);
+            return self.inquiries.is_expired((root, slot), wait.start);
         }
+        // Messages keep their order, so only a later confirmation shows that a lead's answer is not on its way.
+        let since = self.silent_since(root).map_or(wait.start, |at| at.max(wait.start));
+        let (now, links) = (wait.end, &self.peers.links);
         let has_spoken = |peer| {
             let Some(link) = links.get(peer) else { return false };
             self.recovery.asked_at(root, peer, link).is_some_and(|at| {

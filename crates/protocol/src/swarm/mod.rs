@@ -858,6 +858,7 @@ impl Swarm {
         self.tend_wanted();
         self.custody.save_headers(&mut self.cx);
         self.holders.tend(now);
+        self.holders.review_leads(now, &self.peers);
         self.grant_proposers();
         self.catalog.give_turns(now, self.recovery.requested(), &self.peers.members);
         self.recovery.tend(&mut self.cx, &self.catalog, &self.transfers, env!(self));

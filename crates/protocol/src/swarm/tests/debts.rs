@@ -5,6 +5,7 @@ use super::leases::{fetch, go_on, is_served, receive, start, supply};
 use super::scripted::*;
 use crate::catalog::Tip;
 use crate::fixture::*;
+use crate::recovery::CONFIRM;
 use crate::wire::{Hop, Message};
 use crate::{Absence, Age, BlockState, Config, Event, Header, Input, Output, PeerId, Slot};
 
@@ -575,6 +576,55 @@ fn a_fast_chains_block_is_not_expired_while_a_peer_that_has_shown_it_is_slow() {
         }
         node.say(PEER, Message::Holding(block.id(), set(0..0)));
         assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::Expired);
+    }
+}
+
+/// A client waits for a block that a fast chain has outrun, and a peer has shown its header.
+fn shown_an_outrun_block(declines_watches: bool) -> (Scripted, Sample) {
+    let (mut node, block) = (start(false, None, SLOT).settled(), Sample::new(SLOT, 32));
+    PEERS.into_iter().for_each(|peer| node.say(peer, crate::links::recent()));
+    go_on(&mut node, 700, 1);
+    after_get(&mut node, &block, Some(SLOT), 500);
+    node.declines_watches = declines_watches;
+    node.say(PEER, Message::Headers(vec![block.header]));
+    node.run(ms(50));
+    (node, block)
+}
+
+#[test]
+fn that_peers_time_to_answer_begins_when_it_has_had_the_question() {
+    let (mut node, block) = shown_an_outrun_block(true);
+    for (declines_watches, gets) in [(true, 16), (false, 3)] {
+        node.declines_watches = declines_watches;
+        for _ in 0..gets {
+            assert_eq!(after_get(&mut node, &block, Some(SLOT), 500), Absence::CatchingUp);
+        }
+    }
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 2000), Absence::Expired);
+}
+
+#[test]
+fn nor_is_it_taken_for_silent_while_its_answer_may_be_held_up() {
+    let (mut node, block) = shown_an_outrun_block(false);
+    node.run(ms(300));
+    node.unreachable = vec![PeerId(3)];
+    node.garbled = vec![PEER];
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 3000), Absence::CatchingUp);
+    node.garbled.clear();
+    assert_eq!(after_get(&mut node, &block, Some(SLOT), 3000), Absence::Expired);
+}
+
+#[test]
+fn gets_ask_no_peer_anew_whether_a_block_has_expired_while_it_may_be_coming() {
+    for has_offered in [false, true] {
+        let (mut node, block) = shown_an_outrun_block(false);
+        if has_offered {
+            node.say(PEER, Message::Holding(block.id(), set(0..32)));
+        }
+        let seen = node.during(ms(0), |node| {
+            (0..10).for_each(|_| _ = after_get(node, &block, Some(SLOT), 100));
+        });
+        assert_eq!(seen.told(|it| matches!(it, Message::Optional(CONFIRM, _))), []);
     }
 }
 
