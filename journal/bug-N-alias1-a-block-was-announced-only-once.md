@@ -7,9 +7,10 @@
 **The cause.** A holder announces a block once on each link, and again only after a Refuse. The asker had refused the header as early, and was sent it again with the seeds. It says Refuse only once while it holds a header.
 If the fetch began within the hold's 4 s, the alias got its meaning then. Here the proposer kept askers waiting for longer. From then on the asker took the alias for refused, and the proposer for known.
 
-**The fix.** A holder no longer trusts that an asker has kept the alias: a Want that follows a Watch of the root is answered with the Announce again.
-Every fetch whose holder seems late sends a Watch before it asks again, so this also ends any other way of losing an alias.
+**The fix.** The asker remembers the root of an alias that it has not refused anew, and gives the alias to a later fetch of that root.
 
-**Tests.** `a_node_that_has_twice_refused_a_header_…` and `a_block_is_announced_again_only_…`, in `swarm/tests/chains.rs`. The test that found it is unchanged.
+**Tried first.** The holder announced again for a Want that followed a Watch. That worked too, but not with a holder of an earlier release, and the extra headers shifted six scenarios that are near their limits.
 
-**Cost.** One more header for such a Watch. The wire is the same. A holder that runs an earlier release still announces only once.
+**Test.** `a_node_that_has_twice_refused_a_header_…`, in `swarm/tests/chains.rs`. The test that found it is unchanged.
+
+**Cost.** 9 kB for each link at most. Nothing more is sent.

@@ -10,8 +10,8 @@ and the two askers kept it there. So every piece came under an unknown alias.
 Earlier trials missed it, because a stand-in of the current slot is judged again and again, and then refused, which has it announced anew. That does not happen once the slot has moved on,
 or if the holder is that slot's proposer, as it was both times. With that, the steps showed it on real nodes at the first try.
 
-**The fix.** A holder that is told Stop for an old block announces it again at that peer's next Want, as it does after a Watch (N-alias1). The same steps then take 3.4 s at most.
+**The fix.** A node that takes an alias by its root remembers that root, and gives the alias to the next fetch of it, as for N-alias1.
 
 **Test.** `so_it_does_while_the_block_stays_in_its_holders_memory`, in `swarm/tests/errands.rs`.
 
-**What it cost.** One more Announce for each fetch that resumes. A holder of an earlier release still announces only once.
+**What it cost.** Nothing more is sent. The holder counts what it sent for the loan against the asker's quota, so the fetch can wait up to 4 s.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use swell_codec::Root;
 use tracing::debug;
 
 use super::{Catalog, Refusal};
@@ -26,7 +27,7 @@ const MAX_HELD: usize = 4;
 /// So many of a peer's aliases are remembered: several times the blocks and blobs that it can have in
 /// memory. It announces a block again when it reads that back.
 const MAX_ALIASES: usize = 1024;
-/// So many more are remembered for blocks that have given our alias back: the newest.
+/// So many more are remembered for blocks that have given our alias back, and as many by their roots: the newest.
 const MAX_LAID_BY: usize = 256;
 
 /// What an alias on a peer's piece stands for.
@@ -48,6 +49,9 @@ struct Names {
     /// The same for blocks that have no alias of ours. A peer that still has one in memory does not
     /// announce it again.
     laid_by: Vec<(Alias, BlockId)>,
+    /// The roots of aliases whose headers were not admitted, and which the peer takes for known all the same.
+    /// A later fetch of such a root gets no Announce of its own. Newest last.
+    roots: Vec<(Alias, Root)>,
     refused: IndexSet,
     /// The block of which the peer was last told to send no more.
     stopped: Option<Alias>,
@@ -135,6 +139,7 @@ impl Announcements {
         let since = earlier.filter(|held| held.label == label).map(|held| held.since);
         if since.is_none() || judged.is_ok() {
             names.refused.remove(theirs.into());
+            names.roots.retain(|&(alias, _)| alias != theirs);
         }
         let since = since.unwrap_or(cx.now);
         let refusal = match judged {
@@ -228,6 +233,32 @@ impl Announcements {
             aliases.drain(..(aliases.len() + 1).saturating_sub(MAX_ALIASES));
             aliases.push((theirs, ours));
         }
+    }
+
+    /// The peer will not announce this alias again, though it has no meaning here, or only for as long as one fetch's record.
+    pub fn note_root(&mut self, peer: PeerId, theirs: Alias, root: Root) {
+        let roots = &mut self.names.entry(peer).or_default().roots;
+        roots.retain(|&(alias, _)| alias != theirs);
+        roots.drain(..(roots.len() + 1).saturating_sub(MAX_LAID_BY));
+        roots.push((theirs, root));
+    }
+
+    /// Gives such an alias to the `asker` of its root, unless it has a meaning or may yet get one. Says whether it did.
+    pub fn recall_root(
+        &mut self,
+        peer: PeerId,
+        theirs: Alias,
+        asker: impl FnOnce(Root) -> Option<Alias>,
+    ) -> bool {
+        let is_lost = !matches!(self.meaning(peer, theirs), Meaning::Block(_))
+            && !self.is_deferred(peer, theirs);
+        let Some(names) = self.names.get_mut(&peer).filter(|_| is_lost) else { return false };
+        let root = names.roots.iter().find(|it| it.0 == theirs).map(|it| it.1);
+        let Some(ours) = root.and_then(asker) else { return false };
+        names.refused.remove(theirs.into());
+        names.aliases.drain(..(names.aliases.len() + 1).saturating_sub(MAX_ALIASES));
+        names.aliases.push((theirs, ours));
+        true
     }
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {

@@ -211,6 +211,14 @@ impl Swarm {
         self.announcements.recall(peer, theirs, |id| Some(self.catalog.give_alias(id)?.alias));
     }
 
+    /// Or under one that it announced before this fetch of its root began. Those that have waited for that go on.
+    pub(super) fn recall_root(&mut self, peer: PeerId, theirs: Alias) {
+        if self.announcements.recall_root(peer, theirs, |root| self.transfers.asker_of(root)) {
+            let meaning = self.announcements.meaning(peer, theirs);
+            self.transfers.on_meaning(&mut self.cx, peer, theirs, meaning, env!(self));
+        }
+    }
+
     /// The peers that send this node each block unasked: its providers, or with one lane its links.
     fn feeders(&self) -> Vec<PeerId> {
         let epoch = self.peers.members.current_epoch();
@@ -263,6 +271,7 @@ impl Swarm {
         if !label.is_items() {
             self.sync.on_announce(self.cx.now, peer, id.slot, &self.peers.members);
         }
+        let is_by_root = own.is_err() && judged.is_ok();
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);
         if is_new {
@@ -276,6 +285,10 @@ impl Swarm {
             judged,
             self.sync.is_behind(&self.peers),
         );
+        // The record that takes its pieces may be a loan's, and go while the peer still has the block in memory.
+        if is_by_root {
+            self.announcements.note_root(peer, theirs, id.root);
+        }
         if let Some((label, since)) = pending {
             self.announcements.hold(cx, peer, (theirs, label), since.unwrap_or(cx.now));
         }

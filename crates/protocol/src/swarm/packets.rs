@@ -49,9 +49,11 @@ impl Swarm {
         };
         if let Some(piece) = &piece {
             // The packet's own messages could change what the alias means.
-            let meaning = match messages[..] {
-                [] => self.announcements.meaning(peer, piece.alias),
-                _ => Meaning::Unknown,
+            let meaning = if messages.is_empty() {
+                self.recall_root(peer, piece.alias);
+                self.announcements.meaning(peer, piece.alias)
+            } else {
+                Meaning::Unknown
             };
             // A node that is behind refuses good pieces.
             if !self.transfers.is_trailing(now, meaning) && !self.sync.is_behind(&self.peers) {
@@ -206,7 +208,13 @@ impl Swarm {
                 self.overlays.on_subscribed(cx, peer, epoch, accepted, &peers.for_overlay())
             }
             Message::Unsubscribe(epoch) => self.overlays.on_unsubscribe(peer, epoch),
-            Message::Announce(alias, header) => self.on_announce(peer, alias, (*header).into()),
+            Message::Announce(alias, header) => {
+                // A header that is still held is not refused a second time.
+                if self.announcements.meaning(peer, alias) == Meaning::Refused {
+                    self.announcements.note_root(peer, alias, header.id().root);
+                }
+                self.on_announce(peer, alias, (*header).into())
+            }
             Message::AnnounceBlob(alias, header) => {
                 self.on_announce(peer, alias, Label::Blob(header))
             }

@@ -478,7 +478,6 @@ impl Transfers {
         id: BlockId,
         env: &Env,
     ) -> Option<IndexSet> {
-        self.memory.of_root_mut(id.root).for_each(|transfer| transfer.on_seeker(peer));
         self.memory.get_mut(id)?.on_watch(cx, peer, env)
     }
 

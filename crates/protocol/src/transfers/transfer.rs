@@ -102,8 +102,6 @@ pub(super) struct Transfer {
     used_at: Time,
     /// The peers that know our alias.
     announced: IndexSet,
-    /// Those that have looked for the root, or stopped an old block, since they were told it, and so may have refused or forgotten it.
-    seekers: IndexSet,
     /// The peers that are sending pieces, and those that were told to stop.
     senders: IndexSet,
     stopped: IndexSet,
@@ -245,7 +243,6 @@ impl Transfer {
             gained_at: now,
             used_at: now,
             announced: IndexSet::EMPTY,
-            seekers: IndexSet::EMPTY,
             senders: IndexSet::EMPTY,
             stopped: IndexSet::EMPTY,
             limit: None,

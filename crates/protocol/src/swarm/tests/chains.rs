@@ -410,21 +410,3 @@ fn a_node_that_has_twice_refused_a_header_gets_its_block_by_name_from_the_same_h
         assert!(matches!(answer, Some(crate::Answer::Available(_))), "{wait}");
     }
 }
-
-#[test]
-fn a_block_is_announced_again_only_to_a_peer_that_has_looked_for_it_since() {
-    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 1, 32));
-    begin(&mut node, HEIGHT + 1, PROPOSER);
-    assert!(node.during(ms(3000), |node| seed(node, &block)).has(&block));
-    let want = Message::Want { block: block.id(), proofs: set(0..1), chunks: set(0..1) };
-    let mut announced = |messages: &[Message]| {
-        let seen = node.during(ms(200), |it| messages.iter().for_each(|m| it.say(PEER, m.clone())));
-        pick!(seen.messages(PEER), Message::Announce(..) => ()).len()
-    };
-    let watch = Message::Watch(Box::new(block.header));
-    announced(std::slice::from_ref(&want));
-    assert_eq!(announced(std::slice::from_ref(&want)), 0);
-    assert_eq!(announced(std::slice::from_ref(&watch)), 0);
-    assert_eq!(announced(&[want.clone(), want.clone()]), 1);
-    assert_eq!(announced(&[watch.clone(), watch, want]), 1);
-}

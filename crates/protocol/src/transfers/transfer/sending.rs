@@ -26,7 +26,6 @@ impl Transfer {
     /// Gives a peer the header and our alias, unless it has them.
     pub fn announce(&mut self, cx: &mut Cx, peer: PeerId) {
         if self.announced.insert(peer.0) {
-            self.seekers.remove(peer.0);
             cx.send(peer, self.label.announcement(self.alias));
         }
     }
@@ -63,9 +62,6 @@ impl Transfer {
         }
         if self.feeds.want(cx.now, peer, layout, proofs, chunks) {
             self.used_at = cx.now;
-            if self.seekers.contains(peer.0) {
-                self.announced.remove(peer.0);
-            }
             self.announce(cx, peer);
             self.hold_back(cx, peer);
         } else {
@@ -128,17 +124,8 @@ impl Transfer {
         self.part_for(cx, peer, env)
     }
 
-    /// A peer looks for the root. If it then asks for pieces, it is told our alias again.
-    pub fn on_seeker(&mut self, peer: PeerId) {
-        self.seekers.insert(peer.0);
-    }
-
-    /// So is one that has stopped an old block. It may be ending a loan, and need not look for the root anew.
     pub fn on_stop(&mut self, peer: PeerId) {
         self.feeds.stop(peer);
-        if !self.is_live() {
-            self.on_seeker(peer);
-        }
     }
 
     /// The peer has dropped the header. It is announced again if the peer asks for pieces.
