@@ -70,15 +70,16 @@ impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
 
     /// Adds a client, unless `limit` others are still waiting.
     pub fn add(&mut self, key: K, limit: usize) -> Result<oneshot::Receiver<V>, Error> {
-        if self.count >= limit && self.swept_at.elapsed() >= MIN_SWEEP_GAP {
-            self.clients.retain(|_, (shown_at, _)| shown_at.elapsed() < self.patience);
+        let now = Instant::now();
+        if self.count >= limit && now - self.swept_at >= MIN_SWEEP_GAP {
+            self.clients.retain(|_, (shown_at, _)| now - *shown_at < self.patience);
             self.sweep();
         }
         if self.count >= limit {
             return Err(Error::Busy);
         }
         let (sender, receiver) = oneshot::channel();
-        self.clients.entry(key).or_insert_with(|| (Instant::now(), Vec::new())).1.push(sender);
+        self.clients.entry(key).or_insert((now, Vec::new())).1.push(sender);
         self.count += 1;
         Ok(receiver)
     }
