@@ -240,9 +240,9 @@ impl Agreement {
         self.status = status;
     }
 
-    /// Whether an upstream's word shows that it goes by another set.
+    /// Whether an upstream's word shows that it goes by another set, or may have blocks that this node's settings turn down.
     pub fn differs_from(&self, word: Bytes) -> bool {
-        Prints::read(word).is_some_and(|its| !self.own.agrees(&its))
+        Prints::read(word).is_some_and(|its| self.is_at_odds(&its))
     }
 
     /// Says whether this node's own epochs have changed.

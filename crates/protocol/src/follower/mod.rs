@@ -515,9 +515,12 @@ impl Follower {
         }
         // An upstream that is cut off brings no headers, and says so when it is asked.
         // Nor does one that has not caught up, and those of one that goes by another set cannot be admitted.
+        // One that is no nearer to a validator may be relying on this node.
+        let depth = self.swarm.standing().via.len().max(1);
         let is_source = |(at, it): (usize, &Upstream)| {
             let differs = it.rosters().is_some_and(|its| self.swarm.differs_from(its));
-            it.answers() && !(self.gaps.lacks_headers(at) || it.is_unsure() || differs)
+            let lacks = self.gaps.lacks_headers(at) || it.is_unsure();
+            it.answers() && it.depth() < depth && !(lacks || differs)
         };
         let has_source = self.upstreams.iter().enumerate().any(is_source);
         self.swarm.set_has_headers(has_source && self.gaps.is_complete(calendar, slot));

@@ -262,6 +262,47 @@ fn it_calls_no_header_missing_while_only_upstreams_that_are_unsure_go_by_its_set
 }
 
 #[test]
+fn nor_while_only_such_upstreams_have_a_limit_as_low_as_its_own() {
+    let mut rig = Rig::new();
+    for (link, more) in rig.links.iter_mut().zip([0, 1, 1]) {
+        let config = Config { max_block_bytes: config(ME).max_block_bytes + more, ..config(ME) };
+        let members = &World::new(40).peers.members;
+        link.send(crate::agreement::Agreement::new(&config, members).message());
+    }
+    for is_unsure in [false, true, false] {
+        rig.links[0].send(Message::Optional(UNSURE, vec![is_unsure.into()].into()));
+        rig.run(ms(8000));
+        assert_eq!(rig.follower.swarm().knows_headers(), !is_unsure);
+    }
+}
+
+/// Its other upstreams are followers. They may have only the same validator, and this node.
+#[test]
+fn nor_while_its_validator_is_cut_off_and_no_follower_has_a_better_one() {
+    for has_better in [false, true] {
+        let mut rig = Rig::new();
+        for (from, link) in (0..).zip(&mut rig.links) {
+            let via = Vec::from_iter((from > 0).then_some([from; 8]));
+            let backed = (has_better && from > 0).then_some(SLOT);
+            link.send(Standing { backed, via, ..Standing::default() }.message());
+            link.send(Message::Synced { slot: SLOT, has_blocks: true });
+        }
+        for is_cut_off in [false, true, false] {
+            for _ in 0..100 {
+                rig.run(ms(100));
+                for (to, message) in std::mem::take(&mut rig.heard) {
+                    let Message::Sync { first, known, .. } = message else { continue };
+                    let word =
+                        if is_cut_off && to == 0 { vec![] } else { all_listed(first, &known) };
+                    rig.links[to].send(Message::Optional(LISTED, word.into()));
+                }
+            }
+            assert_eq!(rig.follower.swarm().knows_headers(), has_better || !is_cut_off);
+        }
+    }
+}
+
+#[test]
 fn it_looks_for_a_block_that_its_own_follower_asks_for() {
     let (mut rig, own) = (Rig::new(), crate::FollowerId(0).connection());
     rig.handle(Input::Connected { peer: own, packet_bytes: PACKET_BYTES, version: 2 });

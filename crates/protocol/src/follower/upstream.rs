@@ -206,6 +206,11 @@ impl Upstream {
         self.connection.iter_mut().for_each(|it| it.is_unsure = is_unsure);
     }
 
+    /// How many followers its word on the chain has come through, counting itself.
+    pub fn depth(&self) -> usize {
+        self.standing.as_ref().map_or(0, |it| it.via.len())
+    }
+
     pub fn is_unsure(&self) -> bool {
         self.connection.as_ref().is_some_and(|it| it.is_unsure)
     }
