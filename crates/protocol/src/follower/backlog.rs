@@ -16,6 +16,8 @@ pub(super) struct Backlog {
     until: BTreeMap<Root, Time>,
     /// It counts as moving until this time.
     moves_until: Time,
+    /// When the block after the last that has come should have begun.
+    pub next_by: Time,
 }
 
 impl Backlog {

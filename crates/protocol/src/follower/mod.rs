@@ -413,8 +413,15 @@ impl Follower {
         let coming = self.arrivals.iter().filter(|it| gains(it) || now - it.gained_at < STALLED);
         let mut roots = BTreeSet::from_iter(coming.map(|it| it.id.root));
         roots.extend(self.backlog.waiting(now));
+        // Between two blocks none gains.
+        if self.arrivals.iter().any(|it| it.is_gathered() && awaited.contains(&it.id.root)) {
+            self.backlog.next_by = now + LATE;
+        }
+        let has_begun =
+            |root| self.arrival(root).is_some_and(|at| self.arrivals[at].held.count() > 0);
+        let waits = |root| has_backlog || (now < self.backlog.next_by && !has_begun(root));
         roots.extend(
-            awaited.into_iter().filter(|&it| has_backlog && self.swarm.commitment(it).is_some()),
+            awaited.into_iter().filter(|&it| waits(it) && self.swarm.commitment(it).is_some()),
         );
         let gathered = self.arrivals.iter().filter(|it| it.is_gathered()).map(|it| it.id.root);
         self.swarm.set_coming(roots, gathered.collect());

@@ -1150,6 +1150,22 @@ fn it_calls_no_block_of_a_backlog_expired_before_it_has_asked_for_it() {
 }
 
 #[test]
+fn nor_does_it_between_two_blocks() {
+    let blocks = [1, 2].map(|slot| Sample::new(slot, 32));
+    let mut rig = waiting_for_old(&blocks);
+    rig.announce(0, ALIAS + 1, blocks[1].header);
+    rig.give_chunks(0, &blocks[0], 0..16);
+    rig.run(ms(1500));
+    rig.give_chunks(0, &blocks[0], 16..32);
+    let id = pick!(rig.outputs, Output::Rebuild(id, ..) => *id)[0];
+    rig.handle(Input::Rebuilt(id, blocks[0].verdict()));
+    rig.run(ms(500));
+    assert!(!is_called_expired(&rig, blocks[1].id()));
+    rig.run(ms(2000));
+    assert!(is_called_expired(&rig, blocks[1].id()));
+}
+
+#[test]
 fn a_backlog_is_expired_once_it_has_been_asked_for_or_if_nothing_comes() {
     for chunks in [0, 24] {
         let blocks = Vec::from_iter((1..31).map(|slot| Sample::new(slot, 32)));
