@@ -412,6 +412,12 @@ impl Membership {
         self.me.is_some_and(|me| self.epochs().iter().all(|it| it.validator(me).is_none()))
     }
 
+    /// Whether that would be so, but for the epochs that stay since the chain has outrun them.
+    pub fn has_only_outrun_epochs(&self) -> bool {
+        let retained = &self.epochs[self.position(self.oldest_slot()).unwrap_or(0)..];
+        self.me.is_some_and(|me| retained.iter().all(|it| it.validator(me).is_none()))
+    }
+
     /// Whether this peer may connect.
     pub fn admits(&self, peer: PeerId) -> bool {
         Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())

@@ -162,9 +162,15 @@ impl Swarm {
         self.cut.ends_at = self.cx.now + Passes::time_of_two(&slots, &self.peers.members);
     }
 
-    /// Whether no validator lets it in any more, so that it hears of no block.
+    /// Whether no validator lets it in any more, so that it hears of no block. Leavers may keep an outrun set
+    /// in use among themselves for longer than the current set does.
     pub(super) fn has_left(&self) -> bool {
-        !self.is_follower() && self.peers.members.has_left()
+        let (members, links) = (&self.peers.members, &self.peers.links);
+        // A dial that is refused can seem to succeed, but nothing is acknowledged.
+        let is_current =
+            |peer| members.current_epoch().validator(peer).is_some() && links.rtt(peer).is_some();
+        let is_shut_out = members.has_only_outrun_epochs() && !links.live().any(is_current);
+        !self.is_follower() && (members.has_left() || is_shut_out)
     }
 
     /// Whether a root's latest header has lost its slot to a validator set that may not be the last word.

@@ -857,6 +857,24 @@ fn it_lets_them_in_for_the_time_that_it_owes_a_block_which_was_supplied_in_their
 }
 
 #[test]
+fn leavers_that_let_each_other_in_call_no_block_missing_unless_the_current_set_does_too() {
+    for (start_slot, is_let_in) in [(SLOT, false), (SLOT + 5000, false), (SLOT + 5000, true)] {
+        let mut node = start(false, None, start_slot);
+        let roster = crate::Roster::new(validators(4..8)).unwrap();
+        let schedule = std::sync::Arc::new(crate::Listed(vec![1]));
+        node.handle(Input::Epoch(node.epoch.next(SLOT + 1, roster, [1; 32], schedule).into()));
+        node.handle(Input::Slot(SLOT + 5001));
+        (1..if is_let_in { 8 } else { 4 }).for_each(|peer| node.connect(PeerId(peer)));
+        node.run(ms(30_000));
+        assert!(node.swarm().peers.links.is_live(PEER));
+        let is_missing = node.answer_to_get(root(1), None) == Absence::Missing;
+        let is_sure =
+            [is_missing, node.swarm().knows_headers(), node.swarm().reassures_followers()];
+        assert_eq!(is_sure, [is_let_in; 3], "from {start_slot}");
+    }
+}
+
+#[test]
 fn it_calls_no_block_expired_that_they_may_have_certified_within_ten_minutes() {
     for (stayers, aged, is_expired) in [(2, 0, false), (2, SLOT + 1, true), (3, 0, true)] {
         let config = Config { slots_follow_clock: false, deleted: vec![root(1)], ..config(ME) };
