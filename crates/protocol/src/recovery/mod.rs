@@ -248,6 +248,11 @@ impl Recovery {
         self.wake();
     }
 
+    /// The disk has lost chunks that it had.
+    pub fn on_loss(&mut self, now: Time) {
+        self.prospects.on_loss(now);
+    }
+
     pub fn on_save_failed(&mut self, id: BlockId) {
         self.attempts.entry(id).and_modify(|it| it.excused = it.count);
     }

@@ -32,6 +32,8 @@ const MAX_FETCHES: u32 = 5;
 const SLOW_AFTER: u32 = 2;
 /// A lister is *at work* for so long after it has sent what it was asked for. A gap waits less between its fetches.
 const AT_WORK: Duration = Duration::from_secs(90);
+/// A running node that has lost custody has so long for slow holders, as an emptied one has.
+const AFTER_LOSS: Duration = Duration::from_secs(600);
 /// So many links must all have their say. Of more, two thirds will do, and those that have listed the block.
 const FEW_LINKS: usize = 8;
 /// The time between dials, while some gap has hope and while none has.
@@ -47,8 +49,9 @@ pub(super) struct Prospects {
     /// Since when each of these gaps could not be filled.
     stuck: BTreeMap<BlockId, Time>,
     hopeless: BTreeSet<BlockId>,
-    /// The listers at work of each gap in view that has had [`SLOW_AFTER`] fetches, while this node has time for those.
+    /// The listers at work of each gap in view that has [had enough fetches](slow_among), while this node has time for those.
     slow: BTreeMap<BlockId, IndexSet>,
+    lost_at: Option<Time>,
     /// When each validator was last dialled for a gap, and when any was.
     dialled: BTreeMap<PeerId, Time>,
     dialled_at: Option<Time>,
@@ -84,6 +87,10 @@ impl Prospects {
         self.hopeless.len()
     }
 
+    pub fn on_loss(&mut self, now: Time) {
+        self.lost_at = Some(now);
+    }
+
     pub fn forget(&mut self, id: BlockId) {
         self.stuck.remove(&id);
         self.hopeless.remove(&id);
@@ -104,14 +111,17 @@ impl Prospects {
         self.hopeless.retain(|id| self.stuck.contains_key(id));
         let (mut strangers, mut absent, mut has_hope) = (BTreeMap::new(), BTreeSet::new(), false);
         let (now, is_patient) = (cx.now, inventory.is_patient(cx.now));
+        let is_loss_recent = self.lost_at.is_some_and(|at| now - at < AFTER_LOSS);
         self.slow.clear();
         for (record, fetches) in in_view.filter(|_| is_in_touch) {
             let id = record.header.id();
             let listers = || inventory.listers(id.root).filter(|&it| env.peers.links.is_live(it));
             let is_listed = listers().next().is_some();
-            let is_slow =
-                |&it: &PeerId| is_patient && fetches >= SLOW_AFTER && is_at_work(now, it, env);
-            let slow = IndexSet::from_iter(listers().filter(is_slow).map(|it| it.0));
+            // No list has told of what was lost under a running node, so any link may be its slow holder.
+            let slow = match is_loss_recent && !env.custody.lost(id).is_empty() {
+                true => slow_among(now, env.peers.links.live(), fetches, env),
+                false => slow_among(now, listers().filter(|_| is_patient), fetches, env),
+            };
             let is_excused = slow.iter().any(|it| has_claim(PeerId(it), record, env));
             let failures = if is_excused { SLOW_AFTER } else { fetches };
             self.slow.extend((!slow.is_empty()).then_some((id, slow)));
@@ -196,6 +206,17 @@ fn is_stuck(
                 && listers.all(has_had_say))
     };
     (!is_stuck || have_had_say()).then_some(is_stuck)
+}
+
+/// Those of a gap's possible holders that are at work, if it has had enough fetches. One of several may be its
+/// proposer, which serves only an asker that soon comes back, so the first fetches must not wait for others.
+fn slow_among(now: Time, peers: impl Iterator<Item = PeerId>, fetches: u32, env: &Env) -> IndexSet {
+    if fetches < SLOW_AFTER {
+        return IndexSet::EMPTY;
+    }
+    let peers = Vec::from_iter(peers);
+    let is_due = peers.len() == 1 || fetches >= MAX_FETCHES;
+    peers.into_iter().filter(|&it| is_due && is_at_work(now, it, env)).map(|it| it.0).collect()
 }
 
 /// An earlier release gives no list, and is only taken to have what it has the headers of.

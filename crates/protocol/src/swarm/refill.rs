@@ -449,6 +449,7 @@ impl Swarm {
         }
         self.note.last = None;
         self.note.lost.insert(id);
+        self.recovery.on_loss(self.cx.now);
         if self.custody.held(id).is_empty() && self.refill.survey().is_none() {
             self.refill = Refill::Fetching(self.slot().max(id.slot));
         }

@@ -302,7 +302,13 @@ impl Swarm {
                 || (self.transfers.has_verdict(id) && !is_on_disk(id))
                 || self.serving.unfinished().any(|(_, it)| it == id)
         };
-        self.dispersal.is_needed() || self.dispersal.lone_blocks().any(is_on_its_way)
+        // After a leap, only the queue of saves still knows of such a block.
+        let members = &self.peers.members;
+        let is_alone =
+            members.current_epoch().roster().validators().iter().all(|it| it.key == members.key());
+        self.dispersal.is_needed()
+            || self.dispersal.lone_blocks().any(is_on_its_way)
+            || (is_alone && self.custody.saving().next().is_some())
     }
 
     /// How many of its peers' handshakes the driver may have under way, if this node's upload is

@@ -287,6 +287,34 @@ fn an_emptied_node_gets_all_from_a_lister_whose_disk_is_slow() {
 }
 
 #[test]
+fn so_does_one_that_loses_its_directory_while_it_runs() {
+    let mut network = with_slow_lister();
+    let slow_reader = network.slow_reader.take();
+    await_ready(&mut network, 0);
+    network.run(ms(5000));
+    network.slow_reader = slow_reader;
+    for (id, (_, chunks)) in std::mem::take(&mut network.disks[0]) {
+        network.handle(0, Input::Lost(id, chunks.into_keys().collect()));
+    }
+    network.run(ms(60_000));
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].values().filter(|(_, chunks)| chunks.len() >= 1024).count(), 20);
+}
+
+/// The proposer refuses an asker that others reach, unless that keeps coming back.
+#[test]
+fn two_disks_that_hang_do_not_keep_it_from_the_proposers() {
+    let (mut network, blocks) = super::refill::with_blocks(4, 24);
+    wipe(&mut network, 0);
+    while network.disks[0].len() < 4 {
+        network.run(ms(1));
+    }
+    network.withholders.extend([2, 3]);
+    assert!(await_ready(&mut network, 0) < ms(45_000));
+    assert_eq!(network.disks[0].len(), blocks.len());
+}
+
+#[test]
 fn it_gives_up_on_one_whose_disk_then_hangs() {
     let mut network = with_slow_lister();
     network.run(ms(10_000));

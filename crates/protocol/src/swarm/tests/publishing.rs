@@ -52,6 +52,13 @@ fn the_only_validator_is_needed_until_its_disk_has_its_block() {
 }
 
 #[test]
+fn also_if_its_slot_has_leapt_by_a_retention_meanwhile() {
+    let mut node = alone(&Sample::new(MY_SLOT, 32), |node| node.is_disk_stalled = true);
+    node.during(ms(500), |node| node.handle(Input::Slot(MY_SLOT + 1000)));
+    assert!(node.swarm().is_needed());
+}
+
+#[test]
 fn and_while_a_follower_draws_it() {
     let (block, follower) = (Sample::new(MY_SLOT, 1024), FollowerId(0).connection());
     let mut node = alone(&block, |node| node.connect(FollowerId(0).connection()));
