@@ -6,8 +6,8 @@
 
 **The cause.** The client repeated a call only until it had the answer's head. And a node that woke from a pause took a write that had been blocked as the pause began for a client that had not read for 10 s.
 
-**The fix.** The client repeats the whole call, and returns no bytes with an error. A node whose timer is 0.1 s late gives the socket another 0.1 s before it judges.
+**The fix.** The client repeats the whole call, and returns no bytes with an error. The node gives the socket another 0.1 s before it judges (see also [N-lock2](bug-N-lock2-a-pause-of-just-ten-seconds.md)).
 
 **Tests.** `TestAnAnswerThatIsCutShortIsAskedForAgain`, and `a_pause_of_the_node_does_not_make_a_reader_slow` in `http/connections.rs`.
 
-**Cost.** A busy node may close a stalled connection 0.1 s later.
+**Cost.** A stalled connection is closed 0.1 s later.

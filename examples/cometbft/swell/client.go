@@ -14,11 +14,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 )
 
 // retryPause is the time between two tries of a call.
 const retryPause = 100 * time.Millisecond
+
+// passing are the statuses after which a call is repeated.
+var passing = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusServiceUnavailable}
 
 // Root names a block's bytes.
 type Root [32]byte
@@ -225,7 +229,7 @@ func (c *Client) open(ctx context.Context, method, path, kind string, body []byt
 				return response, tries, nil
 			}
 			err = refusalOf(response)
-			if status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
+			if !slices.Contains(passing, status) {
 				return nil, tries, err
 			}
 		}

@@ -21,7 +21,7 @@ func serve(t *testing.T, handler http.HandlerFunc) *Client {
 }
 
 func TestABusyNodeGetsTheWholeRequestAgain(t *testing.T) {
-	statuses := []int{429, 503, 200}
+	statuses := []int{408, 429, 503, 200}
 	client := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		if body, _ := io.ReadAll(r.Body); string(body) != "block" {
 			t.Errorf("the node got %q", body)

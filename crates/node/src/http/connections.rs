@@ -56,8 +56,8 @@ const MAX_CLOSING: usize = 8;
 /// That is far more than a live client on the same host needs.
 pub const STALL: Duration = Duration::from_secs(10);
 
-/// A timer that is this late shows that the node's process has stood still.
-const LATE: Duration = Duration::from_millis(100);
+/// The node itself may have been paused. So what a client has done meanwhile gets this long to be seen.
+pub const LAST_LOOK: Duration = Duration::from_millis(100);
 
 /// How long a trusted connection may be silent, while it waits for no answer.
 const TRUSTED_IDLE: Duration = Duration::from_secs(11 * 60);
@@ -191,12 +191,8 @@ impl Connection {
                 return reason;
             }
             // A write that blocks brings the deadline forward, but never to sooner than this.
-            let wake_at = deadline.min(now + STALL);
-            sleep_until(wake_at).await;
-            // The node was paused. What the client has done meanwhile is seen first.
-            if wake_at.elapsed() >= LATE {
-                sleep(LATE).await;
-            }
+            sleep_until(deadline.min(now + STALL)).await;
+            sleep(LAST_LOOK).await;
         }
     }
 
@@ -522,7 +518,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_pause_of_the_node_does_not_make_a_reader_slow() {
-        for has_read in [true, false] {
+        for (pause, has_read) in [(STALL, true), (2 * STALL, true), (2 * STALL, false)] {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             let (strangers, trusted, turns, shed) = Default::default();
@@ -532,7 +528,7 @@ mod tests {
             _ = connection.note_write(Poll::<()>::Pending);
             let mut overdue = pin!(connection.overdue());
             assert!(overdue.as_mut().now_or_never().is_none());
-            tokio::time::advance(2 * STALL).await;
+            tokio::time::advance(pause + LAST_LOOK / 10).await;
             assert!(overdue.as_mut().now_or_never().is_none());
             _ = connection.note_write(if has_read { Poll::Ready(()) } else { Poll::Pending });
             assert_eq!(tokio::time::timeout(STALL / 10, overdue).await.is_err(), has_read);

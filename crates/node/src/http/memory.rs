@@ -19,7 +19,7 @@ use futures_util::StreamExt;
 use swell_codec::Buffer;
 use tokio::time::{Instant, timeout};
 
-use super::connections::{Connection, STALL};
+use super::connections::{Connection, LAST_LOOK, STALL};
 use super::failure::Failure;
 use super::locked;
 use crate::Node;
@@ -108,7 +108,7 @@ impl Budget {
         let hold = self.hold(from.id(), from, turn);
         let mut parts = body.into_data_stream();
         let mut next_part = async || {
-            let part = timeout(STALL, parts.next()).await.map_err(|_| {
+            let part = unless_stalled(parts.next()).await.ok_or_else(|| {
                 self.shed.count(Shed::SlowUpload);
                 let advice = "the body stopped arriving; send it again";
                 Failure::new(StatusCode::REQUEST_TIMEOUT, "timeout", advice)
@@ -203,5 +203,35 @@ struct Held {
 impl AsRef<[u8]> for Held {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+/// What a client sends next, unless it leaves its transfer standing.
+async fn unless_stalled<T>(mut next: impl Future<Output = T> + Unpin) -> Option<T> {
+    match timeout(STALL, &mut next).await {
+        Ok(next) => Some(next),
+        Err(_) => timeout(LAST_LOOK, next).await.ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_node_does_not_make_an_upload_slow() {
+        for has_sent in [true, false] {
+            let (sender, mut parts) = tokio::sync::mpsc::unbounded_channel();
+            let mut next = Box::pin(unless_stalled(Box::pin(parts.recv())));
+            assert!(next.as_mut().now_or_never().is_none());
+            tokio::time::advance(2 * STALL).await;
+            assert!(next.as_mut().now_or_never().is_none());
+            if has_sent {
+                sender.send(()).unwrap();
+            }
+            assert_eq!(timeout(STALL / 10, next).await.unwrap().is_some(), has_sent);
+        }
     }
 }
