@@ -8,6 +8,6 @@
 
 **The fix.** If nothing of it has come yet, it also counts for 2 s after another awaited block has been gathered.
 
-**Test.** `nor_does_it_between_two_blocks`, in `follower/tests.rs`.
+**Test.** `it_calls_none_expired_between_two_blocks`, in `follower/tests.rs`.
 
 **What it cost.** A block of which an upstream has only the header is `catching_up` for as long as other old blocks keep coming.

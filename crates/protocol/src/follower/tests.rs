@@ -1150,7 +1150,19 @@ fn it_calls_no_block_of_a_backlog_expired_before_it_has_asked_for_it() {
 }
 
 #[test]
-fn nor_does_it_between_two_blocks() {
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_lock6_a_block_that_nobody_has_is_expired_within_2_s_beside_a_long_backlog() {
+    let blocks = Vec::from_iter((1..100).map(|slot| Sample::new(slot, 32)));
+    let mut rig = waiting_for_old(&blocks);
+    for index in 0..4 {
+        rig.give_chunks(0, &blocks[0], index..index + 1);
+        rig.run(ms(500));
+    }
+    assert!(blocks[1..].iter().all(|it| is_called_expired(&rig, it.id())), "it says to ask again");
+}
+
+#[test]
+fn it_calls_none_expired_between_two_blocks() {
     let blocks = [1, 2].map(|slot| Sample::new(slot, 32));
     let mut rig = waiting_for_old(&blocks);
     rig.announce(0, ALIAS + 1, blocks[1].header);

@@ -161,8 +161,18 @@ fn it_calls_no_header_missing_while_its_upstream_is_cut_off() {
 
 #[test]
 fn nor_does_it_while_its_chain_waits_in_a_slot() {
+    cut_while_waiting(6);
+}
+
+#[test]
+#[should_panic(expected = "it never asks")]
+fn known_issue_n_lock7_nor_while_that_is_one_of_the_first() {
+    cut_while_waiting(1);
+}
+
+fn cut_while_waiting(heights: u64) {
     let mut row = Row::new();
-    six_rounds_of(0..6).for_each(|it| row.publish(it, true));
+    six_rounds_of(0..heights).for_each(|it| row.publish(it, true));
     row.run(ms(10_000));
     let rig = &mut row.upstream;
     assert!(rig.follower.swarm().knows_headers());
