@@ -13,4 +13,4 @@ Counting all those behind NAT as lacked would have brought 503 whenever one vali
 
 **Test.** `nor_does_one_behind_nat_whose_links_are_cut_off`, in `swarm/tests/debts.rs`.
 
-**What it cost.** While a validator with an address is down and all chains replay, `/header` of an unknown root gives 503 behind NAT. Links of an earlier release tell of no cut.
+**What it cost.** While a validator with an address is down and chains replay or [lag](bug-N-lock8-lagging-links-pass-for-a-cut.md), `/header` of an unknown root gives 503 behind NAT. Links of an earlier release tell of no cut.

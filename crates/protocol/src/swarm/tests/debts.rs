@@ -1018,6 +1018,22 @@ fn nor_does_one_behind_nat_whose_links_are_cut_off() {
 }
 
 #[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_lock8_it_takes_no_links_that_lag_for_a_cut() {
+    let mut network = super::errands::settled(7, &[0, 5, 6]);
+    network.set_rounds(1.try_into().unwrap(), SLOT);
+    network.run(ms(12_000));
+    network.down.insert(4);
+    [0, 3, 5, 6].into_iter().for_each(|node| network.handle(node, Input::Slot(SLOT + 15)));
+    network.run(ms(15_000));
+    for _ in 0..30 {
+        network.run(ms(1000));
+        assert!(network.swarm(3).knows_headers());
+        assert!(network.swarm(0).knows_headers(), "it says to ask again");
+    }
+}
+
+#[test]
 fn a_short_absence_of_some_peers_costs_only_two_passes_over_its_own_slots() {
     let config = Config { slots_follow_clock: false, retained_slots: Some(6000), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT + 6000);
