@@ -24,7 +24,7 @@ use std::time::Duration;
 use rand::Rng;
 use swell_codec::Root;
 
-use self::hidden::HiddenLists;
+use self::hidden::{Canvass, HiddenLists};
 pub(crate) use self::hidden::{LIST_VIA, LISTED_VIA, Via, answer_via};
 pub(crate) use self::listers::has_an_honest;
 use self::listers::{Listers, are_over};
@@ -86,6 +86,8 @@ pub(crate) struct Inventory {
     /// Absent once they have been worked off.
     lists: Option<Lists>,
     hidden: HiddenLists,
+    /// Present once a large set's other validators are being asked.
+    canvass: Option<Canvass>,
     /// Whether the node has stopped waiting for them, and since the first time, until when it takes those of later links.
     is_late: bool,
     late_until: Option<Time>,
@@ -232,6 +234,7 @@ impl Inventory {
             max_block_bytes: config.max_block_bytes,
             lists: Some(Lists::default()),
             hidden: HiddenLists::default(),
+            canvass: None,
             is_late: false,
             late_until: None,
             unjudged: BTreeMap::new(),
@@ -285,6 +288,7 @@ impl Inventory {
         (self.lists, self.is_late, self.unjudged, self.brought, self.hidden) = Default::default();
         (self.strays, self.signed) = (Strays::new(self.max_block_bytes), BTreeSet::new());
         self.unvouched.clear();
+        self.canvass = None;
         self.roots.retain(|&root, _| is_lacked(root));
     }
 
@@ -352,8 +356,16 @@ impl Inventory {
         let absence = if self.has_kept_disk { Duration::ZERO } else { ABSENCE };
         let are_over =
             lists.are_over(cx.now, [GRACE[usize::from(self.has_kept_disk)], absence], env.peers);
+        let is_listed = are_over && !lacks_links;
+        // Where no contact has a block the chain has yet to begin, and all would dial all.
+        let is_sample = lists.has_blocks && !self.is_mesh(env.peers.members.current_epoch());
+        if is_listed && is_sample && !(self.has_kept_disk || self.is_late) && self.canvass.is_none()
+        {
+            self.canvass = Some(Canvass::new(cx, |peer| lists.is_over(peer), env.peers));
+        }
+        self.canvass.iter_mut().for_each(|canvass| canvass.ask(cx, env.peers));
         self.lists = Some(lists);
-        self.ask_hidden(cx, env) && are_over && !lacks_links
+        self.ask_hidden(cx, env) && is_listed
     }
 
     /// The same for the lists of those that this node cannot link to.

@@ -320,6 +320,10 @@ impl Swarm {
         let (members, links) = (&self.peers.members, &self.peers.links);
         let find = |key| members.epochs().iter().find_map(|it| it.find(&key));
         match Via::read(bytes) {
+            Some(Via::To(key, answer)) if tag == LISTED_VIA && key == members.key() => {
+                self.inventory.on_canvassed(&mut self.cx, link, answer, &self.config.chain);
+                self.review_refill();
+            }
             Some(Via::To(key, body)) => {
                 let may_pass = |&to: &PeerId| {
                     members.is_hidden(if tag == LIST_VIA { to } else { link })

@@ -4,12 +4,15 @@
 //! that link can only withhold it, and another is then asked. It has only stand-ins and blocks over the limit,
 //! since links know the headers of the others. Most become [strays](super::strays), and are sought [through carriers](crate::recovery::Afar).
 
+mod canvass;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+pub(super) use self::canvass::Canvass;
 use super::pages::{
     END, FIRST, Holding, Salt, id_bytes, listed_bytes, read_headers, take, take_id,
 };
@@ -100,6 +103,10 @@ struct List {
 }
 
 impl List {
+    fn question(&self) -> Vec<u8> {
+        self.salt.into_iter().chain(id_bytes(self.from)).collect()
+    }
+
     /// It has so long for each answer, and so long in all.
     fn is_awaited(&self, now: Time, [each, all]: [Duration; 2]) -> bool {
         self.times.is_some_and(|[began, went_on]| now - went_on < each && now - began < all)
@@ -144,8 +151,7 @@ impl HiddenLists {
         for list in self.0.values_mut().filter(|it| it.from < END && now >= it.due_at) {
             let any = || links.live().filter(can_pass).choose(&mut cx.rng);
             if let Some(link) = list.link.take().filter(can_pass).or_else(any) {
-                let question = Vec::from_iter(list.salt.into_iter().chain(id_bytes(list.from)));
-                cx.send(link, Via::To(list.key, &question).message(LIST_VIA));
+                cx.send(link, Via::To(list.key, &list.question()).message(LIST_VIA));
                 list.due_at = now + RETRY[usize::from(!list.is_awaited(now, patience))];
             }
         }

@@ -8,7 +8,7 @@ use super::listers::{Listers, are_mostly_of, are_over};
 use super::lists::Lists;
 use super::pages::{End, Holding, Stock, read_listed};
 use super::strays::{self, Stray};
-use super::{Inherited, Inventory, LINKS_TIME, Unjudged};
+use super::{Canvass, Inherited, Inventory, LINKS_TIME, Unjudged};
 use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::membership::Membership;
@@ -72,7 +72,18 @@ impl Inventory {
         }
     }
 
-    /// Whether such a peer's list has more time for this block, which must be over the limit. It has if the block is no
+    /// A peer has answered the canvass. So many are asked that their number vouches for nothing over the limit.
+    pub fn on_canvassed(&mut self, cx: &mut Cx, peer: PeerId, bytes: &[u8], chain: &ChainId) {
+        let answer = self.canvass.as_mut().and_then(|it| it.on_answer(cx, peer, bytes, chain));
+        for (held, header) in answer.unwrap_or_default() {
+            self.listed_at = cx.now;
+            if self.is_oversized(&header) || !self.add_stray(peer, (held, header), MAX_UNJUDGED) {
+                cx.count_drop(Dropped::Claim);
+            }
+        }
+    }
+
+    /// Whether a hidden peer's list has more time for this block, which must be over the limit. It has if the block is no
     /// liar's junk. An emptied node can tell that of too few, so it first gives any as long as it gives strays.
     fn is_excused(&self, now: Time, peer: PeerId, header: &Header, env: &Env) -> bool {
         let rivals = self.unjudged.get(&header.id()).into_iter().flatten();
@@ -300,6 +311,8 @@ impl Inventory {
 
     /// Whether all that was listed has been decided on, but for strays that wait behind others.
     pub fn is_inherited(&self, now: Time) -> bool {
-        self.unjudged.is_empty() && self.strays.are_taken(now)
+        self.unjudged.is_empty()
+            && self.strays.are_taken(now)
+            && self.canvass.as_ref().is_none_or(Canvass::is_over)
     }
 }

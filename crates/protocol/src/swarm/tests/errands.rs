@@ -99,6 +99,19 @@ fn it_saves_blocks_over_a_lowered_limit_once() {
     assert_eq!(network.disks[2].len(), blocks.len(), "it saves them twice");
 }
 
+#[test]
+#[should_panic(expected = "each 16 have their own time")]
+fn known_issue_n_gate5_it_does_not_wait_long_for_a_lister_that_has_gone() {
+    let mut network = settled(4, &[2, 3]);
+    (1..=48).for_each(|slot| supply(&mut network, 3, &Sample::new(slot, 2)));
+    wipe(&mut network, 2);
+    while network.swarm(2).status().custody.to_fetch < 48 {
+        network.run(ms(10));
+    }
+    network.down.insert(3);
+    assert!(await_ready(&mut network, 2) < ms(65_000), "each 16 have their own time");
+}
+
 /// As when a proposer has sent only a little of each of its blocks.
 #[test]
 fn so_it_does_beside_many_blocks_that_nobody_can_give() {

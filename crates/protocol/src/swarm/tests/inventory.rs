@@ -123,6 +123,42 @@ fn so_it_does_where_not_all_validators_are_linked() {
     assert_eq!(roll(&mut network, &[block]), 0);
 }
 
+/// Twenty-five validators with few contacts. Each but the first has a supplied block of its own. Six go down, and the first is emptied.
+fn refilled_in_a_large_set() -> Network {
+    let mut network = Network::with(25, epoch(validators(0..25)));
+    network.settings = |config| {
+        (config.tuning.overlay.entries, config.tuning.overlay.contacts) = (8.0, 1.0);
+        (config.has_kept_disk, config.refilled_in) =
+            (config.key.public() != key(ME).public(), SLOT);
+    };
+    for node in 1..25 {
+        let (Config { chain, key, .. }, block) =
+            (config(PeerId(node)), Sample::new(node.into(), 1));
+        let header = Header::stand_in(&chain, &key, SLOT - 9, block.header.commitment);
+        put(&mut network, node as usize, header, &block);
+    }
+    (0..25).for_each(|node| network.restart(node));
+    network.run(ms(2000));
+    network.down.extend(19..25);
+    wipe(&mut network, 0);
+    assert!(await_ready(&mut network, 0) < ms(15_000));
+    network
+}
+
+#[test]
+fn an_emptied_node_of_a_large_set_gets_the_supplied_blocks_of_those_that_are_no_contacts() {
+    assert_eq!(refilled_in_a_large_set().disks[0].len(), 18);
+}
+
+#[test]
+#[should_panic(expected = "each is asked only once")]
+fn known_issue_n_yard3_it_gets_those_of_validators_that_were_down_too() {
+    let mut network = refilled_in_a_large_set();
+    network.down.clear();
+    network.run(ms(10_000));
+    assert_eq!(network.disks[0].len(), 24, "each is asked only once");
+}
+
 #[test]
 fn but_nodes_that_are_emptied_in_turn_do_not_pass_it_on_for_ever() {
     let (mut network, block) = outrun(4, |_| ());

@@ -283,7 +283,7 @@ fn with_slow_lister() -> Network {
 fn an_emptied_node_gets_all_from_a_lister_whose_disk_is_slow() {
     let mut network = with_slow_lister();
     await_ready(&mut network, 0);
-    assert_eq!(network.disks[0].len(), 20);
+    assert_eq!(network.disks[0].values().filter(|(_, chunks)| chunks.len() >= 1024).count(), 20);
 }
 
 #[test]
