@@ -1096,6 +1096,23 @@ fn a_pause_is_a_cut_also_if_the_slot_is_told_a_moment_later() {
 }
 
 #[test]
+#[should_panic(expected = "it does not doubt the slots of its pause")]
+fn known_issue_n_weir3_a_short_pause_over_many_heights_is_a_cut_too() {
+    let doubts = |pause_ms| {
+        let mut node = start(false, Some(6000), SLOT + 6000);
+        PEERS.into_iter().for_each(|peer| node.connect(peer));
+        go_on(&mut node, 30, SLOT_MS);
+        assert!(node.swarm().knows_headers());
+        node.now += ms(pause_ms);
+        node.handle(Input::Slot(SLOT + 6700));
+        node.run(ms(3000));
+        !node.swarm().knows_headers()
+    };
+    assert!(doubts(6000));
+    assert!(doubts(3000), "it does not doubt the slots of its pause");
+}
+
+#[test]
 fn the_doubt_ends_though_the_slot_goes_on_leaping_or_goes_back() {
     for is_put_right in [false, true] {
         let mut node = start(is_put_right, Some(100), SLOT).settled();

@@ -790,6 +790,39 @@ fn leavers_that_have_restarted_or_been_emptied_still_let_each_other_in() {
 }
 
 #[test]
+#[should_panic(expected = "the stayer shuts it out")]
+fn known_issue_n_weir2_a_stayer_that_was_emptied_and_has_restarted_lets_an_emptied_leaver_in() {
+    let comes_back = |was_emptied: bool| {
+        let mut network = Network::with(4, epoch(validators(0..2)));
+        network.add_epoch(SLOT + 1, 1..4, 1);
+        network.settings = |config| config.is_key_new = true;
+        network.set_rounds(NonZeroU64::MIN, SLOT);
+        network.run(ms(10_000));
+        network.settings = |_| ();
+        let blocks = supplied(&mut network, &[0, 1], 1);
+        network.run(ms(5000));
+        for slot in SLOT + 1..SLOT + 130 {
+            network.run(ms(50));
+            network.begin_slot(slot);
+        }
+        if was_emptied {
+            wipe(&mut network, 1);
+            await_ready(&mut network, 1);
+            network.run(ms(2000));
+        }
+        assert!(!chunks_at(&network, 1, &blocks[0]).is_empty());
+        network.restart(1);
+        await_ready(&mut network, 1);
+        network.run(ms(15_000));
+        wipe(&mut network, 0);
+        network.run(ms(30_000));
+        !chunks_at(&network, 0, &blocks[0]).is_empty()
+    };
+    assert!(comes_back(false));
+    assert!(comes_back(true), "the stayer shuts it out");
+}
+
+#[test]
 fn a_proposers_further_roots_are_not_taken_on_its_own_word() {
     let mut network = Network::ready(4);
     for block in (1..9).map(|it| Sample::new(it, 1).signed_for(SLOT - 9)) {
