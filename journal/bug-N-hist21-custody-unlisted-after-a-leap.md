@@ -12,4 +12,4 @@ So it was saved under a slot that the store was hiding. It was on the disk all t
 
 **Test.** `a_block_that_is_saved_after_its_slot_has_expired_is_served_until_the_next_expiry`, in the lab's `tests/storage/custody.rs`.
 
-**What it cost.** Nothing.
+**What it cost.** A save that an expiry overtakes keeps its file for longer. If a later block is saved in that file, a restart can find the old one again, as in L8.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
-use swell_node::{Builder, Clock, Error, Node, Outcome, PublishError, Root, Upstream};
+use swell_node::{Builder, Error, Node, Outcome, PublishError, Root, Upstream};
 
 const MOMENT: Duration = Duration::from_millis(100);
 const NOTHING: Root = Root::from_bytes([7; 32]);
@@ -117,12 +117,8 @@ async fn peers_with_a_supplied_block_and_no_list_of_headers_keep_nobody_from_the
 async fn a_block_behind_nat_reaches_another_validator_behind_nat() {
     let (open, hidden) = (("127.0.0.1:0", Some("127.0.0.1")), ("127.0.0.1:0", None));
     let cluster = Cluster::at(&[open, open, open, hidden, hidden]);
-    // The 12 s are by the nodes' clocks. These are slow, or a host that stalls would pass for links of 0.2 Mbps.
-    const STRETCH: u32 = 3;
-    let start = |index| cluster.builder(index).clock(Clock::stretched(STRETCH.into())).start();
-    let nodes = [0, 1, 2, 3, 4].map(|index| start(index).unwrap());
-    ready(&nodes).await;
+    let nodes = cluster.start().await;
     let root = nodes[3].supply(block(1, 20_000)).await.unwrap();
-    let outcome = nodes[4].get(root, STRETCH * Duration::from_secs(12)).await;
+    let outcome = nodes[4].get(root, Duration::from_secs(12)).await;
     assert!(matches!(outcome, Ok(Outcome::Available(_))), "it is not found");
 }

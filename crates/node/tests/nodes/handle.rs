@@ -373,11 +373,15 @@ async fn an_inconsistent_block_is_invalid_with_evidence() {
     let gets = futures_util::future::join_all(nodes[1..].iter().map(|it| it.get(root, PATIENCE)));
     let (outcomes, published) = tokio::join!(gets, nodes[0].publish(0, "anything"));
     published.unwrap();
-    for outcome in outcomes {
-        let Outcome::Invalid(Some(evidence)) = outcome.unwrap() else {
-            panic!("no evidence");
-        };
+    let has_evidence = |outcome: Result<Outcome, Error>| {
+        let Outcome::Invalid(evidence) = outcome.unwrap() else { panic!("it is not invalid") };
+        let Some(evidence) = evidence else { return false };
         assert_eq!(Evidence::verify(evidence.to_bytes()).unwrap().commitment().root(), root);
+        true
+    };
+    assert!(outcomes.into_iter().all(has_evidence), "no evidence");
+    for node in &nodes[1..] {
+        eventually(async || has_evidence(node.get(root, PATIENCE).await)).await;
     }
 }
 

@@ -282,7 +282,8 @@ fn a_ceiling_is_shown_everywhere_and_the_rates_outlast_a_restart() {
     eventually("the ceiling", || {
         network.succeeds("status @0").contains("2.0 Mbps up (its ceiling)")
     });
-    assert_says(&doctor(&network, "@0"), &["ok link: ", "warn link: a recent block of 500.0 kB"]);
+    let findings = ["ok link: ", "warn link: a recent block of 500.0 kB", "s on the uplink"];
+    assert_says(&doctor(&network, "@0"), &findings);
     eventually("kept rates", || network.path("net/validator-0/data/rates").exists());
     limited.terminate();
 
