@@ -8,6 +8,8 @@ Or, at the end of a quiet spell, it still held some of them, while its peers hel
 **The cause.** The oldest strays come last, and their lister has deleted them by then. It answers nothing about a root that it does not know. With told slots that was waited out for 12 s, and not
 [the 4 s that the clock allows](bug-N-hist9-waits-began-with-a-blocks-turn.md). And each copy has a whole lease from its save, so the disk empties later by as long as the refill took ([N-hist4](bug-N-hist4-the-status-hid-strays.md)).
 
+History 160106 is the same: a restarted node saved its last stray 13 s after the last supply, and still had five 8 s later.
+
 **The fix.** A stray has 4 s if its time with its listers is over and all that are linked are silent about it. It is still sought afterwards.
 One that went during its fetch no longer gives its place to the next, which had gone too and was waited for in turn. Those behind stayed in `to_fetch` for ten minutes, and no longer do.
 

@@ -8,6 +8,6 @@
 
 **The fix.** A block that several have listed goes one at a time only after five fetches, which are as they were. The node is ready in 15 s.
 
-**Test.** `two_disks_that_hang_do_not_keep_it_from_the_proposers`, in `swarm/tests/pace.rs`.
+**Test.** `blocks_that_several_have_listed_do_not_wait_…`, in `swarm/tests/pace.rs`.
 
 **What it cost.** Where all listers are slow, three more fetches of each block fail before they take turns.

@@ -301,17 +301,47 @@ fn so_does_one_that_loses_its_directory_while_it_runs() {
     assert_eq!(network.disks[0].values().filter(|(_, chunks)| chunks.len() >= 1024).count(), 20);
 }
 
-/// The proposer refuses an asker that others reach, unless that keeps coming back.
+/// A proposer refuses an asker that others reach, unless that keeps coming back within 4 s.
 #[test]
-fn two_disks_that_hang_do_not_keep_it_from_the_proposers() {
+fn blocks_that_several_have_listed_do_not_wait_for_each_other_during_their_first_fetches() {
     let (mut network, blocks) = super::refill::with_blocks(4, 24);
     wipe(&mut network, 0);
     while network.disks[0].len() < 4 {
         network.run(ms(1));
     }
-    network.withholders.extend([2, 3]);
-    assert!(await_ready(&mut network, 0) < ms(45_000));
-    assert_eq!(network.disks[0].len(), blocks.len());
+    network.withholders.extend(1..4);
+    let now = network.now;
+    for peer in (1..4).map(PeerId) {
+        network.swarm_mut(0).peers.scores.observe(now, peer, crate::signal::Service::Delivered);
+    }
+    // Each fetch stalls for 1.5 s, so this is during the third.
+    network.run(ms(4000));
+    let fetched = blocks.iter().filter(|it| network.swarm(0).transfers.is_fetching(it.id()));
+    assert_eq!(fetched.count() + network.disks[0].len(), blocks.len());
+}
+
+#[test]
+#[should_panic(expected = "the carrier's fetches fail")]
+fn known_issue_n_moor3_it_gets_all_from_a_slow_disk_behind_nat() {
+    let mut network = super::errands::settled(4, &[0, 1]);
+    (1..=8).for_each(|it| super::errands::supply(&mut network, 1, &Sample::new(it, 1024)));
+    network.run(ms(3000));
+    network.slow_reader = Some((1, ms(200), network.now));
+    wipe(&mut network, 0);
+    await_ready(&mut network, 0);
+    let whole = network.disks[0].values().filter(|(_, chunks)| chunks.len() >= 1024);
+    assert_eq!(whole.count(), 8, "the carrier's fetches fail");
+}
+
+#[test]
+#[should_panic(expected = "no request ends in time")]
+fn known_issue_n_moor5_it_gets_all_from_a_disk_that_is_slower_still() {
+    let mut network = supplied_apart(&[1], 30);
+    network.slow_reader = Some((1, ms(1000), network.now));
+    empty_the_first(&mut network);
+    network.run(ms(100_000));
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), 30, "no request ends in time");
 }
 
 #[test]
