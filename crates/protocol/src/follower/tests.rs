@@ -1161,6 +1161,34 @@ fn known_issue_n_lock6_a_block_that_nobody_has_is_expired_within_2_s_beside_a_lo
     assert!(blocks[1..].iter().all(|it| is_called_expired(&rig, it.id())), "it says to ask again");
 }
 
+/// Its answer about a block that a fast chain has outrun, once an upstream has called that expired.
+fn answer_about_outrun(is_announced: bool) -> crate::Absence {
+    let block = Sample::new(SLOT, 32);
+    let config = Config { slots_follow_clock: false, retained_slots: None, ..config(PeerId(99)) };
+    let (mut rig, BlockId { slot, root }) = (Rig::with(config), block.id());
+    let now = slot + 100_000;
+    rig.handle(Input::Slot(now));
+    hear(&mut rig, now, Standing { backed: Some(now), proven: now, ..Standing::default() });
+    let since = rig.now;
+    rig.handle(Input::Fetch(root, since + ms(60_000)));
+    rig.handle(Input::Asked(root, Some(slot)));
+    if is_announced {
+        rig.announce(0, ALIAS, block.header);
+    }
+    rig.run(ms(12_000));
+    let asked = pick!(rig.heard, (0, Message::Optional(crate::swarm::INQUIRY, it)) => it.clone());
+    rig.links[0].send(Message::Optional(EXPIRED, asked.last().unwrap().clone()));
+    rig.run(ms(10));
+    rig.follower.swarm().absence_since(root, Some(slot), now, since)
+}
+
+#[test]
+#[should_panic(expected = "it says to ask again")]
+fn known_issue_n_brim2_an_outrun_block_that_its_upstream_has_too_little_of_is_expired() {
+    assert_eq!(answer_about_outrun(false), crate::Absence::Expired);
+    assert_eq!(answer_about_outrun(true), crate::Absence::Expired, "it says to ask again");
+}
+
 #[test]
 fn it_calls_none_expired_between_two_blocks() {
     let blocks = [1, 2].map(|slot| Sample::new(slot, 32));

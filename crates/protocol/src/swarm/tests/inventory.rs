@@ -124,7 +124,7 @@ fn so_it_does_where_not_all_validators_are_linked() {
 }
 
 /// Twenty-five validators with few contacts. Each but the first has a supplied block of its own. Six go down, and the first is emptied.
-fn refilled_in_a_large_set() -> Network {
+fn emptied_in_a_large_set() -> Network {
     let mut network = Network::with(25, epoch(validators(0..25)));
     network.settings = |config| {
         (config.tuning.overlay.entries, config.tuning.overlay.contacts) = (8.0, 1.0);
@@ -141,6 +141,11 @@ fn refilled_in_a_large_set() -> Network {
     network.run(ms(2000));
     network.down.extend(19..25);
     wipe(&mut network, 0);
+    network
+}
+
+fn refilled_in_a_large_set() -> Network {
+    let mut network = emptied_in_a_large_set();
     assert!(await_ready(&mut network, 0) < ms(15_000));
     network
 }
@@ -156,6 +161,20 @@ fn known_issue_n_yard3_it_gets_those_of_validators_that_were_down_too() {
     let mut network = refilled_in_a_large_set();
     network.down.clear();
     network.run(ms(10_000));
+    assert_eq!(network.disks[0].len(), 24, "each is asked only once");
+}
+
+#[test]
+#[should_panic(expected = "each is asked only once")]
+fn known_issue_n_rim1_and_of_those_that_it_could_not_reach_for_a_moment() {
+    let mut network = emptied_in_a_large_set();
+    while network.swarm(0).status().custody.to_fetch == 0 {
+        network.run(ms(1));
+    }
+    network.down = [0].into();
+    network.run(ms(6000));
+    network.down.clear();
+    await_ready(&mut network, 0);
     assert_eq!(network.disks[0].len(), 24, "each is asked only once");
 }
 
