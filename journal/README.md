@@ -650,8 +650,8 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-port10: a validator that started on a busy chain kept its guess, and starved its followers](bug-N-port10-a-busy-upstream-keeps-its-guess.md)
 - [N-reach1: one restart made all other validators doubt their headers for minutes](bug-N-reach1-a-restart-made-all-doubt-their-headers.md)
 - [N-reach2: a validator behind NAT did not see that it was cut off](bug-N-reach2-a-cut-behind-nat.md)
-- [N-reach3: a follower called a block expired in a backlog (mended), or while its upstream fetched it (open)](bug-N-reach3-expired-in-a-backlog-or-a-hop-further.md)
-- [N-reach4: a follower's supplied blocks shut out its followers (open)](bug-N-reach4-a-followers-supplies-shut-out-its-followers.md)
+- [N-reach3: a follower calls a block expired in a backlog, or while its upstream fetches it (mended, but for a rest) (open)](bug-N-reach3-expired-in-a-backlog-or-a-hop-further.md)
+- [N-reach4: a follower's supplied blocks shut out its followers](bug-N-reach4-a-followers-supplies-shut-out-its-followers.md)
 - [N-reach5: the follower of an upstream that was cut off called certified headers missing](bug-N-reach5-a-cut-off-upstreams-follower-calls-headers-missing.md)
 - [N-reach6: a follower skipped `available` for some repeated blocks, and repeated it at each start (open)](bug-N-reach6-a-follower-skips-the-event-of-a-repeated-block.md)
 - [N-reach7: behind NAT, too few links vouched for a block over a lowered limit (narrowed) (open)](bug-N-reach7-too-few-links-vouch-for-a-block-over-the-limit.md)
@@ -678,14 +678,45 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-close1: one reader of old blocks hid every expired at a follower](bug-N-close1-a-reader-hid-expired-at-a-follower.md)
 - [N-close2: the only relay for those behind NAT takes no cap (open)](bug-N-close2-a-sole-relay-has-no-cap.md)
 - [N-close3: with a long retention, a cut-off upstream's follower still called headers missing](bug-N-close3-a-long-retention-undoes-the-doubt.md)
-- [N-close4: a follower whose chain waits never learns that its upstream is cut off (open)](bug-N-close4-a-waiting-follower-never-learns-of-a-cut.md)
+- [N-close4: a follower whose chain waits never learnt that its upstream was cut off](bug-N-close4-a-waiting-follower-never-learns-of-a-cut.md)
 - [N-final1: a long pause was taken for a short cut](bug-N-final1-a-pause-was-taken-for-a-short-cut.md)
-- [N-final2: a link that is not named in the directory's path is pointed back unnoticed (open)](bug-N-final2-a-link-outside-the-path.md)
-- [N-final3: behind NAT, blocks over a lowered limit are saved twice (open)](bug-N-final3-larger-blocks-are-saved-twice.md)
+- [N-final2: a link that is not named in the directory's path is pointed back unnoticed (narrowed) (open)](bug-N-final2-a-link-outside-the-path.md)
+- [N-final3: behind NAT, blocks over a lowered limit were saved twice](bug-N-final3-larger-blocks-are-saved-twice.md)
 - [N-shelf3: clients' fetches used up the ten minutes for strays](bug-N-shelf3-a-replay-used-up-the-strays-time.md)
-- [N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients (open)](bug-N-sign8-two-carriers-never-got-a-block.md)
+- [N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients](bug-N-sign8-two-carriers-never-got-a-block.md)
 - [N-final4: a long list from behind NAT hid the supplied blocks at its end](bug-N-final4-a-long-hidden-list-hides-supplied-blocks.md)
-- [N-end1: a long list from behind NAT hides the supplied blocks from an emptied node (open)](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md)
-- [N-end2: with told slots, a pause is taken for a cut of no slots (open)](bug-N-end2-a-pause-with-told-slots.md)
-- [N-hist21: custody that had just been confirmed was not listed after a leap (open)](bug-N-hist21-custody-unlisted-after-a-leap.md)
-- [N-end3: with very short slots, the passes after a pause never reach its slots (open)](bug-N-end3-passes-that-never-reach-a-pause.md)
+- [N-end1: a long list from behind NAT hid the supplied blocks from an emptied node](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md)
+- [N-end2: with told slots, a pause is taken for a cut of no slots](bug-N-end2-a-pause-with-told-slots.md)
+- [N-hist21: custody that had just been confirmed was not listed after a leap](bug-N-hist21-custody-unlisted-after-a-leap.md)
+- [N-end3: with very short slots, the passes after a pause never reach its slots](bug-N-end3-passes-that-never-reach-a-pause.md)
+- [N-alias1: a node dropped every piece of a block that it had asked for, and called it missing](bug-N-alias1-a-block-was-announced-only-once.md)
+- [N-gate1: a validator behind NAT that kept half of its links did not see a cut](bug-N-gate1-half-of-the-links-hid-a-cut.md)
+- [N-gate2: one stale upstream let a stale follower call headers missing](bug-N-gate2-a-stale-upstream-hid-a-lacking-set.md)
+- [N-gate3: the Go client gave up on an answer that was cut short, and a pause of the node cut it](bug-N-gate3-an-answer-cut-short-was-not-asked-again.md)
+- [N-gate4: a follower lacks the rounds that it missed and was never named (narrowed) (open)](bug-N-gate4-a-follower-lacks-unnamed-rounds.md)
+- [N-gate5: behind NAT, a lister that has gone holds up a refill for minutes (open)](bug-N-gate5-a-hidden-lister-that-has-gone.md)
+- [N-hist22: nothing tries a disk that has failed (open)](bug-N-hist22-nothing-tries-a-disk-that-has-failed.md)
+- [N-lock1: followers of each other never learnt that their validator was cut off](bug-N-lock1-followers-of-each-other-hid-a-cut.md)
+- [N-lock2: a pause of just ten seconds still cut an answer](bug-N-lock2-a-pause-of-just-ten-seconds.md)
+- [N-lock3: one stale upstream let a follower with a low limit call headers missing](bug-N-lock3-a-stale-upstream-hid-a-low-limit.md)
+- [N-lock4: a pause of the node failed uploads, and the Go client did not repeat them](bug-N-lock4-a-pause-of-the-node-failed-uploads.md)
+- [N-lock5: a follower called a backlog expired between two of its blocks](bug-N-lock5-expired-between-two-blocks.md)
+- [N-lock6: a long backlog at a follower delays expired (open)](bug-N-lock6-a-backlog-delays-expired.md)
+- [N-lock7: in a chain's first slots a follower never learns of a cut (open)](bug-N-lock7-a-cut-in-the-first-slots.md)
+- [N-lock8: behind NAT, two lagging links pass for a cut (open)](bug-N-lock8-lagging-links-pass-for-a-cut.md)
+- [N-marrow1: a block whose slot expired during its fetch was unlisted after its custody event](bug-N-marrow1-a-block-that-expired-in-its-fetch.md)
+- [N-marrow2: with very short slots by the clock, leavers were shut out within their ten minutes](bug-N-marrow2-short-slots-shut-leavers-out-early.md)
+- [N-marrow3: a restarted node called a block expired without asking its set](bug-N-marrow3-a-young-process-left-a-set-unasked.md)
+- [N-marrow4: restarted leavers shut each other out, and emptying them lost blocks](bug-N-marrow4-restarted-leavers-shut-each-other-out.md)
+- [N-marrow5: gets that named the slot starved their own fetches](bug-N-marrow5-gets-starved-their-own-fetches.md)
+- [N-marrow6: a holder whose answer was held up was taken for silent](bug-N-marrow6-a-slow-holder-was-taken-for-silent.md)
+- [N-moor1: a node that lost its directory while it ran gave up on a slow disk](bug-N-moor1-a-running-node-gave-up-on-a-slow-disk.md)
+- [N-moor2: after a leap, a chain's only validator stopped before it had saved its block](bug-N-moor2-a-leap-before-a-sole-validators-stop.md)
+- [N-moor4: beside two slow disks, an emptied node never got a healthy proposer's blocks](bug-N-moor4-slow-disks-hid-a-healthy-proposer.md)
+- [N-steady1: a younger get could lose its place before an older one](bug-N-steady1-a-younger-get-lost-its-place-first.md)
+- [N-weir1: restarted leavers called the current set's blocks missing](bug-N-weir1-leavers-vouched-for-each-other.md)
+- [N-weir2: a stayer that was emptied and restarted shuts out an emptied leaver (open)](bug-N-weir2-a-stayer-shuts-out-an-emptied-leaver.md)
+- [N-weir3: a short pause on a very fast chain is not taken for a cut (open)](bug-N-weir3-a-short-pause-on-a-very-fast-chain.md)
+- [N-yard1: a chain's only validator stopped before it had saved its block](bug-N-yard1-a-sole-validator-stopped-at-once.md)
+- [N-yard2: a lister with a slow disk passed for a liar](bug-N-yard2-a-slow-disk-passed-for-a-liar.md)
+- [N-yard3: above 128 validators, an emptied node was ready without its supplied blocks (narrowed) (open)](bug-N-yard3-a-large-set-lost-supplied-blocks.md)
