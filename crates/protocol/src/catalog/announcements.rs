@@ -27,7 +27,7 @@ const MAX_HELD: usize = 4;
 /// So many of a peer's aliases are remembered: several times the blocks and blobs that it can have in
 /// memory. It announces a block again when it reads that back.
 const MAX_ALIASES: usize = 1024;
-/// So many more are remembered for blocks that have given our alias back, and as many by their roots: the newest.
+/// So many more are remembered for blocks that have given our alias back: the newest.
 const MAX_LAID_BY: usize = 256;
 
 /// What an alias on a peer's piece stands for.
@@ -49,7 +49,7 @@ struct Names {
     /// The same for blocks that have no alias of ours. A peer that still has one in memory does not
     /// announce it again.
     laid_by: Vec<(Alias, BlockId)>,
-    /// The roots of aliases whose headers were not admitted, and which the peer takes for known all the same.
+    /// The roots of the aliases that the peer takes for known, whatever has become of their records here.
     /// A later fetch of such a root gets no Announce of its own. Newest last.
     roots: Vec<(Alias, Root)>,
     refused: IndexSet,
@@ -235,11 +235,11 @@ impl Announcements {
         }
     }
 
-    /// The peer will not announce this alias again, though it has no meaning here, or only for as long as one fetch's record.
+    /// The peer will not announce this alias again, though it has no meaning here, or only for as long as a record lasts.
     pub fn note_root(&mut self, peer: PeerId, theirs: Alias, root: Root) {
         let roots = &mut self.names.entry(peer).or_default().roots;
         roots.retain(|&(alias, _)| alias != theirs);
-        roots.drain(..(roots.len() + 1).saturating_sub(MAX_LAID_BY));
+        roots.drain(..(roots.len() + 1).saturating_sub(MAX_ALIASES));
         roots.push((theirs, root));
     }
 

@@ -271,7 +271,7 @@ impl Swarm {
         if !label.is_items() {
             self.sync.on_announce(self.cx.now, peer, id.slot, &self.peers.members);
         }
-        let is_by_root = own.is_err() && judged.is_ok();
+        let is_taken_block = judged.is_ok() && label.block().is_some();
         let cx = &mut self.cx;
         let was = self.announcements.meaning(peer, theirs);
         if is_new {
@@ -285,8 +285,8 @@ impl Swarm {
             judged,
             self.sync.is_behind(&self.peers),
         );
-        // The record that takes its pieces may be a loan's, and go while the peer still has the block in memory.
-        if is_by_root {
+        // The record that takes its pieces may expire, or be a loan's, while the peer still has the block in memory.
+        if is_taken_block {
             self.announcements.note_root(peer, theirs, id.root);
         }
         if let Some((label, since)) = pending {

@@ -410,3 +410,21 @@ fn a_node_that_has_twice_refused_a_header_gets_its_block_by_name_from_the_same_h
         assert!(matches!(answer, Some(crate::Answer::Available(_))), "{wait}");
     }
 }
+
+#[test]
+fn a_block_comes_under_an_alias_that_was_announced_before_its_record_expired() {
+    let (mut node, block) = (with_rounds(), Sample::new(HEIGHT + 1, 32));
+    begin(&mut node, HEIGHT + 1, PROPOSER);
+    node.during(ms(1000), |node| node.announce(PEER, &block));
+    for height in (10..=300).step_by(10) {
+        node.during(ms(500), |node| node.handle(Input::Slot(HEIGHT + height * ROUNDS)));
+    }
+    assert!(node.swarm().catalog.get(block.id()).is_none());
+    let chunks = set(0..block.layout().k());
+    ask_for(&mut node, &block);
+    node.during(ms(50), |node| node.say(PEER, Message::Headers(vec![block.header])));
+    node.during(ms(50), |node| node.say(PEER, Message::Holding(block.id(), chunks.clone())));
+    let seen = node.during(ms(50), |node| node.send_chunks(PEER, &block, &chunks, Hop::Relay));
+    let answered = pick!(seen.outputs, Output::Answer(root, crate::Answer::Available(_)) => *root);
+    assert_eq!(answered, [block.id().root], "its pieces were dropped");
+}
