@@ -720,3 +720,9 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-yard1: a chain's only validator stopped before it had saved its block](bug-N-yard1-a-sole-validator-stopped-at-once.md)
 - [N-yard2: a lister with a slow disk passed for a liar](bug-N-yard2-a-slow-disk-passed-for-a-liar.md)
 - [N-yard3: above 128 validators, an emptied node was ready without its supplied blocks (narrowed) (open)](bug-N-yard3-a-large-set-lost-supplied-blocks.md)
+- [N-brim1: a validator never got a block whose record had expired there](bug-N-brim1-an-alias-went-with-an-expired-record.md)
+- [N-brim2: a follower does not call an incomplete block expired (open)](bug-N-brim2-an-incomplete-block-is-never-expired.md)
+- [N-moor3: a slow disk behind NAT is given up (open)](bug-N-moor3-a-slow-disk-behind-nat.md)
+- [N-moor5: a disk that is slower still is given up (open)](bug-N-moor5-a-disk-that-is-slower-still.md)
+- [N-rim1: an emptied node of a large set skips those that it asks during its own outage (open)](bug-N-rim1-an-outage-during-the-canvass.md)
+- [N-steady2: on starved hosts, a search behind NAT can miss its 12 s (open)](bug-N-steady2-a-search-behind-nat-on-starved-hosts.md)
