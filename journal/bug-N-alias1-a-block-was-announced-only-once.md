@@ -13,4 +13,4 @@ If the fetch began within the hold's 4 s, the alias got its meaning then. Here t
 
 **Test.** `a_node_that_has_twice_refused_a_header_…`, in `swarm/tests/chains.rs`. The test that found it is unchanged.
 
-**Cost.** 9 kB for each link at most. Nothing more is sent.
+**Cost.** 35 kB for each link at most, since [N-brim1](bug-N-brim1-an-alias-went-with-an-expired-record.md). Nothing more is sent.
