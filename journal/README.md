@@ -727,3 +727,4 @@ Each file says how the bug showed, its cause, the fix, its test and what the fix
 - [N-rim1: an emptied node of a large set skips those that it asks during its own outage (open)](bug-N-rim1-an-outage-during-the-canvass.md)
 - [N-steady2: on starved hosts, a search behind NAT can miss its 12 s (open)](bug-N-steady2-a-search-behind-nat-on-starved-hosts.md)
 - [N-rim2: in a large set, a refill of many validators' supplied blocks crawls (open)](bug-N-rim2-a-large-refill-crawls.md)
+- [N-rim3: in a large set, a node that loses its directory while it runs asks only its links (open)](bug-N-rim3-a-large-set-and-a-directory-deleted-live.md)

@@ -179,6 +179,30 @@ fn known_issue_n_rim1_and_of_those_that_it_could_not_reach_for_a_moment() {
 }
 
 #[test]
+#[should_panic(expected = "only its links are asked")]
+fn known_issue_n_rim3_so_does_one_that_loses_its_directory_while_it_runs() {
+    let mut network = Network::with(25, epoch(validators(0..25)));
+    network.settings = |config| {
+        (config.tuning.overlay.entries, config.tuning.overlay.contacts) = (8.0, 1.0);
+        (config.has_kept_disk, config.refilled_in) = (true, SLOT);
+    };
+    for (node, holder) in (1..25).flat_map(|node| [(node, 0), (node, node)]) {
+        let (Config { chain, key, .. }, block) =
+            (config(PeerId(holder)), Sample::new(node.into(), 1));
+        let header = Header::stand_in(&chain, &key, SLOT - 9, block.header.commitment);
+        put(&mut network, holder as usize, header, &block);
+    }
+    (0..25).for_each(|node| network.restart(node));
+    network.run(ms(8000));
+    for (id, (_, chunks)) in std::mem::take(&mut network.disks[0]) {
+        network.handle(0, Input::Lost(id, chunks.into_keys().collect()));
+    }
+    network.run(ms(1000));
+    await_ready(&mut network, 0);
+    assert_eq!(network.disks[0].len(), 24, "only its links are asked");
+}
+
+#[test]
 fn but_nodes_that_are_emptied_in_turn_do_not_pass_it_on_for_ever() {
     let (mut network, block) = outrun(4, |_| ());
     for turn in 0..16 {
