@@ -193,7 +193,7 @@ A reader who wrote none of the fixes went through every line that was taken out 
 
 | test | why it differed | as strict? |
 |---|---|---|
-| four tests of items ([X1](bug-X1-tests-that-race-a-recipe.md)) | they lost a race on a busy machine | **no**: they ran up to 6 or 12 times. Now each runs once with its old assertions, in slow motion, and a simulated one has the race. They no longer bound the real time of a draft |
+| four tests of items ([X1](bugs/bug-X1-tests-that-race-a-recipe.md)) | they lost a race on a busy machine | **no**: they ran up to 6 or 12 times. Now each runs once with its old assertions, in slow motion, and a simulated one has the race. They no longer bound the real time of a draft |
 | `a_publish_waits_four_seconds_…` | new | **no**: it took the best of three. Now it runs once on a paused clock, and allows 4.1 s in place of 6 |
 | `a_slot_gets_one_block_even_if_the_disk_is_lost_…` | a node that is behind no longer signs slot 0 (W2) | yes: it must now refuse that too, and its peers are stopped, so the later refusals rest on its memory |
 | `custody_and_the_epoch_outlast_clocks_…` | custody is no longer hidden by a leap (L11) | stricter: every chunk must be served meanwhile |
@@ -203,7 +203,7 @@ A reader who wrote none of the fixes went through every line that was taken out 
 | the certifier's `overdue_receipts_…` | it asks 32 again, since a peer may have dropped the request (W8) | **no**: anybody could be asked. Now each message is accounted for, and the old assertion holds of all but those 32 |
 | its `a_proposer_is_not_needed_…` | a proposer that can have no certificate stays until its block has spread (M4) | **no**: it had stopped telling a stake of 5 from 6. Now it does again, once the block has spread |
 | `a_slot_is_deleted_on_the_chains_word_…` | deleted with `first_kept` (L11) | **no**. Now it is back for a chain that sets `retained_slots`, and for the clock. By default it is an expected failure. That later headers are a witness was the bug |
-| the invariants of claims, dials and peers' slots | the tables grew ([N-bounds9](bug-N-bounds9-three-tables-have-grown.md)) | **no**, and the third had no bound. Now each has an exact new one, and the old is an expected failure |
+| the invariants of claims, dials and peers' slots | the tables grew ([N-bounds9](bugs/bug-N-bounds9-three-tables-have-grown.md)) | **no**, and the third had no bound. Now each has an exact new one, and the old is an expected failure |
 | the invariant that each record has an alias | aliases are given back when they run short (C2) | **no**. Now it holds as before until they do |
 | Sync's tests of being behind | it takes a third of the stake, and not three quarters of eight peers (W3) | yes: both thresholds are exact |
 | `a_root_that_is_not_coming_…` | it has 8 links for 29, since more are first swept with no wait (M2) | for the waits, to a pass of 250 ms in place of a nanosecond. New tests have the sweep |
@@ -220,7 +220,7 @@ A reader who wrote none of the fixes went through every line that was taken out 
 | conformance 2b and 2i | they were timed from when the request left the client | **no**: that left out the connect. Now they are timed as before. In three runs of `overload` on a busy host the worst answer used 0.41 of the 0.5 s, nearly all before its request left. CI judges no times |
 | conformance 2b, and a newcomer's get in `survivors` | `catching_up` passes where the record shows a cause (W5) | **less**: that is the known issue W5, which has expected failures |
 | conformance 10b | a get that came *later* counted as having had the block | the old check was wrong; yes for every node that had it |
-| the trials `survivors`, `old_blocks` and `overload` | two set the retention, and one waits until the node is ready ([N-audit0](bug-N-audit0-two-conformance-trials-were-out-of-date.md)) | the same checks in an easier case; the harder ones are L8 and W5 |
+| the trials `survivors`, `old_blocks` and `overload` | two set the retention, and one waits until the node is ready ([N-audit0](bugs/bug-N-audit0-two-conformance-trials-were-out-of-date.md)) | the same checks in an easier case; the harder ones are L8 and W5 |
 
 ### A second reading of those
 
@@ -271,23 +271,23 @@ A second reader found several of these looser than at `702784d`. This lists each
 
 | test or check | why it differs | as strict? |
 |---|---|---|
-| `repair_asks_for_little_more_than_it_lacks` | it had become a mean of 16 runs on a pinned link ([X2](bug-X2-tests-that-depend-on-their-seed.md)) | yes: it has its run, workload and limits again. The mean is a further test, with no pin. Two expected failures bound every draw, of which 4 and 13 in 32 fail |
+| `repair_asks_for_little_more_than_it_lacks` | it had become a mean of 16 runs on a pinned link ([X2](bugs/bug-X2-tests-that-depend-on-their-seed.md)) | yes: it has its run, workload and limits again. The mean is a further test, with no pin. Two expected failures bound every draw, of which 4 and 13 in 32 fail |
 | `the_download_is_spread_over_the_upstreams…` | it had pinned links, and bounded later runs by their mean | stricter: the first network again, and each of four draws is bounded |
 | `a_validator_that_missed_every_blob…` | it had lost its lower bound | stricter: that is back, beside a direct check |
-| `fewer_than_k_is_missing…` | a node that has heard from nobody must not say *missing* ([W5](bug-W5-missing-before-catching-up.md)) | yes: the five answers are still exact. The first must be `catching_up`, at its timeout |
+| `fewer_than_k_is_missing…` | a node that has heard from nobody must not say *missing* ([W5](bugs/bug-W5-missing-before-catching-up.md)) | yes: the five answers are still exact. The first must be `catching_up`, at its timeout |
 | P2a, P2e, P5c | they had counted from signing, for a new proposer beside bulk traffic | yes: they count from the call again. What that had hidden is an expected failure (R8) |
 | P2b takes `catching_up` | the old check allowed only the wrong answer of W5 there | it takes it only in place of *missing*: at the timeout, and within 12 s of a cause that the harness gave. It is no answer for any other check. The 12 s are **wider** than a node needs on a calm network, and *missing* is still taken there too |
 | P2b, at a follower with only lying upstreams | such a follower cannot know its slot or set. In seed 9102884 a flood kept the new set from it, and without the flood it caught up | **wider** than the old check, which took no refusal there. It had excused any liar. Now one that lies only with its data or receipts is no excuse |
 | P3c | it demanded *invalid* where 95 chunks had reached anybody, and k was 136 | it had gone by the nodes' own acknowledgements. Now it is excused only while the simulator's probes saw under k reach live nodes. On real processes it is as before |
 | P4, for a proposer that misleads | the lab's own blobs were charged to that node's honest block | yes: the checker has its old rule again, and the simulator counts the lab's bytes |
 | P4's limit | the 256 kB fade out by 1 MB | stricter |
-| `deleting_is_prompt_…` | a node cannot tell an absence from a leap ([L11](bug-L11-a-wrong-clock-deletes-custody.md)) | **no**. The old assertion is a test for a node that runs on, and three expected failures for an absence, a pause and restarts. The later bound stays beside them |
+| `deleting_is_prompt_…` | a node cannot tell an absence from a leap ([L11](bugs/bug-L11-a-wrong-clock-deletes-custody.md)) | **no**. The old assertion is a test for a node that runs on, and three expected failures for an absence, a pause and restarts. The later bound stays beside them |
 | `a_block_is_kept_for_a_hundred_slots…` | the same | **no**: only a kill with the disk kept meets the old 107 s. The old test is an expected failure, beside the later bounds |
 | `a_slot_is_deleted_on_the_chains_word…` | it had been removed with the rule that it called | it is back, with three of its four assertions. The fourth took later headers for a witness, which was L11's loss of data, and now asserts the opposite |
-| `swarm/tests/epochs.rs` and `chains.rs` | they had been given `retained_slots`, since a jump of the slot no longer deletes at once by default. The guarantees always promised ten minutes ([L8](bug-L8-a-fast-chain-shortens-custody.md)) | only with `retained_slots`: by default, the same assertions now hold ten minutes later. They have the default again, and those that jump run both ways: at once with `retained_slots`, and after the ten minutes without |
-| `a_follower_draws_a_block_only_in_portions` | it went from 4.0 to 4.4 with [N-trace3](bug-N-trace3-askers-were-referred-to-slow-holders.md) | stricter than `702784d`, which had no bound. The 4.0 are an expected failure (T5) |
+| `swarm/tests/epochs.rs` and `chains.rs` | they had been given `retained_slots`, since a jump of the slot no longer deletes at once by default. The guarantees always promised ten minutes ([L8](bugs/bug-L8-a-fast-chain-shortens-custody.md)) | only with `retained_slots`: by default, the same assertions now hold ten minutes later. They have the default again, and those that jump run both ways: at once with `retained_slots`, and after the ten minutes without |
+| `a_follower_draws_a_block_only_in_portions` | it went from 4.0 to 4.4 with [N-trace3](bugs/bug-N-trace3-askers-were-referred-to-slow-holders.md) | stricter than `702784d`, which had no bound. The 4.0 are an expected failure (T5) |
 | `scenarios/few/one-of-*` | 2.8 s, where six had 3.2 | stricter |
-| `attacks/found-thin-entries` | it is marked as expected to break | **no**: its seed took 2.46 s at `702784d`, though its description said that it missed, and nothing ran it. [Other seeds have gained](bug-T6-liars-slow-the-proposer.md) |
+| `attacks/found-thin-entries` | it is marked as expected to break | **no**: its seed took 2.46 s at `702784d`, though its description said that it missed, and nothing ran it. [Other seeds have gained](bugs/bug-T6-liars-slow-the-proposer.md) |
 | the simulator charges the guard's sync | it was free | stricter |
 | `storage/reads.rs` | a chunk that cannot be read is not listed, and the store must say that it may have more. More segments are kept open, so a test needs 72 to pass that number | yes |
 

@@ -3,7 +3,7 @@
 What was measured of the older [known issues](../README.md#known-issues), and why those that cannot be mended cannot. The README says which are still open.
 
 - **W2: a node with an empty or old disk signs a slot again if all who answer it have lost theirs too, never saw or saved the block, or lie.** With the node itself they must be two thirds of the validators or of the stake (above 128 validators, about half of the stake), or else
-  over a third of the stake must be out of reach, and its chain must propose in old slots again, its clock be wrong, or its files be a copy from before its first start. With told slots [no rule can mend this](bug-W2-signing-twice-after-a-lost-disk.md): the node sees just what it would in a network that must begin.
+  over a third of the stake must be out of reach, and its chain must propose in old slots again, its clock be wrong, or its files be a copy from before its first start. With told slots [no rule can mend this](bugs/bug-W2-signing-twice-after-a-lost-disk.md): the node sees just what it would in a network that must begin.
   With a right clock it takes a start within two slots of signing (or 3 s of shorter ones). The only mend there is to withhold those slots whoever answers, which was tried, and loses blocks that must come. Tests: `known_issue_w2_…`.
 - **N-custody34: validator sets that an earlier build deleted have left no mark.** A node that begins in one of their slots goes by the builder's last set there, and so can sign in another's turn.
   With told slots, it is so only if the node had neither kept a block nor signed one since its oldest remaining set began, or that build has run since this one and the file `slots` was not deleted, and its chain then names a slot over a retention old. With a clock, that must be a retention behind. It signs no slot twice.
@@ -14,15 +14,15 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
   bounded memory cannot both deliver every block and keep every block that it has delivered. Test: `known_issue_w9_blocks_…`.
   So a node is not ready once its saves have failed for a second, though at `702784d` a full disk left it ready. Test: `known_issue_w9_a_full_disk_…`.
 - **W5: a node that is new, behind or outvoted ends a get with `catching_up`,** for as long as that lasts, where the bytes or *missing* are promised. A follower that is behind does so too, and is not ready.
-  The answer comes in time, and a block that the node can get is returned. The node [cannot know](bug-W5-missing-before-catching-up.md) that the block is missing, and `702784d` said so of blocks that its peers held. So that a follower can tell, its upstreams now also send it their slot. Tests: `known_issue_w5_…`.
+  The answer comes in time, and a block that the node can get is returned. The node [cannot know](bugs/bug-W5-missing-before-catching-up.md) that the block is missing, and `702784d` said so of blocks that its peers held. So that a follower can tell, its upstreams now also send it their slot. Tests: `known_issue_w5_…`.
 - **X5, N-trace1, N-seed1: a proposer can lose its turn while over a third of the stake is down, or has clocks far ahead.** That may be one validator, and the proposer's own disk may be sound. It refuses to sign if it has just restarted, if it has had a new set that the absent have not, or if their clocks say that it is behind.
   That is the price of W1 and W2: it sees what a node sees that has lost its disk or its sets. The block is then never signed, or signed when they return, and `publish` fails meanwhile, so nothing is acknowledged and lost.
-  Such a node whose first link is slow to come also withholds a slot that it is told 5 s after its start ([N-audit11](bug-N-audit11-questions-use-up-a-link.md); test: `known_issue_n_audit11_…`).
+  Such a node whose first link is slow to come also withholds a slot that it is told 5 s after its start ([N-audit11](bugs/bug-N-audit11-questions-use-up-a-link.md); test: `known_issue_n_audit11_…`).
   `702784d` published it on time, but could sign twice. Tests, in `scenarios/known-issues`: `X5-a-block-that-never-leaves-among-four.toml`, where 60% of the stake is away and the turn is lost; `N-trace1-a-turn-just-after-a-restart.toml`, where the block is 8 s late; and `N-seed1-a-new-proposer-with-a-third-away.toml`, where one validator with 44% is down.
 - **L11: after a stop, `/custody` gives 503 for a block from before it,** from when the clock calls its slot expired until it is deleted. That is a retention at most, and its chunks are served meanwhile. The node cannot tell an absence,
   after which it must not list the block, from a leap of every clock, after which it must. Test: `known_issue_l11_custody_…`.
 - **C7: blocks that peers want are refused with half of the room for supplied blocks empty:** from the 201st where 100 slots are retained, and from the 101st for followers, where 400 were promised.
-  `supply` gives `TooManySupplied`, and the block is lent, so its asker still gets it. It [cannot be mended](bug-C7-room-for-supplied-blocks.md): if peers could take it all, one key would stop the chain's own supplies, and any more room passes the disk's bound. Test: `known_issue_c7_…`.
+  `supply` gives `TooManySupplied`, and the block is lent, so its asker still gets it. It [cannot be mended](bugs/bug-C7-room-for-supplied-blocks.md): if peers could take it all, one key would stop the chain's own supplies, and any more room passes the disk's bound. Test: `known_issue_c7_…`.
 - **N-custody2: a node that replays its chain's history can take over 12 s for a block,** once it has left behind 400 times the largest block or 16,384 blocks within a retention, and asks at once for more than 12 s of
   [its pace](../docs/protocol.md#1-the-network). With slots of 6 s that is eight of the largest, or eight of any size once 32,768 are left behind. Gets say `catching_up` meanwhile. It cannot be mended: the node cannot tell which of
   those blocks are still owed, so it keeps each for a retention, and the disk has a bound. Tests: `known_issue_n_custody2_…`.
@@ -39,11 +39,11 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
 - **N-seed2: a follower gets under a tenth of its upstream's uplink while bulk TCP fills that.** With one upstream of 2.2 Mbps, 0.16 MB took 21 s, and with larger blocks it falls ever further behind (simulated).
   `702784d` did much the same. Test: `scenarios/known-issues/N-seed2-a-followers-upstream-beside-tcp.toml`.
 - **N-conf3: while a proposer publishes the same bytes in every slot, its followers share one allowance in each,** so those with no other upstream wait for several slots. Six took 13 s for 0.14 MB, and twenty 49 s. A hundred waited until it stopped,
-  and so did some of six for 1 MB in slots of 3 s (simulated). `702784d` took under 10 s, but did not count the cap by root. [It is narrowed](bug-N-conf3-followers-of-a-repeated-block.md). Test: `scenarios/known-issues/N-conf3-followers-of-a-repeated-block.toml`.
+  and so did some of six for 1 MB in slots of 3 s (simulated). `702784d` took under 10 s, but did not count the cap by root. [It is narrowed](bugs/bug-N-conf3-followers-of-a-repeated-block.md). Test: `scenarios/known-issues/N-conf3-followers-of-a-repeated-block.toml`.
 - **M7: leeches can make a block with one holder miss its 12 s,** if they far outnumber the honest nodes that draw it from that holder. A lone asker beside L of them gets 0.9/(L+1) of the uplink: 16 MB from 100 Mbps take about 12 s at L = 7.
   No protocol can mend that, since the holder cannot tell which of them is honest, and its uplink cannot serve them all in time. Test: `known_issue_m7_…`.
   Beyond 32 askers the holder favours its contacts, and an asker that is not one gets a quarter of that. Among 1,000 with 333 leeches, a lone asker had 2 MB from 12.5 Mbps 12.1 s after the holder's return (`scenarios/scarce/one-asker-liars-1000.toml` with seed 101, simulated).
-  The [other cases among 1,000](bug-M7-single-chunks-starve-old-blocks.md) were in time, on that one seed. With 44 among 135, 7 MB take 9.7 to 12.2 s, and one seed of 20 was late. Test: `scenarios/known-issues/M7-a-lone-asker-among-leeches.toml`.
+  The [other cases among 1,000](bugs/bug-M7-single-chunks-starve-old-blocks.md) were in time, on that one seed. With 44 among 135, 7 MB take 9.7 to 12.2 s, and one seed of 20 was late. Test: `scenarios/known-issues/M7-a-lone-asker-among-leeches.toml`.
 - **N-seek2: a block can miss its 12 s if its client has just asked for many roots that have a header and no block.** Each costs a question on every link, and questions have an eighth of an idle uplink.
   With 100 links, the only holder was asked after 7 s behind 90 such roots, and after 15 s behind 250. With 250 links it took up to 15 and 32 s (scripted). Test: `known_issue_n_seek2_…`.
 - **M2: above 128 validators, a root that was never announced, and that only a stranger holds, can take over 12 s to find.** The asker must dial every stranger, at 6.5 kB each. In time it reaches about 1,300 for each 10 Mbps of its link,
@@ -56,7 +56,7 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
   16 MB over 5 Mbps then took 8 to 10 s, where the proposer could have sent them in one (simulated). Test: `scenarios/known-issues/N-trace4-a-thin-path-to-all-but-the-proposer.toml`.
   Above 128 validators it can miss the 12 s too, if it has never known its downlink to be faster: it has just started with an empty disk, and the roster gives no rate. It then sees what a slow node sees, and does not dial a proposer that is not linked, since that would widen N-trace5.
   With all other holders at 0.2 Mbps, 8 MB among 135 took 17 s on one seed (simulated). Test: `scenarios/known-issues/N-trace4-the-proposer-is-not-linked.toml`.
-  Such a node can miss the 12 s in a smaller roster too, if loss spoils the one or two bursts that N-trace5 leaves it. With 10% lost in outages of 100 ms, 4 MB among 40 took 24 s on one seed, and [14 seeds of 110](bug-N-trace6-a-refusal-after-a-burst.md) missed the 12 s (simulated).
+  Such a node can miss the 12 s in a smaller roster too, if loss spoils the one or two bursts that N-trace5 leaves it. With 10% lost in outages of 100 ms, 4 MB among 40 took 24 s on one seed, and [14 seeds of 110](bugs/bug-N-trace6-a-refusal-after-a-burst.md) missed the 12 s (simulated).
   Test: `scenarios/known-issues/N-trace4-outages-spoil-the-only-bursts.toml`.
   A node that the roster gives a rate has more bursts, and took 13.4 s on one seed. In an earlier build, liars that feign loss and queues took another seed from 12.4 to 14.3 s, and to over 24 with no rate. Test: `scenarios/known-issues/N-trace4-outages-spoil-all-the-bursts.toml`.
 - **N-fetch6: a client that asks for very many blocks at once can wait over 12 s, if only scattered parts of them are left.** Every link must be asked about each, and questions have an eighth of an idle uplink.
@@ -82,9 +82,9 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
   Tests, in `scenarios/known-issues`: `T6-three-of-nine-draw-all-they-can.toml` and `T6-three-of-nine-subscribe-and-never-say-stop.toml`.
   Among 48, a third on thin links that talk such a proposer down and lose its seeds made one seed's block take 2.9 s at `1192605`. None of 20 other seeds missed, where 3 did at `702784d`, by up to 1.8 s. That seed and eleven others now hold, though nothing was aimed at it, so `scenarios/attacks/found-thin-entries.toml` must pass.
   A third of 250 that knows the deal, and fills lanes, made the first block take 3.1 s on one seed of five (simulated). Test: `scenarios/known-issues/T6-a-third-that-knows-the-deal.toml`.
-  The [threat model](../docs/guarantees.md#threat-model) has two more attacks that once took 2.9 and 3.2 s, with junk and by withholding trains. They have no test, since they [were on time when tried again](bug-T6-liars-slow-the-proposer.md#the-other-attacks).
+  The [threat model](../docs/guarantees.md#threat-model) has two more attacks that once took 2.9 and 3.2 s, with junk and by withholding trains. They have no test, since they [were on time when tried again](bugs/bug-T6-liars-slow-the-proposer.md#the-other-attacks).
 - **N-tests1: one proposer that equivocates can make the next honest blocks late.** Among 100, two roots of 4 MB made an honest 2 MB take 3.1 to 4.0 s on three seeds of three, and `702784d` did no better (simulated).
-  Among 40, the second block after them took 3.7 s. Among 250, the worst block of `scenarios/attacks/timed-equivocation.toml` takes 2.9 s. [A mend](bug-N-tests1-an-equivocation-makes-the-next-block-late.md) was undone, since it let liars hold up a block that clients wait for.
+  Among 40, the second block after them took 3.7 s. Among 250, the worst block of `scenarios/attacks/timed-equivocation.toml` takes 2.9 s. [A mend](bugs/bug-N-tests1-an-equivocation-makes-the-next-block-late.md) was undone, since it let liars hold up a block that clients wait for.
   In slots of 2 s that are full, honest blocks then take up to 7.8 s, and the equivocator's own can miss their 12 s.
   Tests, in `scenarios/known-issues`: `T6-an-equivocation-just-before.toml`, `N-tests1-the-second-block-after-an-equivocation.toml` and `N-tests1-an-equivocation-in-full-slots.toml`.
 - **M5: where live blocks leave a link only short pauses, catching up is late and makes them late.** With slots of 3 s, on links that move a block in 1.3 s, live ones took up to 2.6 s,
@@ -99,7 +99,7 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
   - When links change tenfold and a proposer's estimate of its uplink is up to thirty times wrong: up to 2.4 s, in 2 seeds of 20 among four. Test: `T7-a-proposers-estimate-is-thirty-times-wrong.toml`.
   - With blocks over 46 MB, whose chunks take several packets, and 5% loss: 2.1 to 2.2 s for 64 MB. Test: `T7-a-block-of-64-mb-under-loss.toml`.
   - When the proposer's disk is slow to sync, which it must do once before it signs: 2.2 s if that takes 0.5 s. That cannot be mended unless a restart may cost a turn. Test: `T7-the-proposers-disk-is-slow.toml`.
-  - In `brief-storm` with the world's delays: 2.1 to 2.3 s, where [the bytes and one crossing of the world](bug-T7-honest-networks-pass-2-s.md) take 1.996. Test: `T7-brief-storm-around-the-world.toml`.
+  - In `brief-storm` with the world's delays: 2.1 to 2.3 s, where [the bytes and one crossing of the world](bugs/bug-T7-honest-networks-pass-2-s.md) take 1.996. Test: `T7-brief-storm-around-the-world.toml`.
     With no delays it takes 1.97 s, and on real processes 1.98 to 2.03, by the machine. One run on 10 cores of a busy machine had a p99 of 2.11 s. It needs 100 processes on a quiet one, so CI has no test of it: run `swell testnet scenarios/brief-storm.toml`.
 - **R5: above 128 validators, a block waits 6 s for its proposer's cap to end if liars are half of the proposer's random sample.** With a third lying that is about one draw in 300 where turns come without warning,
   and under one in 10,000 elsewhere. After most honest validators were out of reach it is the rule: 6 seeds of 6, 18 s later (simulated). Making the draw fair again left 5 of 20, some with only a third of liars in the sample, and was not kept. Test: `scenarios/known-issues/R5-a-sample-of-liars.toml`.
@@ -126,15 +126,15 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
 - **N-fetch2: a node that has underrated its downlink catches up slowly.** With 4% loss in bursts, one ended its first probes at a third of its 70 Mbps, and needed over 2 s of fetching to correct that.
   Catching up then takes up to 1.9 floors, where 1.5 are usually enough (simulated). No deadline is missed. Test: `scenarios/known-issues/N-fetch2-catching-up-with-a-low-estimate.toml`.
 - **N-conf4: a proposer that publishes the same bytes in slots less than 6.2 s apart can pass its cap for that root,** since each of its slots has an allowance and they overlap. With slots of 1 s, six followers drew 1.6 times the cap (simulated).
-  Hostile followers drew 2.3 times, and 1.7 times with slots of 5 s. Validators can do it too. [A mend starved followers](bug-N-conf4-overlapping-allowances.md).
+  Hostile followers drew 2.3 times, and 1.7 times with slots of 5 s. Validators can do it too. [A mend starved followers](bugs/bug-N-conf4-overlapping-allowances.md).
   Tests: `scenarios/known-issues/N-conf4-a-block-repeated-in-short-slots.toml` and `known_issue_n_conf4_…`.
 - **T5: an asker that no holder reaches can take a proposer past 2.4 times its block after the 6 s,** by 1.4 times the block and as much again in every 10 s, for each key. Above 128 validators any asker can, and so can a follower, or one that keeps asking the holders for 3 s.
   This cannot be mended: it cannot be told from an honest node that reaches only the proposer and has lost the block, which is owed it within 12 s. Test: `known_issue_t5_an_asker_that_shuns_…`.
-  A follower is owed the block but no deadline, so its rate is a [choice](bug-N-trace3-askers-were-referred-to-slow-holders.md): with a third of it, an honest one waited 26 s. It draws 4.3 times the block in 14 s. Test: `known_issue_t5_a_follower_…`.
+  A follower is owed the block but no deadline, so its rate is a [choice](bugs/bug-N-trace3-askers-were-referred-to-slow-holders.md): with a third of it, an honest one waited 26 s. It draws 4.3 times the block in 14 s. Test: `known_issue_t5_a_follower_…`.
 - **N-trace5: many honest validators whose downlinks need over 6 s for a block can take its proposer past 2.4 times the block,** after the 6 s, if its allowance is already spent.
   Where their queues do not show that the link is their own, each tests it with two short bursts from the proposer. When 20 of 40 on 2.5 Mbps lost 2 MB and asked again, it sent 2.3 to 2.5 times the block (simulated, five seeds).
   Those whose links have fallen to under a third, or are so overrated in the roster, have more bursts and then ask in the usual way: with 19 of 60 on 1.6 Mbps it sent 3.6 times the block behind policers, and 4.1 behind FQ-CoDel.
-  A burst cannot be refused without bringing back [N-trace4's missed 12 s](bug-N-trace5-slow-askers-pass-the-cap.md). Test: `known_issue_n_trace5_…`.
+  A burst cannot be refused without bringing back [N-trace4's missed 12 s](bugs/bug-N-trace5-slow-askers-pass-the-cap.md). Test: `known_issue_n_trace5_…`.
 - **T5: a block that has not spread after the 6 s is seeded on, beyond 2.4 times its size:** 3.6 times, where no entry passed anything on (scripted). The block's survival comes first.
   Test: `known_issue_t5_a_block_that_has_not_spread_…`.
 - **T5: a block under 1 MB may pass 2.4 times its size,** by up to 256 kB: 2.7 times for 0.3 MB among 250 in a storm (simulated). This cannot be mended, since headers and handshakes do not shrink with the block,
@@ -153,18 +153,18 @@ What was measured of the older [known issues](../README.md#known-issues), and wh
   With no such share, one validator that keeps asking starves every follower, which breaks the promise that a follower gets every block. Test: `known_issue_m8_…`.
 - **C9: only one equivocation in 3 s is told to every link at once,** and none of an old slot or by a capped proposer. Others go to one link in 250 ms, and each peer passes them on, so a node can hear late, or not at all if over 256 wait.
   When all were told at once, liars' old evidence made a block take 8 s. Test: `known_issue_c9_…`.
-- **T8: in a small network a proposer gives some seeds to entries that it should pass over,** since [first bursts go by lot, and then evenly](bug-T8-liars-that-share-a-lane.md). So one that is very far or has not proved itself gets some,
+- **T8: in a small network a proposer gives some seeds to entries that it should pass over,** since [first bursts go by lot, and then evenly](bugs/bug-T8-liars-that-share-a-lane.md). So one that is very far or has not proved itself gets some,
   and one that has been reported for withholding got 7 more (scripted). Where copying is quick, a group is split if monitors could not speak in time. A large block of which nothing is confirmed still has work at the tick after its last seed. By cost alone, liars made a block take 3.6 s. Tests: `known_issue_t8_…`.
 - **N-bounds9: three tables pass the bounds that they had at `702784d`.** Sixteen lookups may keep a claim for each link, and not 64. A search may have 400 dials under way, beside the 96. A node keeps each validator's slot, and not eight.
-  Each is still bounded, and with [the old bounds](bug-N-bounds9-three-tables-have-grown.md) blocks do not come or are wrongly called expired. Tests: `known_issue_n_bounds9_…`.
+  Each is still bounded, and with [the old bounds](bugs/bug-N-bounds9-three-tables-have-grown.md) blocks do not come or are wrongly called expired. Tests: `known_issue_n_bounds9_…`.
 - **N-audit3: with short slots, a short retention can take more than 1.17 times its slots on disk.** By the clock that is one set to under 34 s: 139 slots, where 100 of 100 ms are retained (by arithmetic). A block may come 3 s before its slot, and a node
-  that does not trust its clock must keep every block as if it had. It cannot be mended: a block that came on time looks just like an early one under a clock that is ahead, and a shorter lease [was tried](bug-N-audit3-the-disk-passed-117-slots.md), and deleted the latter while it was owed. The default retention is not affected. Test: `known_issue_n_audit3_…`.
+  that does not trust its clock must keep every block as if it had. It cannot be mended: a block that came on time looks just like an early one under a clock that is ahead, and a shorter lease [was tried](bugs/bug-N-audit3-the-disk-passed-117-slots.md), and deleted the latter while it was owed. The default retention is not affected. Test: `known_issue_n_audit3_…`.
   With told slots it is so for supplied blocks, since a node may be 3 s behind its chain and not know. Where 100 slots of 200 ms are retained, one lasts for 116 counted heights (scripted),
   or 146 if it is supplied while the node is behind (by arithmetic), and its file for up to 8 more. At `1192605` it lasted for 104.
 - **N-list1: with short slots by the clock, `/custody` can list an expired block until it is deleted,** if a peer's word on the slot was held up and the peer cannot be asked again, or is late again: at the age of 121, where 100 slots of 100 ms are retained (scripted).
   What is listed is served, and nothing is kept for longer. Such a word looks just like one that shows this node's clock to be ahead, and then the block must be listed. Test: `known_issue_n_list1_…`.
 - **L11, L8: the disk can also pass its bound after a stop, and on a chain that outruns its `slot_duration`.** [storage.md](../docs/storage.md#how-much-space) says how much to allow.
   - Time that a node is stopped does not age its custody, since a stop looks like a leap of the clock. After a long one the disk holds up to twice the usual, for one retention, and more if the node is stopped more than it runs.
-    It cannot be mended: a node that restarts at once, after every clock has leapt, sees just the same and owes those blocks. Ending their leases early [was tried](bug-L11-a-wrong-clock-deletes-custody.md), and deleted its custody.
+    It cannot be mended: a node that restarts at once, after every clock has leapt, sees just the same and owes those blocks. Ending their leases early [was tried](bugs/bug-L11-a-wrong-clock-deletes-custody.md), and deleted its custody.
     Frequent restarts kept blocks up to 13 slots too long, a power cut can begin a block's retention again, and a block that is fetched late, as after a pause, has a whole one from then. `702784d` deleted all of these with their slots. Tests: `known_issue_l11_…`.
-  - By default a block is not deleted on the chain's word alone, since it is owed ten minutes too. So a fast chain, or a replay, fills more than 117 slots: [the two promises contradict each other](bug-L8-a-fast-chain-shortens-custody.md) there. The files of the slots that a jump has passed also stay for a retention's running time, with those that are fetched afterwards: three retentions in all at a node that has caught up by one. Tests: `known_issue_l8_…`.
+  - By default a block is not deleted on the chain's word alone, since it is owed ten minutes too. So a fast chain, or a replay, fills more than 117 slots: [the two promises contradict each other](bugs/bug-L8-a-fast-chain-shortens-custody.md) there. The files of the slots that a jump has passed also stay for a retention's running time, with those that are fetched afterwards: three retentions in all at a node that has caught up by one. Tests: `known_issue_l8_…`.

@@ -55,7 +55,7 @@ block took 4.6 s. So the collapse is real, and rare.
 
 A run of two blocks among 100 validators costs half a minute of a core. One block among 48 costs about five seconds, and its finds carried over to the larger network.
 It ran beside the work on [grants](earned-grants.md), starting again from its leaders with each build: 1,800 runs in about an hour and a half, on two to four busy cores.
-It found `found-late-refusals` and `found-borrowed-proofs`, which led to mends. Its last leaders were [mended much later](bug-T6-liars-slow-the-proposer.md). On six fresh seeds `found-proofless-entries` has a median of 2.78 s and a worst
+It found `found-late-refusals` and `found-borrowed-proofs`, which led to mends. Its last leaders were [mended much later](bugs/bug-T6-liars-slow-the-proposer.md). On six fresh seeds `found-proofless-entries` has a median of 2.78 s and a worst
 block of 3.01, and `found-thin-entries` 2.35 and 3.50. In both worst blocks the proposer lost its seeds to the attackers. The planted weakness is still found unaided.
 
 **A mistake:** we also cut the warm-up to 12 s. Its leaders then all withheld padding, and won by meeting links that had not been measured yet.

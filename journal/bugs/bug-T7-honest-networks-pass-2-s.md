@@ -27,7 +27,7 @@ In a small network a lane's share is now [bounded by its members that answer](bu
 
 ## Open
 
-**`brief-storm`** has a p99 of 2.005 to 2.015 s on real processes (three runs at `c9f435f`), 1.97 simulated, and 2.14 to 2.26 with the world's delays. One later run on 10 cores of a busy machine had 2.11 s (real). [Where the time goes](the-last-milliseconds.md) has not changed.
+**`brief-storm`** has a p99 of 2.005 to 2.015 s on real processes (three runs at `c9f435f`), 1.97 simulated, and 2.14 to 2.26 with the world's delays. One later run on 10 cores of a busy machine had 2.11 s (real). [Where the time goes](../the-last-milliseconds.md) has not changed.
 
 | | ms |
 |---|--:|

@@ -8,7 +8,7 @@ a header that it replaced by a stand-in.
 
 **The fix.** Only a peer that is not ahead, and goes by the same set, is a witness. A node may sign an epoch's slots once those who are not witnesses hold a third of its stake at most, so that a signer of any
 certificate has answered. With fewer it begins after 3 s, and withholds the slots that it could have signed before it started. It never signs while it is behind or outvoted. A header
-of its own is noted first of all, and peers keep aside the signed headers behind their stand-ins. A peer that has only the stand-in, as after a restart, says so and does not vouch. [The guarantees](../docs/guarantees.md#catching-up) have the rules.
+of its own is noted first of all, and peers keep aside the signed headers behind their stand-ins. A peer that has only the stand-in, as after a restart, says so and does not vouch. [The guarantees](../../docs/guarantees.md#catching-up) have the rules.
 
 **Tests.** `swarm/tests/readiness.rs`, one for each way, and others that a new network, and a node among a third of liars, still begin.
 

@@ -32,7 +32,7 @@ The p99 is set by the first block of 16 MB. The times are from its publish.
 | `7a5300d`, with the new client | 1.52, 1.53 | 1.38, 1.37 | 0.14, 0.16 |
 
 **Cause.** One Python thread is the client of all 32 nodes. It gathered, joined and hashed 512 MB, and ran without a pause from the last verdict to the last answer, while most cores were idle. It was not waiting for a disk.
-The rest is that 32 nodes share ten cores, and that this machine is [slow to touch fresh memory](cpu.md#the-first-block-was-the-slowest-and-it-was-memory-after-all): 2.1 s for a gigabyte, and 0.13 s the second time.
+The rest is that 32 nodes share ten cores, and that this machine is [slow to touch fresh memory](../cpu.md#the-first-block-was-the-slowest-and-it-was-memory-after-all): 2.1 s for a gigabyte, and 0.13 s the second time.
 Over a third of the cores' time in that block was the kernel's in five runs of six, and its commonest work in the two profiles that were read was clearing pages. The second block of 16 MB, to 22 nodes, was available everywhere in 0.58 to 0.75 s.
 Three runs cannot show a difference of 0.1 s between the builds, and their ranges overlap.
 

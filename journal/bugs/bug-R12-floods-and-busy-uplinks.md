@@ -1,7 +1,7 @@
 # R12: floods and busy uplinks
 
 **Floods: open.** Among 64, a third relay nothing. If they subscribe to everybody just before a block, it takes 2.2 to 2.7 s. If they keep asking everybody for it, it takes 2.2 to 2.5 s (simulated, four seeds each).
-That is within the 2.8 s that the guarantees allow, and not within 2. A node serves a liar as it does anybody until that has [had its portions](../docs/protocol.md#6-a-blocks-three-hops).
+That is within the 2.8 s that the guarantees allow, and not within 2. A node serves a liar as it does anybody until that has [had its portions](../../docs/protocol.md#6-a-blocks-three-hops).
 
 **Where the time goes.** The median has the block in 1.6 to 1.9 s. The late ones are mostly on the slowest links, and have moved lanes four to eight times in a block. Honest uplinks send more
 by name than to subscribers: 1.0 times the block against 0.7 in the flood of subscriptions, and 3.4 against 0.8 in that of requests.

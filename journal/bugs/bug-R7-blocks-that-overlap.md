@@ -4,7 +4,7 @@
 `faults/late-block-overlap` holds the second to 2.5 s.
 
 **Small blocks behind a large one: open.** Blocks of 100 kB come four times a second, and one of 3 MB among them. On links of 10 Mbps small ones take up to 2.8 s (simulated). Behind 2 MB a small one passed 2 s in few runs.
-A receiver [reserves its downlink](one-scheduler.md#the-receiver-reserves-its-downlink) for the large block, and that page has the other orders that were tried.
+A receiver [reserves its downlink](../one-scheduler.md#the-receiver-reserves-its-downlink) for the large block, and that page has the other orders that were tried.
 
 The worst of them is the large block's proposer's next, whose first chunk comes after 1.8 s: it waits its turn on that uplink. These are the worst small block and the large one, in seconds, on three or four seeds.
 

@@ -6,7 +6,7 @@
 With an ordinary sample it took 1.5 s.
 
 **Cause.** A majority of the sample confirms seeds, so the proposer spends its allowance on the liars, and the block waits for the cap to end.
-[By calculation](confirmed-seeds.md#colluders) a fair draw is that bad once in 300 where turns come without warning, and under once in 10,000 elsewhere.
+[By calculation](../confirmed-seeds.md#colluders) a fair draw is that bad once in 300 where turns come without warning, and under once in 10,000 elsewhere.
 
 **The draw is not always fair.** It is among those that can be reached. The test uses that in place of an unlucky seed: most honest validators are cut off until 18 s before the block.
 One member of each lane is renewed in about two minutes, but that is no sure cure. A member whose last dial failed is left out of every draw until it is linked for another reason. So is one that is being dialled, while a liar answers at once.
