@@ -1,0 +1,48 @@
+//! What custody asks of the disk, and what it hears back.
+
+use std::time::Duration;
+
+use swell_codec::{Pieces, Root};
+use swell_types::{ClaimKey, DiskError, IndexSet, Restored, Save, Slot};
+
+/// Work for the disk. Jobs that write must be carried out in order.
+#[derive(Clone, Debug)]
+pub enum DiskJob {
+    /// Write this, sync, and answer with [`DiskNews::Saved`]. Saves that wait may share one sync.
+    Save(Box<Save>),
+    /// Read these chunks, and answer with [`DiskNews::Loaded`].
+    Load(Root, IndexSet),
+    /// These claims have ended. If none is left, delete the root's chunks and keep a tombstone.
+    Delete(Root, Vec<ClaimKey>),
+    /// Check that the files are still at their paths, report any loss, and answer with [`DiskNews::Looked`].
+    Look,
+    /// Every claim that was saved before the last of these is older by this much. It needs no sync.
+    Age(Duration),
+    /// Sync whether the node is draining, and answer with [`DiskNews::Draining`].
+    Draining(bool),
+    /// Keep the highest slot that the chain is known to have reached. It needs no sync.
+    Reached(Slot),
+}
+
+/// What the disk has done or found.
+#[derive(Clone, Debug)]
+pub enum DiskNews {
+    /// A root's entry, read at the start before any connection, or as soon as the disk allows.
+    Restored(Box<Restored>),
+    /// The roots that earlier processes have deleted, oldest first.
+    Tombstones(Vec<Root>),
+    /// The last [`DiskJob::Reached`] of an earlier process.
+    Reached(Slot),
+    /// The synced state of the drain: at the start, and in answer to [`DiskJob::Draining`].
+    Draining(Result<bool, DiskError>),
+    /// The outcome of the save with this id.
+    Saved(u64, Result<(), DiskError>),
+    /// The outcome of a read. A chunk that is left out is damaged or gone. An error proves nothing.
+    Loaded(Root, Result<Pieces, DiskError>),
+    /// These chunks and claims of a root are damaged, unreadable or gone.
+    Lost(Root, IndexSet, Vec<ClaimKey>),
+    /// True while the disk may have entries that could not be read.
+    Unread(bool),
+    /// The answer to [`DiskJob::Look`].
+    Looked,
+}

@@ -1,0 +1,123 @@
+//! What the live path exchanges with its driver.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
+use swell_types::wire::Packet;
+use swell_types::{BlockId, Header, LinkRates, PeerId, Recipe, Slot};
+
+/// Something that has happened in the transport, the codec or a proposer's client.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// An authenticated connection is up, whoever dialled. It replaces any earlier one, whose
+    /// packets must not be delivered after this.
+    Connected {
+        /// Who is at the other end.
+        peer: PeerId,
+        /// The longest packet that the path carries whole. Longer ones may still be sent.
+        packet_bytes: usize,
+        /// The highest of [`VERSIONS`](crate::wire::VERSIONS) that the peer speaks too.
+        version: u8,
+    },
+    /// A connection ended, or a dial failed. Every [`Output::Dial`] ends in this or in `Connected`
+    /// within a few seconds. It need not follow an [`Output::Close`].
+    Disconnected(PeerId),
+    /// A packet arrived.
+    Packet(PeerId, Packet),
+    /// An authenticated peer sent bytes that are not a packet.
+    Malformed(PeerId),
+    /// The transport sent more than the [`Packet::wire_bytes`] of our packets.
+    Overhead {
+        /// The peer whose connection needed them, for fragments, acknowledgements or longer headers.
+        /// It is `None` for handshakes and for replies to strangers.
+        peer: Option<PeerId>,
+        /// How many more bytes, with Ethernet, IP and UDP headers.
+        wire_bytes: usize,
+    },
+    /// A client has begun to publish a block, which is yet to be encoded. The cap on this node's
+    /// upload counts from now.
+    Publishing {
+        /// The block's length.
+        block_bytes: u64,
+    },
+    /// Send this block out. The driver has had [`Swarm::may_publish`] agree, and has made sure on
+    /// disk that it will never give another block for this slot. Repeating it is harmless, and
+    /// repeats [`Event::Dispersed`] if that has happened.
+    Publish(Slot, Arc<Encoded>),
+    /// A client still waits for the certificate of this block of the node's own. The search for
+    /// receipts ends 30 s after the last such word, or the last [`Publish`](Self::Publish).
+    Awaited(BlockId),
+    /// What the driver knows of the block that it is about to publish. It comes just before
+    /// [`Publish`](Self::Publish), if there is a recipe or items went ahead.
+    Hint {
+        /// The block's slot.
+        slot: Slot,
+        /// The block's root.
+        root: Root,
+        /// Its recipe, if that will make it faster.
+        recipe: Option<Recipe>,
+        /// The length of the items that went ahead and are not in it. They count into its cap.
+        unused_bytes: u64,
+    },
+    /// The driver has taken items of this length for a slot, and none of them before. It has had
+    /// [`Swarm::may_send_ahead`] agree, and keeps them until it is asked to [pack](Output::Pack) them.
+    /// With no length, it is only about to take a slot's first.
+    Waiting {
+        /// The slot whose block may have them.
+        slot: Slot,
+        /// Their length.
+        item_bytes: u64,
+    },
+    /// The answer to [`Output::Pack`]. Only these items may be named in the slot's recipe.
+    Ahead {
+        /// The slot whose block may have them.
+        slot: Slot,
+        /// The items, packed and encoded.
+        blob: Arc<Encoded>,
+        /// Their own length.
+        item_bytes: u64,
+    },
+    /// The answer to [`Output::Items`]: the cache has the items of this blob.
+    Kept(BlockId),
+    /// The answer to [`Output::Recipe`]: how many parity chunks the draft needs, or `None` if the
+    /// recipe is of no use. It may come again with a lower number, when more items have arrived.
+    Drafted(BlockId, Option<u32>),
+    /// The answer to [`Output::Mend`]: the block, if the draft gave its root. A draft is only a
+    /// guess, so this cannot say that a block is invalid. One that needs no parity may come unasked.
+    Assembled(BlockId, Option<Arc<Encoded>>),
+    /// The answer to [`Output::Rebuild`].
+    Rebuilt(BlockId, Verdict),
+    /// For tests: multiplies the estimates of the link, as if it had been measured that wrongly.
+    Falsify {
+        /// The uplink's factor, which is above zero.
+        up: f64,
+        /// The downlink's.
+        down: f64,
+    },
+}
+
+/// Something for the driver to do.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Connect to this peer, at an address that the epochs give it.
+    Dial(PeerId),
+    /// Close the connection to this peer.
+    Close(PeerId),
+    /// Run [`swell_codec::rebuild`] on these k chunks, and answer with [`Input::Rebuilt`]. They are
+    /// of a block or of a blob.
+    Rebuild(BlockId, Commitment, Pieces),
+    /// Make a blob of at most this length from the slot's waiting items, and answer with [`Input::Ahead`].
+    Pack(Slot, usize),
+    /// The proposer of this blob's slot has sent these packed items ahead. They are unchecked. Answer with
+    /// [`Input::Kept`] if the cache takes them.
+    Items(BlockId, Bytes),
+    /// This block's proposer has sent its recipe, which is unchecked. Make a draft from it, and
+    /// answer with [`Input::Drafted`]. The draft is of no use after the root's [`Answer`](Self::Answer).
+    Recipe(Box<Header>, Bytes),
+    /// Fill the draft's holes from these parity chunks, and answer with [`Input::Assembled`].
+    Mend(BlockId, Pieces),
+    /// Keep these rates on disk, for the next [`Config::remembered`](crate::Config::remembered).
+    /// They need no sync. It comes every few seconds at most.
+    Remember(LinkRates),
+}

@@ -1,0 +1,511 @@
+//! Serving followers: nodes outside the roster, which get what this node has to spare.
+//!
+//! This part owns their links, and a [`Feed`] for each block that one has asked for. It reads the
+//! chunks that the node has anyway, and raises no signal. No other part knows a [`FollowerId`], so
+//! nothing that a follower says can count as a receipt, a claim, a measurement or an answer to Sync.
+//!
+//! Who is a follower, and how many there may be, is the driver's business.
+
+mod feed;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use swell_codec::{Pieces, Root};
+
+use self::feed::Feed;
+pub(crate) use self::feed::Source;
+use crate::bucket::Bucket;
+use crate::capacity::Intake;
+use crate::catalog::Record;
+use crate::cx::Cx;
+use crate::links::{Link, Requests};
+use crate::signal::{Alias, Shipment};
+use crate::transfers::Verified;
+use crate::wire::{Hop, Message, Packet, Piece, Stripe};
+use crate::{BlockId, Dropped, IndexSet, Output, PeerId, Slot, Time};
+
+/// The most blocks that a follower may be asking one upstream for.
+pub(crate) const MAX_FEEDS: usize = 16;
+/// A link that has not answered for this long is closed.
+pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(12);
+/// The messages and urgent packets that either end may send each second, and for how long it may
+/// save that up. An honest one that catches up sends about half.
+const REQUESTS_PER_S: f64 = 200.0;
+const REQUEST_BURST: Duration = Duration::from_secs(2);
+/// A follower gets so many pieces in a row, which can leave in one system call.
+const RUN: usize = 8;
+/// The reads of one tick have this many bytes at most, for all followers. Each counts as the second at least.
+const READ_BYTES: usize = 512 << 10;
+const LEAST_READ_BYTES: usize = READ_BYTES / 16;
+/// Validators can ask for old blocks without end. So followers let only so many pieces of those go first,
+/// and wait for an idle disk for only this long after their last read.
+const MAX_PASSED: u32 = 3;
+const DISK_PATIENCE: Duration = Duration::from_millis(100);
+/// The pause after a read that failed.
+const PAUSE: Duration = Duration::from_secs(1);
+/// A search for a block that this node has missed lasts this long, and that root's next begins no
+/// sooner than the second. Those followers that search have equal parts of one search in each gap.
+const SEARCH: Duration = Duration::from_secs(2);
+const SEARCH_REST: Duration = Duration::from_secs(5);
+const SEARCH_GAP: Duration = Duration::from_millis(250);
+/// A follower's Sync is answered this often at most.
+const LIST_GAP: Duration = Duration::from_millis(200);
+/// A follower is told of so many late headers at each housekeeping, and so many more may wait for all of them.
+const MAX_LATE: (usize, usize) = (8, 1 << 15);
+/// They wait this long, so that a flood of them is not passed on beside the live ones that came with it.
+const LATE_PAUSE: Duration = Duration::from_millis(500);
+/// It is told of none while so many messages are on their way to it.
+const LATE_BACKLOG: usize = 16;
+/// Followers are told of this node's slot no more often than this.
+const SLOT_GAP: Duration = Duration::from_millis(1500);
+/// Followers send no pieces.
+const NO_INTAKE: Intake = Intake { grant: 0.0, own_queue: Duration::ZERO };
+
+/// One end of a link between a follower and an upstream.
+pub(crate) struct Session {
+    pub link: Link,
+    requests: Bucket,
+}
+
+impl Session {
+    pub fn new(now: Time, packet_bytes: usize) -> Self {
+        let requests = Bucket::new(REQUESTS_PER_S, REQUEST_BURST);
+        Self { link: Link::new(now, packet_bytes), requests }
+    }
+
+    /// Whether the other end may ask for the work that this packet causes. If not, the packet is
+    /// not acknowledged, and will come again.
+    pub fn affords(&mut self, cx: &mut Cx, packet: &Packet) -> bool {
+        let now = cx.now;
+        self.pays(cx, packet, |link, price| link.try_spend(now, price.max(1)))
+    }
+
+    fn pays(
+        &mut self,
+        cx: &mut Cx,
+        packet: &Packet,
+        take: impl FnOnce(&mut Bucket, usize) -> bool,
+    ) -> bool {
+        let is_urgent = packet.stamp.is_some_and(|stamp| stamp.urgent);
+        let price = packet.messages.len();
+        let is_paid = (price == 0 && !is_urgent) || take(&mut self.requests, price);
+        if !is_paid {
+            cx.count_drop(Dropped::FloodMessage);
+        }
+        is_paid
+    }
+
+    pub fn is_dead(&self, now: Time) -> bool {
+        self.link.silent_since().is_some_and(|since| now - since > MAX_SILENCE)
+    }
+}
+
+struct Seat {
+    id: FollowerId,
+    session: Session,
+    /// In the order of serving: live blocks before old ones, and each as they were asked for.
+    feeds: Vec<Feed>,
+    /// The feed that it has just stopped. It may be about to ask for that root under another slot.
+    stopped: Option<Feed>,
+    /// The chunks that were last read for it, and when.
+    read: Option<(Root, Verified)>,
+    read_at: Time,
+    /// The block of which it needs more from the disk.
+    waits_for: Option<Root>,
+    may_search_at: Time,
+    may_list_at: Time,
+    /// The last answer to its Sync ended at this slot, and left out the earlier rounds of that height.
+    unlisted: Option<Slot>,
+    /// It has yet to be told of so many of the last late headers.
+    late: usize,
+    /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
+    /// for a block that came after it connected, and after the last such block, so a lie gains little.
+    precedence: u32,
+    precedence_since: Time,
+    /// Whether the node had nothing for it when it last looked. Only an input can change that.
+    is_starved: bool,
+    /// Whether it has let its messages pile up.
+    is_clogged: bool,
+}
+
+impl Seat {
+    fn control_at(&self, allowed_at: impl Fn(FollowerId, usize) -> Time) -> Time {
+        let link = &self.session.link;
+        link.due().max(allowed_at(self.id, link.control_bytes()))
+    }
+
+    fn on_lost(&mut self, lost: Vec<Shipment>) {
+        for Shipment { alias, id, .. } in lost {
+            self.feeds.iter_mut().filter(|feed| feed.alias == alias).for_each(|f| f.on_lost(id));
+        }
+    }
+
+    fn next_piece<'a>(&mut self, source: impl Fn(&Feed) -> Source<'a>) -> Option<Piece> {
+        self.waits_for = None;
+        for feed in self.feeds.iter_mut().filter(|feed| !feed.is_done()) {
+            let root = feed.id.root;
+            let next = match source(feed) {
+                Source::Nothing => None,
+                Source::Arriving(held) => feed.next(held, false),
+                Source::Whole(held) => feed.next(held, true),
+                Source::Disk if self.waits_for.is_some() => None,
+                Source::Disk => {
+                    let read = self.read.as_ref().filter(|(of, _)| *of == root);
+                    let next = read.and_then(|(_, held)| feed.next(held, true));
+                    self.waits_for = next.is_none().then_some(root);
+                    next
+                }
+            };
+            if let Some((id, bytes)) = next {
+                return Some(Piece { alias: feed.alias, id, hop: Hop::Relay, bytes });
+            }
+        }
+        None
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Serving {
+    /// One for each connection, in the order of their turns.
+    seats: Vec<Seat>,
+    requests: Requests,
+    /// How many pieces the first has had in this turn.
+    run: usize,
+    /// How many pieces that validators have asked for have gone since followers were last due.
+    passed: u32,
+    may_read_at: Time,
+    /// The searches that began lately. Each seat has few, since it must wait for its next.
+    searches: Vec<(Root, Time)>,
+    /// The height that followers were last told of, and when they may be told of another.
+    told_height: (u64, Time),
+    /// The blocks whose headers came too late to be announced as live, and when, oldest first.
+    late: VecDeque<(Time, BlockId)>,
+}
+
+/// What followers say.
+impl Serving {
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = FollowerId> {
+        self.seats.iter().map(|seat| seat.id)
+    }
+
+    /// Our aliases for the blocks that followers are being sent.
+    pub fn aliases(&self) -> impl Iterator<Item = Alias> {
+        self.seats.iter().flat_map(|seat| &seat.feeds).map(|feed| feed.alias)
+    }
+
+    /// The blocks of which each is still owed some.
+    pub fn unfinished(&self) -> impl Iterator<Item = (FollowerId, BlockId)> {
+        self.seats.iter().flat_map(|seat| {
+            seat.feeds.iter().filter(|feed| !feed.is_done()).map(|feed| (seat.id, feed.id))
+        })
+    }
+
+    fn seat(&mut self, id: FollowerId) -> Option<&mut Seat> {
+        self.seats.iter_mut().find(|seat| seat.id == id)
+    }
+
+    pub fn on_connected(&mut self, now: Time, id: FollowerId, packet_bytes: usize) {
+        self.on_disconnected(id);
+        self.seats.push(Seat {
+            id,
+            session: Session::new(now, packet_bytes),
+            feeds: Vec::new(),
+            stopped: None,
+            read: None,
+            read_at: now,
+            waits_for: None,
+            may_search_at: now + SEARCH_GAP,
+            may_list_at: now,
+            unlisted: None,
+            late: 0,
+            precedence: 0,
+            precedence_since: now,
+            is_starved: true,
+            is_clogged: false,
+        });
+    }
+
+    /// Whether followers should be told now that this node is at `height`.
+    pub fn is_slot_news(&mut self, now: Time, height: u64) -> bool {
+        let is_news = height != self.told_height.0 && now >= self.told_height.1;
+        if is_news {
+            self.told_height = (height, now + SLOT_GAP);
+        }
+        is_news
+    }
+
+    pub fn on_disconnected(&mut self, id: FollowerId) {
+        self.seats.retain(|seat| seat.id != id);
+    }
+
+    /// Takes in a packet, and gives the messages whose turn has come.
+    pub fn on_packet(&mut self, cx: &mut Cx, id: FollowerId, packet: Packet) -> Vec<Message> {
+        let Some(seat) = self.seats.iter_mut().find(|seat| seat.id == id) else {
+            return Vec::new();
+        };
+        if let Some(ack) = &packet.ack {
+            let mut lost = Vec::new();
+            seat.session.link.acknowledged(cx.now, ack, &mut lost);
+            seat.on_lost(lost);
+        }
+        let (stamp, wire_bytes) = (packet.stamp, packet.wire_bytes());
+        let (now, all) = (cx.now, &mut self.requests);
+        let take = |link: &mut Bucket, price| all.take(now, id.connection(), link, price);
+        let stamp = stamp.filter(|_| seat.session.pays(cx, &packet, take));
+        let link = &mut seat.session.link;
+        let taken = stamp.and_then(|it| link.receive(cx.now, it, wire_bytes, packet.messages));
+        taken.map(|(_, messages)| messages).unwrap_or_default()
+    }
+
+    /// `is_capped` says that a proposer's cap limits this block. No one slot's allowance may then be
+    /// enough for all followers, so one that turns to it from another slot of its root goes on.
+    pub fn on_follow(
+        &mut self,
+        cx: &mut Cx,
+        id: FollowerId,
+        (record, is_live): (&Record, bool),
+        stripe: Stripe,
+        is_capped: bool,
+    ) {
+        let Some(Seat { feeds, stopped, precedence, precedence_since, .. }) = self.seat(id) else {
+            return;
+        };
+        let root = record.header.id().root;
+        if feeds.iter().any(|feed| feed.id.root == root) {
+            return;
+        } else if feeds.len() >= MAX_FEEDS {
+            return cx.count_drop(Dropped::Request);
+        }
+        if is_live && stripe.count == 1 && record.seen_at > *precedence_since {
+            *precedence = record.header.commitment.layout().k();
+            *precedence_since = record.seen_at;
+        }
+        let position = feeds.partition_point(|feed| feed.is_live || !is_live);
+        let mut feed = Feed::new(record, is_live, stripe);
+        let is_twin = |earlier: &Feed| earlier.id.root == root && earlier.id != feed.id;
+        if let Some(earlier) = stopped.take().filter(|it| is_capped && is_twin(it)) {
+            feed.resume(&earlier);
+        }
+        feeds.insert(position, feed);
+    }
+
+    pub fn on_stop(&mut self, id: FollowerId, root: Root) {
+        if let Some(seat) = self.seat(id) {
+            seat.stopped = seat.feeds.extract_if(.., |feed| feed.id.root == root).next();
+            seat.read.take_if(|(of, _)| *of == root);
+        }
+    }
+
+    /// Until when the node may look for this root for a follower's sake, if it may. It then lets the
+    /// root rest, or followers of each other would ask each other for ever.
+    pub fn may_search(&mut self, now: Time, id: FollowerId, root: Root) -> Option<Time> {
+        self.searches.retain(|&(_, began_at)| now - began_at < SEARCH_REST);
+        let searches = |seat: &&Seat| seat.id == id || now - seat.may_search_at < SEARCH_REST;
+        let gap = SEARCH_GAP * self.seats.iter().filter(searches).count() as u32;
+        let is_resting = self.searches.iter().any(|&(searched, _)| searched == root);
+        self.seat(id).filter(|seat| !is_resting && now >= seat.may_search_at)?.may_search_at =
+            now + gap;
+        self.searches.push((root, now));
+        Some(now + SEARCH)
+    }
+
+    /// Whether to answer its Sync. Headers must not pile up in front of its live blocks' announcements.
+    pub fn may_list(&mut self, now: Time, id: FollowerId) -> bool {
+        let seat = self
+            .seat(id)
+            .filter(|it| now >= it.may_list_at && it.session.link.backlog_bytes() == 0);
+        seat.map(|seat| seat.may_list_at = now + LIST_GAP).is_some()
+    }
+
+    /// Notes where an answer was cut short, and gives the last such note.
+    pub fn replace_unlisted(&mut self, id: FollowerId, slot: Option<Slot>) -> Option<Slot> {
+        std::mem::replace(&mut self.seat(id)?.unlisted, slot)
+    }
+
+    /// A header has come that is not live. A follower may think that it has all of that height, and never ask.
+    pub fn on_late_header(&mut self, cx: &mut Cx, block: BlockId) {
+        self.late.push_back((cx.now, block));
+        if self.late.len() > MAX_LATE.1 {
+            self.late.pop_front();
+            cx.count_drop(Dropped::Report);
+        }
+        self.seats.iter_mut().for_each(|seat| seat.late = self.late.len().min(seat.late + 1));
+    }
+
+    /// Those to announce now. They must not pile up in front of live blocks' announcements.
+    pub fn take_late(&mut self, now: Time) -> Vec<(FollowerId, BlockId)> {
+        let mut due = Vec::new();
+        for seat in self.seats.iter_mut().filter(|it| it.session.link.backlog() < LATE_BACKLOG) {
+            let next = self.late.range(self.late.len() - seat.late..).take(MAX_LATE.0);
+            for &(_, block) in next.take_while(|&&(at, _)| now - at >= LATE_PAUSE) {
+                seat.late -= 1;
+                due.push((seat.id, block));
+            }
+        }
+        let kept = self.seats.iter().map(|seat| seat.late).max().unwrap_or(0);
+        self.late.drain(..self.late.len() - kept);
+        due
+    }
+
+    /// Lets a root be looked for again at the follower's next turn.
+    pub fn end_rest(&mut self, now: Time, id: FollowerId, root: Root) {
+        if self.seat(id).is_some_and(|seat| now >= seat.may_search_at) {
+            self.searches.retain(|&(searched, _)| searched != root);
+        }
+    }
+
+    /// The roots that it was lately allowed to look for.
+    pub fn searched(&self) -> impl Iterator<Item = Root> {
+        self.searches.iter().map(|&(root, _)| root)
+    }
+}
+
+/// What they are sent.
+impl Serving {
+    pub fn send(&mut self, id: FollowerId, message: Message) {
+        if let Some(seat) = self.seat(id) {
+            seat.is_clogged |= !seat.session.link.send(message);
+        }
+    }
+
+    pub fn send_to_all(&mut self, message: Message) {
+        Vec::from_iter(self.ids()).into_iter().for_each(|id| self.send(id, message.clone()));
+    }
+
+    /// The next packet without a piece. `allowed_at` says when the upload budget allows one, if so many bytes wait.
+    /// `own_queue` is the delay in front of this node's downlink, which is not a follower's doing.
+    pub fn next_control(
+        &mut self,
+        now: Time,
+        allowed_at: impl Fn(FollowerId, usize) -> Time,
+        own_queue: impl Fn(FollowerId) -> Duration,
+    ) -> Option<(FollowerId, Packet)> {
+        let is_due = |seat: &&mut Seat| seat.control_at(&allowed_at) <= now;
+        self.seats.iter_mut().filter(is_due).find_map(|seat| {
+            let mut lost = Vec::new();
+            let intake = Intake { own_queue: own_queue(seat.id), ..NO_INTAKE };
+            let packet = seat.session.link.poll(now, intake, &mut lost);
+            seat.on_lost(lost);
+            Some((seat.id, packet?))
+        })
+    }
+
+    /// The next piece, if the uplink `has_room`. Followers take turns, each within its own grant.
+    /// `source` says where a block's chunks are to be had.
+    pub fn next_piece<'a>(
+        &mut self,
+        now: Time,
+        has_room: bool,
+        source: impl Fn(FollowerId, BlockId) -> Source<'a>,
+    ) -> Option<(FollowerId, Packet)> {
+        let (position, piece) =
+            self.seats.iter_mut().enumerate().find_map(|(position, seat)| {
+                let may_go = has_room && seat.session.link.ready_at().is_some_and(|at| at <= now);
+                let id = seat.id;
+                let piece = may_go.then(|| seat.next_piece(|feed| source(id, feed.id))).flatten();
+                seat.is_starved =
+                    seat.feeds.iter().all(Feed::is_done) || (may_go && piece.is_none());
+                Some((position, piece?))
+            })?;
+        let seat = &mut self.seats[position];
+        let sent = (seat.id, seat.session.link.carry(now, piece, || NO_INTAKE));
+        seat.precedence = seat.precedence.saturating_sub(1);
+        self.run = if position == 0 && seat.precedence == 0 { (self.run + 1) % RUN } else { 1 };
+        self.seats.rotate_left(position + usize::from(self.run == 0));
+        Some(sent)
+    }
+
+    /// When it may next have a packet, if the uplink has room for pieces at `room_at`.
+    pub fn deadline(&self, room_at: Time, allowed_at: impl Fn(FollowerId, usize) -> Time) -> Time {
+        let due = |seat: &Seat| {
+            let link = &seat.session.link;
+            let piece_at = link.ready_at().filter(|_| !seat.is_starved).unwrap_or(Time::NEVER);
+            seat.control_at(&allowed_at).min(piece_at.max(room_at))
+        };
+        self.seats.iter().map(due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// A piece that a validator has asked for has gone at the scavenger's pace.
+    pub fn on_passed(&mut self) {
+        self.passed = self.passed.saturating_add(1);
+    }
+
+    /// Whether followers go first this once.
+    pub fn take_turn(&mut self) -> bool {
+        self.passed >= MAX_PASSED && std::mem::take(&mut self.passed) > 0
+    }
+
+    /// Whether followers have waited long enough for the disk to be idle.
+    pub fn is_read_due(&self, now: Time) -> bool {
+        self.seats.iter().all(|seat| now - seat.read_at >= DISK_PATIENCE)
+    }
+
+    pub fn waits_for_disk(&self) -> bool {
+        self.seats.iter().any(|seat| seat.waits_for.is_some())
+    }
+
+    /// The chunks to read for the followers that have waited longest. `on_disk` gives a root's. Those that
+    /// need the same chunks share a read.
+    pub fn next_reads(
+        &mut self,
+        now: Time,
+        on_disk: impl Fn(Root) -> IndexSet,
+    ) -> Vec<(BlockId, IndexSet)> {
+        let (mut reads, mut left_bytes) = (Vec::<(BlockId, IndexSet)>::new(), READ_BYTES);
+        let mut seats = Vec::from_iter(self.seats.iter_mut().filter(|_| now >= self.may_read_at));
+        seats.sort_by_key(|seat| seat.read_at);
+        for seat in seats {
+            let feed = seat.feeds.iter().find(|feed| Some(feed.id.root) == seat.waits_for);
+            let Some(feed) = feed else {
+                seat.waits_for = None;
+                continue;
+            };
+            let (root, chunk_bytes) = (feed.id.root, feed.commitment.layout().chunk_bytes());
+            let chunks = feed.upcoming(&on_disk(root), READ_BYTES / chunk_bytes);
+            let bytes = (chunks.len() as usize * chunk_bytes).max(LEAST_READ_BYTES);
+            match reads.iter().find(|(id, _)| id.root == root) {
+                Some((_, theirs)) if *theirs == chunks => {}
+                None if bytes <= left_bytes => {
+                    left_bytes -= bytes;
+                    reads.push((feed.id, chunks));
+                }
+                _ => continue,
+            }
+            (seat.read, seat.read_at) = (Some((root, Verified::new(feed.commitment))), now);
+            seat.waits_for = None;
+        }
+        reads
+    }
+
+    /// The disk has answered, with nothing if the read failed. It may have been another part's read.
+    pub fn on_loaded(&mut self, now: Time, root: Root, pieces: Option<&Pieces>) {
+        let Some(pieces) = pieces else { return self.may_read_at = now + PAUSE };
+        for (of, held) in self.seats.iter_mut().filter_map(|seat| seat.read.as_mut()) {
+            if *of == root && held.count() == 0 {
+                held.add(pieces);
+            }
+        }
+    }
+
+    /// Ends the feeds of blocks that are no longer known, and closes the links that do not work.
+    /// Gives the followers that it has dropped.
+    pub fn tend(&mut self, cx: &mut Cx, is_known: impl Fn(BlockId) -> bool) -> Vec<FollowerId> {
+        self.seats.iter_mut().for_each(|seat| seat.feeds.retain(|feed| is_known(feed.id)));
+        let now = cx.now;
+        let gone = self.seats.extract_if(.., |seat| seat.is_clogged || seat.session.is_dead(now));
+        let close = |seat: Seat| {
+            cx.counters.dropped.add(Dropped::ClogLink, seat.is_clogged.into());
+            cx.output(Output::Close(seat.id.connection()));
+            seat.id
+        };
+        gone.map(close).collect()
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.seats.iter().all(|seat| seat.feeds.len() <= MAX_FEEDS));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,178 @@
+//! Blobs: what a proposer sends so that less of its block has to travel.
+//!
+//! A blob is signed and coded, and takes the lanes as a block does. It has no verdict and no
+//! custody, and the swarm never looks inside it. It holds either *items* that may go into the block
+//! of a coming slot, or the *recipe* from which a receiver can assemble a block out of items.
+
+use std::sync::Arc;
+
+use swell_codec::{Commitment, Encoded, Root};
+
+use crate::wire::{Alias, Message};
+use crate::{BlockId, ChainId, Header, PublicKey, SecretKey, Signature, Slot};
+
+/// The most blobs of items for one slot.
+pub const MAX_ITEM_BLOBS: usize = 160;
+/// Items are taken for the current slot and for this many after it.
+pub const AHEAD_SLOTS: Slot = 2;
+
+const KIND: &[u8] = b"swell blob";
+
+/// What a blob holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// Items that the proposer may put in its block.
+    Items,
+    /// The recipe of a block.
+    Recipe {
+        /// The block, which has the blob's slot and proposer.
+        block: Header,
+        /// How many of its parity chunks most receivers will need beside the recipe.
+        parity: u32,
+    },
+}
+
+/// A blob's commitment, with a signature that has yet to be checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlobHeader {
+    id: BlockId,
+    commitment: Commitment,
+    content: Content,
+    proposer: PublicKey,
+    signature: Signature,
+}
+
+impl BlobHeader {
+    /// Signs a header. Blobs have a signature domain of their own, so this is never equivocation.
+    pub fn sign(
+        chain: &ChainId,
+        key: &SecretKey,
+        slot: Slot,
+        commitment: Commitment,
+        content: Content,
+    ) -> Self {
+        let signature = key.sign(&chain.statement(KIND, name(slot, commitment, &content)));
+        Self::from_parts(slot, commitment, content, key.public(), signature)
+    }
+
+    pub fn from_parts(
+        slot: Slot,
+        commitment: Commitment,
+        content: Content,
+        proposer: PublicKey,
+        signature: Signature,
+    ) -> Self {
+        Self { id: name(slot, commitment, &content), commitment, content, proposer, signature }
+    }
+
+    /// Whether the key that it names signed it for `chain`. A recipe's block has its own signature.
+    pub fn is_signed(&self, chain: &ChainId) -> bool {
+        self.proposer.signed(&chain.statement(KIND, self.id), &self.signature)
+    }
+
+    /// The name by which messages refer to the blob. No block can have it.
+    pub fn id(&self) -> BlockId {
+        self.id
+    }
+
+    /// The commitment to the blob's own bytes.
+    pub fn commitment(&self) -> Commitment {
+        self.commitment
+    }
+
+    /// What it holds.
+    pub fn content(&self) -> &Content {
+        &self.content
+    }
+
+    /// The key that it names as its signer.
+    pub fn proposer(&self) -> PublicKey {
+        self.proposer
+    }
+
+    pub fn signature(&self) -> Signature {
+        self.signature
+    }
+}
+
+/// A hash of all that the signature must bind, in a domain that no block's root is in.
+fn name(slot: Slot, commitment: Commitment, content: &Content) -> BlockId {
+    let mut hasher = blake3::Hasher::new_derive_key("swell 1 blob");
+    hasher.update(commitment.root().as_bytes());
+    if let Content::Recipe { block, parity } = content {
+        hasher.update(block.commitment.root().as_bytes()).update(&parity.to_be_bytes());
+    }
+    BlockId { slot, root: Root::from_bytes(*hasher.finalize().as_bytes()) }
+}
+
+/// A recipe, as its proposer's driver hands it over.
+#[derive(Clone, Debug)]
+pub struct Recipe {
+    /// The recipe's bytes, encoded as any block's are.
+    pub blob: Arc<Encoded>,
+    /// How many of the block's parity chunks most receivers will need beside it.
+    pub parity: u32,
+}
+
+/// The signed header of anything that travels the lanes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Label {
+    Block(Arc<Header>),
+    Blob(Arc<BlobHeader>),
+}
+
+impl Label {
+    pub fn id(&self) -> BlockId {
+        match self {
+            Self::Block(header) => header.id(),
+            Self::Blob(header) => header.id,
+        }
+    }
+
+    pub fn commitment(&self) -> Commitment {
+        match self {
+            Self::Block(header) => header.commitment,
+            Self::Blob(header) => header.commitment,
+        }
+    }
+
+    pub fn proposer(&self) -> PublicKey {
+        match self {
+            Self::Block(header) => header.proposer,
+            Self::Blob(header) => header.proposer,
+        }
+    }
+
+    pub fn block(&self) -> Option<&Header> {
+        match self {
+            Self::Block(header) => Some(header),
+            Self::Blob(_) => None,
+        }
+    }
+
+    /// The message that gives a peer this header, and our alias for it.
+    pub fn announcement(&self, alias: Alias) -> Message {
+        match self {
+            Self::Block(header) => Message::Announce(alias, Box::new(**header)),
+            Self::Blob(header) => Message::AnnounceBlob(alias, header.clone()),
+        }
+    }
+
+    /// What it holds, if it is a blob.
+    pub fn content(&self) -> Option<&Content> {
+        match self {
+            Self::Block(_) => None,
+            Self::Blob(header) => Some(&header.content),
+        }
+    }
+
+    pub fn is_items(&self) -> bool {
+        self.content() == Some(&Content::Items)
+    }
+}
+
+impl From<Header> for Label {
+    fn from(header: Header) -> Self {
+        Self::Block(Arc::new(header))
+    }
+}

@@ -1,0 +1,64 @@
+//! A token bucket, for pacing bytes and for limiting what a peer may ask.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A token bucket that may go into debt. It is kept as the time at which it is next out of debt.
+pub struct Bucket {
+    /// Units a second.
+    rate: f64,
+    /// How much unused time it saves up.
+    depth: Duration,
+    free_at: Time,
+}
+
+impl Bucket {
+    /// A full bucket.
+    pub fn new(rate: f64, depth: Duration) -> Self {
+        assert!(rate > 0.0, "a bucket that never fills");
+        Self { rate, depth, free_at: Time::ZERO }
+    }
+
+    /// Applies to what is spent from now on.
+    pub fn set_rate(&mut self, rate: f64) {
+        assert!(rate > 0.0, "a bucket that never fills");
+        self.rate = rate;
+    }
+
+    /// Applies to the debt too, which may have been run up at a rate that was only a guess.
+    pub fn correct_rate(&mut self, now: Time, rate: f64) {
+        if self.free_at > now {
+            self.free_at = now + (self.free_at - now).mul_f64(self.rate / rate);
+        }
+        self.set_rate(rate);
+    }
+
+    /// When the bucket is next out of debt.
+    pub fn free_at(&self) -> Time {
+        self.free_at
+    }
+
+    /// Takes `units`, even if that leaves a debt.
+    pub fn spend(&mut self, now: Time, units: usize) {
+        self.spend_at_rate(now, units, self.rate);
+    }
+
+    /// Takes the time that `units` need at another rate.
+    pub fn spend_at_rate(&mut self, now: Time, units: usize, rate: f64) {
+        let cost = Duration::from_nanos((units as f64 * 1e9 / rate) as u64);
+        self.free_at = self.free_at.max(now.before(self.depth)) + cost;
+    }
+
+    /// Takes `units` unless the bucket is in debt, and says whether it did.
+    pub fn try_spend(&mut self, now: Time, units: usize) -> bool {
+        let is_free = self.free_at <= now;
+        if is_free {
+            self.spend(now, units);
+        }
+        is_free
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,109 @@
+//! What a driver must decide before it starts a [`Swarm`](crate::Swarm).
+
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use crate::{Calendar, ChainId, LinkRates, PublicKey, SecretKey, Slot};
+
+/// A block of slot `s` is kept and served until slot `s + RETAINED_SLOTS` has ended, at least.
+pub const RETAINED_SLOTS: u64 = 100;
+/// By default it is also kept for this long: time for a validator to reboot, and to catch up.
+const RETAINED_FOR: Duration = Duration::from_secs(600);
+/// Nodes may disagree by about this long over when a slot begins.
+const LEEWAY_MS: u64 = 3000;
+/// Shorter slots get no more leeway than these, which bounds the number of live blocks.
+const SHORTEST_SLOT_MS: u128 = 100;
+
+/// One node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The chain that headers and receipts are bound to.
+    pub chain: ChainId,
+    /// This validator's key.
+    pub key: SecretKey,
+    /// Longer blocks are neither published nor relayed. All validators must agree on it.
+    pub max_block_bytes: u64,
+    /// How long a slot usually lasts. A chain that drives slots itself gives an estimate.
+    pub slot_duration: Duration,
+    /// With more than one, round `r` of height `h` is slot `h * rounds_per_height + r`. Every length
+    /// and count of slots is then one of heights. All validators must agree on it.
+    pub rounds_per_height: NonZeroU64,
+    /// For how many slots a block is kept, within [`RETENTIONS`](Self::RETENTIONS). All validators
+    /// must agree on it. The default is ten minutes' worth.
+    pub retained_slots: Option<u64>,
+    /// Whether slots are read off a wall clock, which may be wrong. A chain's own word is trusted.
+    pub slots_follow_clock: bool,
+    /// The most that this node sends, in bytes a second on the wire, whatever its uplink carries.
+    /// It must be within [`LinkRates::CEILINGS`].
+    pub max_up: Option<f64>,
+    /// The most that it lets peers send to it, likewise.
+    pub max_down: Option<f64>,
+    /// The most that blocks take in memory, if that is to be less than six of the largest. Tests
+    /// and fuzzers set it, so that a few small blocks fill the memory and the catalog.
+    pub max_memory_bytes: Option<NonZeroU64>,
+    /// The last [`Output::Remember`](crate::Output::Remember) of an earlier process.
+    pub remembered: Option<LinkRates>,
+    /// The last slot that an earlier process may have signed for, by the signing guard.
+    pub last_signed: Option<Slot>,
+    /// If the first slot is a guess, the earliest that the chain may tell instead. Until it has told one,
+    /// nothing is deleted that this one retains.
+    pub earliest_slot: Option<Slot>,
+    /// Whether an earlier process has run on this disk.
+    pub has_run: bool,
+    /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
+    pub upstreams: Vec<PublicKey>,
+    /// Seeds every random choice. Peers should not be able to guess it.
+    pub seed: [u8; 32],
+}
+
+impl Config {
+    /// How many slots can be retained. Each has a record in memory, and has its header compared with peers'.
+    pub const RETENTIONS: RangeInclusive<u64> = RETAINED_SLOTS..=20_000;
+
+    /// The defaults: 6 s slots, and room for twice a block of 16 MB.
+    pub fn new(chain: ChainId, key: SecretKey, seed: [u8; 32]) -> Self {
+        Self {
+            chain,
+            key,
+            max_block_bytes: 32_000_000,
+            slot_duration: Duration::from_secs(6),
+            rounds_per_height: NonZeroU64::MIN,
+            retained_slots: None,
+            slots_follow_clock: true,
+            max_up: None,
+            max_down: None,
+            max_memory_bytes: None,
+            remembered: None,
+            last_signed: None,
+            earliest_slot: None,
+            has_run: false,
+            upstreams: Vec::new(),
+            seed,
+        }
+    }
+
+    /// How many slots are retained where they last so long, unless that is `given`.
+    pub fn retention(slot_duration: Duration, given: Option<u64>) -> u64 {
+        let default = RETAINED_FOR.as_nanos().div_ceil(slot_duration.as_nanos().max(1)) as u64;
+        given.unwrap_or(default).clamp(*Self::RETENTIONS.start(), *Self::RETENTIONS.end())
+    }
+
+    /// For how long a block is kept, however fast the slots go, if that is promised.
+    pub fn retained_for(&self) -> Option<Duration> {
+        self.retained_slots.is_none().then_some(RETAINED_FOR)
+    }
+
+    /// What measures the distance between slots.
+    pub fn calendar(&self) -> Calendar {
+        let retained = Self::retention(self.slot_duration, self.retained_slots);
+        Calendar { rounds: self.rounds_per_height, leeway: self.leeway(), retained }
+    }
+
+    /// How many slots a block may be early or late and still be relayed as live: two, or more where
+    /// slots are so short that nodes disagree by more. For its own blocks a node allows one slot
+    /// fewer, so that its peers still take them.
+    pub fn leeway(&self) -> u64 {
+        (LEEWAY_MS / self.slot_duration.as_millis().max(SHORTEST_SLOT_MS) as u64).max(2)
+    }
+}

@@ -1,0 +1,163 @@
+//! The proposer's signed statement that a root is its block for a slot.
+
+use serde::{Deserialize, Serialize};
+use swell_codec::{Commitment, Root};
+
+use crate::{PublicKey, SecretKey, Signature};
+
+/// The version that every signature binds. Signed statements are relayed and kept on disk, so they
+/// outlive connections and upgrades, and this must not follow the wire's versions.
+const STATEMENT_VERSION: u8 = 1;
+
+#[cfg(test)]
+thread_local! {
+    /// How often a test has had a proposer's signature checked.
+    pub static CHECKS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
+/// A slot's number.
+pub type Slot = u64;
+
+/// The hash of a chain's name. Nothing signed for one chain is valid on another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChainId(pub [u8; 32]);
+
+impl ChainId {
+    /// The chain with this name.
+    pub fn named(name: &str) -> Self {
+        Self(blake3::derive_key("swell 1 chain", name.as_bytes()))
+    }
+
+    /// The start of every signed statement: its kind, the version, the chain and the block.
+    pub fn statement(&self, kind: &[u8], block: BlockId) -> Vec<u8> {
+        [kind, &[0, STATEMENT_VERSION], &self.0, &block.slot.to_be_bytes(), block.root.as_bytes()]
+            .concat()
+    }
+}
+
+/// One publication. The same bytes in two slots share a root, but are two blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    /// When it was published.
+    pub slot: Slot,
+    /// What was published.
+    pub root: Root,
+}
+
+/// A block's commitment, with a signature that has yet to be checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Written", into = "Written")]
+pub struct Header {
+    /// The slot that it claims.
+    pub slot: Slot,
+    /// The length and the Merkle root, from which the root follows.
+    pub commitment: Commitment,
+    /// The key that signed it. Whether that key has the slot depends on the schedule.
+    pub proposer: PublicKey,
+    /// By `proposer`, over the version, the chain, the slot and the root.
+    pub signature: Signature,
+}
+
+const KIND: &[u8] = b"swell header";
+const STAND_IN_KIND: &[u8] = b"swell stand-in";
+
+impl Header {
+    /// Signs a header. Signing two for one slot is equivocation.
+    pub fn sign(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
+        Self::sign_as(KIND, chain, key, BlockId { slot, root: commitment.root() }, commitment)
+    }
+
+    /// Signs a stand-in: the header under which a node keeps a block whose own header it lacks, or
+    /// cannot judge. It claims no turn, and its slot says only how long that node keeps the block.
+    pub fn stand_in(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
+        let block = BlockId { slot, root: commitment.root() };
+        Self::sign_as(STAND_IN_KIND, chain, key, block, commitment)
+    }
+
+    fn sign_as(
+        kind: &[u8],
+        chain: &ChainId,
+        key: &SecretKey,
+        block: BlockId,
+        commitment: Commitment,
+    ) -> Self {
+        let signature = key.sign(&chain.statement(kind, block));
+        Self { slot: block.slot, commitment, proposer: key.public(), signature }
+    }
+
+    /// Whether the key that it names signed it as a stand-in.
+    pub fn is_stand_in(&self, chain: &ChainId) -> bool {
+        self.proposer.signed(&chain.statement(STAND_IN_KIND, self.id()), &self.signature)
+    }
+
+    /// Whether `proposer` signed this header for `chain`.
+    pub fn is_signed_by(&self, chain: &ChainId, proposer: &PublicKey) -> bool {
+        #[cfg(test)]
+        CHECKS.set(CHECKS.get() + 1);
+        self.proposer == *proposer
+            && proposer.signed(&chain.statement(KIND, self.id()), &self.signature)
+    }
+
+    /// The block that it announces.
+    pub fn id(&self) -> BlockId {
+        BlockId { slot: self.slot, root: self.commitment.root() }
+    }
+}
+
+/// A header in JSON.
+#[derive(Serialize, Deserialize)]
+struct Written {
+    slot: Slot,
+    root: Root,
+    block_bytes: u64,
+    #[serde(with = "hex")]
+    tree: [u8; 32],
+    proposer: PublicKey,
+    signature: Signature,
+}
+
+impl From<Header> for Written {
+    fn from(Header { slot, commitment, proposer, signature }: Header) -> Self {
+        let block_bytes = commitment.layout().block_bytes();
+        Self {
+            slot,
+            root: commitment.root(),
+            block_bytes,
+            tree: commitment.tree(),
+            proposer,
+            signature,
+        }
+    }
+}
+
+impl TryFrom<Written> for Header {
+    type Error = &'static str;
+
+    fn try_from(written: Written) -> Result<Self, Self::Error> {
+        Commitment::new(written.block_bytes, written.tree)
+            .ok()
+            .filter(|commitment| commitment.root() == written.root)
+            .map(|commitment| Self {
+                slot: written.slot,
+                commitment,
+                proposer: written.proposer,
+                signature: written.signature,
+            })
+            .ok_or("the header's root does not follow from its length and tree")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Do not change these bytes for a new wire version. Nodes relay the headers that they stored
+    /// before an upgrade, and would be banned for forgery.
+    #[test]
+    fn a_statement_has_version_1_whatever_the_wire_has() {
+        let root = swell_codec::encode(vec![1].into()).unwrap().commitment().root();
+        let statement = ChainId([7; 32]).statement(b"kind", BlockId { slot: 2, root });
+        let expected = [&b"kind\x00\x01"[..], &[7; 32], &2u64.to_be_bytes(), root.as_bytes()];
+        assert_eq!(statement, expected.concat());
+    }
+}

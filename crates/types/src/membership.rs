@@ -1,0 +1,605 @@
+//! Who is a validator, whose turn it is, and what time it is in slots.
+//!
+//! This part owns the epochs, the current slot, and the proposers that the chain has named. An epoch
+//! may be announced at any time, even after its first slot, so the answers here can change. Whoever
+//! must not see them change, such as a block in flight, keeps its own reference to an [`Epoch`].
+
+mod calendar;
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::Layout;
+
+pub use self::calendar::Calendar;
+use crate::{Config, Content, Epoch, IndexSet, PeerId, ProposerError, PublicKey};
+use crate::{Slot, Time, Validator};
+
+/// The most proposers that are remembered: ten rounds for each of 100 ms heights in ten minutes. Then the
+/// oldest makes way, if its slot is past. Its block is kept, and can be fetched as one of a missed round can.
+const MAX_TOLD: usize = 1 << 16;
+/// Epochs that a chain has outrun stay only while there are at most so many in all. A driver takes
+/// only so many, and one that replays its history must not be refused the next.
+const MAX_WITH_OUTRUN: usize = 200;
+/// So many sets that this node lacks are remembered of each peer, the newest: twice what one lists.
+const MAX_CLAIMS: usize = 34;
+/// So many of the slots that began last are remembered.
+const RECENT_SLOTS: usize = 8;
+/// Nodes that are in step are taken to be so many rounds apart at most.
+pub const NEAR_ROUNDS: u64 = 16;
+/// A chain may decide the proposers of this many slots, from the current one on, at any moment.
+const NEAR_SLOTS: Slot = 3;
+/// How far ahead the next turn is looked for. One of 1,000 equal validators has no turn in so many
+/// slots once in 20,000 times, and drawing them all takes about one tick of the network thread.
+const LOOKAHEAD: Slot = 10_000;
+/// Two slots of this length give a proposer the time to draw its whole sample.
+const AMPLE_SLOT: Duration = Duration::from_millis(1500);
+
+/// How soon this node proposes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Turn {
+    /// It does not propose within two slots.
+    Far,
+    /// Its turn could come with too little warning to draw a whole sample.
+    Unknown,
+    /// It proposes within two slots, and should link to its entries.
+    Near,
+    /// It proposes next, and needs its whole uplink for that.
+    Next,
+}
+
+pub struct Membership {
+    key: PublicKey,
+    /// Absent until this node is in a roster.
+    me: Option<PeerId>,
+    /// The epochs that have retained or future slots, oldest first. There is at least one.
+    epochs: Vec<Arc<Epoch>>,
+    /// The proposers of the epochs that have no schedule.
+    told: BTreeMap<Slot, PublicKey>,
+    slot: Slot,
+    /// The slots that began last, from the current one back.
+    recent: VecDeque<Slot>,
+    /// Epochs do not expire from this slot on, since its block is still owed to their validators.
+    outrun: Option<Slot>,
+    slot_began_at: Time,
+    has_seen_slot_begin: bool,
+    /// Until one has begun, the chain may yet tell this slot, or any later one.
+    earliest_slot: Slot,
+    slot_duration: Duration,
+    calendar: Calendar,
+    least_step_back: Slot,
+    slots_follow_clock: bool,
+    is_out_of_step: bool,
+    /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
+    confirmed_epoch: Option<Slot>,
+    /// The first slots and fingerprints of each peer's sets, if this node lacked one when it last looked.
+    later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>,
+    /// The sets that each peer has listed and this node has lacked. They outlast its link, and their own end.
+    claims: BTreeMap<PeerId, Vec<(Slot, u64)>>,
+    /// Where each peer has last said that its current set begins.
+    current_sets: BTreeMap<PeerId, Slot>,
+    /// This node's first turn beyond the near slots, once it has been looked for in this slot.
+    far_turn: OnceCell<Option<Slot>>,
+}
+
+impl Membership {
+    pub fn new(now: Time, config: &Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
+        let key = config.key.public();
+        Self {
+            key,
+            me: epoch.find(&key),
+            epochs: vec![epoch],
+            told: BTreeMap::new(),
+            slot,
+            recent: [slot].into(),
+            outrun: None,
+            slot_began_at: now,
+            has_seen_slot_begin: false,
+            earliest_slot: config.earliest_slot.unwrap_or(slot).min(slot),
+            slot_duration: config.slot_duration,
+            calendar: config.calendar(),
+            least_step_back: if config.slots_follow_clock { config.leeway() } else { 1 },
+            slots_follow_clock: config.slots_follow_clock,
+            is_out_of_step: false,
+            confirmed_epoch: None,
+            later_sets: BTreeMap::new(),
+            claims: BTreeMap::new(),
+            current_sets: BTreeMap::new(),
+            far_turn: OnceCell::new(),
+        }
+    }
+
+    /// Adds an epoch in its place, unless one begins at the same slot, and says whether it did.
+    pub fn add_epoch(&mut self, epoch: &Arc<Epoch>) -> bool {
+        let place = self.epochs.binary_search_by_key(&epoch.first_slot(), |it| it.first_slot());
+        let Err(place) = place else { return false };
+        self.me = epoch.find(&self.key).or(self.me);
+        self.epochs.insert(place, epoch.clone());
+        self.far_turn.take();
+        true
+    }
+
+    /// Moves to `slot`, and says whether it did. A clock's step back within the leeway is ignored.
+    pub fn begin_slot(&mut self, now: Time, slot: Slot) -> bool {
+        let is_new = slot > self.slot || self.slot - slot >= self.least_step_back;
+        if is_new {
+            self.slot = slot;
+            self.recent.truncate(RECENT_SLOTS - 1);
+            self.recent.push_front(slot);
+            self.slot_began_at = now;
+            self.has_seen_slot_begin = true;
+            self.far_turn.take();
+        }
+        is_new
+    }
+
+    /// Whether the chain may name this proposer. It cannot take a name back.
+    pub fn may_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
+        if slot < self.oldest_slot() { Ok(()) } else { self.check_name(slot, key) }
+    }
+
+    fn check_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
+        let epoch = self.epoch_of(slot);
+        match self.proposer(slot) {
+            Some(known) if known == key => Ok(()),
+            _ if epoch.is_some_and(|epoch| !epoch.is_told()) => Err(ProposerError::Scheduled(slot)),
+            Some(_) => Err(ProposerError::Taken(slot)),
+            None if epoch.is_none_or(|epoch| epoch.find(&key).is_none()) => {
+                Err(ProposerError::Stranger(slot))
+            }
+            None if self.told.len() >= MAX_TOLD
+                && self.told.range(..self.slot).next().is_none() =>
+            {
+                Err(ProposerError::TooMany)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Takes the chain's word on a proposer, and says whether that is news.
+    pub fn name(&mut self, slot: Slot, key: PublicKey) -> bool {
+        let reached = if self.has_seen_slot_begin { self.slot } else { self.earliest_slot };
+        let is_news = slot >= self.calendar.oldest(reached)
+            && self.is_untold(slot)
+            && self.check_name(slot, key).is_ok();
+        if is_news {
+            if self.told.len() >= MAX_TOLD {
+                self.told.pop_first();
+            }
+            self.told.insert(slot, key);
+            self.far_turn.take();
+        }
+        is_news
+    }
+
+    /// Forgets the epochs that have no slot from `oldest` on, and the proposers before it.
+    pub fn prune(&mut self, oldest: Slot) {
+        self.told = self.told.split_off(&oldest);
+        let oldest = self.outrun.map_or(oldest, |outrun| outrun.min(oldest));
+        if self.epochs.drain(..self.position(oldest).unwrap_or(0)).count() > 0 {
+            let is_held =
+                |peer: &PeerId| self.epochs.iter().any(|it| it.validator(*peer).is_some());
+            self.claims.retain(|peer, _| is_held(peer));
+            self.current_sets.retain(|peer, _| is_held(peer));
+        }
+    }
+
+    /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.
+    pub fn set_outrun(&mut self, slot: Option<Slot>) {
+        let first = self.epochs[self.epochs.len().saturating_sub(MAX_WITH_OUTRUN)].first_slot();
+        self.outrun = slot.map(|slot| slot.max(first));
+    }
+
+    /// The first slot whose epoch has not expired.
+    pub fn oldest_with_epoch(&self) -> Slot {
+        self.oldest_slot().min(self.outrun.unwrap_or(Slot::MAX))
+    }
+
+    /// Whether peers have shown that the slot or the validator set here is not the network's.
+    pub fn is_out_of_step(&self) -> bool {
+        self.is_out_of_step
+    }
+
+    /// Whether a certificate may be made by this epoch's stakes. Out of step, they may be an old set's.
+    pub fn trusts_stakes(&self, epoch: &Epoch) -> bool {
+        !self.is_out_of_step || self.confirmed_epoch == Some(epoch.first_slot())
+    }
+
+    /// Whether a peer says that a later set than this epoch's has the slot, or one in its place. It then lies, or else the
+    /// epoch's stakes are the wrong ones, so no certificate that is owed needs its receipt. It lists no set
+    /// that has ended, so of an earlier slot it is enough that this node lacks its current one.
+    pub fn disowns(&self, peer: PeerId, epoch: &Epoch, slot: Slot) -> bool {
+        self.later_sets.get(&peer).is_some_and(|sets| self.is_disowned_by(sets, epoch, slot))
+    }
+
+    /// The peers that say they have a set which this node lacks, each with all its sets.
+    pub fn later_sets(&self) -> &BTreeMap<PeerId, Vec<(Slot, u64)>> {
+        &self.later_sets
+    }
+
+    /// The same as [`disowns`](Self::disowns), for one that has listed these `sets`.
+    pub fn is_disowned_by(&self, sets: &[(Slot, u64)], epoch: &Epoch, slot: Slot) -> bool {
+        match sets.iter().rfind(|it| it.0 <= slot) {
+            Some(&set) => epoch.yields_to(set),
+            None => self.epoch_of(sets[0].0).is_some_and(|it| it.yields_to(sets[0])),
+        }
+    }
+
+    /// Whether any peer has said, at any time, that the slot has a set which this node still lacks.
+    pub fn is_disputed(&self, epoch: &Epoch, slot: Slot) -> bool {
+        self.claims.values().flatten().any(|&set| set.0 <= slot && epoch.yields_to(set))
+    }
+
+    /// Whether the peer is in a set that begins after `slot`, so that its word says nothing of that slot.
+    pub fn has_moved_on(&self, peer: PeerId, slot: Slot) -> bool {
+        self.current_sets.get(&peer).is_some_and(|&first| first > slot)
+    }
+
+    /// A peer has listed its current and coming sets.
+    pub fn on_sets(&mut self, peer: PeerId, sets: &[(Slot, u64)]) {
+        let Some(&(current, _)) = sets.first() else { return };
+        self.current_sets.insert(peer, current);
+        let mut claims = self.claims.remove(&peer).unwrap_or_default();
+        claims.retain(|set| set.0 < current);
+        claims.extend(sets);
+        claims.retain(|&set| self.epoch_of(set.0).is_some_and(|epoch| epoch.yields_to(set)));
+        claims.drain(..claims.len().saturating_sub(MAX_CLAIMS));
+        self.claims.extend((!claims.is_empty()).then_some((peer, claims)));
+    }
+
+    pub fn add_later_set(&mut self, peer: PeerId, sets: Vec<(Slot, u64)>) {
+        self.later_sets.insert(peer, sets);
+    }
+
+    pub fn set_later_sets(&mut self, later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>) {
+        self.later_sets = later_sets;
+    }
+
+    pub fn set_confirmed_epoch(&mut self, first_slot: Option<Slot>) {
+        self.confirmed_epoch = first_slot;
+    }
+
+    pub fn set_out_of_step(&mut self, is_out_of_step: bool) {
+        self.is_out_of_step = is_out_of_step;
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    pub fn me(&self) -> Option<PeerId> {
+        self.me
+    }
+
+    /// This node as the current roster lists it, or else as the newest roster that has it does.
+    pub fn my_entry(&self) -> Option<&Validator> {
+        let mut epochs = std::iter::once(self.current_epoch()).chain(self.epochs.iter().rev());
+        epochs.find_map(|epoch| epoch.validator(self.me?))
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    pub fn slot_duration(&self) -> Duration {
+        self.slot_duration
+    }
+
+    pub fn leeway(&self) -> u64 {
+        self.calendar.leeway
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        self.calendar
+    }
+
+    /// The first slot that has not expired.
+    pub fn oldest_slot(&self) -> Slot {
+        self.calendar.oldest(self.slot)
+    }
+
+    /// The slots whose blocks are relayed as they come.
+    pub fn live_slots(&self) -> RangeInclusive<Slot> {
+        self.calendar.live(self.slot)
+    }
+
+    /// Whether a live slot is among the first `rounds` of its height, or within so many of one that
+    /// has lately begun. A height may have any number of live slots, but few that are near. Without
+    /// rounds, all are.
+    pub fn is_near(&self, slot: Slot, rounds: u64) -> bool {
+        self.live_slots().contains(&slot)
+            && (slot - self.calendar.before(slot, 0) < rounds
+                || self.recent.iter().any(|begun| begun.abs_diff(slot) <= rounds))
+    }
+
+    /// Whether such a blob of `slot` is kept. A slot may have many of items, and only one recipe.
+    pub fn has_use_for(&self, slot: Slot, blob: &Content) -> bool {
+        self.is_near(slot, if *blob == Content::Items { 1 } else { NEAR_ROUNDS })
+    }
+
+    /// Whether a blob that was taken is still of use. A late epoch can give its slot to another key.
+    pub fn still_wants(&self, blob: &crate::BlobHeader) -> bool {
+        let slot = blob.id().slot;
+        self.has_use_for(slot, blob.content()) && self.proposer(slot) == Some(blob.proposer())
+    }
+
+    /// Whether items may be sent ahead for `slot`: this one, the next round, or the first of a coming
+    /// height. A cache has room for no more, so the proposers of other rounds could push these out.
+    pub fn is_open_to_items(&self, slot: Slot) -> bool {
+        self.open_slots().any(|open| open == slot)
+    }
+
+    fn open_slots(&self) -> impl Iterator<Item = Slot> {
+        let firsts =
+            (1..=crate::AHEAD_SLOTS).map(|heights| self.calendar.after(self.slot, heights));
+        [self.slot, self.slot.saturating_add(1)].into_iter().chain(firsts)
+    }
+
+    /// Those who may send items now, or a block that is on time or a slot late.
+    pub fn near_proposers(&self) -> impl Iterator<Item = PeerId> {
+        let slots = self.open_slots().chain(self.slot.checked_sub(1));
+        slots.filter_map(|slot| self.epoch_of(slot)?.find(&self.proposer(slot)?))
+    }
+
+    /// Whether a block that is published now for `slot` is live at peers that are a slot apart.
+    pub fn is_time_for(&self, slot: Slot) -> bool {
+        self.calendar.distance(slot, self.slot) < self.leeway()
+    }
+
+    fn position(&self, slot: Slot) -> Option<usize> {
+        self.epochs.iter().rposition(|epoch| epoch.first_slot() <= slot)
+    }
+
+    /// The epoch that `slot` is in, as far as is known.
+    pub fn epoch_of(&self, slot: Slot) -> Option<&Arc<Epoch>> {
+        Some(&self.epochs[self.position(slot)?])
+    }
+
+    /// True if this node has a validator set for `slot`. Without one it signs, certifies and expires nothing there.
+    pub fn has_set(&self, slot: Slot) -> bool {
+        self.epoch_of(slot).is_some_and(|epoch| !epoch.ends_before(slot))
+    }
+
+    /// The epoch of the current slot, or the first one if none has begun.
+    pub fn current_epoch(&self) -> &Arc<Epoch> {
+        self.epoch_of(self.slot).unwrap_or(&self.epochs[0])
+    }
+
+    /// The epochs that have not expired, oldest first.
+    pub fn epochs(&self) -> &[Arc<Epoch>] {
+        &self.epochs[self.position(self.oldest_with_epoch()).unwrap_or(0)..]
+    }
+
+    /// The validators of each epoch that is still held, expired or not. The newest epoch comes first.
+    pub fn held_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.epochs.iter().rev().flat_map(|epoch| epoch.roster().validators()).map(|it| &it.key)
+    }
+
+    /// The epochs that are held and have expired, though they have a slot from this one on.
+    pub fn expired_since(&self, slot: Slot) -> &[Arc<Epoch>] {
+        let expired = &self.epochs[..self.epochs.len() - self.epochs().len()];
+        &expired[self.position(slot).unwrap_or(0).min(expired.len())..]
+    }
+
+    /// The first slot of the newest epoch that is held and has this node.
+    pub fn last_own_epoch(&self) -> Option<Slot> {
+        let me = self.me?;
+        self.epochs.iter().rfind(|it| it.validator(me).is_some()).map(|it| it.first_slot())
+    }
+
+    /// Whether the epoch with this first slot is still held, expired or not.
+    pub fn has_epoch(&self, first_slot: Slot) -> bool {
+        self.epochs.iter().any(|epoch| epoch.first_slot() == first_slot)
+    }
+
+    /// Whether an epoch is still held that has no slot from this one on.
+    pub fn has_epoch_before(&self, slot: Slot) -> bool {
+        self.position(slot) > Some(0)
+    }
+
+    /// Whether an epoch needs subscriptions: it has live slots, or follows one that has.
+    pub fn is_active(&self, first_slot: Slot) -> bool {
+        let live = self.live_slots();
+        let first = self.position(*live.start()).unwrap_or(0);
+        let count = self.position(*live.end()).map_or(1, |last| last + 2 - first);
+        self.epochs[first..].iter().take(count).any(|epoch| epoch.first_slot() == first_slot)
+    }
+
+    pub fn follows_clock(&self) -> bool {
+        self.slots_follow_clock
+    }
+
+    /// Whether this node has been in a set since it started, and the last of those has expired.
+    pub fn has_left(&self) -> bool {
+        self.me.is_some_and(|me| self.epochs().iter().all(|it| it.validator(me).is_none()))
+    }
+
+    /// Whether that would be so, but for the epochs that stay since the chain has outrun them.
+    pub fn has_only_outrun_epochs(&self) -> bool {
+        let retained = &self.epochs[self.position(self.oldest_slot()).unwrap_or(0)..];
+        self.me.is_some_and(|me| retained.iter().all(|it| it.validator(me).is_none()))
+    }
+
+    /// Whether this peer may connect.
+    pub fn admits(&self, peer: PeerId) -> bool {
+        Some(peer) != self.me && self.epochs().iter().any(|epoch| epoch.validator(peer).is_some())
+    }
+
+    /// Whether the newest epoch that has this peer gives it no address, so that it cannot be dialled.
+    pub fn is_hidden(&self, peer: PeerId) -> bool {
+        let newest = self.epochs().iter().rev().find_map(|epoch| epoch.validator(peer));
+        newest.is_some_and(|validator| validator.address.is_none())
+    }
+
+    /// Whether validators with no address cannot link to this node, since it has none either, or has left the set.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.me.is_some_and(|me| self.is_hidden(me) || self.current_epoch().validator(me).is_none())
+    }
+
+    /// Whether this node is not in the current epoch.
+    pub fn is_outside(&self) -> bool {
+        self.me.is_none_or(|me| self.current_epoch().validator(me).is_none())
+    }
+
+    /// Whether a key is in an epoch that has not expired.
+    pub fn is_validator(&self, key: &PublicKey) -> bool {
+        self.epochs().iter().any(|epoch| epoch.find(key).is_some())
+    }
+
+    /// How many keys are validators of an epoch that is held.
+    pub fn key_count(&self) -> usize {
+        let mut peers = IndexSet::EMPTY;
+        for epoch in self.epochs() {
+            for peer in epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key)) {
+                peers.insert(peer.0);
+            }
+        }
+        peers.len() as usize
+    }
+
+    pub fn key_of(&self, peer: PeerId) -> Option<PublicKey> {
+        self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key))
+    }
+
+    /// The key that may publish in `slot`, if one is known.
+    pub fn proposer(&self, slot: Slot) -> Option<PublicKey> {
+        let epoch = self.epoch_of(slot)?;
+        let told = || self.told.get(&slot).filter(|key| epoch.may_propose(slot, key)).copied();
+        epoch.proposer_key(slot).or_else(told)
+    }
+
+    /// Whether only the chain can say who has `slot`, and has not.
+    pub fn is_untold(&self, slot: Slot) -> bool {
+        self.epoch_of(slot).is_some_and(|epoch| epoch.is_told()) && self.proposer(slot).is_none()
+    }
+
+    /// The slot of a height that probably has its block: the last round that has begun, as far as
+    /// this node knows. There is none if the chain has named no proposer for that height.
+    pub fn last_round(&self, height: u64) -> Option<Slot> {
+        let rounds = self.calendar.until(self.calendar.span(height), 0);
+        let first = Some(*rounds.start()).filter(|&slot| !self.is_untold(slot));
+        self.told.range(rounds).next_back().map(|(&slot, _)| slot).or(first)
+    }
+
+    /// Those of these slots whose proposers the chain has named.
+    pub fn named(&self, slots: std::ops::RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
+        self.told.range(slots).map(|(&slot, _)| slot)
+    }
+
+    /// Whether `key` had `slot` by the schedule of any epoch that began no later. It may have
+    /// published before the next epoch was announced.
+    pub fn was_proposer(&self, slot: Slot, key: PublicKey) -> bool {
+        let mut begun = self.epochs.iter().filter(|epoch| epoch.first_slot() <= slot);
+        begun.any(|epoch| epoch.proposer_key(slot) == Some(key))
+            || self.told.get(&slot) == Some(&key)
+    }
+
+    pub fn is_my_slot(&self, slot: Slot) -> bool {
+        self.proposer(slot) == Some(self.key)
+    }
+
+    /// The chunks of a block of `slot` that this node's lane keeps. Outside the roster it has none.
+    pub fn duty(&self, slot: Slot, layout: Layout) -> IndexSet {
+        let lanes = self.epoch_of(slot).map(|epoch| epoch.lanes());
+        let duty = lanes.and_then(|lanes| Some(lanes.custody(lanes.lane_of(self.me?)?, layout)));
+        duty.unwrap_or_default()
+    }
+
+    /// When a slot that is not over is expected to end.
+    pub fn end_of(&self, slot: Slot) -> Time {
+        let slots =
+            self.calendar.distance(slot.max(self.slot), self.slot).min(LOOKAHEAD) as u32 + 1;
+        self.slot_began_at + self.slot_duration * slots
+    }
+
+    /// How long ago the current slot began, unless that was before this node started.
+    pub fn time_into_slot(&self, now: Time) -> Option<Duration> {
+        self.has_seen_slot_begin.then(|| now - self.slot_began_at)
+    }
+
+    /// Whether the middle of the slot has passed, and at least `span` of it is left.
+    pub fn is_between_blocks(&self, now: Time, span: Duration) -> bool {
+        let elapsed = now - self.slot_began_at;
+        elapsed >= self.slot_duration / 2 && elapsed + span <= self.slot_duration
+    }
+
+    /// Whether the chain tells the slots, and has let this one's time pass by a second.
+    pub fn stands_still(&self, now: Time) -> bool {
+        let due_in = self.slot_duration + Duration::from_secs(1);
+        !self.slots_follow_clock && now - self.slot_began_at > due_in
+    }
+
+    /// Whether a slot is about to begin that the chain may give this node without notice. That is an
+    /// eighth of a slot either side of when it is expected, so most of any slot is left for other things.
+    pub fn may_be_named_soon(&self, now: Time) -> bool {
+        (now - self.slot_began_at).abs_diff(self.slot_duration) <= self.slot_duration / 8
+            && self.is_untold(self.calendar.after(self.slot, 1))
+    }
+
+    /// How soon this node proposes in one epoch, leaving out the slots that are already `used`.
+    ///
+    /// A turn is next from the middle of the slot before: that slot's block is over by then, and
+    /// subscribers have time to move. A turn that is unused after half of its slot was skipped.
+    pub fn turn(&self, now: Time, epoch: Slot, used: impl Fn(Slot) -> bool) -> Turn {
+        let is_mine = |slot: Slot| {
+            let is_in_epoch = self.epoch_of(slot).is_some_and(|of| of.first_slot() == epoch);
+            is_in_epoch && self.is_my_slot(slot) && !used(slot)
+        };
+        let is_half_over = now - self.slot_began_at >= self.slot_duration / 2;
+        let has_turn = |steps| self.calendar.following(self.slot, steps).into_iter().any(is_mine);
+        let mut next = self.calendar.following(self.slot, 1).into_iter();
+        let is_next_named = next.any(|slot| self.proposer(slot).is_some());
+        if has_turn(is_half_over.into()) {
+            Turn::Next
+        } else if (0..NEAR_SLOTS).any(has_turn) {
+            Turn::Near
+        } else if self.slots_follow_clock && self.slot_duration >= AMPLE_SLOT && is_next_named {
+            Turn::Far
+        } else {
+            Turn::Unknown
+        }
+    }
+
+    /// This node's first slot, from the current one on, that is not `used`. Anyone who can ask for
+    /// metrics can cause this call, so it looks far only once in a slot.
+    pub fn next_turn(&self, used: impl Fn(Slot) -> bool) -> Option<Slot> {
+        let near = self.slot.saturating_add(NEAR_SLOTS);
+        let far = self.slot.saturating_add(LOOKAHEAD);
+        let first_in = |from, to| (from..to).find(|&slot| self.is_my_slot(slot) && !used(slot));
+        first_in(self.slot, near).or_else(|| {
+            // The far turn may have been used since it was found.
+            first_in((*self.far_turn.get_or_init(|| first_in(near, far)))?, far)
+        })
+    }
+
+    /// Whether this node has a slot in which it could have published within the last `span`.
+    pub fn could_have_published(&self, span: Duration) -> bool {
+        // With rounds there are very many, and only within an epoch does the search end early.
+        let first = self.first_slot_within(span).max(self.epochs[0].first_slot());
+        let mut slots = first..self.calendar.after(self.slot, self.leeway());
+        slots.any(|slot| self.was_proposer(slot, self.key) || self.is_untold(slot))
+    }
+
+    /// The first slot for which a block can have been published within the last `span`.
+    pub fn first_slot_within(&self, span: Duration) -> Slot {
+        self.first_slot_before(self.slot, span)
+    }
+
+    /// The same, as of any `slot`.
+    pub fn first_slot_before(&self, slot: Slot, span: Duration) -> Slot {
+        let slots = span.div_duration_f64(self.slot_duration).ceil().min(LOOKAHEAD as f64) as Slot;
+        self.calendar.before(slot, slots + self.leeway() - 1)
+    }
+
+    pub fn check_invariants(&self) {
+        assert!(self.told.len() <= MAX_TOLD);
+        assert!(self.epochs.is_sorted_by(|a, b| a.first_slot() < b.first_slot()));
+        assert!(self.epochs.iter().filter_map(|e| e.find(&self.key)).all(|me| Some(me) == self.me));
+    }
+}
+
+#[cfg(test)]
+mod tests;

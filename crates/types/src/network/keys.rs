@@ -1,0 +1,88 @@
+//! Ed25519 keys and signatures, written as hex in files and JSON.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+/// A validator's identity.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// A signature by a [`SecretKey`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+
+/// A validator's signing key.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    /// The key with this 32-byte Ed25519 seed.
+    pub fn from_bytes(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    /// The key's seed.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The identity that goes with this key.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// A secret that only this key's holder and the other's can compute, by X25519 on the same keys.
+    /// Anybody can compute it if the other [has no secret](PublicKey::has_secret).
+    pub fn common_secret(&self, other: &PublicKey) -> [u8; 32] {
+        let point = VerifyingKey::from_bytes(&other.0)
+            .map(|other| other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()));
+        blake3::derive_key("swell 1 common secret", point.unwrap_or_default().as_bytes())
+    }
+
+    pub fn sign(&self, statement: &[u8]) -> Signature {
+        Signature(self.0.sign(statement).to_bytes())
+    }
+}
+
+impl PublicKey {
+    /// Whether it takes a secret to sign for this key. For one of small order anybody can, unless the
+    /// check is strict, which that of TLS is not.
+    pub fn has_secret(&self) -> bool {
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
+    }
+
+    pub fn signed(&self, statement: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(statement, &signature).is_ok())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(of {})", self.public())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self:.12}")
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}

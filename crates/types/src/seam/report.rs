@@ -1,0 +1,85 @@
+//! What the live path tells custody and signing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::{Commitment, Pieces, Root, Verdict};
+
+use crate::wire::Control;
+use crate::{BlockId, Certificate, Checked, Header, IndexSet, PeerId, Timing};
+
+/// Something that has happened on the live path.
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// A link is up: to a validator, a [follower](crate::FollowerId), or at a follower an upstream.
+    LinkUp(PeerId),
+    /// A link has ended, and messages that were queued on it are lost.
+    LinkDown(PeerId),
+    /// The state of all links. It comes every 250 ms, and is the timer of custody and signing.
+    Tick(Links),
+    /// A peer has sent a message. Its rate limit has been applied.
+    Message(PeerId, Box<Control>),
+    /// A header's signature has been checked, or this node has just signed it. It may repeat, and it
+    /// may be of any slot and out of turn.
+    Header(Box<Checked<Header>>),
+    /// Checked chunks of a root with no verdict: this node's lane of an overdue live block, or what a
+    /// fetch has brought when it reaches its goal, stalls or leaves memory.
+    Chunks(Commitment, Pieces),
+    /// A root has its verdict: it was published here, rebuilt, or found in memory for a new header or fetch.
+    /// This ends the root's [`Fetch`](super::Fetch).
+    Verdict(Commitment, Verdict, Timing),
+    /// The state of a standing fetch has changed. It comes once a tick at most.
+    Progress(Root, Progress),
+    /// A live block has had its time, or has left memory, without a verdict.
+    Late(BlockId),
+    /// Asks for chunks that [`Stored`](super::Command::Stored) has offered. A root has one read at a time.
+    Read(Root, IndexSet),
+    /// A peer asks for this node's receipt.
+    ReceiptWanted {
+        /// The block.
+        block: BlockId,
+        /// True if the proposer has waited so long that this node should fetch the block in order to sign.
+        is_overdue: bool,
+    },
+    /// This node's own block has its certificate.
+    Certified(Arc<Certificate>),
+}
+
+/// A snapshot of a node's links.
+#[derive(Clone, Debug, Default)]
+pub struct Links {
+    /// Every link, in the order of peers.
+    pub all: Vec<Link>,
+    /// How many more dials the uplink and the proposer's cap allow before the next tick.
+    pub dial_budget: usize,
+    /// True while the proposer's cap leaves little room for messages.
+    pub is_capped: bool,
+    /// The roots that the lanes are still bringing.
+    pub arriving: Vec<Root>,
+}
+
+/// One link.
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    /// The other end.
+    pub peer: PeerId,
+    /// False once the peer has stopped answering.
+    pub is_live: bool,
+    /// True if this node or the deal of lanes chose the peer. No peer becomes a contact by dialling in.
+    pub is_contact: bool,
+    /// The smallest recent round trip, once the peer has acknowledged something.
+    pub rtt: Option<Duration>,
+    /// The messages that wait to go to the peer. A link with 512 is closed.
+    pub backlog: usize,
+}
+
+/// How far a fetch has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Distinct checked chunks in memory or on disk.
+    pub checked: u32,
+    /// Distinct chunks that are checked, or that a linked peer offers.
+    pub offered: u32,
+    /// True while the fetch waits for this node's own memory or downlink, and not for a peer.
+    pub is_queued: bool,
+}

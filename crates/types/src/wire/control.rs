@@ -1,0 +1,29 @@
+//! The messages that the live path carries for other parts.
+
+use super::lookup::Lookup;
+use super::repair::Repair;
+use super::signing::Signing;
+use super::wire_enum;
+
+wire_enum! {
+    /// A message between two nodes' custody, or between their signers.
+    pub enum Control {
+        /// About the state of the chain, or about one root.
+        0 => Lookup { message: Lookup },
+        /// About what the two ledgers hold.
+        1 => Repair { message: Repair },
+        /// About what a key has signed.
+        2 => Signing { message: Signing },
+    }
+}
+
+impl Control {
+    /// Roughly the packets or signature checks that the message can cost its receiver.
+    pub fn price(&self) -> usize {
+        match self {
+            Self::Lookup { message } => message.price(),
+            Self::Repair { message } => message.price(),
+            Self::Signing { message } => message.price(),
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! The order of a packet's fields.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+
+use super::Stripe;
+use super::primitives::{Count, Field, Into, Sink, get, take};
+use super::{Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp};
+
+// The first byte says what follows. Bits 4 and 5 give a piece's hop, or are zero if there is none.
+const STAMPED: u8 = 1;
+const URGENT: u8 = 1 << 1;
+const ACK: u8 = 1 << 2;
+const MESSAGES: u8 = 1 << 3;
+const HOP_SHIFT: u8 = 4;
+const PROOF: u8 = 1 << 6;
+/// In a packet without a piece, the same bit says that the rest is padding.
+const PADDED: u8 = PROOF;
+const RESERVED: u8 = 1 << 7;
+
+static ZEROS: [u8; MAX_PACKET_BYTES] = [0; MAX_PACKET_BYTES];
+
+impl Packet {
+    /// No packet carries more messages, which bounds the work that one can cause.
+    pub const MAX_MESSAGES: usize = 16;
+
+    /// Appends the packet's bytes to `buffer`.
+    pub fn encode(&self, buffer: &mut impl BufMut) {
+        self.write(&mut Into(buffer));
+    }
+
+    /// How many bytes [`encode`](Self::encode) appends.
+    pub fn encoded_len(&self) -> usize {
+        let mut count = Count(0);
+        self.write(&mut count);
+        count.0
+    }
+
+    fn write(&self, sink: &mut impl Sink) {
+        let flag = |present: bool, bit: u8| if present { bit } else { 0 };
+        let piece = self.piece.as_ref();
+        let flags = flag(self.stamp.is_some(), STAMPED)
+            | flag(self.stamp.is_some_and(|stamp| stamp.urgent), URGENT)
+            | flag(self.ack.is_some(), ACK)
+            | flag(!self.messages.is_empty(), MESSAGES)
+            | piece.map_or(0, |piece| (piece.hop as u8 + 1) << HOP_SHIFT)
+            | flag(piece.is_some_and(|piece| matches!(piece.id, PieceId::Proof(_))), PROOF)
+            | flag(piece.is_none() && self.padding > 0, PADDED);
+        sink.put(&flags);
+        if let Some(stamp) = &self.stamp {
+            sink.put(&stamp.number).put(&stamp.ticks);
+        }
+        if let Some(ack) = &self.ack {
+            sink.put(ack);
+        }
+        if !self.messages.is_empty() {
+            sink.put(&(self.messages.len() as u8));
+            for (number, message) in &self.messages {
+                sink.put(number).put(message);
+            }
+        }
+        if let Some(Piece { alias, id: PieceId::Proof(at) | PieceId::Chunk(at), bytes, .. }) = piece
+        {
+            sink.put(alias).put(at).raw(bytes);
+        } else {
+            sink.raw(&ZEROS[..usize::from(self.padding).min(ZEROS.len())]);
+        }
+    }
+
+    /// Parses a whole datagram. A piece's bytes are a slice of it, not a copy.
+    pub fn decode(mut datagram: Bytes) -> Result<Self, Malformed> {
+        let input = &mut datagram;
+        let too_long = input.len() > MAX_PACKET_BYTES;
+        let flags: u8 = get(input)?;
+        let has = |bit: u8| flags & bit != 0;
+        let hop = [None, Some(Hop::Seed), Some(Hop::Copy), Some(Hop::Relay)]
+            [usize::from(flags >> HOP_SHIFT & 3)];
+        let needs_stamp = has(URGENT) || has(PADDED) || hop.is_some();
+        if too_long || has(RESERVED) || (needs_stamp && !has(STAMPED)) {
+            return Err(Malformed);
+        }
+
+        let mut packet = Self::default();
+        if has(STAMPED) {
+            packet.stamp =
+                Some(Stamp { number: get(input)?, ticks: get(input)?, urgent: has(URGENT) });
+        }
+        if has(ACK) {
+            packet.ack = Some(get(input)?);
+        }
+        if has(MESSAGES) {
+            let count = usize::from(get::<u8>(input)?);
+            if !(1..=Self::MAX_MESSAGES).contains(&count) {
+                return Err(Malformed);
+            }
+            for _ in 0..count {
+                packet.messages.push((get(input)?, get(input)?));
+            }
+        }
+        let may_lack_stamp = matches!(packet.messages[..], [] | [(0, Message::Holding(..))]);
+        if !has(STAMPED) && !may_lack_stamp {
+            return Err(Malformed);
+        }
+        if let Some(hop) = hop {
+            let (alias, at) = (get(input)?, get(input)?);
+            let id = if has(PROOF) { PieceId::Proof(at) } else { PieceId::Chunk(at) };
+            packet.piece = Some(Piece { alias, id, hop, bytes: datagram });
+        } else if has(PADDED) == input.is_empty() || input[..] != ZEROS[..input.len()] {
+            return Err(Malformed);
+        } else {
+            packet.padding = input.len() as u16;
+        }
+        Ok(packet)
+    }
+}
+
+impl Ack {
+    /// The most bytes that [`earlier`](Self::earlier) may have.
+    pub const MAX_EARLIER_BYTES: usize = 32;
+}
+
+impl Field for Ack {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.newest).put(&self.held_ticks).put(&self.queue_ms).put(&self.grant_kb_per_s);
+        sink.put(&(self.earlier.len() as u8)).raw(&self.earlier);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (newest, held_ticks, queue_ms) = (get(input)?, get(input)?, get(input)?);
+        let grant_kb_per_s = get(input)?;
+        let len = usize::from(get::<u8>(input)?);
+        if len > Self::MAX_EARLIER_BYTES {
+            return Err(Malformed);
+        }
+        Ok(Self { newest, held_ticks, queue_ms, grant_kb_per_s, earlier: take(input, len)?.into() })
+    }
+}
+
+impl Message {
+    /// The bytes that it adds to a packet, with its number.
+    pub fn encoded_len(&self) -> usize {
+        Count(2).put(self).0
+    }
+}
+
+impl Field for Message {
+    fn write(&self, sink: &mut impl Sink) {
+        match self {
+            Self::Keep(keep) => sink.put(&0u8).put(keep),
+            Self::Load(Load {
+                epoch,
+                subscribers,
+                uplink_kb_per_s,
+                lane_kb_per_s,
+                downlink_kb_per_s,
+            }) => sink
+                .put(&1u8)
+                .put(epoch)
+                .put(subscribers)
+                .put(uplink_kb_per_s)
+                .put(lane_kb_per_s)
+                .put(downlink_kb_per_s),
+            Self::Subscribe { epoch, limit } => sink.put(&2u8).put(epoch).put(limit),
+            Self::Subscribed { epoch, accepted } => sink.put(&3u8).put(epoch).put(accepted),
+            Self::Unsubscribe(epoch) => sink.put(&4u8).put(epoch),
+            Self::Announce(alias, header) => sink.put(&5u8).put(alias).put(header),
+            Self::Stop(block) => sink.put(&6u8).put(block),
+            Self::Want { block, proofs, chunks } => {
+                sink.put(&7u8).put(block).put(proofs).put(chunks)
+            }
+            Self::NeedProof(block, group) => sink.put(&8u8).put(block).put(group),
+            Self::Query(block) => sink.put(&9u8).put(block),
+            Self::Holding(block, chunks) => sink.put(&10u8).put(block).put(chunks),
+            Self::Sync { first, known, own } => sink.put(&11u8).put(first).put(known).put(own),
+            Self::Synced { slot, has_blocks } => sink.put(&12u8).put(slot).put(has_blocks),
+            Self::Receipts(block, receipts) => sink.put(&13u8).put(block).put(receipts),
+            Self::WantReceipts { block, lane } => sink.put(&14u8).put(block).put(lane),
+            Self::Headers(headers) => sink.put(&15u8).put(headers),
+            Self::Find(root) => sink.put(&16u8).put(root),
+            Self::Watch(header) => sink.put(&17u8).put(header),
+            Self::Refuse(block) => sink.put(&18u8).put(block),
+            Self::WantTrain { kb_per_s, wait_ms, span_ms } => {
+                sink.put(&19u8).put(kb_per_s).put(wait_ms).put(span_ms)
+            }
+            Self::LimitTrains(kb_per_s) => sink.put(&20u8).put(kb_per_s),
+            Self::AnnounceBlob(alias, header) => sink.put(&21u8).put(alias).put(&**header),
+            Self::More(block) => sink.put(&22u8).put(block),
+            Self::Follow(block, Stripe { index, count }) => {
+                sink.put(&23u8).put(block).put(index).put(count)
+            }
+            Self::Reserve(block, is_reserved) => sink.put(&24u8).put(block).put(is_reserved),
+            Self::Control(control) => sink.put(&32u8).put(control),
+        };
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        Ok(match get::<u8>(input)? {
+            0 => Self::Keep(get(input)?),
+            1 => Self::Load(Load {
+                epoch: get(input)?,
+                subscribers: get(input)?,
+                uplink_kb_per_s: get(input)?,
+                lane_kb_per_s: get(input)?,
+                downlink_kb_per_s: get(input)?,
+            }),
+            2 => Self::Subscribe { epoch: get(input)?, limit: get(input)? },
+            3 => Self::Subscribed { epoch: get(input)?, accepted: get(input)? },
+            4 => Self::Unsubscribe(get(input)?),
+            5 => Self::Announce(get(input)?, get(input)?),
+            6 => Self::Stop(get(input)?),
+            7 => Self::Want { block: get(input)?, proofs: get(input)?, chunks: get(input)? },
+            8 => Self::NeedProof(get(input)?, get(input)?),
+            9 => Self::Query(get(input)?),
+            10 => Self::Holding(get(input)?, get(input)?),
+            11 => Self::Sync { first: get(input)?, known: get(input)?, own: get(input)? },
+            12 => Self::Synced { slot: get(input)?, has_blocks: get(input)? },
+            13 => Self::Receipts(get(input)?, get(input)?),
+            14 => Self::WantReceipts { block: get(input)?, lane: get(input)? },
+            15 => Self::Headers(get(input)?),
+            16 => Self::Find(get(input)?),
+            17 => Self::Watch(get(input)?),
+            18 => Self::Refuse(get(input)?),
+            19 => Self::WantTrain {
+                kb_per_s: get(input)?,
+                wait_ms: get(input)?,
+                span_ms: get(input)?,
+            },
+            20 => Self::LimitTrains(get(input)?),
+            21 => Self::AnnounceBlob(get(input)?, Arc::new(get(input)?)),
+            22 => Self::More(get(input)?),
+            23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),
+            24 => Self::Reserve(get(input)?, get(input)?),
+            32 => Self::Control(get(input)?),
+            _ => return Err(Malformed),
+        })
+    }
+}
+
+/// A count, and then that many items.
+impl<T: Field> Field for Vec<T> {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&(self.len() as u8));
+        for item in self {
+            sink.put(item);
+        }
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let count = usize::from(get::<u8>(input)?);
+        if count > Message::MAX_BATCH {
+            return Err(Malformed);
+        }
+        (0..count).map(|_| get(input)).collect()
+    }
+}

@@ -1,0 +1,316 @@
+//! Packets, as values and as bytes. `docs/protocol.md` is the specification.
+//!
+//! A packet is one unreliable, authenticated datagram. It carries any of: a stamp that asks for an
+//! acknowledgement, an acknowledgement, control messages, and one piece of a block. A chunk costs
+//! nine bytes of framing, so that 1,408 bytes of it fit one packet even over IPv6.
+
+mod control;
+mod derive;
+mod format;
+pub mod lookup;
+mod primitives;
+pub mod repair;
+pub mod signing;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_codec::Root;
+
+use crate::{BlobHeader, BlockId, Header, IndexSet, PublicKey, Signature, Slot, Time};
+
+pub use control::Control;
+pub use derive::List;
+pub(crate) use derive::{wire_enum, wire_struct};
+pub use primitives::{Field, Malformed, Sink};
+
+/// A node's short name for a block. Its pieces carry it on the wire.
+pub type Alias = u16;
+
+/// The wire versions that this build speaks. Each connection uses the highest that both ends do.
+pub const VERSIONS: RangeInclusive<u8> = 2..=2;
+
+/// No packet is longer. The longest chunk and the longest control message both fit.
+pub const MAX_PACKET_BYTES: usize = 16 * 1024;
+
+/// What Ethernet (14), IPv4 (20), UDP (8) and QUIC (24 or so) add to a packet.
+pub const FRAMING_BYTES: usize = 66;
+
+/// The unit of time on the wire.
+pub const TICK: Duration = Duration::from_nanos(1 << 18);
+
+/// An instant as it is written on the wire.
+pub fn ticks(now: Time) -> u16 {
+    (now.as_nanos() >> 18) as u16
+}
+
+/// One datagram. The top bit of its first byte is always clear, and free for the transport's use.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Packet {
+    /// Present on every packet that must be acknowledged, so on all with a piece. Without it the only
+    /// message can be a monitor's *report*: one `Holding`, numbered 0, which is never sent again.
+    pub stamp: Option<Stamp>,
+    /// News of the packets that came the other way.
+    pub ack: Option<Box<Ack>>,
+    /// Control messages, each with its place in the link's order.
+    pub messages: Vec<(u16, Message)>,
+    /// A chunk or a proof.
+    pub piece: Option<Piece>,
+    /// Bytes that mean nothing, and measure a link. A packet with a piece has none.
+    pub padding: u16,
+}
+
+/// A packet's number and time of sending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// Counts up from zero on each connection, and wraps.
+    pub number: u16,
+    /// The sender's clock, in ticks of 2^18 ns; it wraps.
+    pub ticks: u16,
+    /// The sender is waiting for the acknowledgement, which should not be held back.
+    pub urgent: bool,
+}
+
+/// Which packets arrived, and how fast more may come.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// The newest packet that this reports on. It arrived.
+    pub newest: u16,
+    /// The ticks for which the receiver held this acknowledgement after `newest` arrived.
+    pub held_ticks: u16,
+    /// How much longer than their best the sender's packets have lately taken.
+    pub queue_ms: u16,
+    /// The rate at which the sender may send pieces, in kilobytes of wire a second.
+    pub grant_kb_per_s: u32,
+    /// Bit `i % 8` of byte `i / 8` is set if packet `newest - 1 - i` arrived. Older packets that
+    /// were never reported count as lost. There are 32 bytes at most.
+    pub earlier: Vec<u8>,
+}
+
+/// A chunk or a proof, not yet checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    /// The sender's name for the block on this link, from its [`Message::Announce`].
+    pub alias: u16,
+    /// Which piece.
+    pub id: PieceId,
+    /// Why it is sent.
+    pub hop: Hop,
+    /// Its content.
+    pub bytes: Bytes,
+}
+
+/// Names a piece within its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PieceId {
+    /// The proof of this group.
+    Proof(u16),
+    /// The chunk with this index.
+    Chunk(u16),
+}
+
+/// Which of a chunk's three hops a piece is making.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    /// From the proposer to an entry, which must copy it to its lane-mates.
+    Seed,
+    /// From an entry to a lane-mate.
+    Copy,
+    /// From a provider to a subscriber, or to anyone who asked for it.
+    Relay,
+}
+
+/// A control message. Each is delivered once, in order, while the connection lasts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// Whether the sender has a use for this link. It closes when neither end has.
+    Keep(bool),
+    /// How busy the sender is as a provider.
+    Load(Load),
+    /// Send me your lane of every block of this epoch.
+    Subscribe {
+        /// The epoch's first slot.
+        epoch: Slot,
+        /// Refuse if you have more subscribers than this already.
+        limit: u16,
+    },
+    /// The answer to `Subscribe`.
+    Subscribed {
+        /// The epoch's first slot.
+        epoch: Slot,
+        /// Whether the subscription stands.
+        accepted: bool,
+    },
+    /// Ends the subscription for the epoch with this first slot.
+    Unsubscribe(Slot),
+    /// A block exists, and the sender's pieces of it will carry this alias.
+    Announce(u16, Box<Header>),
+    /// The same for a blob. Other messages name it as they name a block, by its [id](BlobHeader::id).
+    AnnounceBlob(u16, Arc<BlobHeader>),
+    /// What comes unasked of this block or blob is not enough for me. Send on until I say `Stop`.
+    More(BlockId),
+    /// Send me no more of this block, until I say `Want`.
+    Stop(BlockId),
+    /// Send me these pieces too, as you come to hold them.
+    Want {
+        /// The block.
+        block: BlockId,
+        /// The groups whose proofs are wanted.
+        proofs: IndexSet,
+        /// The chunks that are wanted.
+        chunks: IndexSet,
+    },
+    /// I hold chunks of this group from you, but not its proof.
+    NeedProof(BlockId, u16),
+    /// I cannot accept this block's header, and have dropped the pieces that you sent.
+    Refuse(BlockId),
+    /// Send me the headers that have this root.
+    Find(Root),
+    /// Which chunks of this block can you serve?
+    Query(BlockId),
+    /// Which chunks of this block can you serve? Tell me again whenever you have more. It also
+    /// takes back an earlier `Refuse`, since the sender now has the header.
+    Watch(Box<Header>),
+    /// I can serve these chunks, whatever I said before. It is sent in four cases:
+    ///
+    /// - once, to answer `Query`;
+    /// - to answer `Watch`, and again whenever there is more;
+    /// - to an asker whose `Want` named chunks that the sender does not have;
+    /// - unasked, to a proposer whose seeds have left holes in the sender's lane.
+    Holding(BlockId, IndexSet),
+    /// Send me the headers of the slots that I lack.
+    Sync {
+        /// The oldest slot of interest.
+        first: Slot,
+        /// The heights for which I want no header, counted from that of `first`.
+        known: IndexSet,
+        /// Also send the last headers that I signed myself, whatever their slots.
+        own: bool,
+    },
+    /// The answer to `Find` or `Sync`: [`MAX_BATCH`](Self::MAX_BATCH) headers at most.
+    Headers(Vec<Header>),
+    /// I have sent all that your `Sync` asked for.
+    Synced {
+        /// The sender's current slot.
+        slot: Slot,
+        /// Whether the sender knows of any block.
+        has_blocks: bool,
+    },
+    /// Send me your receipt for the first k chunks, when you have synced them.
+    WantReceipts {
+        /// The block.
+        block: BlockId,
+        /// Also gather your lane-mates' receipts. Only the block's proposer may ask this.
+        lane: bool,
+    },
+    /// Signatures of [`Receipt`](crate::Receipt)s for the first k chunks:
+    /// [`MAX_BATCH`](Self::MAX_BATCH) at most.
+    Receipts(BlockId, Vec<(PublicKey, Signature)>),
+    /// Send me padding, so that I can measure my downlink.
+    WantTrain {
+        /// How fast, in kilobytes of wire a second.
+        kb_per_s: u32,
+        /// How long to wait first.
+        wait_ms: u16,
+        /// For how long.
+        span_ms: u16,
+    },
+    /// Send me no train that is faster than this, in kilobytes of wire a second, unless I ask.
+    LimitTrains(u32),
+    /// From a follower: send me this stripe of the block as you come to hold it, and the others once
+    /// you have its verdict, until I have had k chunks or say `Stop`.
+    Follow(BlockId, Stripe),
+    /// Whether this block needs my whole downlink. While it does, send it first, and nothing that comes
+    /// after it in the order of sending. This replaces any earlier reservation.
+    Reserve(BlockId, bool),
+    /// A message for custody or signing. The live path delivers it unread.
+    Control(Box<Control>),
+}
+
+impl Message {
+    /// The most headers or receipts in one message. So many fit in the smallest packet.
+    pub const MAX_BATCH: usize = 7;
+
+    /// The block that this node is moving, if the message is part of that work. Answers to a peer's
+    /// questions name none, since the peer chose to cause them.
+    pub fn block(&self) -> Option<BlockId> {
+        match self {
+            Self::Announce(_, header) | Self::Watch(header) => Some(header.id()),
+            Self::AnnounceBlob(_, header) => Some(header.id()),
+            Self::Stop(block)
+            | Self::More(block)
+            | Self::Reserve(block, _)
+            | Self::Want { block, .. }
+            | Self::NeedProof(block, _)
+            | Self::Query(block)
+            | Self::WantReceipts { block, .. }
+            | Self::Receipts(block, _) => Some(*block),
+            _ => None,
+        }
+    }
+
+    /// The most that the message costs on a link, in a packet of its own with an acknowledgement.
+    pub fn wire_bytes(&self) -> usize {
+        self.encoded_len() + FRAMING_BYTES + Ack::MAX_EARLIER_BYTES
+    }
+
+    /// Roughly the packets or signature checks that the message can cost its receiver.
+    pub fn price(&self) -> usize {
+        match self {
+            Self::Control(control) => control.price(),
+            // The next piece makes the receiver announce the block again.
+            Self::Refuse(_) | Self::Subscribe { .. } => 4,
+            Self::Find(_) | Self::Query(_) | Self::Watch(_) => 2,
+            Self::Headers(headers) => headers.len().max(1),
+            Self::Receipts(_, receipts) => receipts.len().max(1),
+            _ => 1,
+        }
+    }
+}
+
+/// The part of a block that one of a follower's upstreams sends first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stripe {
+    /// Which stripe.
+    pub index: u8,
+    /// Of how many.
+    pub count: u8,
+}
+
+impl Stripe {
+    /// The one with no group.
+    pub const NONE: Self = Self { index: 0, count: 0 };
+
+    /// Whether this group is in it.
+    pub fn has(self, group: u32) -> bool {
+        group.checked_rem(self.count.into()) == Some(self.index.into())
+    }
+}
+
+/// What a subscriber needs to know to choose among a lane's members, and a proposer among entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// The epoch's first slot.
+    pub epoch: Slot,
+    /// How many live subscribers the sender has.
+    pub subscribers: u16,
+    /// The uplink that it has to offer, in kilobytes a second: what it has measured, or zero when it
+    /// is about to propose.
+    pub uplink_kb_per_s: u32,
+    /// The same, summed over the live members of its lane.
+    pub lane_kb_per_s: u32,
+    /// What it has measured of its own downlink, in kilobytes a second.
+    pub downlink_kb_per_s: u32,
+}
+
+impl Packet {
+    /// The bytes that it takes on a link, if it is not split.
+    pub fn wire_bytes(&self) -> usize {
+        self.encoded_len() + FRAMING_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,320 @@
+//! Numbers, sets and headers as bytes. Every read checks its bounds.
+
+use bytes::{Buf, BufMut, Bytes};
+use swell_codec::{Commitment, Root};
+
+use crate::{BlobHeader, BlockId, Content, Header, IndexSet, PublicKey, Signature};
+
+/// Bytes that are not a packet, or not a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed bytes")]
+pub struct Malformed;
+
+/// Where encoded bytes go: a buffer, or just a count.
+pub trait Sink {
+    fn raw(&mut self, bytes: &[u8]);
+
+    fn put<T: Field>(&mut self, value: &T) -> &mut Self
+    where
+        Self: Sized,
+    {
+        value.write(self);
+        self
+    }
+}
+
+pub struct Into<'a, B>(pub &'a mut B);
+
+impl<B: BufMut> Sink for Into<'_, B> {
+    fn raw(&mut self, bytes: &[u8]) {
+        self.0.put_slice(bytes);
+    }
+}
+
+pub struct Count(pub usize);
+
+impl Sink for Count {
+    fn raw(&mut self, bytes: &[u8]) {
+        self.0 += bytes.len();
+    }
+}
+
+/// A value with one encoding.
+pub trait Field: Sized {
+    fn write(&self, sink: &mut impl Sink);
+    fn read(input: &mut Bytes) -> Result<Self, Malformed>;
+
+    /// The value's bytes.
+    fn encoded(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write(&mut Into(&mut bytes));
+        bytes
+    }
+
+    /// The reverse of [`encoded`](Self::encoded). Trailing bytes are an error.
+    fn decoded(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut input = Bytes::copy_from_slice(bytes);
+        get(&mut input).ok().filter(|_| input.is_empty()).ok_or(Malformed)
+    }
+}
+
+pub fn get<T: Field>(input: &mut Bytes) -> Result<T, Malformed> {
+    T::read(input)
+}
+
+pub fn take(input: &mut Bytes, len: usize) -> Result<Bytes, Malformed> {
+    if len <= input.len() { Ok(input.split_to(len)) } else { Err(Malformed) }
+}
+
+impl<const N: usize> Field for [u8; N] {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.raw(self);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let array = *input.first_chunk().ok_or(Malformed)?;
+        input.advance(N);
+        Ok(array)
+    }
+}
+
+impl Field for u8 {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.raw(&[*self]);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get(input).map(Self::from_be_bytes)
+    }
+}
+
+impl Field for u16 {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.raw(&self.to_be_bytes());
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get(input).map(Self::from_be_bytes)
+    }
+}
+
+impl Field for bool {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&u8::from(*self));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get::<u8>(input)?.try_into().map_err(|_| Malformed)
+    }
+}
+
+/// LEB128: seven bits at a time, lowest first.
+impl Field for u64 {
+    fn write(&self, sink: &mut impl Sink) {
+        let mut rest = *self;
+        while rest >= 0x80 {
+            sink.put(&(rest as u8 | 0x80));
+            rest >>= 7;
+        }
+        sink.put(&(rest as u8));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let mut value = 0u128;
+        for shift in (0..64).step_by(7) {
+            let byte: u8 = get(input)?;
+            value |= u128::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return value.try_into().map_err(|_| Malformed);
+            }
+        }
+        Err(Malformed)
+    }
+}
+
+impl Field for u32 {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&u64::from(*self));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get::<u64>(input)?.try_into().map_err(|_| Malformed)
+    }
+}
+
+impl<T: Field> Field for Box<T> {
+    fn write(&self, sink: &mut impl Sink) {
+        T::write(self, sink);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get(input).map(Self::new)
+    }
+}
+
+impl Field for Root {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.raw(self.as_bytes());
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get(input).map(Self::from_bytes)
+    }
+}
+
+impl Field for Signature {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.raw(&self.0);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get(input).map(Self)
+    }
+}
+
+impl Field for PublicKey {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.raw(&self.0);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        get(input).map(Self)
+    }
+}
+
+impl<A: Field, B: Field> Field for (A, B) {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.0).put(&self.1);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        Ok((get(input)?, get(input)?))
+    }
+}
+
+/// A length, and then that many bytes.
+impl Field for Bytes {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&(self.len() as u32)).raw(self);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let len: u32 = get(input)?;
+        take(input, len as usize)
+    }
+}
+
+impl Field for BlockId {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.slot).put(&self.root);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        Ok(Self { slot: get(input)?, root: get(input)? })
+    }
+}
+
+impl Field for Commitment {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.layout().block_bytes()).put(&self.tree());
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        Self::new(get(input)?, get(input)?).map_err(|_| Malformed)
+    }
+}
+
+impl Field for Header {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.slot).put(&self.commitment).put(&self.proposer).put(&self.signature);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (slot, commitment) = get(input)?;
+        Ok(Self { slot, commitment, proposer: get(input)?, signature: get(input)? })
+    }
+}
+
+/// The fields of a block's header, and whether it is a recipe. If so, what the block's own header
+/// does not share with those follows.
+impl Field for BlobHeader {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.id().slot).put(&self.commitment());
+        sink.put(&self.proposer()).put(&self.signature());
+        match self.content() {
+            Content::Items => sink.put(&false),
+            Content::Recipe { block, parity } => {
+                sink.put(&true).put(&block.commitment).put(&block.signature).put(parity)
+            }
+        };
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let Header { slot, commitment, proposer, signature } = get(input)?;
+        let content = if get(input)? {
+            let block = Header { slot, commitment: get(input)?, proposer, signature: get(input)? };
+            Content::Recipe { block, parity: get(input)? }
+        } else {
+            Content::Items
+        };
+        Ok(Self::from_parts(slot, commitment, content, proposer, signature))
+    }
+}
+
+impl Header {
+    /// The header as it is on the wire.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write(&mut Into(&mut bytes));
+        bytes
+    }
+
+    /// The reverse of [`to_bytes`](Self::to_bytes). It does not check the signature.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut input = Bytes::copy_from_slice(bytes);
+        get(&mut input).ok().filter(|_| input.is_empty()).ok_or(Malformed)
+    }
+}
+
+/// Either `2 x runs` and then a gap and a length for each run, or `2 x bytes + 1` and then a
+/// bitmap, whichever is shorter.
+impl Field for IndexSet {
+    fn write(&self, sink: &mut impl Sink) {
+        let bitmap_bytes = self.end().div_ceil(8);
+        // A run takes two bytes at least, and any peer can ask for a set that has thousands.
+        if 2 * self.run_count() <= bitmap_bytes {
+            let mut end = 0;
+            let steps: Vec<[u32; 2]> = (self.runs().into_iter())
+                .map(|run| [run.start - std::mem::replace(&mut end, run.end), run.end - run.start])
+                .collect();
+            let mut as_runs = Count(0);
+            steps.as_flattened().iter().for_each(|step| step.write(&mut as_runs));
+            if as_runs.0 <= bitmap_bytes as usize {
+                sink.put(&(2 * steps.len() as u32));
+                return steps.as_flattened().iter().for_each(|step| step.write(sink));
+            }
+        }
+        sink.put(&(2 * bitmap_bytes + 1)).raw(&self.to_bitmap());
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let form: u32 = get(input)?;
+        let count = form / 2;
+        if form % 2 == 1 {
+            if count > Self::LIMIT / 8 {
+                return Err(Malformed);
+            }
+            return Ok(Self::from_bitmap(&take(input, count as usize)?));
+        }
+        let (mut set, mut end) = (Self::default(), 0u32);
+        for _ in 0..count {
+            let start = end.saturating_add(get(input)?);
+            end = start.saturating_add(get(input)?);
+            if end > Self::LIMIT {
+                return Err(Malformed);
+            }
+            set.insert_run(start..end);
+        }
+        Ok(set)
+    }
+}
