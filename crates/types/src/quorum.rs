@@ -1,6 +1,44 @@
 //! Every stake threshold. Liars hold a third of the stake at most.
+//!
+//! [`Weight`] compares stake with a threshold. [`Quorum`] says whom to ask and when enough have
+//! answered, also in a set that is too large for one node to hear two thirds of its stake.
 
+mod sample;
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use self::sample::Sample;
 use crate::{Epoch, PeerId};
+
+/// A node links to every validator of a set up to this size. A larger set is sampled.
+pub const SMALL_SET: usize = 128;
+
+/// True if the set has over [`SMALL_SET`] validators.
+pub fn is_large(epoch: &Epoch) -> bool {
+    epoch.roster().validators().len() > SMALL_SET
+}
+
+/// The validators of an epoch, in the order of its roster.
+pub fn validators(epoch: &Epoch) -> impl Iterator<Item = PeerId> + '_ {
+    epoch.roster().validators().iter().filter_map(|validator| epoch.find(&validator.key))
+}
+
+/// The greatest value that over a third of the stake has named or exceeded, so that liars cannot raise it.
+/// The peers must be distinct.
+pub fn honest_max<T: Ord + Copy>(
+    epoch: &Epoch,
+    values: impl IntoIterator<Item = (PeerId, T)>,
+) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by_key(|&(_, value)| Reverse(value));
+    let mut weight = Weight::of(epoch, []);
+    values.into_iter().find_map(|(peer, value)| {
+        weight.stake += u128::from(epoch.stake(peer));
+        weight.includes_honest().then_some(value)
+    })
+}
 
 /// Some validators' part of an epoch's stake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +51,11 @@ impl Weight {
     /// The stake of these peers, which must be distinct. Peers outside the epoch have none.
     pub fn of(epoch: &Epoch, peers: impl IntoIterator<Item = PeerId>) -> Self {
         let stake = peers.into_iter().map(|peer| u128::from(epoch.stake(peer))).sum();
+        Self { stake, total: epoch.total_stake() }
+    }
+
+    /// A stake that the caller has already summed.
+    pub fn of_stake(epoch: &Epoch, stake: u128) -> Self {
         Self { stake, total: epoch.total_stake() }
     }
 
@@ -31,3 +74,75 @@ impl Weight {
         3 * self.stake >= 2 * self.total
     }
 }
+
+/// One node's test of whether enough of an epoch's validators have answered. Make it once for each epoch.
+#[derive(Clone, Debug)]
+pub struct Quorum {
+    epoch: Arc<Epoch>,
+    me: Option<PeerId>,
+    /// Only a large set has a sample.
+    sample: Option<Sample>,
+    candidates: Arc<[PeerId]>,
+}
+
+impl Quorum {
+    /// Draws a large set's sample from `secret`, which peers must not know. Parts of a node that pass
+    /// the same secret get the same sample, and so need the same links.
+    pub fn new(secret: &[u8; 32], epoch: &Arc<Epoch>, me: Option<PeerId>) -> Self {
+        let sample = is_large(epoch).then(|| Sample::draw(secret, epoch, me));
+        let mut by_stake = Vec::from_iter(validators(epoch));
+        by_stake.sort_by_key(|&peer| Reverse(epoch.stake(peer)));
+        let mut seen = BTreeSet::from_iter(me);
+        let in_order = sample.iter().flat_map(Sample::draws).chain(by_stake);
+        let candidates = in_order.filter(|&peer| seen.insert(peer)).collect();
+        Self { epoch: epoch.clone(), me, sample, candidates }
+    }
+
+    /// The epoch whose stakes are used.
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        &self.epoch
+    }
+
+    /// Every other validator, in the order in which to ask them: a large set's sample first, then by
+    /// falling stake. The first 24 of a sample are enough if all answer, and about 60 if 30% are offline.
+    pub fn candidates(&self) -> &[PeerId] {
+        &self.candidates
+    }
+
+    /// True if the validators that have answered hold two thirds of the stake, or carry a large set's
+    /// sample. This node's own stake counts towards the two thirds if `has_answered` says so, and
+    /// never counts in the sample.
+    pub fn is_met(&self, has_answered: impl Fn(PeerId) -> bool) -> bool {
+        self.weight(&has_answered).is_quorum() || self.is_sample_carried(&has_answered)
+    }
+
+    /// True if these validators cannot all be liars: they hold over a third of the stake, or carry a
+    /// large set's sample.
+    pub fn includes_honest(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
+        self.weight(&is_among).includes_honest() || self.is_sample_carried(&is_among)
+    }
+
+    /// Like [`honest_max`], but a large set's sample also counts.
+    pub fn honest_max<T: Ord + Copy>(&self, value: impl Fn(PeerId) -> Option<T>) -> Option<T> {
+        let values = BTreeSet::from_iter(self.everybody().filter_map(&value));
+        let values = Vec::from_iter(values);
+        let is_backed = |&least: &T| self.includes_honest(|peer| value(peer) >= Some(least));
+        values[..values.partition_point(is_backed)].last().copied()
+    }
+
+    /// The stake of the validators that pass a test. This node is tested too.
+    pub fn weight(&self, is_among: impl Fn(PeerId) -> bool) -> Weight {
+        Weight::of(&self.epoch, self.everybody().filter(|&peer| is_among(peer)))
+    }
+
+    fn everybody(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.candidates.iter().copied().chain(self.me)
+    }
+
+    fn is_sample_carried(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
+        self.sample.as_ref().is_some_and(|sample| sample.is_carried(is_among))
+    }
+}
+
+#[cfg(test)]
+mod tests;
