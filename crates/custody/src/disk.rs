@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
-use swell_types::{ClaimKey, DiskError, IndexSet, Restored, Save, Slot};
+use swell_types::{ClaimKey, DiskError, IndexSet, PinRecord, PublicKey, Restored, Save, Slot};
 
 /// Work for the disk. Jobs that write must be carried out in order.
 #[derive(Clone, Debug)]
@@ -22,17 +22,27 @@ pub enum DiskJob {
     Draining(bool),
     /// Keep the highest slot that the chain is known to have reached. It needs no sync.
     Reached(Slot),
+    /// Keep these records of other validators' pins, each with its owner. Sync them within a second.
+    Pins {
+        /// The records.
+        records: Vec<(PublicKey, PinRecord)>,
+        /// True if they atomically replace all earlier records. Otherwise they are appended.
+        is_all: bool,
+    },
 }
 
 /// What the disk has done or found.
 #[derive(Clone, Debug)]
 pub enum DiskNews {
     /// A root's entry, read at the start before any connection, or as soon as the disk allows.
+    /// It adds to what is known. Only [`Lost`](Self::Lost) takes anything away.
     Restored(Box<Restored>),
     /// The roots that earlier processes have deleted, oldest first.
     Tombstones(Vec<Root>),
     /// The last [`DiskJob::Reached`] of an earlier process.
     Reached(Slot),
+    /// The records that [`DiskJob::Pins`] has left in the directory, oldest first.
+    Pins(Vec<(PublicKey, PinRecord)>),
     /// The synced state of the drain: at the start, and in answer to [`DiskJob::Draining`].
     Draining(Result<bool, DiskError>),
     /// The outcome of the save with this id.
