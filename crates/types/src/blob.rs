@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use swell_codec::{Commitment, Encoded, Root};
 
-use crate::wire::{Alias, Message};
 use crate::{BlockId, ChainId, Header, PublicKey, SecretKey, Signature, Slot};
 
 /// The most blobs of items for one slot.
@@ -112,67 +111,4 @@ pub struct Recipe {
     pub blob: Arc<Encoded>,
     /// How many of the block's parity chunks most receivers will need beside it.
     pub parity: u32,
-}
-
-/// The signed header of anything that travels the lanes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Label {
-    Block(Arc<Header>),
-    Blob(Arc<BlobHeader>),
-}
-
-impl Label {
-    pub fn id(&self) -> BlockId {
-        match self {
-            Self::Block(header) => header.id(),
-            Self::Blob(header) => header.id,
-        }
-    }
-
-    pub fn commitment(&self) -> Commitment {
-        match self {
-            Self::Block(header) => header.commitment,
-            Self::Blob(header) => header.commitment,
-        }
-    }
-
-    pub fn proposer(&self) -> PublicKey {
-        match self {
-            Self::Block(header) => header.proposer,
-            Self::Blob(header) => header.proposer,
-        }
-    }
-
-    pub fn block(&self) -> Option<&Header> {
-        match self {
-            Self::Block(header) => Some(header),
-            Self::Blob(_) => None,
-        }
-    }
-
-    /// The message that gives a peer this header, and our alias for it.
-    pub fn announcement(&self, alias: Alias) -> Message {
-        match self {
-            Self::Block(header) => Message::Announce(alias, Box::new(**header)),
-            Self::Blob(header) => Message::AnnounceBlob(alias, header.clone()),
-        }
-    }
-
-    /// What it holds, if it is a blob.
-    pub fn content(&self) -> Option<&Content> {
-        match self {
-            Self::Block(_) => None,
-            Self::Blob(header) => Some(&header.content),
-        }
-    }
-
-    pub fn is_items(&self) -> bool {
-        self.content() == Some(&Content::Items)
-    }
-}
-
-impl From<Header> for Label {
-    fn from(header: Header) -> Self {
-        Self::Block(Arc::new(header))
-    }
 }

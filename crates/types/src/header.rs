@@ -44,6 +44,13 @@ pub struct BlockId {
     pub root: Root,
 }
 
+impl BlockId {
+    /// The name of a root's chunks, whichever slots it was published for. Old blocks move under it.
+    pub fn of_root(root: Root) -> Self {
+        Self { slot: Slot::MAX, root }
+    }
+}
+
 /// A block's commitment, with a signature that has yet to be checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Written", into = "Written")]

@@ -24,8 +24,6 @@ const MAX_TOLD: usize = 1 << 16;
 /// Epochs that a chain has outrun stay only while there are at most so many in all. A driver takes
 /// only so many, and one that replays its history must not be refused the next.
 const MAX_WITH_OUTRUN: usize = 200;
-/// So many sets that this node lacks are remembered of each peer, the newest: twice what one lists.
-const MAX_CLAIMS: usize = 34;
 /// So many of the slots that began last are remembered.
 const RECENT_SLOTS: usize = 8;
 /// Nodes that are in step are taken to be so many rounds apart at most.
@@ -75,12 +73,6 @@ pub struct Membership {
     is_out_of_step: bool,
     /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
     confirmed_epoch: Option<Slot>,
-    /// The first slots and fingerprints of each peer's sets, if this node lacked one when it last looked.
-    later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>,
-    /// The sets that each peer has listed and this node has lacked. They outlast its link, and their own end.
-    claims: BTreeMap<PeerId, Vec<(Slot, u64)>>,
-    /// Where each peer has last said that its current set begins.
-    current_sets: BTreeMap<PeerId, Slot>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceCell<Option<Slot>>,
 }
@@ -105,9 +97,6 @@ impl Membership {
             slots_follow_clock: config.slots_follow_clock,
             is_out_of_step: false,
             confirmed_epoch: None,
-            later_sets: BTreeMap::new(),
-            claims: BTreeMap::new(),
-            current_sets: BTreeMap::new(),
             far_turn: OnceCell::new(),
         }
     }
@@ -179,12 +168,7 @@ impl Membership {
     pub fn prune(&mut self, oldest: Slot) {
         self.told = self.told.split_off(&oldest);
         let oldest = self.outrun.map_or(oldest, |outrun| outrun.min(oldest));
-        if self.epochs.drain(..self.position(oldest).unwrap_or(0)).count() > 0 {
-            let is_held =
-                |peer: &PeerId| self.epochs.iter().any(|it| it.validator(*peer).is_some());
-            self.claims.retain(|peer, _| is_held(peer));
-            self.current_sets.retain(|peer, _| is_held(peer));
-        }
+        self.epochs.drain(..self.position(oldest).unwrap_or(0));
     }
 
     /// Keeps the epochs from this slot on, which a fast chain has left behind before its time.
@@ -208,55 +192,13 @@ impl Membership {
         !self.is_out_of_step || self.confirmed_epoch == Some(epoch.first_slot())
     }
 
-    /// Whether a peer says that a later set than this epoch's has the slot, or one in its place. It then lies, or else the
-    /// epoch's stakes are the wrong ones, so no certificate that is owed needs its receipt. It lists no set
-    /// that has ended, so of an earlier slot it is enough that this node lacks its current one.
-    pub fn disowns(&self, peer: PeerId, epoch: &Epoch, slot: Slot) -> bool {
-        self.later_sets.get(&peer).is_some_and(|sets| self.is_disowned_by(sets, epoch, slot))
-    }
 
-    /// The peers that say they have a set which this node lacks, each with all its sets.
-    pub fn later_sets(&self) -> &BTreeMap<PeerId, Vec<(Slot, u64)>> {
-        &self.later_sets
-    }
 
-    /// The same as [`disowns`](Self::disowns), for one that has listed these `sets`.
-    pub fn is_disowned_by(&self, sets: &[(Slot, u64)], epoch: &Epoch, slot: Slot) -> bool {
-        match sets.iter().rfind(|it| it.0 <= slot) {
-            Some(&set) => epoch.yields_to(set),
-            None => self.epoch_of(sets[0].0).is_some_and(|it| it.yields_to(sets[0])),
-        }
-    }
 
-    /// Whether any peer has said, at any time, that the slot has a set which this node still lacks.
-    pub fn is_disputed(&self, epoch: &Epoch, slot: Slot) -> bool {
-        self.claims.values().flatten().any(|&set| set.0 <= slot && epoch.yields_to(set))
-    }
 
-    /// Whether the peer is in a set that begins after `slot`, so that its word says nothing of that slot.
-    pub fn has_moved_on(&self, peer: PeerId, slot: Slot) -> bool {
-        self.current_sets.get(&peer).is_some_and(|&first| first > slot)
-    }
 
-    /// A peer has listed its current and coming sets.
-    pub fn on_sets(&mut self, peer: PeerId, sets: &[(Slot, u64)]) {
-        let Some(&(current, _)) = sets.first() else { return };
-        self.current_sets.insert(peer, current);
-        let mut claims = self.claims.remove(&peer).unwrap_or_default();
-        claims.retain(|set| set.0 < current);
-        claims.extend(sets);
-        claims.retain(|&set| self.epoch_of(set.0).is_some_and(|epoch| epoch.yields_to(set)));
-        claims.drain(..claims.len().saturating_sub(MAX_CLAIMS));
-        self.claims.extend((!claims.is_empty()).then_some((peer, claims)));
-    }
 
-    pub fn add_later_set(&mut self, peer: PeerId, sets: Vec<(Slot, u64)>) {
-        self.later_sets.insert(peer, sets);
-    }
 
-    pub fn set_later_sets(&mut self, later_sets: BTreeMap<PeerId, Vec<(Slot, u64)>>) {
-        self.later_sets = later_sets;
-    }
 
     pub fn set_confirmed_epoch(&mut self, first_slot: Option<Slot>) {
         self.confirmed_epoch = first_slot;

@@ -172,12 +172,12 @@ impl Field for Message {
             Self::NeedProof(block, group) => sink.put(&8u8).put(block).put(group),
             Self::Query(block) => sink.put(&9u8).put(block),
             Self::Holding(block, chunks) => sink.put(&10u8).put(block).put(chunks),
-            Self::Sync { first, known, own } => sink.put(&11u8).put(first).put(known).put(own),
-            Self::Synced { slot, has_blocks } => sink.put(&12u8).put(slot).put(has_blocks),
+            Self::Whom(reach) => sink.put(&11u8).put(reach),
+            Self::Reached(reach) => sink.put(&12u8).put(reach),
             Self::Receipts(block, receipts) => sink.put(&13u8).put(block).put(receipts),
             Self::WantReceipts { block, lane } => sink.put(&14u8).put(block).put(lane),
             Self::Headers(headers) => sink.put(&15u8).put(headers),
-            Self::Find(root) => sink.put(&16u8).put(root),
+            Self::WatchRoot(root) => sink.put(&16u8).put(root),
             Self::Watch(header) => sink.put(&17u8).put(header),
             Self::Refuse(block) => sink.put(&18u8).put(block),
             Self::WantTrain { kb_per_s, wait_ms, span_ms } => {
@@ -190,6 +190,8 @@ impl Field for Message {
                 sink.put(&23u8).put(block).put(index).put(count)
             }
             Self::Reserve(block, is_reserved) => sink.put(&24u8).put(block).put(is_reserved),
+            Self::AnnounceRoot(alias, root) => sink.put(&25u8).put(alias).put(root),
+            Self::Relaying(root) => sink.put(&26u8).put(root),
             Self::Control(control) => sink.put(&32u8).put(control),
         };
     }
@@ -213,12 +215,12 @@ impl Field for Message {
             8 => Self::NeedProof(get(input)?, get(input)?),
             9 => Self::Query(get(input)?),
             10 => Self::Holding(get(input)?, get(input)?),
-            11 => Self::Sync { first: get(input)?, known: get(input)?, own: get(input)? },
-            12 => Self::Synced { slot: get(input)?, has_blocks: get(input)? },
+            11 => Self::Whom(get(input)?),
+            12 => Self::Reached(get(input)?),
             13 => Self::Receipts(get(input)?, get(input)?),
             14 => Self::WantReceipts { block: get(input)?, lane: get(input)? },
             15 => Self::Headers(get(input)?),
-            16 => Self::Find(get(input)?),
+            16 => Self::WatchRoot(get(input)?),
             17 => Self::Watch(get(input)?),
             18 => Self::Refuse(get(input)?),
             19 => Self::WantTrain {
@@ -231,6 +233,8 @@ impl Field for Message {
             22 => Self::More(get(input)?),
             23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),
             24 => Self::Reserve(get(input)?, get(input)?),
+            25 => Self::AnnounceRoot(get(input)?, get(input)?),
+            26 => Self::Relaying(get(input)?),
             32 => Self::Control(get(input)?),
             _ => return Err(Malformed),
         })

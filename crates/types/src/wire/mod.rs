@@ -19,7 +19,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use swell_codec::Root;
 
-use crate::{BlobHeader, BlockId, Header, IndexSet, PublicKey, Signature, Slot, Time};
+use crate::{
+    BlobHeader, BlockId, ChainId, Header, IndexSet, PublicKey, SecretKey, Signature, Slot, Time,
+};
 
 pub use control::Control;
 pub use derive::List;
@@ -30,7 +32,7 @@ pub use primitives::{Field, Malformed, Sink};
 pub type Alias = u16;
 
 /// The wire versions that this build speaks. Each connection uses the highest that both ends do.
-pub const VERSIONS: RangeInclusive<u8> = 2..=2;
+pub const VERSIONS: RangeInclusive<u8> = 3..=3;
 
 /// No packet is longer. The longest chunk and the longest control message both fit.
 pub const MAX_PACKET_BYTES: usize = 16 * 1024;
@@ -147,8 +149,10 @@ pub enum Message {
     Unsubscribe(Slot),
     /// A block exists, and the sender's pieces of it will carry this alias.
     Announce(u16, Box<Header>),
-    /// The same for a blob. Other messages name it as they name a block, by its [id](BlobHeader::id).
+    /// Announces a blob. Other messages name it as they name a block, by its [id](BlobHeader::id).
     AnnounceBlob(u16, Arc<BlobHeader>),
+    /// The sender's pieces of this root will carry this alias. It answers a request for an old block.
+    AnnounceRoot(u16, Root),
     /// What comes unasked of this block or blob is not enough for me. Send on until I say `Stop`.
     More(BlockId),
     /// Send me no more of this block, until I say `Want`.
@@ -166,13 +170,13 @@ pub enum Message {
     NeedProof(BlockId, u16),
     /// I cannot accept this block's header, and have dropped the pieces that you sent.
     Refuse(BlockId),
-    /// Send me the headers that have this root.
-    Find(Root),
     /// Which chunks of this block can you serve?
     Query(BlockId),
     /// Which chunks of this block can you serve? Tell me again whenever you have more. It also
     /// takes back an earlier `Refuse`, since the sender now has the header.
     Watch(Box<Header>),
+    /// `Watch` for an old block, which needs no header. A follower is answered with an announcement.
+    WatchRoot(Root),
     /// I can serve these chunks, whatever I said before. It is sent in four cases:
     ///
     /// - once, to answer `Query`;
@@ -180,24 +184,9 @@ pub enum Message {
     /// - to an asker whose `Want` named chunks that the sender does not have;
     /// - unasked, to a proposer whose seeds have left holes in the sender's lane.
     Holding(BlockId, IndexSet),
-    /// Send me the headers of the slots that I lack.
-    Sync {
-        /// The oldest slot of interest.
-        first: Slot,
-        /// The heights for which I want no header, counted from that of `first`.
-        known: IndexSet,
-        /// Also send the last headers that I signed myself, whatever their slots.
-        own: bool,
-    },
-    /// The answer to `Find` or `Sync`: [`MAX_BATCH`](Self::MAX_BATCH) headers at most.
+    /// Proof of equivocation, or the header that a request for receipts is about:
+    /// [`MAX_BATCH`](Self::MAX_BATCH) headers at most.
     Headers(Vec<Header>),
-    /// I have sent all that your `Sync` asked for.
-    Synced {
-        /// The sender's current slot.
-        slot: Slot,
-        /// Whether the sender knows of any block.
-        has_blocks: bool,
-    },
     /// Send me your receipt for the first k chunks, when you have synced them.
     WantReceipts {
         /// The block.
@@ -205,9 +194,14 @@ pub enum Message {
         /// Also gather your lane-mates' receipts. Only the block's proposer may ask this.
         lane: bool,
     },
-    /// Signatures of [`Receipt`](crate::Receipt)s for the first k chunks:
-    /// [`MAX_BATCH`](Self::MAX_BATCH) at most.
-    Receipts(BlockId, Vec<(PublicKey, Signature)>),
+    /// Receipts for the first k chunks: the sender's own, or those that it has collected.
+    Receipts(BlockId, List<SignedReceipt, { Message::MAX_RECEIPTS }>),
+    /// From a proposer whose allowance is spent: these validators ask me for my block. Whom can you serve?
+    Whom(Box<Reach>),
+    /// The answer to `Whom`: I hold the block, and can serve these validators.
+    Reached(Box<Reach>),
+    /// I fetch this root for another node. Its proposer counts all such relays as one requester.
+    Relaying(Root),
     /// Send me padding, so that I can measure my downlink.
     WantTrain {
         /// How fast, in kilobytes of wire a second.
@@ -230,8 +224,10 @@ pub enum Message {
 }
 
 impl Message {
-    /// The most headers or receipts in one message. So many fit in the smallest packet.
+    /// The most headers in one message. So many fit in the smallest packet.
     pub const MAX_BATCH: usize = 7;
+    /// The most receipts in one message, for the same reason.
+    pub const MAX_RECEIPTS: usize = 6;
 
     /// The block that this node is moving, if the message is part of that work. Answers to a peer's
     /// questions name none, since the peer chose to cause them.
@@ -239,6 +235,7 @@ impl Message {
         match self {
             Self::Announce(_, header) | Self::Watch(header) => Some(header.id()),
             Self::AnnounceBlob(_, header) => Some(header.id()),
+            Self::AnnounceRoot(_, root) | Self::WatchRoot(root) => Some(BlockId::of_root(*root)),
             Self::Stop(block)
             | Self::More(block)
             | Self::Reserve(block, _)
@@ -262,11 +259,65 @@ impl Message {
             Self::Control(control) => control.price(),
             // The next piece makes the receiver announce the block again.
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
-            Self::Find(_) | Self::Query(_) | Self::Watch(_) => 2,
+            Self::Query(_) | Self::Watch(_) | Self::WatchRoot(_) => 2,
+            Self::Whom(_) => 4,
             Self::Headers(headers) => headers.len().max(1),
-            Self::Receipts(_, receipts) => receipts.len().max(1),
+            Self::Receipts(_, List(receipts)) => {
+                let checks = receipts.iter().map(|it| 1 + usize::from(it.set_signature.is_some()));
+                checks.sum::<usize>().max(1)
+            }
             _ => 1,
         }
+    }
+}
+
+/// The first slot and the fingerprint of a validator set.
+pub type SetName = (Slot, u64);
+
+wire_struct! {
+    /// A [`Receipt`](crate::Receipt) for a block's first k chunks, with its signer's validator set.
+    ///
+    /// A proposer that lacks a later set must not count the validators that have it, so each signer names its own.
+    pub struct SignedReceipt {
+        /// The validator that keeps the chunks.
+        pub signer: PublicKey,
+        /// The receipt's signature.
+        pub signature: Signature,
+        /// The validator set that the signer has for the block's slot.
+        pub set: SetName,
+        /// The signer's signature over the block and `set`, so that a collector cannot change the set.
+        /// It is absent when the signer sends the receipt straight to the proposer.
+        pub set_signature: Option<Signature>,
+    }
+}
+
+impl SignedReceipt {
+    /// Adds the signature that the receipt needs in order to pass through a collector.
+    pub fn sign_set(&mut self, chain: &ChainId, key: &SecretKey, block: BlockId) {
+        self.set_signature = Some(key.sign(&self.set_statement(chain, block)));
+    }
+
+    /// True if the signer has signed [`set`](Self::set) for this block.
+    pub fn has_signed_set(&self, chain: &ChainId, block: BlockId) -> bool {
+        self.set_signature
+            .is_some_and(|it| self.signer.signed(&self.set_statement(chain, block), &it))
+    }
+
+    fn set_statement(&self, chain: &ChainId, block: BlockId) -> Vec<u8> {
+        let set = [self.set.0, self.set.1].map(u64::to_be_bytes);
+        [&chain.statement(b"swell set", block), set.as_flattened()].concat()
+    }
+}
+
+wire_struct! {
+    /// Some validators that ask for a root, or that a holder of the root can serve.
+    pub struct Reach {
+        /// The root.
+        pub root: Root,
+        /// The fingerprint of the validator set that `positions` refers to.
+        pub fingerprint: u64,
+        /// The validators' positions in that set's roster.
+        pub positions: IndexSet,
     }
 }
 

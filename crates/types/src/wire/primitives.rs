@@ -204,13 +204,14 @@ impl Field for Bytes {
     }
 }
 
+/// The slot is written plus one, so that [`BlockId::of_root`] has a zero, which takes one byte.
 impl Field for BlockId {
     fn write(&self, sink: &mut impl Sink) {
-        sink.put(&self.slot).put(&self.root);
+        sink.put(&self.slot.wrapping_add(1)).put(&self.root);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        Ok(Self { slot: get(input)?, root: get(input)? })
+        Ok(Self { slot: get::<u64>(input)?.wrapping_sub(1), root: get(input)? })
     }
 }
 
