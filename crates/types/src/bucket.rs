@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::Time;
 
 /// A token bucket that may go into debt. It is kept as the time at which it is next out of debt.
+#[derive(Clone, Debug)]
 pub struct Bucket {
     /// Units a second.
     rate: f64,

@@ -59,6 +59,31 @@ impl Weight {
         Self { stake, total: epoch.total_stake() }
     }
 
+    /// A share by number, where a node's contacts stand for a large set.
+    pub fn by_count(some: usize, all: usize) -> Self {
+        Self { stake: some as u128, total: all as u128 }
+    }
+
+    /// The same stake as a share of all validators but `me`, which must not be among these.
+    pub fn without(self, epoch: &Epoch, me: Option<PeerId>) -> Self {
+        Self { total: self.total - Self::of(epoch, me).stake, ..self }
+    }
+
+    /// The share of the stake, from 0 to 1.
+    pub fn share(self) -> f64 {
+        self.stake as f64 / self.total as f64
+    }
+
+    /// True if this is more stake than `other`.
+    pub fn exceeds(self, other: Self) -> bool {
+        self.stake > other.stake
+    }
+
+    /// True for over two thirds of the stake.
+    pub fn is_supermajority(self) -> bool {
+        3 * self.stake > 2 * self.total
+    }
+
     /// True for over a third of the stake, which includes an honest validator.
     pub fn includes_honest(self) -> bool {
         3 * self.stake > self.total
@@ -139,7 +164,8 @@ impl Quorum {
         self.candidates.iter().copied().chain(self.me)
     }
 
-    fn is_sample_carried(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
+    /// True if the set is large, and these validators carry its sample.
+    pub fn is_sample_carried(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
         self.sample.as_ref().is_some_and(|sample| sample.is_carried(is_among))
     }
 }

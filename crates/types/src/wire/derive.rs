@@ -93,3 +93,9 @@ impl<T: Field> Field for Option<T> {
         get::<bool>(input)?.then(|| get(input)).transpose()
     }
 }
+
+impl<T, const MAX: usize> Default for List<T, MAX> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
