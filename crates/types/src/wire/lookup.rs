@@ -1,8 +1,9 @@
 //! Messages about the state of the chain, and about one root.
 
+use bytes::Bytes;
 use swell_codec::{Commitment, Root};
 
-use super::{Control, Field, List, wire_enum, wire_struct};
+use super::{Control, Field, List, Malformed, Sink, wire_enum, wire_struct};
 use crate::{ChainId, Header, PublicKey, Receipt, Signature, Slot};
 
 wire_enum! {
@@ -198,5 +199,16 @@ impl Lookup {
 impl From<Lookup> for Control {
     fn from(message: Lookup) -> Self {
         Self::Lookup { message }
+    }
+}
+
+impl Field for Receipt {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.signer).put(&self.chunks).put(&self.signature);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (signer, (chunks, signature)) = Field::read(input)?;
+        Ok(Self { signer, chunks, signature })
     }
 }
