@@ -1,76 +1,63 @@
-//! The rule that keeps an honest key from signing two roots for a slot.
+//! Keeps an honest key from signing two roots for one slot.
+//!
+//! **The rule.** A node signs only if its synced record, the store's guard, shows that the slot is free
+//! or holds this root. That record may be an old copy, and another process may have the same key. So
+//! [`Signer::may_sign`] refuses more slots, on evidence from peers. It never allows one that the guard refuses.
+//!
+//! | module | job |
+//! |---|---|
+//! | `signer` | the rule |
+//! | `inquiry` | asks peers what this key has signed, after every start |
+//! | `twins` | decides which of two processes with one key signs |
+//! | `witness` | answers and relays other validators' questions |
+//! | `records` | what every key has signed, in bounded space |
 
-use swell_codec::Root;
-use swell_types::seam::{Command, Report, Standing};
-use swell_types::*;
+mod inquiry;
+mod records;
+mod signer;
+mod twins;
+mod witness;
 
-/// Something for the live path or the disk to do.
+use std::collections::{BTreeSet, VecDeque};
+
+use swell_types::seam::Command;
+use swell_types::wire::signing::{Beacon, Signing};
+use swell_types::{Config, Membership, PeerId, Span, Time};
+
+pub use signer::Signer;
+pub use twins::{BEACON_GAP, TAKEOVER_SILENCE};
+
+/// Something for the live path, the disk or the transport to do.
 #[derive(Clone, Debug)]
 pub enum Output {
     /// For the live path.
     Live(Command),
-    /// Keep these spans of other validators' signatures on disk. They cover all earlier ones.
+    /// Keep these spans of validators' signatures on disk. They cover all earlier ones.
     Witnessed(Vec<Span>),
+    /// Give this beacon to a peer, which passes it to any other process with this node's key.
+    Beacon(PeerId, Box<Beacon>),
 }
 
-/// One node's signer, and its record of what other keys have signed.
-pub struct Signer {}
+/// What a part of the signer may read and write during one call.
+struct Cx<'a> {
+    now: Time,
+    config: &'a Config,
+    members: &'a Membership,
+    /// The validators to which this node has a link.
+    linked: &'a BTreeSet<PeerId>,
+    outputs: &'a mut VecDeque<Output>,
+}
 
-#[allow(unused_variables)]
-impl Signer {
-    pub fn new(config: Config, members: &Membership, now: Time) -> Self {
-        todo!()
-    }
-    /// Takes every report of the live path.
-    pub fn on_report(&mut self, now: Time, members: &Membership, report: &Report) {
-        todo!()
-    }
-    /// Takes each header that custody passes to the live path: from the disk, a list or a reply.
-    pub fn on_header(&mut self, now: Time, members: &Membership, header: Checked<Header>) {
-        todo!()
-    }
-    /// The slot, a proposer or a set has changed.
-    pub fn on_chain(&mut self, now: Time, members: &Membership) {
-        todo!()
-    }
-    pub fn on_standing(&mut self, standing: Standing) {
-        todo!()
-    }
-    /// Takes what the disk has of [`Output::Witnessed`], and whether it may have more.
-    pub fn on_read(&mut self, members: &Membership, spans: &[Span], is_unread: bool) {
-        todo!()
-    }
-    /// True while custody, which also has headers, is partly unread.
-    pub fn on_custody_unread(&mut self, is_unread: bool) {
-        todo!()
-    }
-    /// Custody is about to delete headers. Gives the spans that must be synced first, unless the disk has them.
-    pub fn before_delete(&mut self, now: Time, claims: &[ClaimKey]) -> Option<Vec<Span>> {
-        todo!()
-    }
-    pub fn poll_output(&mut self) -> Option<Output> {
-        todo!()
+impl Cx<'_> {
+    fn command(&mut self, command: Command) {
+        self.outputs.push_back(Output::Live(command));
     }
 
-    /// Checks peers' evidence for `slot`. The driver also checks the synced record.
-    pub fn may_sign(
-        &self,
-        now: Time,
-        members: &Membership,
-        slot: Slot,
-        root: Option<Root>,
-    ) -> Result<(), PublishError> {
-        todo!()
+    fn send(&mut self, peer: PeerId, message: Signing) {
+        self.command(Command::Send(peer, Box::new(message.into())));
     }
-    /// The root that this key is known to have signed for a slot.
-    pub fn signed(&self, slot: Slot) -> Option<Root> {
-        todo!()
-    }
-    /// True once the wait for evidence is over, unless this process stands by.
-    pub fn is_ready(&self, now: Time) -> bool {
-        todo!()
-    }
-    pub fn is_standby(&self, now: Time) -> bool {
-        todo!()
+
+    fn find(&self, key: &swell_types::PublicKey) -> Option<PeerId> {
+        self.members.epochs().iter().rev().find_map(|epoch| epoch.find(key))
     }
 }

@@ -1,19 +1,44 @@
-//! Signing messages.
+//! The messages that keep a key from signing twice: evidence of past signatures, and the beacons by
+//! which two processes with one key find each other.
 
-use super::{Control, wire_enum};
+use bytes::Bytes;
+use swell_codec::Commitment;
+
+use super::primitives::Into;
+use super::{Control, Field, List, Malformed, wire_enum, wire_struct};
+use crate::{ChainId, Header, PublicKey, SecretKey, Signature, Slot};
+
+/// A witness keeps at most this many spans of one key: one for the past, and the rest for wrong clocks.
+pub const MAX_SPANS: usize = 4;
+/// One [`Signing::Relay`] names at most this many witnesses.
+pub const MAX_RELAYED: usize = 24;
 
 wire_enum! {
-    /// Placeholder.
+    /// A message about what a key has signed.
     pub enum Signing {
-        /// Placeholder.
-        0 => Placeholder,
+        /// Asks what the sender's key has signed.
+        0 => Ask { nonce: [u8; 16] },
+        /// The answer to `Ask`.
+        1 => Answer { testimony: Testimony },
+        /// Asks the receiver to put that question to these validators, which the sender cannot dial.
+        2 => Relay { nonce: [u8; 16], witnesses: List<PublicKey, MAX_RELAYED> },
+        /// Asks, for a relay, what another key has signed.
+        3 => AskFor { nonce: [u8; 16], subject: PublicKey },
+        /// The answer to `AskFor`, which the relay passes on unchanged.
+        4 => SignedAnswer { witness: PublicKey, testimony: Testimony, signature: Signature },
     }
 }
 
 impl Signing {
     /// Roughly the packets or signature checks that the message can cost its receiver.
+    ///
+    /// Answers are checked only if they were asked for, and a relay has a rate limit of its own.
     pub fn price(&self) -> usize {
-        1
+        match self {
+            Self::Ask { .. } | Self::Answer { .. } | Self::SignedAnswer { .. } => 1,
+            Self::AskFor { .. } => 2,
+            Self::Relay { .. } => 4,
+        }
     }
 }
 
@@ -21,4 +46,153 @@ impl From<Signing> for Control {
     fn from(message: Signing) -> Self {
         Self::Signing { message }
     }
+}
+
+wire_struct! {
+    /// A header without its signer's key, which the context gives.
+    pub struct ShortHeader {
+        /// The header's slot.
+        pub slot: Slot,
+        /// The header's commitment.
+        pub commitment: Commitment,
+        /// The header's signature.
+        pub signature: Signature,
+    }
+}
+
+impl ShortHeader {
+    /// The whole header. Its signature is unchecked.
+    pub fn of(&self, proposer: PublicKey) -> Header {
+        Header { slot: self.slot, commitment: self.commitment, proposer, signature: self.signature }
+    }
+}
+
+impl From<Header> for ShortHeader {
+    fn from(Header { slot, commitment, signature, .. }: Header) -> Self {
+        Self { slot, commitment, signature }
+    }
+}
+
+wire_struct! {
+    /// What one validator, the witness, knows of the headers that another key has signed.
+    pub struct Testimony {
+        /// The key that it is about.
+        pub subject: PublicKey,
+        /// The nonce of the question.
+        pub nonce: [u8; 16],
+        /// The witness's current slot.
+        pub slot: Slot,
+        /// False if a part of the witness's disk is unread, so that it may have more.
+        pub is_complete: bool,
+        /// True if the witness has ever seen a header, of any key.
+        pub has_seen_blocks: bool,
+        /// The first and last header of each span. Together they cover every slot that it has seen signed.
+        pub spans: List<(ShortHeader, ShortHeader), MAX_SPANS>,
+    }
+}
+
+impl Testimony {
+    /// The bytes that the witness signs for a relay.
+    pub fn statement(&self, chain: &ChainId) -> Vec<u8> {
+        statement(b"swell testimony", chain, self)
+    }
+}
+
+wire_enum! {
+    /// How strong a process's claim to its key is. The weakest comes first.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum Rank {
+        /// The process yields to another.
+        0 => Standby,
+        /// The process waits for its peers' evidence.
+        1 => Starting,
+        /// The process may sign.
+        2 => Active,
+    }
+}
+
+wire_struct! {
+    /// One instant in one process. Nobody else can sign it before that process has sent it, so it is a nonce.
+    #[derive(Copy)]
+    pub struct Moment {
+        /// The process's random identifier.
+        pub process: [u8; 16],
+        /// The process's monotonic clock.
+        pub nanos: u64,
+    }
+}
+
+wire_struct! {
+    /// What a process says to others that have its key.
+    #[derive(Copy)]
+    pub struct Presence {
+        /// Who says it, and when.
+        pub sent: Moment,
+        /// The sender's rank.
+        pub rank: Rank,
+        /// The `sent` of the beacon that this one answers.
+        pub echo: Option<Moment>,
+    }
+}
+
+wire_struct! {
+    /// A [`Presence`], signed by the key that the processes share.
+    #[derive(Copy)]
+    pub struct Beacon {
+        /// What is signed.
+        pub presence: Presence,
+        /// The signature, which is unchecked.
+        pub signature: Signature,
+    }
+}
+
+impl Beacon {
+    const KIND: &[u8] = b"swell beacon";
+
+    /// Signs a presence.
+    pub fn sign(chain: &ChainId, key: &SecretKey, presence: Presence) -> Self {
+        Self { presence, signature: key.sign(&statement(Self::KIND, chain, &presence)) }
+    }
+
+    /// True if `key` signed this beacon for `chain`.
+    pub fn is_signed_by(&self, chain: &ChainId, key: &PublicKey) -> bool {
+        key.signed(&statement(Self::KIND, chain, &self.presence), &self.signature)
+    }
+}
+
+wire_enum! {
+    /// A datagram that is no [`Packet`](super::Packet). It needs no link, so it also travels on a key's
+    /// second connection. Its tag has the bit that a packet's first byte never has.
+    pub enum TwinFrame {
+        /// Asks for a beacon, since the receiver's key has several connections here.
+        0xF0 => Prompt,
+        /// The sender's beacon, to be passed to its key's other connections.
+        0xF1 => Own { beacon: Beacon },
+        /// A beacon from another connection of the receiver's key.
+        0xF2 => Relayed { beacon: Beacon },
+    }
+}
+
+impl TwinFrame {
+    /// The datagram.
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = Vec::new();
+        self.write(&mut Into(&mut bytes));
+        bytes.into()
+    }
+
+    /// Parses a whole datagram.
+    pub fn decode(datagram: &Bytes) -> Result<Self, Malformed> {
+        // Nearly every datagram is a packet, and should not pay for a clone.
+        datagram.first().filter(|&&tag| tag >= 0xF0).ok_or(Malformed)?;
+        let mut input = datagram.clone();
+        let frame = Self::read(&mut input)?;
+        input.is_empty().then_some(frame).ok_or(Malformed)
+    }
+}
+
+fn statement(kind: &[u8], chain: &ChainId, body: &impl Field) -> Vec<u8> {
+    let mut bytes = [kind, &[0, 1], &chain.0].concat();
+    body.write(&mut Into(&mut bytes));
+    bytes
 }

@@ -1,0 +1,331 @@
+//! One round of asking peers what this key has signed, and the slots that their answers leave free.
+//!
+//! A restored disk looks sound, so every start makes an inquiry. So does every pause or standby in which
+//! a twin may have signed. Each validator set is judged on its own:
+//!
+//! - With answers from a [quorum](Quorum), a signer of every certificate has answered. Only the spans that
+//!   were shown are refused.
+//! - With fewer, the node waits for a few seconds. It then also refuses every slot that it could have
+//!   signed before the inquiry began.
+
+mod questions;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::Rng;
+use swell_types::quorum::{self, Quorum};
+use swell_types::seam::{Command, Links};
+use swell_types::wire::signing::{MAX_SPANS, Testimony};
+use swell_types::{Epoch, Membership, PeerId, Slot, Time};
+
+use self::questions::Questions;
+use crate::Cx;
+
+/// A block with no certificate may be known to few, and links come up one by one. So even a quorum waits
+/// for this many peers that have seen blocks, or for [`ANY_ANSWERS`], or for everybody, or for [`PATIENCE`].
+const INFORMED_ANSWERS: usize = 3;
+const ANY_ANSWERS: usize = 16;
+/// How long after the first answer the node waits for more. A quorum ends the wait this long after its start.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A quorum still gives the others this long after the first answer, in which both ends of a link have dialled.
+const LAST_CALL: Duration = Duration::from_secs(2);
+
+pub(crate) struct Inquiry {
+    began_at: Time,
+    first_slot: Slot,
+    questions: Questions,
+    /// The latest answer of each validator. An answer holds for every set, since nobody else signs with this key.
+    answers: BTreeMap<PeerId, Answer>,
+    first_answer_at: Time,
+    /// When the wait ends if no quorum has answered.
+    gives_up_at: Time,
+    wait: Wait,
+    /// The verdict on each set that has live or future slots, by its first slot.
+    sets: BTreeMap<Slot, Verdict>,
+    is_over: bool,
+    /// The last [`Command::Evidence`].
+    reported: Option<(usize, bool)>,
+}
+
+struct Answer {
+    /// The witness's slot in its first answer, and in its latest.
+    slots: [Slot; 2],
+    is_complete: bool,
+    has_seen_blocks: bool,
+    spans: Vec<RangeInclusive<Slot>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    Running,
+    /// The wait is over, but the chain has yet to tell a slot.
+    Untold,
+    /// The wait is over, and the chain was in this slot when the inquiry began.
+    Over(Slot),
+}
+
+enum Verdict {
+    /// The answers so far allow nothing.
+    Unknown(Quorum),
+    /// They allow the slots that could not be signed before the inquiry, when witnesses were in this slot.
+    Partial(Quorum, Slot),
+    /// A quorum has answered.
+    Complete,
+}
+
+impl Answer {
+    /// True if the answer counts towards a quorum. A witness that is far ahead suggests that this node's slot is wrong.
+    fn counts(&self, members: &Membership) -> bool {
+        self.is_complete && self.slots[1] <= *members.live_slots().end()
+    }
+}
+
+impl Verdict {
+    fn awaited(&self) -> Option<&Quorum> {
+        match self {
+            Self::Unknown(quorum) | Self::Partial(quorum, _) => Some(quorum),
+            Self::Complete => None,
+        }
+    }
+}
+
+impl Inquiry {
+    pub fn new(now: Time, members: &Membership, nonce: [u8; 16]) -> Self {
+        let is_alone = most_others(members) == 0;
+        let complete = members.epochs().iter().filter(|_| is_alone);
+        Self {
+            began_at: now,
+            first_slot: members.slot(),
+            questions: Questions::new(now, nonce),
+            answers: BTreeMap::new(),
+            first_answer_at: Time::NEVER,
+            gives_up_at: Time::NEVER,
+            wait: Wait::Running,
+            sets: complete.map(|epoch| (epoch.first_slot(), Verdict::Complete)).collect(),
+            is_over: is_alone,
+            reported: None,
+        }
+    }
+
+    /// True if the evidence shows that this key has not signed `slot`.
+    pub fn clears(&self, slot: Slot, members: &Membership) -> bool {
+        let Some(epoch) = members.epoch_of(slot) else { return false };
+        match (self.sets.get(&epoch.first_slot()), self.wait) {
+            (Some(Verdict::Complete), _) => !self.is_shown_credibly(slot, epoch, members),
+            (Some(&Verdict::Partial(_, theirs)), Wait::Over(ours)) => {
+                let start = if members.follows_clock() { ours } else { ours.max(theirs) };
+                let mut spans = self.answers.values().flat_map(|answer| &answer.spans);
+                !could_sign(start, slot, members) && !spans.any(|span| span.contains(&slot))
+            }
+            _ => false,
+        }
+    }
+
+    /// One witness is believed for a retention before a span's last header. A liar could pair an old header
+    /// with one from a wrong clock, so the rest of a span counts only if no more stake denies it.
+    fn is_shown_credibly(&self, slot: Slot, epoch: &Epoch, members: &Membership) -> bool {
+        let (mut showing, mut denying) = (None, 0);
+        for (&peer, answer) in &self.answers {
+            let ends = answer.spans.iter().filter(|it| it.contains(&slot)).map(|it| *it.end());
+            match ends.min() {
+                Some(end) if members.calendar().oldest(end) <= slot => return true,
+                Some(_) => *showing.get_or_insert(0) += u128::from(epoch.stake(peer)),
+                None if answer.is_complete => denying += u128::from(epoch.stake(peer)),
+                None => {}
+            }
+        }
+        showing >= Some(denying)
+    }
+
+    /// True once the node waits no longer for the current set. It still takes later answers.
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
+    /// True if the inquiry ended with no answer, since this node is its set's only validator.
+    pub fn is_alone(&self) -> bool {
+        self.is_over && self.answers.is_empty()
+    }
+
+    pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
+        self.questions.on_link_up(peer);
+        self.ask(cx, [peer]);
+    }
+
+    /// True once for each question that was put to `witness` through `peer`.
+    pub fn take_question(&mut self, peer: PeerId, witness: PeerId, nonce: [u8; 16]) -> bool {
+        self.questions.take(peer, witness, nonce)
+    }
+
+    /// Takes an answer whose headers have been checked. A [review](Self::review) must follow.
+    pub fn on_answer(&mut self, now: Time, peer: PeerId, said: &Testimony) {
+        // When a whole network starts, the one peer that remembers a block may be the last to link.
+        if !self.answers.contains_key(&peer)
+            && self.answers.len() < ANY_ANSWERS
+            && self.informed() == 0
+        {
+            self.gives_up_at = now + PATIENCE;
+        }
+        self.first_answer_at = self.first_answer_at.min(now);
+        let &Testimony { slot, is_complete, has_seen_blocks, .. } = said;
+        let mut spans = Vec::from_iter(said.spans.0.iter().map(|(a, b)| a.slot..=b.slot));
+        let earlier = self.answers.remove(&peer);
+        let slots = [earlier.as_ref().map_or(slot, |it| it.slots[0]), slot];
+        // The witness may have lost its disk since its earlier answer.
+        for span in earlier.into_iter().flat_map(|it| it.spans) {
+            if spans.len() < 4 * MAX_SPANS && !spans.contains(&span) {
+                spans.push(span);
+            }
+        }
+        self.answers.insert(peer, Answer { slots, is_complete, has_seen_blocks, spans });
+    }
+
+    fn informed(&self) -> usize {
+        self.answers.values().filter(|answer| answer.has_seen_blocks).count()
+    }
+
+    fn counts(&self, peer: PeerId, members: &Membership) -> bool {
+        self.answers.get(&peer).is_some_and(|answer| answer.counts(members))
+    }
+
+    /// This node signs no receipt for its own block, so its stake counts as heard. It must still hear somebody.
+    fn is_met(&self, quorum: &Quorum, members: &Membership) -> bool {
+        let others = quorum.candidates();
+        others.is_empty()
+            || (others.iter().any(|&peer| self.counts(peer, members))
+                && quorum.is_met(|peer| Some(peer) == members.me() || self.counts(peer, members)))
+    }
+
+    /// Brings the verdicts up to date, and asks the linked validators whose answers are still needed.
+    pub fn review(&mut self, cx: &mut Cx, has_seen_blocks: bool) {
+        let members = cx.members;
+        let live = members.epoch_of(*members.live_slots().start()).map_or(0, |it| it.first_slot());
+        self.sets.retain(|&first, _| first >= live && members.has_epoch(first));
+        for epoch in members.epochs().iter().filter(|epoch| epoch.first_slot() >= live) {
+            self.sets.entry(epoch.first_slot()).or_insert_with(|| {
+                Verdict::Unknown(Quorum::new(&cx.config.seed, epoch, members.me()))
+            });
+        }
+        self.update_wait(cx.now, members);
+
+        let has_heard_enough = self.informed() >= INFORMED_ANSWERS
+            || self.answers.len() >= most_others(members).min(ANY_ANSWERS);
+        let current = members.current_epoch();
+        let awaited = Vec::from_iter(self.sets.values().filter_map(Verdict::awaited).cloned());
+        for quorum in awaited {
+            let first_slot = quorum.epoch().first_slot();
+            let has_waited = has_heard_enough || self.has_waited(cx.now, members);
+            let verdict = match has_waited && self.is_met(&quorum, members) {
+                true => Verdict::Complete,
+                false => self.judge_minority(cx, quorum, has_seen_blocks),
+            };
+            self.sets.insert(first_slot, verdict);
+        }
+        self.is_over |= self.wait != Wait::Running
+            || matches!(self.sets.get(&current.first_slot()), Some(Verdict::Complete));
+
+        let (answers, is_complete) = (self.answers.len(), has_heard_enough);
+        if self.reported.replace((answers, is_complete)) != Some((answers, is_complete)) {
+            cx.command(Command::Evidence { answers, is_complete });
+        }
+        let linked = cx.linked;
+        self.ask(cx, linked.iter().copied());
+    }
+
+    /// True if no more answers are worth waiting for. A validator that is alone in its set waits for later
+    /// sets, since its clock may be slow, or its chain may replay slots that only they remember.
+    fn has_waited(&self, now: Time, members: &Membership) -> bool {
+        let current = members.current_epoch();
+        let is_heard = |peer| Some(peer) == members.me() || self.answers.contains_key(&peer);
+        self.wait != Wait::Running
+            || match count_others(current, members) {
+                0 => now - self.began_at > PATIENCE,
+                _ => quorum::validators(current).all(is_heard),
+            }
+    }
+
+    fn update_wait(&mut self, now: Time, members: &Membership) {
+        let slot = members.slot();
+        self.wait = match self.wait {
+            Wait::Running if now <= self.deadline(members) => Wait::Running,
+            Wait::Over(start) => Wait::Over(start.min(slot)),
+            _ if members.follows_clock() => Wait::Over(self.first_slot.min(slot)),
+            _ if members.time_into_slot(now).is_none() => Wait::Untold,
+            _ => Wait::Over(slot),
+        };
+    }
+
+    fn deadline(&self, members: &Membership) -> Time {
+        let current = self.sets.get(&members.current_epoch().first_slot());
+        if current.and_then(Verdict::awaited).is_some_and(|it| !self.is_met(it, members)) {
+            return self.gives_up_at;
+        }
+        let last_call = if self.informed() == 0 { LAST_CALL } else { Duration::ZERO };
+        self.gives_up_at.min((self.began_at + PATIENCE).max(self.first_answer_at + last_call))
+    }
+
+    /// The verdict on a set of which no quorum has answered.
+    fn judge_minority(&self, cx: &Cx, quorum: Quorum, has_seen_blocks: bool) -> Verdict {
+        let (members, epoch) = (cx.members, quorum.epoch());
+        let has_signed = cx.config.last_signed.is_some();
+        // A chain that has lost its own state tells old slots again, and a few peers that have seen no block
+        // cannot say how far it had come. A large set must begin even if half of it cannot be dialled.
+        let knows_start = members.follows_clock()
+            || has_signed
+            || has_seen_blocks
+            || self.informed() > 0
+            || (quorum::is_large(epoch) && self.answers.len() >= ANY_ANSWERS);
+        // Witnesses that cannot read their disks may have certified any slot.
+        let is_unread = |peer| self.answers.get(&peer).is_some_and(|it| !it.is_complete);
+        let is_sure = |peer| Some(peer) == members.me() || self.counts(peer, members);
+        let is_hidden = quorum.includes_honest(is_unread)
+            && !(has_signed && quorum.weight(is_sure).includes_honest());
+        let witnesses = (self.answers.iter())
+            .filter(|(peer, it)| epoch.validator(**peer).is_some() && it.counts(members));
+        match witnesses.map(|(_, answer)| answer.slots[0]).min() {
+            Some(slot) if knows_start && !is_hidden => Verdict::Partial(quorum, slot),
+            _ => Verdict::Unknown(quorum),
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Cx, peers: impl IntoIterator<Item = PeerId>) {
+        let awaited = || self.sets.values().filter_map(Verdict::awaited);
+        if awaited().next().is_none() {
+            return;
+        }
+        for peer in peers {
+            if !self.counts(peer, cx.members)
+                && (!self.is_over || awaited().any(|it| it.epoch().validator(peer).is_some()))
+            {
+                self.questions.ask(cx, peer);
+            }
+        }
+    }
+
+    /// Dials, or asks through a relay, the validators of this node's own sets that are needed and not linked.
+    pub fn reach_out(&mut self, cx: &mut Cx, links: &Links, rng: &mut impl Rng) {
+        let members = cx.members;
+        let is_own = |it: &&Quorum| it.epoch().find(&members.key()).is_some();
+        let awaited = Vec::from_iter(self.sets.values().filter_map(Verdict::awaited).filter(is_own));
+        let is_needed = |peer| !self.answers.get(&peer).is_some_and(|it| it.counts(members));
+        self.questions.reach_out(cx, &awaited, is_needed, links, rng);
+    }
+}
+
+/// True if a node in the slot `start`, or an earlier one, may have signed `slot`. A block can be signed
+/// early: for one of the next rounds, or for the first round of one of the next heights.
+fn could_sign(start: Slot, slot: Slot, members: &Membership) -> bool {
+    let [round, first] = members.calendar().following(start, members.leeway() - 1);
+    slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
+}
+
+fn count_others(epoch: &Epoch, members: &Membership) -> usize {
+    epoch.roster().validators().len() - usize::from(epoch.find(&members.key()).is_some())
+}
+
+/// The most other validators that any set has.
+fn most_others(members: &Membership) -> usize {
+    members.epochs().iter().map(|epoch| count_others(epoch, members)).max().unwrap_or(0)
+}

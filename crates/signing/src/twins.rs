@@ -1,0 +1,54 @@
+//! Leader election between twins: processes that run with the same key.
+//!
+//! A peer that has two connections from one key asks each for a signed beacon, and passes it to the other.
+//! The process with the higher [`Rank`] wins, or else the one with the lower identifier.
+//!
+//! The loser yields for a lease. The lease begins when the loser sent the beacon that the winner's beacon
+//! echoes. So only a living holder of the key can start or extend it, and a replay or a delay gains nothing.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use swell_types::Time;
+use swell_types::wire::signing::{Moment, Presence, Rank};
+
+/// Twins exchange beacons this often, through each peer that connects them.
+pub const BEACON_GAP: Duration = Duration::from_millis(250);
+/// A peer gives a key's link to a second process once the first has not answered for this long.
+pub const TAKEOVER_SILENCE: Duration = Duration::from_millis(1500);
+/// A process that has not run for this long may have been replaced. This is less than
+/// [`TAKEOVER_SILENCE`] by more than a round trip.
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LEASE: Duration = Duration::from_secs(3);
+
+/// What a process does about a twin's beacon.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Reaction {
+    Ignore,
+    /// Send a beacon that echoes the twin's.
+    Reply,
+    /// Stand by until this time.
+    Yield(Time),
+    /// This process wins, but both were active. It must ask what the twin has signed.
+    Inquire,
+}
+
+/// Decides for the process whose present moment is `own`. The twin's signature must have been checked.
+/// An echo from before `since`, when this process last began an inquiry, is stale.
+pub(crate) fn react(own: Moment, rank: Rank, since: Time, twin: &Presence) -> Reaction {
+    if twin.sent.process == own.process {
+        return Reaction::Ignore;
+    }
+    let Some(echo) = twin.echo else { return Reaction::Reply };
+    let (now, sent_at) = (Time::from_nanos(own.nanos), Time::from_nanos(echo.nanos));
+    if echo.process != own.process || sent_at < since || sent_at > now || now - sent_at >= LEASE {
+        return Reaction::Ignore;
+    }
+    let wins = (rank, Reverse(own.process)) > (twin.rank, Reverse(twin.sent.process));
+    match twin.rank {
+        Rank::Standby => Reaction::Ignore,
+        _ if !wins => Reaction::Yield(sent_at + LEASE),
+        Rank::Starting => Reaction::Reply,
+        Rank::Active => Reaction::Inquire,
+    }
+}

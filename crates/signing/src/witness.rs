@@ -1,0 +1,95 @@
+//! Tells other validators what their keys have signed, and relays such questions to validators behind NAT.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_types::wire::List;
+use swell_types::wire::signing::{MAX_RELAYED, Signing, Testimony};
+use swell_types::{PeerId, PublicKey, Time};
+
+use crate::Cx;
+use crate::records::Records;
+
+/// A relayed question waits this long for its answer, and counts towards the limits until then.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A relay has at most this many questions of one asker, and as many to one witness. Nobody can thus make
+/// it pass a link's rate limit.
+const MAX_FOR_PEER: usize = 2 * MAX_RELAYED;
+const MAX_QUESTIONS: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Witness {
+    pub records: Records,
+    /// True while the disk may have more records.
+    pub has_unread_records: bool,
+    /// True while custody, which has the newest headers, is partly unread.
+    pub has_unread_custody: bool,
+    /// By asker and witness.
+    relayed: BTreeMap<(PeerId, PeerId), Question>,
+}
+
+struct Question {
+    asked_at: Time,
+    is_answered: bool,
+}
+
+impl Witness {
+    /// Answers a linked validator's question about its own key.
+    pub fn on_ask(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
+        if let Some(subject) = cx.members.key_of(peer) {
+            cx.send(peer, Signing::Answer { testimony: self.testify(cx, subject, nonce) });
+        }
+    }
+
+    /// Answers a relay's question about another key.
+    pub fn on_ask_for(&self, cx: &mut Cx, relay: PeerId, subject: PublicKey, nonce: [u8; 16]) {
+        let (testimony, key) = (self.testify(cx, subject, nonce), &cx.config.key);
+        let signature = key.sign(&testimony.statement(&cx.config.chain));
+        cx.send(relay, Signing::SignedAnswer { witness: key.public(), testimony, signature });
+    }
+
+    fn testify(&self, cx: &Cx, subject: PublicKey, nonce: [u8; 16]) -> Testimony {
+        let spans = self.records.of(&subject).iter();
+        Testimony {
+            subject,
+            nonce,
+            slot: cx.members.slot(),
+            is_complete: !self.has_unread_records && !self.has_unread_custody,
+            has_seen_blocks: !self.records.is_empty(),
+            spans: List(spans.map(|&[first, last]| (first.into(), last.into())).collect()),
+        }
+    }
+
+    /// Passes a question on to those of the witnesses that are linked.
+    pub fn on_relay(&mut self, cx: &mut Cx, asker: PeerId, nonce: [u8; 16], keys: &[PublicKey]) {
+        let Some(subject) = cx.members.key_of(asker) else { return };
+        for key in keys {
+            let Some(witness) = cx.find(key).filter(|it| cx.linked.contains(it)) else { continue };
+            let pairs = || self.relayed.keys();
+            if !self.relayed.contains_key(&(asker, witness))
+                && pairs().len() < MAX_QUESTIONS
+                && pairs().filter(|pair| pair.0 == asker).count() < MAX_FOR_PEER
+                && pairs().filter(|pair| pair.1 == witness).count() < MAX_FOR_PEER
+            {
+                let question = Question { asked_at: cx.now, is_answered: false };
+                self.relayed.insert((asker, witness), question);
+                cx.send(witness, Signing::AskFor { nonce, subject });
+            }
+        }
+    }
+
+    /// Passes a witness's signed answer back to the validator that asked, once.
+    pub fn pass_back(&mut self, cx: &mut Cx, witness: PeerId, subject: PublicKey, answer: &Signing) {
+        if let Some(asker) = cx.find(&subject)
+            && let Some(question) = self.relayed.get_mut(&(asker, witness))
+            && !std::mem::replace(&mut question.is_answered, true)
+        {
+            cx.send(asker, answer.clone());
+        }
+    }
+
+    pub fn on_tick(&mut self, cx: &mut Cx) {
+        self.relayed.retain(|_, question| cx.now - question.asked_at < RELAY_TIMEOUT);
+        cx.outputs.extend(self.records.take_due(cx.now, cx.members).map(crate::Output::Witnessed));
+    }
+}
