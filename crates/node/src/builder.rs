@@ -384,6 +384,7 @@ impl Builder {
             {
                 return Err(crate::Error::EpochOrder(newest));
             }
+            self.sets[..place].iter().try_for_each(|it| it.check_successor(set.first_slot))?;
             newest = newest.max(Some(set.first_slot));
         }
         Ok(())

@@ -208,8 +208,10 @@ impl RosterFile {
         if self.epochs.is_empty() || !self.epochs.is_sorted_by(|a, b| a.first_slot < b.first_slot) {
             return Err("list at least one [[epoch]], each with a later first_slot".into());
         }
-        for epoch in &self.epochs {
-            ValidatorSet::try_from(epoch.clone()).map_err(|error| error.to_string())?;
+        for (at, epoch) in self.epochs.iter().enumerate() {
+            let next = self.epochs.get(at + 1).map_or(Slot::MAX, |next| next.first_slot);
+            let set = ValidatorSet::try_from(epoch.clone());
+            set.and_then(|set| set.check_successor(next)).map_err(|error| error.to_string())?;
         }
         Ok(())
     }

@@ -27,6 +27,8 @@ const MAX_LABEL_BYTES: usize = 260;
 pub struct ValidatorSet {
     /// The slot at which the set takes over.
     pub first_slot: Slot,
+    /// The set's last slot, if it names one. See [`ending_with`](Self::ending_with).
+    pub last_slot: Option<Slot>,
     /// The validators.
     pub roster: Roster,
     /// Deals the lanes. Nobody should be able to choose it.
@@ -52,7 +54,24 @@ pub enum Turns {
 impl ValidatorSet {
     /// A set whose proposers are drawn by stake.
     pub fn new(first_slot: Slot, roster: Roster, seed: [u8; 32]) -> Self {
-        Self { first_slot, roster, seed, turns: Turns::ByStake }
+        Self { first_slot, last_slot: None, roster, seed, turns: Turns::ByStake }
+    }
+
+    /// The same set, with a last slot. No other set may begin within it, and the node signs, certifies and
+    /// expires nothing after it until it is given the next. A node that has missed a set then cannot act on old stakes.
+    #[must_use]
+    pub fn ending_with(self, last_slot: Slot) -> Self {
+        Self { last_slot: Some(last_slot), ..self }
+    }
+
+    /// Checks that a later set may begin at `first_slot`.
+    pub(crate) fn check_successor(&self, first_slot: Slot) -> Result<(), BadEpoch> {
+        match self.last_slot {
+            Some(last_slot) if (self.first_slot + 1..=last_slot).contains(&first_slot) => {
+                Err(BadEpoch::Overlap { first_slot, last_slot })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The same set, with the chain's own schedule.
@@ -71,6 +90,9 @@ impl ValidatorSet {
             || matches!(&self.turns, Turns::Listed(turns) if turns.len() > MAX_TURNS)
         {
             return Err(BadEpoch::TooLarge);
+        }
+        if self.last_slot.is_some_and(|last| !(self.first_slot..=MAX_SLOT).contains(&last)) {
+            return Err(BadEpoch::LastSlot);
         }
         let last = validators.len() - 1;
         match &self.turns {
@@ -95,18 +117,19 @@ impl ValidatorSet {
             Turns::Computed(_) => return None,
         };
         let validators = self.roster.validators().to_vec();
-        let Self { first_slot, seed, .. } = *self;
+        let Self { first_slot, last_slot, seed, .. } = *self;
         let told_proposers = matches!(self.turns, Turns::Told);
-        Some(EpochFile { first_slot, seed, schedule, told_proposers, validators })
+        Some(EpochFile { first_slot, last_slot, seed, schedule, told_proposers, validators })
     }
 
     /// Whether the two are the same, as far as can be told: code cannot be compared.
     pub(crate) fn matches(&self, other: &Self) -> bool {
         (self.first_slot, self.seed, &self.roster) == (other.first_slot, other.seed, &other.roster)
+            && self.last_slot == other.last_slot
             && self.written() == other.written()
     }
 
-    /// Whether it has other keys, stakes or turns than a set that was taken for the same slot. Addresses
+    /// Whether it has other keys, stakes, turns or another end than a set that was taken for the same slot. Addresses
     /// may be put right. So may the set of slot 0, which has taken over from none.
     pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
         let seats = |set: &Self| {
@@ -114,7 +137,7 @@ impl ValidatorSet {
         };
         let turns = |set: &Self| set.written().map(|it| (it.schedule, it.told_proposers));
         self.first_slot > 0
-            && (self.seed, seats(self), turns(self)) != (other.seed, seats(other), turns(other))
+            && (self.seed, self.last_slot, seats(self), turns(self)) != (other.seed, other.last_slot, seats(other), turns(other))
     }
 
     /// Whether it would be dealt into other lanes than a set that was taken for the same slot, so that peers would
@@ -126,17 +149,18 @@ impl ValidatorSet {
 
     /// The set with its lanes dealt, as the protocol takes it.
     pub fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
-        let Self { first_slot, roster, seed, turns } = self;
+        let Self { first_slot, last_slot, roster, seed, turns } = self;
         let schedule: Arc<dyn Schedule> = match turns {
             Turns::ByStake => Arc::new(StakeWeighted::new(&roster, seed)),
             Turns::Listed(turns) => Arc::new(Listed(turns)),
             Turns::Computed(schedule) => schedule,
             Turns::Told => Arc::new(Told),
         };
-        match previous {
+        let epoch = match previous {
             Some(previous) => previous.next(first_slot, roster, seed, schedule),
             None => Epoch::first(first_slot, roster, seed, schedule),
-        }
+        };
+        last_slot.into_iter().fold(epoch, Epoch::ending_with)
     }
 }
 
@@ -147,6 +171,10 @@ impl ValidatorSet {
 pub struct EpochFile {
     /// The slot at which the set takes over.
     pub first_slot: u64,
+    /// The set's last slot. No other set may begin within it, and a node signs, certifies and expires
+    /// nothing after it until it has the next. Without it, the set lasts until another begins.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_slot: Option<u64>,
     /// Deals the lanes, and draws the default schedule. 32 bytes, in hex.
     #[serde(with = "hex")]
     #[cfg_attr(feature = "http", schema(value_type = String))]
@@ -178,6 +206,20 @@ pub enum BadEpoch {
     /// It would give a proposer to rounds that never begin.
     #[error("with rounds_per_height, the chain must name the proposers; set told_proposers")]
     Rounds,
+    /// Its last slot is before its first, or too large.
+    #[error("last_slot is out of range; give one from first_slot on, and below 2^63")]
+    LastSlot,
+    /// One set begins within another.
+    #[error(
+        "one set begins at slot {first_slot}, within another whose last_slot is {last_slot}; \
+         begin each set after the last slot of the one before"
+    )]
+    Overlap {
+        /// The later set's first slot.
+        first_slot: Slot,
+        /// The earlier set's last slot.
+        last_slot: Slot,
+    },
     /// Some part of it is beyond what a node takes.
     #[error(
         "the set is too large; give a first slot below 2^63, and at most {MAX_VALIDATORS} \
@@ -198,6 +240,7 @@ impl TryFrom<EpochFile> for ValidatorSet {
         };
         let set =
             Self::new(file.first_slot, Roster::new(file.validators)?, file.seed).taking(turns);
+        let set = Self { last_slot: file.last_slot, ..set };
         set.check()?;
         Ok(set)
     }

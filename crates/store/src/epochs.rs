@@ -13,7 +13,6 @@ use std::sync::{Arc, Mutex};
 
 use swell_protocol::Slot;
 
-use crate::custody::foreign_segment;
 use crate::disk::{Disk, read_if_there};
 use crate::frame::Seal;
 use crate::locked;
@@ -23,10 +22,7 @@ const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];
 
 const MARK_SUFFIX: &str = ".deleted";
 const GIVEN_SUFFIX: &str = ".given";
-const UNMARKED_SUFFIX: &str = ".unmarked";
 const MERGED: &str = "sets.merged";
-/// With the number of the last segment that an earlier release had made by then. A later one shows that it has run again.
-const MERGED_SUFFIX: &str = ".merged";
 
 /// Twice the longest description that a node takes. A longer file is damaged.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -49,8 +45,6 @@ pub struct Marks {
     pub deleted: Option<[Slot; 2]>,
     /// Sets begin here that cannot be withdrawn. One whose file has gone is lost.
     pub given: BTreeSet<Slot>,
-    /// An early release may have deleted sets before this slot, and left no mark.
-    pub unmarked: Slot,
     /// Whether the files have been merged with a roster. Earlier releases let that overrule them, so until
     /// then one may be stale.
     pub are_merged: bool,
@@ -61,7 +55,6 @@ impl Marks {
     pub fn add(&mut self, other: Self) {
         self.deleted = span(self.deleted.into_iter().chain(other.deleted).flatten());
         self.given.extend(other.given);
-        self.unmarked = self.unmarked.max(other.unmarked);
         self.are_merged |= other.are_merged;
     }
 
@@ -129,9 +122,7 @@ impl Epochs {
         Ok(Marks {
             deleted: span(names.iter().filter_map(|name| marked_by(name)).flatten()),
             given: ending(GIVEN_SUFFIX).collect(),
-            unmarked: ending(UNMARKED_SUFFIX).max().unwrap_or(0),
-            are_merged: names.iter().any(|name| name == MERGED)
-                && foreign_segment(&names) <= ending(MERGED_SUFFIX).max(),
+            are_merged: names.iter().any(|name| name == MERGED),
         })
     }
 
@@ -145,12 +136,7 @@ impl Epochs {
         {
             names.push(format!("{first}-{last}{MARK_SUFFIX}"));
         }
-        if marks.unmarked > had.unmarked {
-            names.push(format!("{}{UNMARKED_SUFFIX}", marks.unmarked));
-        }
         if marks.are_merged && !had.are_merged {
-            let foreign = foreign_segment(&self.disk.list()?);
-            names.extend(foreign.map(|number| format!("{number}{MERGED_SUFFIX}")));
             names.push(MERGED.into());
         }
         names.iter().try_for_each(|name| self.disk.create(name).map(drop))?;
@@ -177,19 +163,6 @@ impl Epochs {
             self.disk.remove(&names[1]).ok();
         }
         synced.insert(first_slot);
-        Ok(())
-    }
-
-    /// Has an empty spare file stand for a damaged set that later ones follow. `702784d` does not look at spare files,
-    /// and would read no set after a damaged one. Later releases see the gap as before.
-    pub fn leave_gap(&self, first_slot: Slot) -> io::Result<()> {
-        let _writing = locked(&self.synced);
-        let [spare, usual] = names(first_slot);
-        if self.disk.list()?.contains(&usual) && self.read_either(first_slot) == Kept::Damaged {
-            self.disk.create(&spare)?;
-            self.disk.sync_names()?;
-            self.disk.remove(&usual)?;
-        }
         Ok(())
     }
 

@@ -26,16 +26,16 @@ use std::sync::{Arc, Mutex};
 use swell_codec::Root;
 use swell_protocol::Slot;
 
-use crate::custody::foreign_segment;
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::{Fault, Options, course, locked, rounds};
+use crate::{Options, locked, rounds};
 
 pub(crate) const NAME: &str = "guard";
 const PAGE: u64 = PAGE_BYTES as u64;
-/// Earlier builds have only the first page of each pair, write both each time, and heed both.
+/// A file of format 3 may have only the first page of each pair, with no number.
 const PAIRS: [[u64; 2]; 2] = [[0, 3 * PAGE], [PAGE, 4 * PAGE]];
-const ROOTS: u64 = 2 * PAGE;
+/// The page of roots, and a spare that is written only while the first is unread.
+const ROOTS: [u64; 2] = [2 * PAGE, 5 * PAGE];
 
 /// How many reservations are listed, so that their roots fit one page. The others are refused.
 const REMEMBERED: usize = 48;
@@ -80,8 +80,8 @@ pub struct Guard {
     doubted_slots: u64,
     rounds: u64,
     state: Mutex<State>,
-    /// Whether the page of roots could not be read at the start.
-    has_unread_roots: AtomicBool,
+    /// True for each page of roots that could not be read. Such a page is not overwritten.
+    unread_roots: [AtomicBool; 2],
 }
 
 #[derive(Default)]
@@ -101,8 +101,6 @@ struct State {
     is_paired: bool,
     /// The number of the last write.
     serial: u64,
-    /// What it wrote, if that was this process and it was synced.
-    last: Vec<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -117,8 +115,8 @@ enum Claim {
 impl Guard {
     /// It refuses everything until it has been [opened](Self::open).
     pub(crate) fn new(seal: Seal, Options { doubted_slots, rounds, .. }: Options) -> Self {
-        let (file, state, has_unread_roots) = Default::default();
-        Self { file, seal, doubted_slots, rounds, state, has_unread_roots }
+        let (file, state, unread_roots) = Default::default();
+        Self { file, seal, doubted_slots, rounds, state, unread_roots }
     }
 
     /// Reads the file, unless that has been done. `used` says that a node has run here, so that a
@@ -152,15 +150,6 @@ impl Guard {
         }
         (*state, *locked(&self.file)) = (found, Some(file));
         Ok(())
-    }
-
-    /// An earlier release does not keep [`rounds`] up, and its guard may have lost what it signed. This must
-    /// come before [`open`](Self::open), and before any write that could cover that release's traces.
-    pub(crate) fn delete_stale_rounds(&self, disk: &dyn Disk) -> io::Result<()> {
-        let is_stale = self.rounds > 1
-            && !self.is_open()
-            && (foreign_segment(&disk.list()?).is_some() || course::is_foreign(disk, &self.seal));
-        if is_stale { rounds::delete(disk) } else { Ok(()) }
     }
 
     fn is_late_round(&self, slot: Slot) -> bool {
@@ -259,10 +248,6 @@ impl Guard {
         if let Err(error) = self.file().and_then(|file| self.write_roots(&*file, &state)) {
             tracing::warn!(slot, %error, "cannot record a signed root; check the disk");
         }
-        // An earlier build takes either of its two pages to have every signed slot. The twin stands.
-        if let Some(file) = self.file().ok().filter(|_| state.is_paired && !state.last.is_empty()) {
-            self.write_page(&*file, PAIRS[state.weaker_pair][0], &state.last).ok();
-        }
         Ok(())
     }
 
@@ -341,7 +326,9 @@ impl Guard {
                 payload.extend(slot.to_le_bytes().iter().chain(root.as_bytes()));
             }
         }
-        self.write_page(file, ROOTS, &payload)
+        let page = self.unread_roots.iter().position(|is_unread| !is_unread.load(Relaxed));
+        let page = page.ok_or_else(|| io::Error::other("the recorded roots are unread"))?;
+        self.write_page(file, ROOTS[page], &payload)
     }
 
     /// Every attempt writes its pages whole, so a sync that failed earlier taints nothing.
@@ -356,25 +343,17 @@ impl Guard {
         let ends = spans.iter().flat_map(|span| [&span.start, &span.end]);
         let numbers = [&floor].into_iter().chain(slots).chain([&SPANS_FOLLOW]).chain(ends);
         let payload: Vec<u8> = numbers.flat_map(|n| n.to_le_bytes()).collect();
-        let write = |state: &mut State, copies: usize| {
+        for _ in 0..if state.is_paired { 1 } else { 2 } {
             state.serial = state.serial.saturating_add(1);
-            let serial = &state.serial.to_le_bytes()[..if copies == 2 { 8 } else { 0 }];
-            let payload = [&payload, serial].concat();
-            for &at in PAIRS[state.weaker_pair][..copies].iter().rev() {
+            let payload = [&payload[..], &state.serial.to_le_bytes()].concat();
+            for &at in PAIRS[state.weaker_pair].iter().rev() {
                 self.write_page(file, at, &payload)?;
             }
-            file.sync().map(|()| (state.weaker_pair, state.last) = (state.weaker_pair ^ 1, payload))
-        };
-        if state.is_paired {
-            return write(state, 2);
+            file.sync()?;
+            state.weaker_pair ^= 1;
         }
-        match write(state, 2).and_then(|()| write(state, 2)) {
-            // The file of an earlier build cannot grow on a full disk, and is used as that build used it.
-            Err(error) if Fault::from(io::Error::from(error.kind())) == Fault::Full => {
-                write(state, 1).and_then(|()| write(state, 1))
-            }
-            outcome => outcome.inspect(|()| state.is_paired = true),
-        }
+        state.is_paired = true;
+        Ok(())
     }
 
     /// Whatever any copy refuses is refused.
@@ -384,7 +363,7 @@ impl Guard {
         // The oldest write in each pair. A copy with no number has every slot that was signed.
         let mut serials = [None; 2];
         let pairs = PAIRS.map(|pair| pair.map(read));
-        // If an earlier build ran last, the other two pages are stale.
+        // In a file of format 3, the second page of each pair may be stale.
         let may_be_stale = pairs.iter().all(|[first, _]| !matches!(first, Ok(Some(_))));
         for (copies, serial) in pairs.into_iter().zip(&mut serials) {
             let found = Vec::from_iter(copies.iter().flatten().flatten().map(|it| state.add(it)));
@@ -409,7 +388,9 @@ impl Guard {
         state.spans.sort_by_key(|span| (span.start, span.end));
         state.spans.dedup();
         // Without its root a slot is only refused, so a bad sector here need not stop anything.
-        for (slot, root) in self.read_roots(file) {
+        let (roots, are_unread) = self.read_roots(file);
+        (self.unread_roots.iter().zip(are_unread)).for_each(|(flag, it)| flag.store(it, Relaxed));
+        for (slot, root) in roots {
             let claim = state.slots.entry(slot).and_modify(|it| *it = Claim::Signed(root));
             // Its reservation may be the one that was lost.
             if state.is_in_doubt {
@@ -419,29 +400,39 @@ impl Guard {
         Ok(state)
     }
 
-    fn read_roots(&self, file: &dyn File) -> Vec<(Slot, Root)> {
-        let page = self.seal.read(file, NAME, ROOTS);
-        self.has_unread_roots.store(page.is_err(), Relaxed);
-        let page = page.unwrap_or_default().unwrap_or_default();
+    /// The recorded roots, and which of their pages could not be read.
+    fn read_roots(&self, file: &dyn File) -> (Vec<(Slot, Root)>, [bool; 2]) {
+        let pages = ROOTS.map(|at| self.seal.read(file, NAME, at));
+        let are_unread = pages.each_ref().map(Result::is_err);
         let entry = |bytes: &[u8]| {
             let (slot, root) = bytes.split_first_chunk()?;
             Some((Slot::from_le_bytes(*slot), Root::from_bytes(*root.first_chunk()?)))
         };
-        page.chunks(size_of::<Slot>() + size_of::<Root>()).filter_map(entry).collect()
+        let pages = pages.iter().flatten().flatten();
+        let entries = pages.flat_map(|page| page.chunks(size_of::<Slot>() + size_of::<Root>()));
+        (entries.filter_map(entry).collect(), are_unread)
     }
 
     pub(crate) fn has_unread_roots(&self) -> bool {
-        self.has_unread_roots.load(Relaxed)
+        self.unread_roots.iter().any(|is_unread| is_unread.load(Relaxed))
     }
 
     /// Reads those again, so that the last blocks can be published again. It takes no lock across the read.
     pub(crate) fn retry(&self) {
         let Some(file) = self.file().ok().filter(|_| self.has_unread_roots()) else { return };
-        for (slot, root) in self.read_roots(&*file) {
-            if let Some(claim @ Claim::Unknown) = locked(&self.state).slots.get_mut(&slot) {
+        let (roots, are_unread) = self.read_roots(&*file);
+        let flags = || self.unread_roots.iter().zip(are_unread);
+        if flags().all(|(flag, is_unread)| is_unread || !flag.load(Relaxed)) {
+            return;
+        }
+        let mut state = locked(&self.state);
+        for (slot, root) in roots {
+            if let Some(claim @ Claim::Unknown) = state.slots.get_mut(&slot) {
                 *claim = Claim::Signed(root);
             }
         }
+        flags().for_each(|(flag, is_unread)| _ = flag.fetch_and(is_unread, Relaxed));
+        self.write_roots(&*file, &state).ok();
     }
 }
 
@@ -456,8 +447,8 @@ impl State {
         ends.chain(self.slots.keys().copied()).max()
     }
 
-    /// The last late round that may have been signed, if the file `rounds` has `saved`. An earlier release may
-    /// have signed since that was written.
+    /// The last late round that may have been signed, if the file `rounds` has `saved`. In a directory
+    /// of format 3, that file may lag behind the guard.
     fn last_round_beside(&self, saved: Option<Slot>) -> Option<Slot> {
         let listed = self.slots.keys().next_back().copied();
         saved.map(|it| it.max(listed.unwrap_or(0))).or(self.last_refused())

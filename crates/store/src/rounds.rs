@@ -27,7 +27,7 @@ pub(crate) fn write(disk: &dyn Disk, seal: &Seal, slot: Slot) -> io::Result<()> 
     write().or_else(|_| delete(disk))
 }
 
-pub(crate) fn delete(disk: &dyn Disk) -> io::Result<()> {
+fn delete(disk: &dyn Disk) -> io::Result<()> {
     match disk.remove(NAME) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => disk.sync_names(),

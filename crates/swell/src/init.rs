@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use swell_node::config::{random_bytes, unused_mark, write_file, write_secret};
+use swell_node::config::{random_bytes, write_file, write_secret};
 use swell_protocol::{SecretKey, Validator};
 
 use crate::roster::Chain;
@@ -56,8 +56,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for (index, (key, address)) in members.iter().enumerate() {
         let (roster, data_dir) = (Path::new("../roster.toml"), Path::new("data"));
         write_validator(&folder(index), key, roster, data_dir, *address, *address)?;
-        let note = "No node has run with this key. Leave this file out of any backup.\n";
-        write_file(&unused_mark(&folder(index).join("key")), note)?;
     }
     roster.save(&out.join("roster.toml"))?;
 

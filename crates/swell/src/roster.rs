@@ -40,9 +40,12 @@ pub enum Args {
         /// A validator that leaves: its key, or the first digits of it that doctor and status print
         #[arg(long, value_name = "KEY")]
         remove: Vec<String>,
-        /// The epoch's first slot; given alone, it deals the lanes afresh [default: 100 slots from now]
+        /// The epoch's first slot; given alone, it deals the lanes afresh [default: 100 slots from now, or after the last_slot before it]
         #[arg(long, value_name = "SLOT")]
         at_slot: Option<Slot>,
+        /// The epoch's last slot; nodes then sign nothing after it until they have the next epoch
+        #[arg(long, value_name = "SLOT")]
+        last_slot: Option<Slot>,
     },
 }
 
@@ -98,13 +101,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
             validators.iter().try_for_each(|entry| check_address(entry, &validators))?;
             (path, chain.roster(validators)?)
         }
-        Args::Change { roster: path, add, remove, at_slot } => {
+        Args::Change { roster: path, add, remove, at_slot, last_slot } => {
             // Of two changes at once, the second must be made to what the first has written.
             _lock = swell_node::config::lock_file(&path)?;
             let mut roster = RosterFile::load(&path)?;
-            let current = &roster.epochs[roster.epochs.len() - 1].validators;
+            let EpochFile { validators: current, last_slot: end, .. } = &roster.epochs[roster.epochs.len() - 1];
             let validators = changed(current, &add, &remove)?;
-            let deals_afresh = at_slot.is_some() && add.is_empty() && remove.is_empty();
+            let deals_afresh = at_slot.or(last_slot).or(*end).is_some() && add.is_empty() && remove.is_empty();
             if validators == *current && !deals_afresh {
                 println!("Nothing changes, so {} is left as it was.", path.display());
                 return Ok(ExitCode::SUCCESS);
@@ -115,7 +118,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
                      custody. If a joiner has the address of one, restart that on another port."
                 );
             }
-            roster.epochs.push(next_epoch(&roster, validators, at_slot)?);
+            let epoch = EpochFile { last_slot, ..next_epoch(&roster, validators, at_slot)? };
+            ValidatorSet::try_from(epoch.clone())?;
+            roster.epochs.push(epoch);
             (path, roster)
         }
     };
@@ -138,8 +143,10 @@ fn next_epoch(
     at_slot: Option<Slot>,
 ) -> Result<EpochFile> {
     let (last, now) = (&roster.epochs[roster.epochs.len() - 1], slot_now(roster));
-    let taken = last.first_slot.max(now.unwrap_or(0));
-    let first_slot = (at_slot.or(now.map(|now| (now + NOTICE_SLOTS).max(taken + 1))))
+    // Nobody has acted on the slots after an epoch's last, even if they are past.
+    let taken = last.last_slot.unwrap_or(last.first_slot.max(now.unwrap_or(0)));
+    let with_notice = now.map(|now| (now + NOTICE_SLOTS).max(taken + 1));
+    let first_slot = (at_slot.or(last.last_slot.map(|end| end + 1)).or(with_notice))
         .context("this chain advances its own slots; give --at-slot")?;
     ensure!(first_slot > taken, "slot {first_slot} is too early; give one after {taken}");
     if let Some(now) = now {
@@ -211,7 +218,7 @@ fn check_address(entry: &Validator, validators: &[Validator]) -> Result<()> {
 
 fn epoch(first_slot: Slot, told_proposers: bool, validators: Vec<Validator>) -> Result<EpochFile> {
     let epoch =
-        EpochFile { first_slot, seed: random_bytes(), schedule: None, told_proposers, validators };
+        EpochFile { first_slot, last_slot: None, seed: random_bytes(), schedule: None, told_proposers, validators };
     ValidatorSet::try_from(epoch.clone())?;
     Ok(epoch)
 }

@@ -104,6 +104,10 @@ fn network_at(roster: &Path, slot: Slot) -> Result<(ChainId, Epoch)> {
     let roster = RosterFile::load(roster)?;
     let epoch = (roster.epoch_at(slot))
         .with_context(|| format!("the roster begins after slot {slot}; use an older one"))?;
+    ensure!(
+        !epoch.ends_before(slot),
+        "the roster has no validator set for slot {slot}; use one that has"
+    );
     Ok((ChainId::named(&roster.chain), epoch))
 }
 

@@ -5,8 +5,8 @@
 //! that are in use, and others are read when the slot comes near them, from either side. So no guess at
 //! the time can lose a set, and a start reads few.
 //!
-//! A node *lacks* a slot's set if the one in use is not the one that the sequence has there, or if two
-//! were given. It then signs nothing in that slot, and calls no block missing.
+//! A node *lacks* a slot's set if the one in use is not the one that the sequence has there, if two were
+//! given, or if the slot is after the last that its set names. It then signs nothing in that slot, and calls no block missing.
 
 mod calls;
 mod files;
@@ -20,7 +20,7 @@ use swell_store::{Kept, Marks, Store};
 pub use self::files::{Found, Listing, Save, read};
 use super::AddressBook;
 use crate::prints::Mismatch;
-use crate::{BadFollowing, Error, MAX_FUTURE_EPOCHS, Turns, ValidatorSet};
+use crate::{BadEpoch, BadFollowing, Error, MAX_FUTURE_EPOCHS, Turns, ValidatorSet};
 
 /// A set leaves the disk only once so many follow it, which is far more than a running node holds.
 /// Without a limit, a chain with a set in every slot would make the directory slow to list.
@@ -93,13 +93,13 @@ pub struct Sets {
     /// Why the sequence may not be whole.
     unlisted: Option<String>,
     marks: Marks,
-    /// What the record of the told slots has for [`Store::unmarked`].
-    unmarked: Option<Slot>,
+    /// The latest slot that the disk had a block or a signature of, at the start.
+    newest_stored: Option<Slot>,
 }
 
 impl Sets {
     /// The builder's sets, before anything has been read.
-    pub fn new(terms: Terms, own: &[ValidatorSet], source: Source, unmarked: Option<Slot>) -> Self {
+    pub fn new(terms: Terms, own: &[ValidatorSet], source: Source) -> Self {
         let built = Vec::from_iter(BTreeSet::from_iter(own.iter().map(|set| set.first_slot)));
         Self {
             terms,
@@ -110,7 +110,7 @@ impl Sets {
             refusal: None,
             unlisted: Some(String::new()),
             marks: Marks::default(),
-            unmarked,
+            newest_stored: None,
         }
     }
 
@@ -124,9 +124,11 @@ impl Sets {
         held: impl Iterator<Item = Slot>,
     ) -> Vec<ValidatorSet> {
         let mut sets = BTreeMap::from_iter(own.into_iter().map(|set| (set.first_slot, set)));
-        self.on_listed(Listing::read(store, self.built[0], self.unmarked));
+        let held = BTreeSet::from_iter(held);
+        self.newest_stored = held.last().copied().max(store.guard().last_slot());
+        self.on_listed(Listing::read(store));
         let near = self.near(slot, 1);
-        let mut needed = BTreeSet::from_iter(held.filter_map(|slot| self.begun_by(slot)));
+        let mut needed = BTreeSet::from_iter(held.iter().filter_map(|&slot| self.begun_by(slot)));
         needed.extend(near.iter().chain(&self.built));
         let (first, last) = (near[0], near[near.len() - 1]);
         let earlier = Vec::from_iter(self.sequence.range(..first).rev().map(|it| *it.0));
@@ -162,11 +164,23 @@ impl Sets {
     }
 
     fn on_listed(&mut self, listing: Listing) {
+        let unmarked = listing.marks.deleted.is_none() && listing.trouble.is_none();
+        let oldest = listing.first_slots.first().filter(|_| unmarked);
+        let deleted = oldest.and_then(|&oldest| self.gap_before(oldest));
+        self.marks.add(Marks { deleted, ..Marks::default() });
         for slot in listing.first_slots.into_iter().chain(listing.marks.given.clone()) {
             self.sequence.entry(slot).or_insert(State::Sound);
         }
         self.marks.add(listing.marks);
         self.unlisted = listing.trouble;
+    }
+
+    /// The slots between the builder's sets and the oldest stored one. Sets may have been deleted there,
+    /// unless the disk shows that the chain has yet to reach that set.
+    fn gap_before(&self, oldest: Slot) -> Option<[Slot; 2]> {
+        let first = self.built.iter().rfind(|&&built| built <= oldest)? + 1;
+        let is_yet_to_come = self.newest_stored.is_some_and(|newest| newest < oldest);
+        (first < oldest && !is_yet_to_come).then(|| [first, oldest - 1])
     }
 
     /// The first slot of the set that `slot` is in.
@@ -293,14 +307,10 @@ impl Sets {
         let first_kept =
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
-        let before = self.sequence.range(..sets.keys().next_back().copied().unwrap_or(0));
-        let gaps =
-            before.filter(|(_, state)| **state == State::Lost).map(|(&slot, _)| slot).collect();
         let merges = !self.marks.are_merged && self.unchecked().next().is_none();
         Ok(Save {
             sets,
             unsaved,
-            gaps,
             merges,
             is_awaited: false,
             marks: self.marks.clone(),
@@ -329,15 +339,10 @@ impl Sets {
     fn deleted(&self, in_use: Slot, slot: Slot) -> Option<[Slot; 2]> {
         // Any slot within such a span may have begun a set, but the builder's follow each other.
         let after = self.built[self.built.len() - 1];
-        let marked = self.marks.deleted.filter(|&[first, last]| {
+        self.marks.deleted.filter(|&[first, last]| {
             let has_begun = |first_slot| in_use < first_slot && first_slot <= slot;
             let is_among = (first.max(after)..last.min(slot)).contains(&in_use);
             has_begun(first) || has_begun(last) || is_among
-        });
-        let end = self.marks.unmarked;
-        let after = *self.built.iter().rfind(|&&it| it <= end).unwrap_or(&end);
-        marked.or_else(|| {
-            (after <= in_use && in_use < slot && slot < end).then(|| [after + 1, end - 1])
         })
     }
 
@@ -347,8 +352,16 @@ impl Sets {
         match self.sequence[&first_slot] {
             State::Disputed => true,
             State::Lost => self.terms.follower.is_none(),
-            State::Sound | State::Unread(_) => book.set(first_slot).is_none(),
+            State::Sound | State::Unread(_) => {
+                book.set(first_slot).is_none() || self.is_disputed(book, first_slot)
+            }
         }
+    }
+
+    /// True if the builder and the disk have different sets here, or one has a set that begins within the other's.
+    fn is_disputed(&self, book: &AddressBook, first_slot: Slot) -> bool {
+        self.sequence[&first_slot] == State::Disputed
+            || self.check_predecessor(book, first_slot).is_err()
     }
 
     /// Whether the disk has yet to say which set `slot` has.
@@ -360,6 +373,25 @@ impl Sets {
         self.unlisted.is_some() || self.begun_by(slot).is_some_and(is_unread)
     }
 
+    /// The last slot of the set that precedes `slot`, if that set has ended and none has followed it.
+    fn ended_before(&self, book: &AddressBook, slot: Slot) -> Option<Slot> {
+        book.set(self.begun_by(slot)?)?.last_slot.filter(|&last| last < slot)
+    }
+
+    /// Refuses a set that begins within the one before it.
+    fn check_predecessor(&self, book: &AddressBook, first_slot: Slot) -> Result<(), BadEpoch> {
+        let earlier = self.sequence.range(..first_slot).next_back();
+        let earlier = earlier.and_then(|(&slot, _)| book.set(slot));
+        earlier.map_or(Ok(()), |earlier| earlier.check_successor(first_slot))
+    }
+
+    /// Also refuses a set within which a later one begins.
+    fn check_overlap(&self, book: &AddressBook, set: &ValidatorSet) -> Result<(), BadEpoch> {
+        self.check_predecessor(book, set.first_slot)?;
+        let later = self.sequence.range(set.first_slot + 1..).next();
+        later.map_or(Ok(()), |(&first_slot, _)| set.check_successor(first_slot))
+    }
+
     /// Whether `slot` may have another set than the one in use, during `now`.
     fn lacks(&self, book: &AddressBook, slot: Slot, now: Slot) -> bool {
         let has_expired = slot < self.terms.calendar.oldest(now);
@@ -369,6 +401,7 @@ impl Sets {
         };
         let is_deleted = |in_use| self.deleted(in_use, slot).is_some();
         self.unlisted.is_some()
+            || self.ended_before(book, slot).is_some()
             || self.begun_by(slot).is_some_and(is_lacking)
             || (self.terms.follower.is_none() && self.begun_by(slot).is_some_and(is_deleted))
     }
@@ -385,6 +418,7 @@ impl Sets {
             State::Sound if slot <= now && book.set(slot).is_none() => {
                 Some(format!("the validator set of slot {slot} is yet to be read; wait a moment"))
             }
+            State::Sound if self.is_disputed(book, slot) => Some(Mismatch::Conflict(slot).to_string()),
             State::Sound => None,
             State::Unread(cause) => Some(unread(cause)),
             // It may have been a validator then.
@@ -409,8 +443,16 @@ impl Sets {
                  so check the disk"
             ))
         };
+        let ended = || {
+            let last = self.ended_before(book, now)?;
+            Some(format!(
+                "the validator set ended with slot {last}, so this node has none for slot {now} and \
+                 signs nothing; give it the next set"
+            ))
+        };
         let unlisted = self.unlisted.as_deref().map(unread);
-        unlisted.or_else(|| self.unexpired(now).find_map(of_set)).or_else(deleted).or_else(unsaved)
+        let of_sets = unlisted.or_else(|| self.unexpired(now).find_map(of_set));
+        of_sets.or_else(deleted).or_else(ended).or_else(unsaved)
     }
 }
 

@@ -165,6 +165,11 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
                          one's blocks cannot be certified";
             findings.warn("roster", found, "publish without waiting for dispersal");
         }
+        let is_slot_known = slot != Slot::MAX;
+        if let Some(last) = epoch_at(roster, slot).last_slot.filter(|&it| is_slot_known && it < slot) {
+            let found = format!("the validator set ended with slot {last}, and slot {slot} has none");
+            findings.fail("roster", found, "give the node the next set");
+        }
         own = key
             .filter(|_| config.upstreams.is_empty())
             .and_then(|key| check_entry(findings, config, roster, slot, key));
@@ -281,6 +286,10 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
         let links = swarm.peers.len() + swarm.upstreams.iter().flat_map(|it| it.rtt_ms).count();
         if swarm.ready {
             findings.ok("node", format!("running and ready, with {links} links"));
+        } else if swarm.standby {
+            let found = "another node is running with this key, so this one is on standby and signs nothing";
+            let fix = "leave it as a hot spare, which takes over if the other stops; or else stop one of them";
+            findings.fail("node", found, fix);
         } else {
             let fix = if swarm.peer_rosters.outvoted || swarm.peer_rosters.outvoted_on_settings {
                 "see its roster, above"

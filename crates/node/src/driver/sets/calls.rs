@@ -25,7 +25,12 @@ impl Driver {
     /// Whether two sets were given for the current slot.
     pub fn is_set_disputed(&self) -> bool {
         let first_slot = self.sets.begun_by(self.swarm().slot());
-        first_slot.is_some_and(|slot| self.sets.sequence[&slot] == State::Disputed)
+        first_slot.is_some_and(|slot| self.sets.is_disputed(&self.addresses, slot))
+    }
+
+    /// True if the last set has ended, and no other has been given for the current slot.
+    pub fn has_set_ended(&self) -> bool {
+        self.sets.ended_before(&self.addresses, self.swarm().slot()).is_some()
     }
 
     /// What to tell the operator, if anything is wrong with the sets.
@@ -86,13 +91,17 @@ impl Driver {
             Some(known) if !known.matches(&set) => return Err(Error::EpochOrder(slot)),
             Some(_) => {}
             // It fills a gap.
-            None if self.sets.sequence.contains_key(&slot) => self.addresses.check_keys(&set)?,
+            None if self.sets.sequence.contains_key(&slot) => {
+ self.sets.check_overlap(&self.addresses, &set)?;
+ self.addresses.check_keys(&set)?;
+}
             None => {
                 let may_be_left_out = source == Source::Roster
                     || self.has_gap_from(slot)
                     || self.was_over_at_start(slot);
                 self.sets.check_order(slot, may_be_left_out)?;
-                let told = if self.is_slot_a_guess() { self.jumps.last_told() } else { 0 };
+                self.sets.check_overlap(&self.addresses, &set)?;
+                let told = self.workers.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
                 self.addresses.check_room(now.max(told), &set)?;
             }
         }
@@ -111,7 +120,7 @@ impl Driver {
     fn has_gap_from(&self, slot: Slot) -> bool {
         let is_unknown =
             |first_slot| first_slot >= slot && !self.sets.sequence.contains_key(&first_slot);
-        self.swarm().is_outvoted() && self.swarm().epochs_of_peers().any(is_unknown)
+        self.swarm().is_outvoted() && self.swarm().epochs_of_peers().into_iter().any(is_unknown)
     }
 
     /// Whether a set that begins here was over before this process knew its slot. Its chain may have given
@@ -133,7 +142,7 @@ impl Driver {
     /// Has the disk read the sets that are wanted, and write those that it lacks or has lost.
     pub(in crate::driver) fn tend_sets(&mut self) {
         let sets = &self.sets;
-        let listing = sets.unlisted.as_ref().map(|_| (sets.built[0], sets.unmarked));
+        let is_unlisted = sets.unlisted.is_some();
         // What follows a guess may have expired long ago.
         let seats: usize = self.addresses.unexpired().map(|set| weight(&set)).sum();
         let ahead = if self.is_slot_a_guess() && seats >= MAX_SPARE_SEATS { 1 } else { AHEAD };
@@ -142,7 +151,7 @@ impl Driver {
         let save = self.save_of_sets().ok();
         let is_urgent = !self.sets_to_read_for(self.swarm().slot()).is_empty();
         self.workers.tend_sets(is_urgent, move |store, mailer| {
-            let listing = listing.map(|(built, unmarked)| Listing::read(store, built, unmarked));
+            let listing = is_unlisted.then(|| Listing::read(store));
             let found =
                 Vec::from_iter(wanted.into_iter().map(|slot| (slot, read(store.epochs(), slot))));
             if listing.is_some() || !found.is_empty() {

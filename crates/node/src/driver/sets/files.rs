@@ -34,21 +34,15 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// The builder's first set begins at `built`. `unmarked` is what is on record for [`Store::unmarked`].
-    pub fn read(store: &Store, built: Slot, unmarked: Option<Slot>) -> Self {
+    pub fn read(store: &Store) -> Self {
         let mut listing = Self::default();
-        listing.trouble = listing.fill(store, built, unmarked).err().map(|error| error.to_string());
+        listing.trouble = listing.fill(store).err().map(|error| error.to_string());
         listing
     }
 
-    fn fill(&mut self, store: &Store, built: Slot, unmarked: Option<Slot>) -> io::Result<()> {
+    fn fill(&mut self, store: &Store) -> io::Result<()> {
         self.first_slots = store.epochs().first_slots()?.into_iter().collect();
         self.marks = store.epochs().marks()?;
-        // A directory that has the builder's first set has lost none that follows it without a mark.
-        let first = self.first_slots.first().filter(|&&first| first > built);
-        let unmarked = unmarked.or_else(|| first.map_or(Some(0), |&first| store.unmarked(first)));
-        let unmarked = unmarked.ok_or_else(|| io::Error::other("the guard is unread"))?;
-        self.marks.add(Marks { unmarked, ..Marks::default() });
         Ok(())
     }
 }
@@ -59,8 +53,6 @@ pub struct Save {
     pub sets: BTreeMap<Slot, Option<Arc<ValidatorSet>>>,
     /// Those of them whose files are looked at even if this process has written them before.
     pub unsaved: Vec<Slot>,
-    /// The sets that are lost, and that one of those follows.
-    pub gaps: Vec<Slot>,
     pub marks: Marks,
     /// Whether that completes the first merging of the directory with the builder's sets.
     pub merges: bool,
@@ -87,8 +79,6 @@ impl Save {
                 epochs.refresh(slot, description)?;
             }
         }
-        // Only an early release gains by this.
-        self.gaps.iter().for_each(|&slot| _ = epochs.leave_gap(slot));
         if self.merges {
             epochs.mark(&Marks { are_merged: true, ..Marks::default() })
         } else {
