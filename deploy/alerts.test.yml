@@ -8,6 +8,9 @@ tests:
       - { series: 'up{job="swell",instance="sick"}', values: 0+0x40 }
       - { series: 'swell_ready{instance="well"}', values: 1+0x40 }
       - { series: 'swell_ready{instance="sick"}', values: 0+0x40 }
+      - { series: 'swell_ready{instance="spare"}', values: 0+0x40 }
+      - { series: 'swell_standby{instance="sick"}', values: 0+0x40 }
+      - { series: 'swell_standby{instance="spare"}', values: 1+0x40 }
       - { series: 'swell_store_healthy{instance="well"}', values: 1+0x40 }
       - { series: 'swell_store_healthy{instance="sick"}', values: 0+0x40 }
       - { series: 'swell_blocks_total{instance="well",event="missing"}', values: 0+0x35 1+0x4 }
@@ -40,6 +43,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="SwellDown",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellNotReady",instance="sick"}', value: 1 }
+          - { labels: '{alertname="SwellDuplicateKey",instance="spare"}', value: 1 }
           - { labels: '{alertname="SwellDiskFailing",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellBlocksMissing",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellNoBlocks",instance="sick"}', value: 1 }

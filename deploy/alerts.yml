@@ -12,12 +12,20 @@ groups:
           description: See systemctl status swell, and its log.
 
       - alert: SwellNotReady
-        expr: swell_ready == 0
+        expr: swell_ready == 0 unless swell_standby == 1
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has too few peers, another roster than theirs, or a slow or failing disk"
           description: Run swell doctor on its host.
+
+      - alert: SwellDuplicateKey
+        expr: swell_standby == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is on standby, since another node runs with its key"
+          description: It signs nothing, and takes over if the other stops. Stop one of them, or silence this for a hot spare.
 
       - alert: SwellDiskFailing
         expr: swell_store_healthy == 0

@@ -49,11 +49,11 @@ func writeGenesis(folder string, p plan, hosts []host) error {
 		ids = append(ids, nodeKey.ID())
 	}
 	if p.usesSwell {
-		keys, err := writeRoster(folder, p, hosts, genesis.Validators)
+		state, err := writeRoster(folder, p, hosts, genesis.Validators)
 		if err != nil {
 			return err
 		}
-		if genesis.AppState, err = json.Marshal(keys); err != nil {
+		if genesis.AppState, err = json.Marshal(state); err != nil {
 			return err
 		}
 	}
@@ -98,11 +98,11 @@ func areNeighbours(one, other, count, degree int) bool {
 	return degree == 0
 }
 
-// writeRoster does what the operators of a real network would. It gives the Swell keys, by consensus address.
-func writeRoster(folder string, p plan, hosts []host, members []types.GenesisValidator) (map[string]string, error) {
-	roster, keys := filepath.Join(folder, "roster.toml"), map[string]string{}
+// writeRoster does what the operators of a real network would.
+func writeRoster(folder string, p plan, hosts []host, members []types.GenesisValidator) (*genesisState, error) {
+	roster, state := filepath.Join(folder, "roster.toml"), &genesisState{Keys: map[string]string{}}
 	create := []string{"roster", "new", roster, "--rounds-per-height", strconv.Itoa(roundsPerHeight),
-		"--slot-ms", strconv.FormatInt(p.pause.Milliseconds(), 10)}
+		"--last-slot", strconv.Itoa(slotsPerEpoch - 1), "--slot-ms", strconv.FormatInt(p.pause.Milliseconds(), 10)}
 	if p.retained > 0 {
 		create = append(create, "--retained-slots", strconv.Itoa(p.retained))
 	}
@@ -113,11 +113,13 @@ func writeRoster(folder string, p plan, hosts []host, members []types.GenesisVal
 		if err != nil {
 			return nil, err
 		}
-		keys[members[i].Address.String()] = string(keyInEntry.FindSubmatch(entry)[1])
+		key := string(keyInEntry.FindSubmatch(entry)[1])
+		state.Keys[members[i].Address.String()] = key
+		state.Validators = append(state.Validators, swell.Validator{Key: key, Address: address, Stake: uint64(members[i].Power)})
 		create = append(create, filepath.Join(out, "entry.toml"))
 	}
 	_, err := p.runSwell(create...)
-	return keys, err
+	return state, err
 }
 
 func (p plan) runSwell(args ...string) ([]byte, error) {

@@ -4,8 +4,10 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log"
 	"math/rand/v2"
@@ -21,6 +23,8 @@ import (
 const (
 	// roundsPerHeight is the roster's. Each round is longer than the last, so this many take days.
 	roundsPerHeight = 1000
+	// slotsPerEpoch is how long one validator set lasts: a hundred heights.
+	slotsPerEpoch = 100 * roundsPerHeight
 	// patience is how long a call to Swell may take, and how long a vote waits for its payload.
 	patience = 5 * time.Second
 	// lookahead is how many blocks a validator that is behind fetches at once.
@@ -46,11 +50,17 @@ func parseReference(height int64, tx []byte) (reference, error) {
 	return reference{binary.BigEndian.Uint64(tx), swell.Root(tx[8:])}, nil
 }
 
+// genesisState binds a Swell key to each consensus key.
+type genesisState struct {
+	// Keys has each validator's Swell key by its consensus address.
+	Keys       map[string]string
+	Validators []swell.Validator
+}
+
 // sidecar is the carrier that uses a Swell node.
 type sidecar struct {
-	node *swell.Client
-	// keys has each validator's Swell key by its consensus address, as the genesis state binds them.
-	keys    map[string]string
+	node    *swell.Client
+	genesis genesisState
 	me      string
 	archive archive
 	// repairing is held while a file of the archive is fetched again.
@@ -60,6 +70,30 @@ type sidecar struct {
 	turn chan uint64
 	// votedAt and hintedAt are the last heights for which it has voted, and has fetched ahead.
 	votedAt, hintedAt int64
+	// givenEpoch is the last epoch whose set Swell is known to have. The roster has that of epoch 0.
+	givenEpoch uint64
+	giving     sync.Mutex
+}
+
+// begin begins a slot, once Swell has the validator sets of its epoch and the next. Each names its last
+// slot, so a node that has missed one cannot act on old stakes. A real chain would read them from its state.
+func (s *sidecar) begin(ctx context.Context, slot uint64) error {
+	s.giving.Lock()
+	defer s.giving.Unlock()
+	for epoch := max(s.givenEpoch+1, slot/slotsPerEpoch); epoch <= slot/slotsPerEpoch+1; epoch++ {
+		err := s.node.SetValidators(ctx, swell.ValidatorSet{
+			FirstSlot:     epoch * slotsPerEpoch,
+			LastSlot:      (epoch+1)*slotsPerEpoch - 1,
+			Seed:          fmt.Sprintf("%x", sha256.Sum256(binary.BigEndian.AppendUint64(nil, epoch))),
+			ToldProposers: true,
+			Validators:    s.genesis.Validators,
+		})
+		if err != nil {
+			return err
+		}
+		s.givenEpoch = epoch
+	}
+	return s.node.AdvanceSlot(ctx, slot)
 }
 
 // onRound tells Swell of a round and its proposer. CometBFT says who that is only as the round begins.
@@ -71,7 +105,7 @@ func (s *sidecar) onRound(ctx context.Context, round types.EventDataNewRound) {
 	defer cancel()
 	slot := uint64(round.Height)*roundsPerHeight + uint64(round.Round)
 	proposer := round.Proposer.Address.String()
-	if err := errors.Join(s.node.AdvanceSlot(ctx, slot), s.node.SetProposer(ctx, slot, s.keys[proposer])); err != nil {
+	if err := errors.Join(s.begin(ctx, slot), s.node.SetProposer(ctx, slot, s.genesis.Keys[proposer])); err != nil {
 		log.Printf("slot %d: Swell was not told: %v", slot, err)
 	} else if proposer == s.me {
 		select {
@@ -129,7 +163,7 @@ func (s *sidecar) settle(ctx context.Context, height int64, tx []byte) ([]byte, 
 	}
 	if s.votedAt < height-1 {
 		// It is catching up, and sees no rounds. A decided block shows that its height has begun.
-		if err := s.node.AdvanceSlot(ctx, uint64(height)*roundsPerHeight); err != nil {
+		if err := s.begin(ctx, uint64(height)*roundsPerHeight); err != nil {
 			return nil, err
 		}
 		for s.hintedAt = max(s.hintedAt, height); s.hintedAt < height+lookahead; s.hintedAt++ {

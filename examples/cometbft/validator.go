@@ -172,5 +172,5 @@ func newSidecar(home string, s settings, c *config.Config, me types.Address) (*s
 	if side.archive, err = openArchive(filepath.Join(home, "archive")); err != nil {
 		return nil, err
 	}
-	return side, json.Unmarshal(genesis.AppState, &side.keys)
+	return side, json.Unmarshal(genesis.AppState, &side.genesis)
 }

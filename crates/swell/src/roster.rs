@@ -27,6 +27,9 @@ pub enum Args {
         /// Entries, as `swell join` writes them
         #[arg(required = true, value_name = "ENTRY")]
         entries: Vec<PathBuf>,
+        /// The first epoch's last slot; nodes then sign nothing after it until they have the next epoch
+        #[arg(long, value_name = "SLOT")]
+        last_slot: Option<Slot>,
         #[command(flatten)]
         chain: Chain,
     },
@@ -94,12 +97,14 @@ impl Chain {
 pub fn run(args: Args) -> Result<ExitCode> {
     let _lock;
     let (path, roster) = match args {
-        Args::New { roster: path, entries, chain } => {
+        Args::New { roster: path, entries, last_slot, chain } => {
             ensure!(!path.exists(), "{} exists; use swell roster change", path.display());
             let validators = entries.iter().map(|entry| read_entry(entry));
             let validators: Vec<_> = validators.collect::<Result<_>>()?;
             validators.iter().try_for_each(|entry| check_address(entry, &validators))?;
-            (path, chain.roster(validators)?)
+            let mut roster = chain.roster(validators)?;
+            roster.epochs[0].last_slot = last_slot;
+            (path, roster)
         }
         Args::Change { roster: path, add, remove, at_slot, last_slot } => {
             // Of two changes at once, the second must be made to what the first has written.
@@ -119,13 +124,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 );
             }
             let epoch = EpochFile { last_slot, ..next_epoch(&roster, validators, at_slot)? };
-            ValidatorSet::try_from(epoch.clone())?;
             roster.epochs.push(epoch);
             (path, roster)
         }
     };
+    let newest @ EpochFile { first_slot, validators, .. } = &roster.epochs[roster.epochs.len() - 1];
+    ValidatorSet::try_from(newest.clone())?;
     roster.save(&path)?;
-    let EpochFile { first_slot, validators, .. } = &roster.epochs[roster.epochs.len() - 1];
     let (count, fingerprint) = (validators.len(), roster.fingerprint());
     println!("Roster {fingerprint} has {count} validators from slot {first_slot} on.");
     println!("Copy {} to every validator. One that is running needs a SIGHUP.", path.display());

@@ -27,6 +27,7 @@ use tokio::time::Instant;
 use crate::archive::Archive;
 use crate::block::{self, Place};
 use crate::crooked;
+use crate::epochs::Epochs;
 use crate::ledger::{Entry, Log, Tip};
 use crate::mempool::Mempool;
 
@@ -43,6 +44,7 @@ impl Schedule for Leaders {
 #[derive(Clone)]
 pub struct Application {
     pub node: Node,
+    pub epochs: Epochs,
     pub mempool: Mempool,
     pub archive: Archive,
     /// The least time between two proposals, and when the last one was seen.
@@ -56,7 +58,7 @@ pub struct Application {
 
 impl Application {
     async fn publish(self, place: Place) -> Result<Digest> {
-        self.node.advance_slot(place.view).await?;
+        self.epochs.begin(place.view).await?;
         self.node.ready().await?;
         let due = *self.proposed_at.borrow() + self.block_time;
         tokio::time::sleep_until(due).await;
@@ -75,7 +77,7 @@ impl Application {
 
     async fn vote(self, place: Place, root: Root) -> Result<bool> {
         self.proposed_at.send_replace(Instant::now());
-        self.node.advance_slot(place.view).await?;
+        self.epochs.begin(place.view).await?;
         if self.node.status().await?.next_turn == Some(place.view + 1) {
             self.mempool.expect_turn(place.view + 1).await;
         }
@@ -141,8 +143,8 @@ impl Reporter for Application {
             Activity::Notarization(_) | Activity::Nullification(_) => {}
             _ => return Feedback::Ok,
         }
-        let node = self.node.clone();
-        tokio::spawn(async move { node.advance_slot(view + 1).await });
+        let epochs = self.epochs.clone();
+        tokio::spawn(async move { epochs.begin(view + 1).await });
         Feedback::Ok
     }
 }

@@ -15,6 +15,7 @@ mod archive;
 mod block;
 mod crooked;
 mod demonstration;
+mod epochs;
 mod ledger;
 mod mempool;
 mod validator;

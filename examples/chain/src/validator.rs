@@ -37,6 +37,7 @@ use crate::application::{Application, Leaders};
 use crate::archive::Archive;
 use crate::block::GENESIS;
 use crate::crooked::Crooked;
+use crate::epochs::{self, Epochs};
 use crate::ledger::{self, Log};
 use crate::mempool::Mempool;
 
@@ -95,10 +96,11 @@ pub fn run(args: Args) -> Result<()> {
     let (log, entries) = Log::open(&log_file(&args.dir, args.index))?;
     let archive = Archive::open(home(&args.dir, args.index).join("blocks"))?;
     let last = ledger::last_finalised(&entries);
-    let node = start_swell(&args, &wiring, &participants)?;
+    let (node, epochs) = start_swell(&args, &wiring, &participants)?;
     let (tip, tips) = watch::channel(last);
     let application = Application {
         node: node.clone(),
+        epochs,
         mempool: Mempool::new((!args.plain).then(|| node.clone()), wiring.plan().max_block_bytes()),
         archive: archive.clone(),
         block_time: wiring.plan().slot_length(),
@@ -121,7 +123,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// A node with no genesis time, so that the application advances its slots.
-fn start_swell(args: &Args, wiring: &Wiring, participants: &Set<PublicKey>) -> Result<Node> {
+fn start_swell(args: &Args, wiring: &Wiring, participants: &Set<PublicKey>) -> Result<(Node, Epochs)> {
     let (plan, index) = (wiring.plan(), args.index);
     let entry = |v| Chain::validator(plan, v, wiring.address(v).to_string());
     let roster = Roster::new(in_turn(wiring).into_iter().map(entry).collect())?;
@@ -130,13 +132,15 @@ fn start_swell(args: &Args, wiring: &Wiring, participants: &Set<PublicKey>) -> R
         .taking(Turns::Computed(Arc::new(leaders)));
     let key = SecretKey::from_bytes(plan.validators[index].key_seed);
     let data_dir = home(&args.dir, index).join("swell");
-    let mut builder = Builder::new(CHAIN, key, validators, wiring.address(index), data_dir)
+    let first_set = epochs::set_of(&validators, 0);
+    let mut builder = Builder::new(CHAIN, key, first_set, wiring.address(index), data_dir)
         .slot_duration(plan.slot_length())
         .socket(wiring.socket(index)?);
     if args.crooked {
         builder = builder.wrap_engine(|swarm| Box::new(Crooked::new(swarm)));
     }
-    Ok(builder.start()?)
+    let node = builder.start()?;
+    Ok((node.clone(), Epochs::new(node, validators)))
 }
 
 fn start_simplex(

@@ -103,6 +103,31 @@ func (c *Client) AdvanceSlot(ctx context.Context, slot uint64) error {
 	return err
 }
 
+// Validator is one entry of a [ValidatorSet]. Its key is in hex.
+type Validator struct {
+	Key     string `json:"key"`
+	Address string `json:"address,omitempty"`
+	Stake   uint64 `json:"stake"`
+}
+
+// ValidatorSet says who validates from FirstSlot to LastSlot. Its seed has 32 bytes, in hex.
+type ValidatorSet struct {
+	FirstSlot     uint64      `json:"first_slot"`
+	LastSlot      uint64      `json:"last_slot"`
+	Seed          string      `json:"seed"`
+	ToldProposers bool        `json:"told_proposers"`
+	Validators    []Validator `json:"validators"`
+}
+
+// SetValidators gives the next validator set. The node signs nothing after the last slot of its newest.
+func (c *Client) SetValidators(ctx context.Context, set ValidatorSet) error {
+	body, err := json.Marshal(set)
+	if err == nil {
+		_, err = c.call(ctx, http.MethodPost, "/v1/epochs", "application/json", body)
+	}
+	return err
+}
+
 // SetProposer names a slot's proposer by its Swell key, in hex.
 func (c *Client) SetProposer(ctx context.Context, slot uint64, key string) error {
 	path, body := fmt.Sprintf("/v1/slots/%d/proposer", slot), fmt.Appendf(nil, `{"key":%q}`, key)
