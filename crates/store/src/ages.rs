@@ -1,59 +1,99 @@
-//! For how long each segment has been kept since its last save, in the node's own running time.
+//! Lower bounds on the ages of claims, in the node's own running time.
 //!
-//! The file is one frame, overwritten in place and never synced. Whatever happens to it makes blocks
-//! seem younger, and so keeps them for longer: an old copy has smaller ages, and a segment that it
-//! does not list, or lists with other contents, has no age.
+//! Each *run* (one process) starts a clock of its own, and stamps the claims that it saves with that clock.
+//! Later runs keep all earlier clocks going. A claim's age is its clock's reading minus its stamp.
+//!
+//! The readings are in one frame, which is overwritten in place and never synced. A reading that is
+//! old or lost is too small, so the claims seem younger and are kept for longer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use swell_protocol::Age;
+use bytes::Bytes;
+use swell_protocol::Time;
+use swell_protocol::wire::{Field, List, Malformed, Sink};
 
 use crate::disk::Disk;
-use crate::frame::Seal;
+use crate::frame::{Note, Seal};
 
-const NAME: &str = "ages";
-/// So many fit a frame. They are the oldest, which are the next to go.
-const MAX_LISTED: usize = 8000;
+pub(crate) const NOTE: Note = Note { name: "ages", label: "ages.4" };
+/// The most clocks that the file holds.
+const MAX_CLOCKS: usize = 8192;
 
-/// A segment's number, and what changes with each save to it.
-pub(crate) type Contents = (u64, u64);
+type Readings = List<Stamp, MAX_CLOCKS>;
 
-#[derive(Default)]
-pub(crate) struct Ages(BTreeMap<Contents, Age>);
+/// A reading of one run's clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stamp {
+    pub run: u64,
+    pub time: Duration,
+}
+
+impl Field for Stamp {
+    fn write(&self, sink: &mut impl Sink) {
+        sink.put(&self.run.to_le_bytes()).put(&(self.time.as_nanos() as u64));
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Malformed> {
+        let (run, nanos) = Field::read(input)?;
+        Ok(Self { run: u64::from_le_bytes(run), time: Duration::from_nanos(nanos) })
+    }
+}
+
+/// The clocks, in memory.
+pub(crate) struct Ages {
+    run: u64,
+    clocks: BTreeMap<u64, Duration>,
+    ticked_at: Option<Time>,
+    /// The longest time from a stamp of this run to the end of its sync. An age counts from the sync.
+    longest_save: Duration,
+}
 
 impl Ages {
-    pub fn read(disk: &dyn Disk, seal: &Seal) -> Self {
-        let payload = disk.open(NAME).ok().and_then(|file| seal.read(&*file, NAME, 0).ok()?);
-        let payload = payload.unwrap_or_default();
-        let entry = |words: &[[u8; 8]; 4]| {
-            let [number, print, ms, heights] = words.map(u64::from_le_bytes);
-            ((number, print), Age { time: Duration::from_millis(ms), heights })
-        };
-        Self(payload.as_chunks().0.as_chunks().0.iter().map(entry).collect())
+    pub fn new(run: u64) -> Self {
+        let clocks = [(run, Duration::ZERO)].into();
+        Self { run, clocks, ticked_at: None, longest_save: Duration::ZERO }
     }
 
-    /// The number after the last segment that is listed.
-    pub fn end(&self) -> u64 {
-        self.0.last_key_value().map_or(0, |(&(number, _), _)| number.saturating_add(1))
+    /// Advances every clock, and reads this run's.
+    pub fn tick(&mut self, now: Time) -> Stamp {
+        let passed = self.ticked_at.replace(now).map_or(Duration::ZERO, |before| now - before);
+        self.clocks.values_mut().for_each(|clock| *clock += passed);
+        Stamp { run: self.run, time: self.clocks[&self.run] }
     }
 
-    pub fn of(&self, segment: Contents) -> Age {
-        self.0.get(&segment).copied().unwrap_or_default()
+    pub fn on_synced(&mut self, stamp: Stamp) {
+        self.longest_save = self.longest_save.max(self.clocks[&self.run] - stamp.time);
     }
 
-    /// Adds `more` to those of these segments that were the same at the last call.
-    pub fn add(&mut self, more: Age, segments: Vec<Contents>) {
-        self.0.values_mut().for_each(|age| *age += more);
-        self.0 = segments.into_iter().map(|segment| (segment, self.of(segment))).collect();
+    /// Takes note that a clock has reached this stamp, and gives the least time that has passed since.
+    pub fn observe(&mut self, stamp: Stamp) -> Duration {
+        let clock = self.clocks.entry(stamp.run).or_default();
+        *clock = stamp.time.max(*clock);
+        self.reading(stamp.run).saturating_sub(stamp.time)
     }
 
-    pub fn write(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
-        let words = self.0.iter().take(MAX_LISTED).flat_map(|(&(number, print), age)| {
-            [number, print, age.time.as_millis() as u64, age.heights]
-        });
-        let payload = Vec::from_iter(words.flat_map(u64::to_le_bytes));
-        disk.create(NAME)?.write_at(0, &seal.frame(NAME, 0, &payload))
+    fn reading(&self, run: u64) -> Duration {
+        let lag = if run == self.run { self.longest_save } else { Duration::ZERO };
+        self.clocks[&run].saturating_sub(lag)
     }
+
+    /// Forgets the clocks of all earlier runs but these.
+    pub fn retain(&mut self, runs: &BTreeSet<u64>) {
+        self.clocks.retain(|run, _| *run == self.run || runs.contains(run));
+    }
+
+    pub fn readings(&self) -> Vec<Stamp> {
+        self.clocks.keys().map(|&run| Stamp { run, time: self.reading(run) }).collect()
+    }
+}
+
+pub(crate) fn read(disk: &dyn Disk, seal: &Seal) -> Vec<Stamp> {
+    NOTE.read::<Readings>(disk, seal).map(|readings| readings.0).unwrap_or_default()
+}
+
+pub(crate) fn write(disk: &dyn Disk, seal: &Seal, mut readings: Vec<Stamp>) -> io::Result<()> {
+    readings.truncate(MAX_CLOCKS);
+    NOTE.write::<Readings>(disk, seal, &List(readings))
 }

@@ -4,7 +4,7 @@
 //! manifest | proofs | chunks | proofs again | padding | manifest again | padding
 //! ```
 //!
-//! The manifest gives the header and the chunks' indexes, from which every other position follows.
+//! The manifest gives the commitment and the chunks' indexes, from which every other position follows.
 //! Proofs and chunks need no checksum, since they are checked against the root. Whatever more than
 //! one chunk depends on is there twice, so a flipped bit costs one chunk at most. Both manifests
 //! start on a page: recovery knows where to look, and no save rewrites a page of an earlier one.
@@ -15,12 +15,13 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
-use bytes::{Buf, BufMut};
-use swell_codec::{Buffer, Chunk, Layout, Proof};
-use swell_protocol::{Header, IndexSet, ToSave};
+use swell_codec::{Buffer, Chunk, Commitment, Layout, Proof};
+use swell_protocol::wire::Field;
+use swell_protocol::{IndexSet, ToSave};
 
 use crate::disk::{File, PAGE_BYTES, read_if_there};
-use crate::frame::{MAX_FAILED_PAGES, Seal};
+use crate::frame::{MAX_FAILED_PAGES, MAX_PAYLOAD_BYTES, Seal};
+use crate::manifest::{MAX_CLAIMS, Manifest};
 
 /// A batch is gathered into writes of this size: few, since each waits for the disk, and small enough
 /// to stay in the processor's cache.
@@ -31,7 +32,7 @@ const CHECK_BYTES: usize = 512 << 10;
 /// What one save wrote, and where. It takes one bit of memory for each of the block's chunks.
 #[derive(Debug)]
 pub(crate) struct Batch {
-    pub header: Header,
+    pub commitment: Commitment,
     pub chunks: IndexSet,
     /// The offset of its first manifest.
     start: u64,
@@ -53,48 +54,51 @@ pub(crate) struct Reading {
 }
 
 impl Batch {
-    /// The batch that holds these chunks from the offset `start` on.
-    pub fn new(header: Header, chunks: IndexSet, start: u64) -> Self {
-        let layout = header.commitment.layout();
+    fn new(manifest: &Manifest, payload_bytes: usize) -> Self {
+        let Manifest { start, commitment, .. } = *manifest;
+        let (layout, chunks) = (commitment.layout(), manifest.chunks.clone());
         let groups = groups_of(layout, &chunks);
         let proofs_bytes = groups.iter().map(|group| layout.proof_bytes_of(group)).sum();
-        let manifest_bytes = Seal::framed_bytes(manifest(&header, &chunks, start).len());
-        Self { header, chunks, start, groups, manifest_bytes, proofs_bytes }
+        let manifest_bytes = Seal::framed_bytes(payload_bytes);
+        Self { commitment, chunks, start, groups, manifest_bytes, proofs_bytes }
     }
 
     /// Writes the batch to the file `name`, and does not sync it. Loose pieces must be in order,
     /// with exactly the proofs of their groups.
     pub fn write(
-        &self,
         seal: &Seal,
         file: &dyn File,
         name: &str,
+        manifest: &Manifest,
         chunks: &ToSave,
-    ) -> io::Result<()> {
+    ) -> io::Result<Self> {
+        let payload = (manifest.claims.len() <= MAX_CLAIMS).then(|| manifest.encoded());
+        let payload = payload.filter(|payload| payload.len() <= MAX_PAYLOAD_BYTES);
+        let payload = payload.ok_or_else(|| io::Error::other("a manifest has too many claims"))?;
+        let batch = Self::new(manifest, payload.len());
         let proofs: Vec<Proof> = match chunks {
             ToSave::Pieces(pieces) => pieces.proofs.clone(),
-            ToSave::FromBlock(block, _) => self.groups.iter().map(|g| block.proof(g)).collect(),
+            ToSave::FromBlock(block, _) => batch.groups.iter().map(|g| block.proof(g)).collect(),
         };
         let proofs = || proofs.iter().map(|proof| &proof.bytes()[..]);
         let chunks: Vec<&[u8]> = match chunks {
             ToSave::Pieces(pieces) => pieces.chunks.iter().map(|c| &c.bytes()[..]).collect(),
             ToSave::FromBlock(block, _) => {
-                self.chunks.runs().into_iter().flat_map(|run| block.run_bytes(run)).collect()
+                batch.chunks.runs().into_iter().flat_map(|run| block.run_bytes(run)).collect()
             }
         };
-        let manifest = manifest(&self.header, &self.chunks, self.start);
         let padding = |from: u64, to: u64| &[0; PAGE_BYTES][..(to - from) as usize];
-        let second = self.second_manifest();
+        let second = batch.second_manifest();
 
-        let mut out = Appender::new(file, self.start..self.end());
-        out.write_all(&seal.frame(name, self.start, &manifest))?;
+        let mut out = Appender::new(file, batch.start..batch.end());
+        out.write_all(&seal.frame(name, batch.start, &payload))?;
         proofs().chain(chunks).chain(proofs()).try_for_each(|part| out.write_all(part))?;
-        out.write_all(padding(self.body() + self.body_bytes() as u64, second))?;
-        out.write_all(&seal.frame(name, second, &manifest))?;
-        out.write_all(padding(second + self.manifest_bytes as u64, self.end()))?;
+        out.write_all(padding(batch.body() + batch.body_bytes() as u64, second))?;
+        out.write_all(&seal.frame(name, second, &payload))?;
+        out.write_all(padding(second + batch.manifest_bytes as u64, batch.end()))?;
         out.flush()?;
-        assert_eq!(out.at, self.end(), "a batch is not as long as its manifest says");
-        Ok(())
+        assert_eq!(out.at, batch.end(), "a batch is not as long as its manifest says");
+        Ok(batch)
     }
 
     /// Every batch that still has either manifest in the `unscanned` parts of a segment. It reads one
@@ -105,18 +109,20 @@ impl Batch {
         file: &dyn File,
         name: &str,
         unscanned: &mut Vec<Range<u64>>,
-    ) -> (Vec<Self>, io::Result<()>) {
+        parse: impl Fn(&[u8]) -> Option<Manifest>,
+    ) -> (Vec<(Self, Manifest)>, io::Result<()>) {
         let (mut batches, mut unread, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
         while unread.len() < MAX_FAILED_PAGES
             && let Some(at) = unscanned.first().map(|range| range.start)
         {
             let page = at..at + PAGE_BYTES as u64;
             cut(unscanned, &page);
-            match seal.read(file, name, at).map(|payload| Self::parse(&payload?, at)) {
-                Ok(Some(batch)) => {
+            let found = |payload: Vec<u8>| Self::found(parse(&payload)?, payload.len(), at);
+            match seal.read(file, name, at).map(|payload| payload.and_then(found)) {
+                Ok(Some((batch, manifest))) => {
                     cut(unscanned, &batch.place());
                     cut(&mut unread, &batch.place());
-                    batches.push(batch);
+                    batches.push((batch, manifest));
                 }
                 Ok(None) => {}
                 Err(error) => {
@@ -135,22 +141,13 @@ impl Batch {
         (batches, outcome.or_else(|error| if unscanned.is_empty() { Ok(()) } else { Err(error) }))
     }
 
-    /// The batch that has this manifest at the offset `at`.
-    fn parse(mut payload: &[u8], at: u64) -> Option<Self> {
-        let start = payload.try_get_u64_le().ok().filter(|&start| start <= at)?;
-        let header_bytes = payload.try_get_u8().ok()?;
-        let (header, mut runs) = payload.split_at_checked(header_bytes.into())?;
-        let header = Header::from_bytes(header).ok()?;
-        let mut chunks = IndexSet::default();
-        while runs.has_remaining() {
-            let (first, last) = (runs.try_get_u16_le().ok()?, runs.try_get_u16_le().ok()?);
-            chunks.insert_run(first.into()..u32::from(last) + 1);
-        }
-        if chunks.end() > header.commitment.layout().n() {
+    /// The batch that has this manifest at the offset `at`, if that is one of its two places.
+    fn found(manifest: Manifest, payload_bytes: usize, at: u64) -> Option<(Self, Manifest)> {
+        if manifest.start > at || manifest.chunks.end() > manifest.commitment.layout().n() {
             return None;
         }
-        let batch = Self::new(header, chunks, start);
-        (at == start || at == batch.second_manifest()).then_some(batch)
+        let batch = Self::new(&manifest, payload_bytes);
+        (at == batch.start || at == batch.second_manifest()).then_some((batch, manifest))
     }
 
     /// Reads and checks `wanted`, which must all be in this batch. They share one buffer.
@@ -180,8 +177,8 @@ impl Batch {
         reading
     }
 
-    /// These chunks, in parts that take little memory to read.
-    pub fn parts(&self, chunks: &IndexSet) -> impl Iterator<Item = IndexSet> {
+    /// These chunks, in slices that take little memory to read.
+    pub fn slices(&self, chunks: &IndexSet) -> impl Iterator<Item = IndexSet> {
         let step = CHECK_BYTES / self.layout().chunk_bytes();
         let part = move |first| chunks.intersection(&(first..first + step as u32).into());
         (0..chunks.end()).step_by(step).map(part).filter(|part| !part.is_empty())
@@ -191,7 +188,7 @@ impl Batch {
     /// are unread. After a part of which nothing could be read, the rest is left unread.
     pub fn check(&self, file: &dyn File) -> (IndexSet, IndexSet) {
         let (mut damaged, mut unread) = (IndexSet::default(), self.chunks.clone());
-        for part in self.parts(&self.chunks) {
+        for part in self.slices(&self.chunks) {
             let reading = self.read(file, &part);
             let read = part.difference(&reading.unreadable);
             if read.is_empty() {
@@ -233,7 +230,7 @@ impl Batch {
             if let Err(error) = read_if_there(file, self.body() + (copy + place) as u64, &mut bytes)
             {
                 outcome = Err(error);
-            } else if let Ok(proof) = self.header.commitment.check_proof(group, bytes.into()) {
+            } else if let Ok(proof) = self.commitment.check_proof(group, bytes.into()) {
                 return Ok(Some(proof));
             }
         }
@@ -241,7 +238,7 @@ impl Batch {
     }
 
     fn layout(&self) -> Layout {
-        self.header.commitment.layout()
+        self.commitment.layout()
     }
 
     fn body(&self) -> u64 {
@@ -297,7 +294,7 @@ impl Write for Appender<'_> {
         if self.buffer.len() == end {
             self.flush()?;
         }
-        self.buffer.write(&bytes[..bytes.len().min(end - self.buffer.len())])
+        Write::write(&mut self.buffer, &bytes[..bytes.len().min(end - self.buffer.len())])
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -324,17 +321,4 @@ fn groups_of(layout: Layout, chunks: &IndexSet) -> IndexSet {
         groups.insert_run(layout.group_of(run.start)..layout.group_of(run.end - 1) + 1);
     }
     groups
-}
-
-fn manifest(header: &Header, chunks: &IndexSet, start: u64) -> Vec<u8> {
-    let header = header.to_bytes();
-    let mut payload = Vec::new();
-    payload.put_u64_le(start);
-    payload.put_u8(header.len() as u8);
-    payload.put_slice(&header);
-    for run in chunks.runs() {
-        payload.put_u16_le(run.start as u16);
-        payload.put_u16_le((run.end - 1) as u16);
-    }
-    payload
 }

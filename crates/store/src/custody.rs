@@ -1,12 +1,8 @@
 //! The chunks that this node has promised to keep: a log of [`Batch`]es, cut into segments.
 //!
-//! A save is one append and one `fdatasync`. Nothing is rewritten: pruning deletes whole segments,
-//! and the index in memory is rebuilt from the manifests at each start. A segment is appended to
-//! only by the process that made it, and only until its first error, so nothing acknowledged ever
-//! lies behind a torn batch or depends on a file whose sync has failed.
-//!
-//! A block that has had a stand-in may long outlast its slot. Such blocks have segments of their own,
-//! so that they keep no others on the disk.
+//! All saves that wait are appended together, and share one `fdatasync`. No batch is changed afterwards, and
+//! the index is rebuilt from the manifests at each start. A segment is appended to only by the process that made
+//! it, and only until its first error. So nothing acknowledged depends on a sync that has failed.
 //!
 //! The writer's lock is held across a sync. The index's lock is never held across any I/O, so
 //! readers do not wait for the writer.
@@ -14,84 +10,99 @@
 //! Segments stay open, and a full one is used further if no new one can be made. So custody goes on
 //! when the process has run out of descriptors.
 
+mod compaction;
 mod files;
 mod survey;
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use swell_codec::Chunk;
-use swell_protocol::{Header, IndexSet, RETAINED_SLOTS, Slot, ToSave};
+use swell_codec::{Chunk, Commitment, Root};
+use swell_protocol::{ChainId, Claim, IndexSet, PublicKey, Slot, ToSave};
 
-pub(crate) use self::files::foreign_segment;
 use self::survey::Survey;
+use crate::ages::Stamp;
 use crate::batch::{Batch, Reading};
 use crate::disk::{Disk, File, is_gone};
 use crate::frame::Seal;
-use crate::index::{Entry, Index};
-use crate::locked;
+use crate::index::{Index, Origin, Part};
+use crate::manifest::Manifest;
+use crate::{Options, locked};
 
-/// A new segment costs a second sync, for its name. This many of every hundred retained slots share
-/// that cost, and are also about how long data can outstay its retention. The disk's bound of 17 more
-/// also has to cover the current slot, and the spare heights or the leeway.
-const SEGMENT_SLOTS: u64 = 8;
-/// A node that restores its custody writes a hundred slots at once; they should not go as one.
+/// A new segment costs a second sync, for its name. This percentage of the retention shares that cost, and
+/// is also about how long data can outstay its retention.
+const SEGMENT_PERCENT: u32 = 8;
+/// A node that repairs its custody writes a hundred slots at once; they should not go as one.
 const SEGMENT_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Custody {
     disk: Arc<dyn Disk>,
     seal: Seal,
-    retained_slots: u64,
+    owner: (ChainId, PublicKey),
+    options: Options,
     writer: Mutex<Writer>,
     index: Mutex<Index>,
     survey: Mutex<Survey>,
 }
 
+/// The contents of a batch that is to be written.
+pub(crate) struct Addition {
+    pub commitment: Commitment,
+    pub claims: Vec<(Claim, Stamp)>,
+    pub chunks: ToSave,
+}
+
+#[derive(Default)]
 struct Writer {
     next_segment: u64,
-    /// The numbers of the files that mark which have been used.
-    marks: Vec<u64>,
-    /// One for ordinary blocks, and one for those that have had a stand-in.
-    tails: [Option<Tail>; 2],
+    tail: Option<Tail>,
 }
 
-impl Writer {
-    fn close(&mut self, is_gone: impl Fn(u64) -> bool) {
-        self.tails.iter_mut().for_each(|tail| drop(tail.take_if(|tail| is_gone(tail.number))));
-    }
-}
-
-/// A segment that is being appended to.
+/// The segment that is being appended to.
 struct Tail {
     number: u64,
     file: Arc<dyn File>,
     bytes: u64,
-    first_slot: Slot,
+    /// The first slot and the first time that its saves have had.
+    first: Position,
+}
+
+/// Where a save lies in slots and in running time, as far as that is known.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Position {
+    pub slot: Option<Slot>,
+    pub time: Option<Duration>,
 }
 
 impl Tail {
-    /// No restored block is older than its segment by twice the retention. Then the clock has gone
-    /// back, and a block of the false future must not keep today's until its own slot is over.
-    fn has_room(&self, slot: Slot, retained_slots: u64) -> bool {
-        self.bytes < SEGMENT_BYTES
-            && slot.saturating_sub(self.first_slot)
-                < retained_slots / RETAINED_SLOTS * SEGMENT_SLOTS
-            && self.first_slot.saturating_sub(slot) / 2 < retained_slots
+    fn has_room(&self, next: Position, options: &Options) -> bool {
+        let is_near = match (self.first.slot.zip(next.slot), self.first.time.zip(next.time)) {
+            // A slot that is two retentions earlier shows that a false clock has been put right.
+            (Some((first, slot)), _) => {
+                slot.saturating_sub(first)
+                    < options.retained_slots / 100 * u64::from(SEGMENT_PERCENT)
+                    && first.saturating_sub(slot) / 2 < options.retained_slots
+            }
+            (None, Some((first, time))) => {
+                time < first + options.retained_for / 100 * SEGMENT_PERCENT
+            }
+            (None, None) => true,
+        };
+        is_near && self.bytes < SEGMENT_BYTES
     }
 }
 
 impl Custody {
     /// It knows nothing until [`discover`](Self::discover) and [`survey`](Self::survey).
-    pub fn new(disk: Arc<dyn Disk>, seal: Seal, retained_slots: u64) -> Self {
-        let writer = Mutex::new(Writer { next_segment: 0, marks: Vec::new(), tails: [None, None] });
-        let (index, survey) = Default::default();
-        Self { disk, seal, retained_slots, writer, index, survey }
-    }
-
-    /// Gives no new segment a number before this one.
-    pub fn number_from(&self, first: u64) {
-        let mut writer = locked(&self.writer);
-        writer.next_segment = writer.next_segment.max(first);
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        seal: Seal,
+        owner: (ChainId, PublicKey),
+        options: Options,
+    ) -> Self {
+        let (writer, index, survey) = Default::default();
+        Self { disk, seal, owner, options, writer, index, survey }
     }
 
     /// The index. It must not be held across any I/O.
@@ -99,37 +110,53 @@ impl Custody {
         locked(&self.index)
     }
 
-    /// Appends and syncs. After an error that segment is not written again.
-    pub fn save(&self, header: &Header, is_stand_in: bool, chunks: &ToSave) -> io::Result<()> {
-        let mut writer = locked(&self.writer);
-        let has_other_header =
-            self.index().of_block(header.id()).iter().any(|it| it.batch.header != *header);
-        let mut kind = usize::from(is_stand_in || has_other_header);
-        let mut tail = match writer.tails[kind].take() {
-            Some(tail) if tail.has_room(header.slot, self.retained_slots) => tail,
-            full => match self.start_segment(&mut writer, header.slot) {
-                Ok(tail) => tail,
-                Err(error) => {
-                    kind ^= usize::from(full.is_none());
-                    full.or_else(|| writer.tails[kind].take()).ok_or(error)?
-                }
-            },
-        };
-        let name = segment_name(tail.number);
-        let batch = Batch::new(*header, chunks.indexes(), tail.bytes);
-        self.index().on_append(tail.number);
-        let written = batch.write(&self.seal, &*tail.file, &name, chunks);
-        if let Err(error) = written.and_then(|()| tail.file.sync()) {
-            self.undo(&tail, &error);
-            return Err(error);
+    /// Leaves out the chunks that are synced already and still read back intact, and any of another root.
+    pub fn lacking(&self, root: Root, chunks: ToSave) -> ToSave {
+        let held = chunks.indexes().intersection(&self.index().chunks(root, Part::sound));
+        let read = self.read(root, held).unwrap_or_default();
+        let intact = IndexSet::from_iter(read.iter().map(Chunk::index));
+        let held = intact.intersection(&self.index().chunks(root, Part::sound));
+        match chunks {
+            ToSave::Pieces(pieces) => {
+                let lacks = |it: &Chunk| it.proof().root() == root && !held.contains(it.index());
+                ToSave::Pieces(pieces.chunks.into_iter().filter(lacks).collect())
+            }
+            ToSave::FromBlock(block, indexes) => {
+                assert_eq!(block.commitment().root(), root, "a save names another block");
+                ToSave::FromBlock(block, indexes.difference(&held))
+            }
         }
+    }
+
+    /// Appends a batch for each addition, and syncs once. After an error that segment is not written again.
+    pub fn append(&self, additions: Vec<Addition>, at: Position) -> io::Result<()> {
+        let mut writer = locked(&self.writer);
+        let mut tail = match writer.tail.take() {
+            Some(tail) if tail.has_room(at, &self.options) => tail,
+            full => self.start_segment(&mut writer).or_else(|error| full.ok_or(error))?,
+        };
+        let (name, mut end) = (segment_name(tail.number), tail.bytes);
+        self.index().segments.on_append(tail.number);
+        let write = |Addition { commitment, claims, chunks }| {
+            let (start, synced_bytes) = (end, tail.bytes);
+            let manifest =
+                Manifest { start, synced_bytes, commitment, chunks: chunks.indexes(), claims };
+            let batch = Batch::write(&self.seal, &*tail.file, &name, &manifest, &chunks)?;
+            end = batch.end();
+            Ok((Part::new(tail.number, batch, Origin::Saved), manifest.claims))
+        };
+        let written: io::Result<Vec<_>> = additions.into_iter().map(write).collect();
+        let synced = written.and_then(|batches| tail.file.sync().map(|()| batches));
+        let batches = synced.inspect_err(|error| self.undo(&tail, error))?;
         let mut index = self.index();
         if tail.bytes == 0 {
-            index.add_segment(tail.number, &tail.file);
+            index.segments.add(tail.number, &tail.file);
         }
-        tail.bytes = batch.end();
-        index.add(tail.number, batch);
-        writer.tails[kind] = Some(tail);
+        batches.into_iter().for_each(|(part, claims)| index.add(part, claims));
+        tail.bytes = end;
+        tail.first =
+            Position { slot: tail.first.slot.or(at.slot), time: tail.first.time.or(at.time) };
+        writer.tail = Some(tail);
         Ok(())
     }
 
@@ -147,37 +174,39 @@ impl Custody {
         }
     }
 
-    /// Reads each wanted chunk from the first of these batches that has it intact. It is an error if
+    /// Reads each wanted chunk from the newest batch that has it intact. It is an error if
     /// a chunk was not found, and a copy of it could not be read.
-    pub fn read(&self, entries: &[Entry], mut wanted: IndexSet) -> io::Result<Vec<Chunk>> {
-        let mut chunks = Vec::new();
-        let mut failures = Vec::new();
-        for entry in entries.iter().rev() {
-            let here = wanted.intersection(&entry.claimed());
-            if here.is_empty() {
-                continue;
-            }
-            let reading = self.read_batch(entry, here);
+    pub fn read(&self, root: Root, mut wanted: IndexSet) -> io::Result<Vec<Chunk>> {
+        let (mut chunks, mut failures, mut tried) = (Vec::new(), Vec::new(), Vec::new());
+        // The index is asked again for each part, since a compaction may move the chunks meanwhile.
+        while let Some(part) = self.next_part(root, &wanted, &tried) {
+            let reading = self.read_part(&part, wanted.intersection(&part.present()));
             wanted = wanted.difference(&reading.intact.iter().map(Chunk::index).collect());
             chunks.extend(reading.intact);
             failures.extend(reading.error.map(|error| (reading.unreadable, error)));
+            tried.push(part);
         }
         let mut failures = failures.into_iter();
         match failures.find(|(unreadable, _)| unreadable.first_common(&wanted).is_some()) {
             None => Ok(chunks),
             Some((_, error)) => {
                 tracing::warn!(%error, "cannot read custody; check the disk and the descriptor limit");
-                self.index().count_failed_read();
+                self.index().failed_reads += 1;
                 Err(error)
             }
         }
     }
 
-    fn read_batch(&self, entry: &Entry, wanted: IndexSet) -> Reading {
-        let kept_open = self.index().file(entry.segment);
-        let open = || self.disk.open(&segment_name(entry.segment)).map(Arc::from);
-        let reading = match kept_open.map_or_else(open, Ok) {
-            Ok(file) => entry.batch.read(&*file, &wanted),
+    fn next_part(&self, root: Root, wanted: &IndexSet, tried: &[Part]) -> Option<Part> {
+        let is_useful = |part: &&Part| {
+            part.present().first_common(wanted).is_some() && !tried.iter().any(|it| it.is(part))
+        };
+        self.index().get(root)?.parts.iter().rfind(is_useful).cloned()
+    }
+
+    fn read_part(&self, part: &Part, wanted: IndexSet) -> Reading {
+        let reading = match self.open(part.segment) {
+            Ok(file) => part.batch.read(&*file, &wanted),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Reading::default(),
             // This shows nothing about the chunks, so the index takes no note of it.
             Err(error) => {
@@ -185,36 +214,19 @@ impl Custody {
             }
         };
         if reading.error.is_some() {
-            self.reopen(entry.segment);
+            self.reopen(part.segment);
         }
-        let chunks = self.index().note(entry, &wanted, &reading);
+        let chunks = self.index().on_read(part, &wanted, &reading);
         if chunks > 0 {
-            let block = entry.batch.header.id();
-            tracing::warn!(block.slot, %block.root, chunks, "damaged custody; check the disk");
+            let root = part.batch.commitment.root();
+            tracing::warn!(%root, chunks, "damaged custody; check the disk");
         }
         reading
     }
 
-    /// `first` is done once the files to delete are chosen, if there are any. Says whether there were.
-    pub fn prune(&self, before: Option<Slot>, first: impl FnOnce()) -> bool {
-        let mut writer = locked(&self.writer);
-        let expired = self.index().prune(before);
-        if !expired.is_empty() {
-            first();
-        }
-        for &number in &expired {
-            writer.close(|tail| tail == number);
-            match self.disk.remove(&segment_name(number)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    tracing::warn!(number, %error, "cannot delete an old segment; check the disk");
-                }
-                _ => {
-                    let file = self.index().remove_segment(number);
-                    drop(file);
-                }
-            }
-        }
-        !expired.is_empty()
+    fn open(&self, number: u64) -> io::Result<Arc<dyn File>> {
+        let kept_open = self.index().segments.file(number);
+        kept_open.map_or_else(|| self.disk.open(&segment_name(number)).map(Arc::from), Ok)
     }
 }
 

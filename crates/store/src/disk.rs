@@ -15,9 +15,6 @@ use crate::volume::Volume;
 /// The unit in which a disk writes, tears and goes bad.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
-/// A path that leads through more links than this cannot be opened.
-const MAX_LINKS: usize = 40;
-
 /// Holds a [`Disk::lock`] until it is dropped, or its process dies.
 pub type Lock = Box<dyn Debug + Send + Sync>;
 
@@ -31,8 +28,6 @@ pub struct Stat {
     pub id: FileId,
     /// Its length.
     pub bytes: u64,
-    /// When it or its inode last changed, in seconds and nanoseconds. No copy can be given that time.
-    pub changed_at: (i64, i64),
 }
 
 /// One directory. While its volume is not mounted, its calls fail with [`io::ErrorKind::NotConnected`].
@@ -61,12 +56,6 @@ pub trait Disk: Debug + Send + Sync {
     /// but one that wraps another should pass this on.
     fn stat(&self, _name: &str) -> io::Result<Option<Stat>> {
         Ok(None)
-    }
-
-    /// When it, or a folder or link on its path, was last given a name, as [`Stat::changed_at`] has it. A folder shows that only until
-    /// a file there is next made or deleted, and a change of owner or mode looks the same.
-    fn moved_at(&self) -> Option<(i64, i64)> {
-        None
     }
 }
 
@@ -104,8 +93,6 @@ pub trait File: Debug + Send + Sync {
 #[derive(Debug)]
 pub struct Directory {
     path: PathBuf,
-    /// The same by way of `$PWD`, which alone has the links that led to the working directory. It may be out of date.
-    shells_path: PathBuf,
     /// Where it was when it was last locked.
     volume: Mutex<Option<Volume>>,
 }
@@ -113,13 +100,9 @@ pub struct Directory {
 impl Directory {
     /// The directory at `path`, which is made if it is missing.
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
-        Self::found_from(&PathBuf::from(std::env::var_os("PWD").unwrap_or_default()), &path.into())
-    }
-
-    fn found_from(shells_folder: &Path, path: &Path) -> io::Result<Self> {
-        let (shells_path, path) = (shells_folder.join(path), std::path::absolute(path)?);
+        let path = std::path::absolute(path.into())?;
         make_directory(&path)?;
-        Ok(Self { path, shells_path, volume: Mutex::default() })
+        Ok(Self { path, volume: Mutex::default() })
     }
 
     /// Its path, unless that now leads beneath a mount point.
@@ -206,38 +189,8 @@ impl Disk for Directory {
 
     fn stat(&self, name: &str) -> io::Result<Option<Stat>> {
         let metadata = fs::metadata(self.path()?.join(name))?;
-        let changed_at = (metadata.ctime(), metadata.ctime_nsec());
-        Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len(), changed_at }))
+        Ok(Some(Stat { id: id_of(&metadata), bytes: metadata.len() }))
     }
-
-    fn moved_at(&self) -> Option<(i64, i64)> {
-        let path = self.path.canonicalize().ok()?;
-        let device = fs::metadata(&path).ok()?.dev();
-        let folders = path.ancestors().map_while(|it| fs::metadata(it).ok());
-        let times = folders
-            .take_while(|it| it.dev() == device)
-            .map(|it| ((it.ctime(), it.ctime_nsec()), (it.mtime(), it.mtime_nsec())));
-        let renamed = times.filter(|(changed, written)| changed != written).map(|it| it.0);
-        let is_it = |it: &&PathBuf| it.canonicalize().is_ok_and(|it| it == path);
-        let ways = [&self.path, &self.shells_path].into_iter().filter(is_it);
-        renamed.chain(ways.filter_map(|it| linked_at(it))).max()
-    }
-}
-
-/// When the newest was made of the links that are followed on the way to this path.
-fn linked_at(path: &Path) -> Option<(i64, i64)> {
-    let (mut paths, mut newest) = (vec![path.to_path_buf()], None);
-    for _ in 0..=MAX_LINKS {
-        let Some(path) = paths.pop() else { break };
-        // A path that ends in a slash would be followed.
-        for name in path.components().as_path().ancestors() {
-            if let (Ok(target), Ok(link)) = (fs::read_link(name), fs::symlink_metadata(name)) {
-                newest = newest.max(Some((link.ctime(), link.ctime_nsec())));
-                paths.push(name.with_file_name(target));
-            }
-        }
-    }
-    newest
 }
 
 /// An open file, and where a restart would look for it.
@@ -292,6 +245,14 @@ impl File for Named {
 
     fn id(&self) -> Option<FileId> {
         Some(self.id)
+    }
+}
+
+/// Deletes a file, unless it has gone already.
+pub(crate) fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
     }
 }
 
@@ -351,17 +312,5 @@ mod tests {
         let disk = Directory::new(&link).unwrap();
         *locked(&disk.volume) = Some(Volume::away_from(&point));
         assert!(disk.lock().is_ok());
-    }
-
-    /// The path is relative, and leads up from the working directory to the root, and from there to the directory.
-    #[test]
-    fn a_link_counts_that_a_shell_has_followed_to_the_working_directory() {
-        let (folder, here) = (tempfile::tempdir().unwrap(), std::env::current_dir().unwrap());
-        let [data, link] = ["data", "link"].map(|it| folder.path().join(it));
-        let up = PathBuf::from_iter(here.ancestors().skip(1).map(|_| ".."));
-        let path = up.join(data.strip_prefix("/").unwrap());
-        std::os::unix::fs::symlink(&here, &link).unwrap();
-        let disk = Directory::found_from(&link, &path).unwrap();
-        assert!(disk.moved_at() >= linked_at(&link) && linked_at(&link).is_some());
     }
 }

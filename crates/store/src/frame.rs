@@ -7,15 +7,16 @@
 use std::collections::HashSet;
 use std::io;
 
+use swell_protocol::wire::Field;
 use swell_protocol::{ChainId, SecretKey};
 
-use crate::disk::{File, PAGE_BYTES, read_if_there};
+use crate::disk::{Disk, File, PAGE_BYTES, read_if_there};
 
-const MAGIC: &[u8; 4] = b"swl1";
+pub(crate) const MAGIC: &[u8; 4] = b"swl1";
 const PREFIX_BYTES: usize = MAGIC.len() + size_of::<u32>();
 
-/// The longest payload is the manifest of a batch with every other chunk: a little over 128 KiB.
-pub(crate) const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+/// The longest payload is a manifest with a certificate of 10,000 receipts.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 
 /// A search of a file gives up for now after so many failed reads, since each may take seconds.
 pub(crate) const MAX_FAILED_PAGES: usize = 64;
@@ -107,6 +108,10 @@ impl Seal {
         if !is_there || !prefix.starts_with(MAGIC) || len > MAX_PAYLOAD_BYTES {
             return Ok(None);
         }
+        // A damaged length must not have more allocated than the file has.
+        if len > PAGE_BYTES && offset + len as u64 > file.bytes()? {
+            return Ok(None);
+        }
         let mut payload = vec![0; len + blake3::OUT_LEN];
         let is_there = read_if_there(file, offset + PREFIX_BYTES as u64, &mut payload)?;
         let tag = payload.split_off(len);
@@ -118,5 +123,26 @@ impl Seal {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         hasher.update(name.as_bytes()).update(&[0]).update(&offset.to_le_bytes());
         hasher.update(payload).finalize()
+    }
+}
+
+/// A file of one frame, which is overwritten in place and never synced.
+pub(crate) struct Note {
+    pub name: &'static str,
+    /// Stands for the name in the frame's tag, so that a file of another format reads as empty.
+    pub label: &'static str,
+}
+
+impl Note {
+    /// Gives nothing if the file is missing, damaged or unread.
+    pub fn read<T: Field>(&self, disk: &dyn Disk, seal: &Seal) -> Option<T> {
+        T::decoded(&seal.read(&*disk.open(self.name).ok()?, self.label, 0).ok()??).ok()
+    }
+
+    pub fn write<T: Field>(&self, disk: &dyn Disk, seal: &Seal, value: &T) -> io::Result<()> {
+        // Only a whole page mends a bad sector.
+        let mut pages = seal.frame(self.label, 0, &value.encoded());
+        pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+        disk.create(self.name)?.write_at(0, &pages)
     }
 }

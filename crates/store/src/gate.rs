@@ -2,7 +2,7 @@
 //!
 //! Another validator's files read as empty, and would be pruned or overwritten as such. So while the
 //! identity cannot be read, every part of the store finds a disk that refuses to make or delete files.
-//! So it is from when another directory may have taken its place, until that has been claimed.
+//! So it is from when another directory may have taken its place, until that has been locked.
 //! Nothing is written but through [`Disk::create`].
 
 use std::io;
@@ -15,12 +15,12 @@ use crate::disk::{Disk, File, Lock, Stat};
 pub(crate) struct Gate {
     pub inner: Arc<dyn Disk>,
     is_open: AtomicBool,
-    is_claimed: AtomicBool,
+    is_locked: AtomicBool,
 }
 
 impl Gate {
     pub fn new(inner: Arc<dyn Disk>) -> Self {
-        Self { inner, is_open: false.into(), is_claimed: true.into() }
+        Self { inner, is_open: false.into(), is_locked: true.into() }
     }
 
     pub fn set_open(&self, is_open: bool) {
@@ -31,16 +31,16 @@ impl Gate {
         self.is_open.load(Ordering::SeqCst)
     }
 
-    pub fn set_claimed(&self, is_claimed: bool) {
-        self.is_claimed.store(is_claimed, Ordering::SeqCst);
+    pub fn set_locked(&self, is_locked: bool) {
+        self.is_locked.store(is_locked, Ordering::SeqCst);
     }
 
-    pub fn is_claimed(&self) -> bool {
-        self.is_claimed.load(Ordering::SeqCst)
+    pub fn is_locked(&self) -> bool {
+        self.is_locked.load(Ordering::SeqCst)
     }
 
     pub fn may_write(&self) -> bool {
-        self.is_open() && self.is_claimed()
+        self.is_open() && self.is_locked()
     }
 
     fn for_writing(&self) -> io::Result<&dyn Disk> {

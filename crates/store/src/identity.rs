@@ -9,27 +9,44 @@ use std::io;
 use bytes::Buf;
 use swell_protocol::{ChainId, PublicKey};
 
-use crate::OpenError;
 use crate::disk::{Disk, PAGE_BYTES};
 use crate::frame::Seal;
+use crate::{OpenError, migration};
 
 /// The version of the format that `docs/storage.md` describes.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 pub(crate) const NAME: &str = "identity";
 const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];
 
-/// Refuses another's directory. Otherwise it says whether no copy of the record is damaged. It gives
+/// The state of a record that names no other owner.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Record {
+    /// No copy is known to be damaged.
+    Intact,
+    Damaged,
+    /// A copy gives the format that is [migrated](migration).
+    Outdated,
+}
+
+/// Refuses another's directory. It gives
 /// [`OpenError::Io`] if no copy is intact, and one is unread.
-pub(crate) fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result<bool, OpenError> {
+pub(crate) fn check(
+    disk: &dyn Disk,
+    chain: &ChainId,
+    key: &PublicKey,
+) -> Result<Record, OpenError> {
     let file = disk.open(NAME)?;
     let copies = COPIES.map(|at| Seal::public().read(&*file, NAME, at));
-    let mut intact = 0;
+    let (mut intact, mut is_outdated) = (0, false);
     for payload in copies.iter().flatten().flatten() {
         let mut rest = &payload[..];
         let found = rest.try_get_u32_le().unwrap_or(0);
+        is_outdated |= found == migration::FORMAT_VERSION;
         match rest.as_chunks() {
-            _ if found != FORMAT_VERSION => return Err(OpenError::Version { found }),
+            _ if ![migration::FORMAT_VERSION, FORMAT_VERSION].contains(&found) => {
+                return Err(OpenError::Version { found });
+            }
             ([theirs, _], []) if *theirs != chain.0 => return Err(OpenError::OtherChain),
             ([_, theirs], []) if *theirs != key.0 => {
                 return Err(OpenError::OtherKey(PublicKey(*theirs)));
@@ -40,7 +57,9 @@ pub(crate) fn check(disk: &dyn Disk, chain: &ChainId, key: &PublicKey) -> Result
     }
     match copies.into_iter().find_map(Result::err) {
         Some(error) if intact == 0 => Err(error.into()),
-        unread => Ok(unread.is_some() || intact == COPIES.len()),
+        _ if is_outdated => Ok(Record::Outdated),
+        None if intact < COPIES.len() => Ok(Record::Damaged),
+        _ => Ok(Record::Intact),
     }
 }
 

@@ -5,9 +5,12 @@
 
 use std::io;
 
+use swell_protocol::custody::DiskNews;
+
 use crate::custody::segment_number;
 use crate::frame::Mark;
-use crate::{Fault, OpenError, Store, guard, identity, locked, rounds};
+use crate::identity::Record;
+use crate::{Fault, OpenError, Store, drain, guard, identity, locked, migration};
 
 #[derive(Default)]
 pub(crate) struct Opening {
@@ -33,10 +36,15 @@ impl Store {
 
     /// Does what is left to do again, and keeps what would have stopped the start.
     pub(crate) fn try_opening(&self) {
+        let was_open = self.disk.is_open();
         if let Err(foreign) = self.go_on_opening()
             && !matches!(foreign, OpenError::Io(_))
         {
             locked(&self.health).refusal = Some(foreign);
+        }
+        if !was_open && self.disk.is_open() {
+            self.migrate();
+            self.read_notes();
         }
     }
 
@@ -81,6 +89,9 @@ impl Store {
             None => {
                 let names = disk.list()?;
                 self.custody.discover(&names);
+                let is_draining = names.iter().any(|name| name == drain::NAME);
+                locked(&self.hints).is_draining = is_draining;
+                self.announce(DiskNews::Draining(Ok(is_draining)));
                 locked(&self.health).is_listed = true;
                 let is_sign =
                     |name: &String| name == identity::NAME || segment_number(name).is_some();
@@ -95,15 +106,22 @@ impl Store {
         };
         if !opening.is_identified && !is_used {
             check_seal()?;
-            self.guard.delete_stale_rounds(disk)?;
             // The guard comes first, so that a marked directory has always had one.
             self.guard.open(disk, false)?;
             identity::write(disk, chain, key)?;
         } else if !opening.is_identified {
             *step = identity::NAME;
             let mended = match identity::check(disk, chain, key) {
-                Ok(true) => Ok(()),
-                Ok(false) => check_seal().map(|()| identity::write(disk, chain, key))?,
+                Ok(Record::Intact) => Ok(()),
+                Ok(Record::Outdated) => {
+                    tracing::info!(
+                        "migrating the data directory to format {}",
+                        identity::FORMAT_VERSION
+                    );
+                    migration::delete_stale_rounds(disk, &self.seal)?;
+                    identity::write(disk, chain, key)
+                }
+                Ok(Record::Damaged) => check_seal().map(|()| identity::write(disk, chain, key))?,
                 // The operator has deleted a file that could never be read.
                 Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
                     check_seal()?;
@@ -122,7 +140,6 @@ impl Store {
             }
         }
         opening.is_identified = unread.is_ok();
-        self.guard.delete_stale_rounds(disk).inspect_err(|_| *step = rounds::NAME)?;
         self.disk.set_open(true);
         self.guard.open(disk, is_used).inspect_err(|_| *step = guard::NAME)?;
         unread

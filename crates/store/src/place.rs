@@ -2,20 +2,20 @@
 //! mounted again under the running node, and taking into use whatever is there now.
 //!
 //! A restart goes by the path, so nothing else counts. A file is known by its inode and its length, and not by its
-//! name or an open descriptor. What has changed is no longer claimed, and is read afresh, as at a start.
+//! name or an open descriptor. What has changed leaves the index, and is read afresh, as at a start.
 
 use std::io;
 
 use crate::disk::{Disk, FileId, Lock, is_away, is_gone};
-use crate::{Fault, OpenError, Store, guard, identity, locked};
+use crate::{Fault, OpenError, Store, drain, guard, identity, locked};
 
 /// The directory that this process has locked.
-pub(crate) struct Claim {
+pub(crate) struct Locked {
     _lock: Lock,
     directory: Option<FileId>,
 }
 
-impl Claim {
+impl Locked {
     pub fn take(disk: &dyn Disk) -> Result<Self, OpenError> {
         let _lock = disk.lock().map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => OpenError::InUse,
@@ -41,7 +41,7 @@ impl Store {
         let has_changed = self.notice_changes();
         // Somebody may be about to put a directory there, so none is made until there is something to write.
         let is_there = || matches!(self.disk.stat(identity::NAME), Ok(Some(_)));
-        let is_back = self.disk.is_open() && !self.is_claimed() && is_there();
+        let is_back = self.disk.is_open() && !self.is_locked() && is_there();
         if has_changed || is_back {
             self.take_up(is_back);
         }
@@ -62,20 +62,20 @@ impl Store {
             Err(error) => is_gone(&error),
         };
         if is_deleted || self.has_moved() {
-            self.give_up_claim();
+            self.release_directory();
         }
         self.review_segments();
         self.take_up(true);
     }
 
-    /// Stops claiming what is no longer at its path, and says whether there was any.
+    /// Drops from the index what is no longer at its path, and says whether there was any.
     pub(crate) fn notice_changes(&self) -> bool {
         if !self.disk.is_open() {
             return false;
         }
         let has_moved = self.has_moved();
         if has_moved {
-            self.give_up_claim();
+            self.release_directory();
         }
         let has_changed = has_moved || self.custody.has_changed();
         if has_changed {
@@ -86,13 +86,13 @@ impl Store {
 
     /// Whether the directory has gone from its path since the last [check](Self::check). It waits for no write.
     pub fn has_just_gone(&self) -> bool {
-        let claim = self.claim.try_lock().ok().and_then(|claim| Some(claim.as_ref()?.directory));
-        claim.is_some_and(|directory| has_changed(&*self.disk, ".", directory))
+        let lock = self.lock.try_lock().ok().and_then(|lock| Some(lock.as_ref()?.directory));
+        lock.is_some_and(|directory| has_changed(&*self.disk, ".", directory))
     }
 
-    /// Whether the directory that is claimed, or its guard, is no longer at its path.
+    /// Whether the directory that is locked, or its guard, is no longer at its path.
     pub(crate) fn has_moved(&self) -> bool {
-        let Some(directory) = locked(&self.claim).as_ref().map(|it| it.directory) else {
+        let Some(directory) = locked(&self.lock).as_ref().map(|it| it.directory) else {
             return false;
         };
         let disk = &*self.disk;
@@ -102,15 +102,15 @@ impl Store {
             })
     }
 
-    pub(crate) fn is_claimed(&self) -> bool {
-        self.disk.is_claimed()
+    pub(crate) fn is_locked(&self) -> bool {
+        self.disk.is_locked()
     }
 
-    /// Nothing is written until the directory has been claimed again.
-    pub(crate) fn give_up_claim(&self) {
-        let mut claim = locked(&self.claim);
-        if claim.take().is_some() {
-            self.disk.set_claimed(false);
+    /// Nothing is written until the directory has been locked again.
+    pub(crate) fn release_directory(&self) {
+        let mut lock = locked(&self.lock);
+        if lock.take().is_some() {
+            self.disk.set_locked(false);
             let is_away = self.disk.stat(".").is_err_and(|error| is_away(&error));
             let fault = if is_away { Fault::Away } else { Fault::Deleted };
             tracing::error!("{fault}");
@@ -119,48 +119,58 @@ impl Store {
     }
 
     pub(crate) fn review_segments(&self) {
-        match self.custody.review(self.is_claimed()) {
+        match self.custody.review(self.is_locked()) {
             // Whoever has put an old segment back may have done so with the guard.
-            Ok(true) => self.give_up_claim(),
+            Ok(true) => self.release_directory(),
             Ok(false) => {}
             Err(error) if is_away(&error) => {}
             Err(error) => tracing::warn!(%error, "cannot list the data directory; check the disk"),
         }
     }
 
-    /// Reads the segments that are new, after claiming the directory if it `may_claim`.
-    fn take_up(&self, may_claim: bool) {
-        if may_claim && let Err(fault) = self.reclaim() {
+    /// Reads the segments that are new, after locking the directory if it `may_lock`.
+    fn take_up(&self, may_lock: bool) {
+        if may_lock && let Err(fault) = self.relock() {
             locked(&self.health).fault = Some(fault);
         }
         self.survey_new_segments();
     }
 
-    pub(crate) fn survey_new_segments(&self) {
-        if self.custody.index().has_unsurveyed() {
+    /// Sees that the directory at the path is open and locked, and that the index describes its files.
+    pub(crate) fn prepare_to_write(&self) -> Result<(), Fault> {
+        if !self.disk.is_open() {
+            self.try_opening();
+        }
+        self.notice_changes();
+        let unopened = locked(&self.health).unopened.clone();
+        unopened.filter(|_| !self.disk.is_open()).map_or_else(|| self.relock(), Err)?;
+        self.survey_new_segments();
+        Ok(())
+    }
+
+    fn survey_new_segments(&self) {
+        if self.custody.index().segments.has_unsurveyed() {
             self.custody.survey();
         }
     }
 
-    /// Claims the directory at the path, which is made if need be, unless it is another node's. It gets all that
+    /// Locks the directory at the path, which is made if need be, unless it is another node's. It gets all that
     /// this process remembers and an older copy would lack.
-    pub(crate) fn reclaim(&self) -> Result<(), Fault> {
-        let mut claim = locked(&self.claim);
-        if claim.is_some() {
+    pub(crate) fn relock(&self) -> Result<(), Fault> {
+        let mut lock = locked(&self.lock);
+        if lock.is_some() {
             return Ok(());
         }
-        let (taken, was_there) = self.claim_again().map_err(|error| match error {
+        let (taken, was_there) = self.lock_again().map_err(|error| match error {
             OpenError::Io(error) if is_away(&error) => Fault::Away,
             OpenError::Io(error) => Fault::Failed(error.to_string()),
             refusal => Fault::Failed(refusal.to_string()),
         })?;
-        *claim = Some(taken);
-        self.disk.set_claimed(true);
-        drop(claim);
-        self.aside.renew(&*self.disk, &self.seal);
-        self.sync_aside();
-        self.traces.read_again(&*self.disk, &self.seal);
-        self.write_traces();
+        *lock = Some(taken);
+        self.disk.set_locked(true);
+        drop(lock);
+        self.migrate();
+        self.read_notes();
         self.epochs.forget_damaged();
         // If it cannot be listed now, the next inspection does this.
         self.custody.review(true).ok();
@@ -174,20 +184,23 @@ impl Store {
     }
 
     /// Also says whether a node had run in it.
-    fn claim_again(&self) -> Result<(Claim, bool), OpenError> {
+    fn lock_again(&self) -> Result<(Locked, bool), OpenError> {
         let (disk, (chain, key)) = (&*self.disk.inner, &self.owner);
-        let claim = Claim::take(disk)?;
+        let lock = Locked::take(disk)?;
         let was_there = disk.list()?.iter().any(|name| name == identity::NAME);
-        let is_intact = was_there && identity::check(disk, chain, key)?;
+        let is_intact =
+            was_there && identity::check(disk, chain, key)? != identity::Record::Damaged;
         if !is_intact && !identity::resembles(disk, chain, key) {
             self.is_ours()?;
         }
         self.guard.rewrite(disk)?;
+        let is_draining = locked(&self.hints).is_draining;
+        drain::write(disk, is_draining)?;
         identity::write(disk, chain, key)?;
-        Ok((claim, was_there))
+        Ok((lock, was_there))
     }
 
-    /// Whether another directory has been claimed since the last call, which may have validator sets of its own.
+    /// Whether another directory has been locked since the last call, which may have validator sets of its own.
     pub fn take_renewal(&self) -> bool {
         std::mem::take(&mut locked(&self.health).is_renewed)
     }

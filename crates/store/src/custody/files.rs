@@ -1,20 +1,14 @@
-//! Which files the segments are: making one under a number that has never been used, and noticing those that
+//! Which files the segments are: making one, and noticing those that
 //! have been deleted, replaced or added behind our back.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use swell_protocol::Slot;
-
 use super::{Custody, Tail, Writer, segment_name, segment_number};
 use crate::disk::{File, is_away, is_gone};
 use crate::index::Known;
 use crate::locked;
-
-/// An empty file with this suffix has the first number that no segment has had. A segment's age goes by its number,
-/// so that must not be used again, even if the segment is deleted. A name cannot be torn or unread.
-const MARK_SUFFIX: &str = ".next";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Change {
@@ -26,9 +20,8 @@ enum Change {
 impl Writer {
     /// Gives no new segment a number that these names show to have been used.
     pub(super) fn on_listed(&mut self, names: &[String]) {
-        self.marks = names.iter().filter_map(|name| mark_number(name)).collect();
         let used = names.iter().filter_map(|name| segment_number(name)).map(|number| number + 1);
-        self.next_segment = used.chain(self.marks.clone()).fold(self.next_segment, u64::max);
+        self.next_segment = used.fold(self.next_segment, u64::max);
     }
 
     fn take_number(&mut self) -> u64 {
@@ -38,38 +31,21 @@ impl Writer {
 }
 
 impl Custody {
-    /// Whether an earlier release has made a segment since this one last did. It leaves the mark as it was.
-    pub fn has_foreign_segment(&self) -> bool {
-        let names = self.disk.list().unwrap_or_default();
-        names.iter().any(|name| mark_number(name).is_some()) && foreign_segment(&names).is_some()
-    }
-
     /// Makes an empty segment, and syncs its name.
-    pub(super) fn start_segment(&self, writer: &mut Writer, first_slot: Slot) -> io::Result<Tail> {
+    pub(super) fn start_segment(&self, writer: &mut Writer) -> io::Result<Tail> {
         let mut number = writer.take_number();
         while let Ok(Some(_)) = self.disk.stat(&segment_name(number)) {
             number = writer.take_number();
         }
-        let mark = mark_name(number + 1);
-        self.disk.create(&mark)?;
-        let made = self.disk.create(&segment_name(number)).and_then(|file| {
-            let tail = Tail { number, file: file.into(), bytes: 0, first_slot };
-            self.disk.sync_names().inspect_err(|error| self.undo(&tail, error))?;
-            Ok(tail)
-        });
-        if made.is_err() {
-            self.disk.remove(&mark).ok();
-        } else {
-            for old in std::mem::replace(&mut writer.marks, vec![number + 1]) {
-                self.disk.remove(&mark_name(old)).ok();
-            }
-        }
-        made
+        let file = self.disk.create(&segment_name(number))?.into();
+        let tail = Tail { number, file, bytes: 0, first: Default::default() };
+        self.disk.sync_names().inspect_err(|error| self.undo(&tail, error))?;
+        Ok(tail)
     }
 
     /// Whether some segment's name no longer leads to the file that the index describes. It waits for no save.
     pub fn has_changed(&self) -> bool {
-        let known = self.index().known();
+        let known = self.index().segments.known();
         known.iter().any(|known| self.change_of(known).is_some())
     }
 
@@ -85,7 +61,7 @@ impl Custody {
         }
     }
 
-    /// Stops claiming whatever was in segments that have changed, and says whether any was replaced. The next
+    /// Forgets whatever was in segments that have changed, and says whether any was replaced. The next
     /// survey reads what is in their place, and if the directory `is_ours`, any other segment that is new.
     pub fn review(&self, is_ours: bool) -> io::Result<bool> {
         let mut writer = locked(&self.writer);
@@ -95,7 +71,7 @@ impl Custody {
             |names: &Vec<String>| names.iter().filter_map(|it| segment_number(it)).collect();
         let mut listed: Option<BTreeSet<u64>> = names.as_ref().ok().map(numbers);
         let (mut deleted, mut replaced) = (BTreeSet::new(), BTreeSet::new());
-        let known = self.index().known();
+        let known = self.index().segments.known();
         for known in known {
             let is_listed = listed.as_mut().is_none_or(|listed| listed.remove(&known.number));
             match if is_listed { self.change_of(&known) } else { Some(Change::Deleted) } {
@@ -104,7 +80,7 @@ impl Custody {
                 None => false,
             };
         }
-        writer.close(|tail| deleted.contains(&tail) || replaced.contains(&tail));
+        writer.tail.take_if(|it| deleted.contains(&it.number) || replaced.contains(&it.number));
         let new = listed.into_iter().flatten().filter(|_| is_ours);
         let unsurveyed = replaced.iter().copied().chain(new).collect();
         let files = self.index().replace_segments(&deleted, &unsurveyed);
@@ -114,27 +90,11 @@ impl Custody {
 
     /// Opens a segment again after an error, in case only its descriptor has died.
     pub(super) fn reopen(&self, number: u64) {
-        if self.index().file(number).is_some()
+        if self.index().segments.file(number).is_some()
             && let Ok(file) = self.disk.open(&segment_name(number))
         {
-            let old: Option<Arc<dyn File>> = self.index().swap_file(number, file.into());
+            let old: Option<Arc<dyn File>> = self.index().segments.swap_file(number, file.into());
             drop(old);
         }
     }
-}
-
-fn mark_name(number: u64) -> String {
-    format!("{number:012}{MARK_SUFFIX}")
-}
-
-/// The number of the newest segment, if an earlier release made it.
-pub(crate) fn foreign_segment(names: &[String]) -> Option<u64> {
-    let next = names.iter().filter_map(|name| mark_number(name)).max();
-    names.iter().filter_map(|name| segment_number(name)).max().filter(|&it| Some(it) >= next)
-}
-
-fn mark_number(name: &str) -> Option<u64> {
-    let number =
-        name.strip_suffix(MARK_SUFFIX).filter(|digits| digits.len() == 12)?.parse().ok()?;
-    (mark_name(number) == name).then_some(number)
 }

@@ -6,28 +6,28 @@
 use std::io;
 
 use swell_codec::Root;
-use swell_protocol::REMEMBERED_ROOTS;
 
 use crate::disk::Disk;
 
 const NAME: &str = "deleted";
+/// The length of the ring.
+const ENTRIES: usize = 1 << 15;
 /// A serial number from 1, and a root.
 const ENTRY_BYTES: usize = 40;
 
 #[derive(Default)]
-pub(crate) struct Deleted {
-    /// That of the last entry, once the file has been read.
+pub(crate) struct Tombstones {
+    /// The serial number of the last entry, once the file has been read.
     serial: Option<u64>,
 }
 
-impl Deleted {
+impl Tombstones {
     /// Oldest first.
     pub fn read(&mut self, disk: &dyn Disk) -> io::Result<Vec<Root>> {
         let mut bytes = Vec::new();
         match disk.open(NAME) {
             Ok(file) => {
-                bytes
-                    .resize(file.bytes()?.min((REMEMBERED_ROOTS * ENTRY_BYTES) as u64) as usize, 0);
+                bytes.resize(file.bytes()?.min((ENTRIES * ENTRY_BYTES) as u64) as usize, 0);
                 file.read_at(0, &mut bytes)?;
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -58,5 +58,5 @@ impl Deleted {
 }
 
 fn place(serial: u64) -> usize {
-    (serial.wrapping_sub(1) % REMEMBERED_ROOTS as u64) as usize
+    (serial.wrapping_sub(1) % ENTRIES as u64) as usize
 }

@@ -1,0 +1,106 @@
+//! The state of the disk: its last fault, what is unread, and reading that again.
+
+use crate::{Fault, OpenError, Store, Usage, locked};
+
+#[derive(Default)]
+pub(crate) struct Health {
+    /// Why the last save failed.
+    pub fault: Option<Fault>,
+    /// Why the directory is not yet wholly open.
+    pub unopened: Option<Fault>,
+    /// Why the directory never will be, until that is taken.
+    pub refusal: Option<OpenError>,
+    /// Why the last reservation was not written.
+    pub unreserved: Option<Fault>,
+    pub is_listed: bool,
+    /// True if a directory in which a node had run has been locked again, until that is taken.
+    pub is_renewed: bool,
+    /// True if the log says that something is unread.
+    has_complained: bool,
+    failed_saves: u64,
+}
+
+impl Store {
+    /// The outcome of the last save, or else what is unread, or else the outcome of the last
+    /// reservation. It does not touch the disk.
+    pub fn health(&self) -> Result<(), Fault> {
+        let unread = self.unread();
+        let health = locked(&self.health);
+        health.fault.clone().or(unread).or(health.unreserved.clone()).map_or(Ok(()), Err)
+    }
+
+    /// Sizes and counts. It does not touch the disk.
+    pub fn usage(&self) -> Usage {
+        let failed_saves = locked(&self.health).failed_saves;
+        Usage { failed_saves, ..self.custody.index().usage() }
+    }
+
+    /// Tries again whatever could not be opened, read or synced. It gives up early on a disk that
+    /// still fails, and goes on from there when it is next called. What it finds is in the [news](Self::take_news).
+    pub fn retry(&self) {
+        self.try_opening();
+        self.guard.retry();
+        self.custody.survey();
+        self.custody.reread();
+        if self.witness.trouble().is_some() {
+            self.witness.read(&*self.disk, &self.seal);
+        }
+        self.log_unread();
+    }
+
+    /// True if a [`retry`](Self::retry) has anything to do. It does not touch the disk.
+    pub fn has_unread(&self) -> bool {
+        let has_complained = locked(&self.health).has_complained;
+        has_complained
+            || self.guard.has_unread_roots()
+            || self.unread().is_some()
+            || self.is_incomplete()
+    }
+
+    /// True if the disk may have batches that are not in the index. It does not touch the disk.
+    pub fn is_incomplete(&self) -> bool {
+        let is_listed = locked(&self.health).is_listed;
+        !is_listed || self.custody.index().segments.last_unscanned().is_some()
+    }
+
+    fn unread(&self) -> Option<Fault> {
+        let unopened = locked(&self.health).unopened.clone();
+        let trouble = self.custody.index().trouble();
+        unopened.or_else(|| trouble.or_else(|| self.witness.trouble()).map(Fault::Unread))
+    }
+
+    pub(crate) fn log_unread(&self) {
+        let unread = self.unread();
+        let before = std::mem::replace(&mut locked(&self.health).has_complained, unread.is_some());
+        match (before, unread) {
+            (false, Some(fault)) => tracing::error!("{fault}"),
+            (true, None) => tracing::info!("all that was unread has been read, or has gone"),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn last_save_fault(&self) -> Option<Fault> {
+        locked(&self.health).fault.clone()
+    }
+
+    /// Takes note of the outcome of so many saves that shared a sync.
+    pub(crate) fn on_saved(&self, count: usize, outcome: &Result<(), Fault>) {
+        if *outcome == Err(Fault::Deleted) {
+            self.release_directory();
+            self.review_segments();
+        }
+        let mut health = locked(&self.health);
+        health.failed_saves += if outcome.is_err() { count as u64 } else { 0 };
+        let before = std::mem::replace(&mut health.fault, outcome.clone().err());
+        drop(health);
+        match (before, outcome) {
+            (None, Err(fault)) => tracing::error!("{fault}"),
+            (Some(_), Ok(())) => {
+                tracing::info!("the disk works again, and custody has resumed");
+                self.try_opening();
+                self.custody.survey();
+            }
+            _ => {}
+        }
+    }
+}

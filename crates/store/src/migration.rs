@@ -1,0 +1,155 @@
+//! Taking over a directory of format 3. No other module knows that format.
+//!
+//! No segment is copied or changed: a batch has the same layout in both formats, so only its manifest is
+//! [translated](manifest) when it is read, and the old segments expire like any others. The sets and the signing
+//! guard stay as they are. The small files are converted one by one, and each is deleted or overwritten only after
+//! what must be kept of it is synced. Every start does what is left, so a power cut only repeats a step.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Buf;
+use swell_protocol::{ChainId, Claim, Header, IndexSet, PublicKey, Slot, Span};
+
+use crate::ages::{self, Stamp};
+use crate::custody::segment_number;
+use crate::disk::{Disk, remove_if_there};
+use crate::frame::Seal;
+use crate::manifest::Manifest;
+use crate::slots::{self, Slots};
+use crate::{Store, rounds, witness};
+
+/// The format that is migrated.
+pub(crate) const FORMAT_VERSION: u32 = 3;
+
+/// The signed headers of the blocks that were kept under *stand-ins*: headers that the node made up for blocks
+/// with no slot.
+pub(crate) const ASIDE: &str = "aside";
+const OBSOLETE_NAMES: [&str; 3] = ["aside.partial", "refilled", "stale.slots"];
+/// The name of such an empty file had the first number that no segment had had.
+const NEXT_SUFFIX: &str = ".next";
+
+/// Translates a manifest of format 3, from the segment with this number and length.
+pub(crate) fn manifest(
+    mut payload: &[u8],
+    (chain, key): &(ChainId, PublicKey),
+    segment: u64,
+    segment_bytes: u64,
+) -> Option<Manifest> {
+    let start = payload.try_get_u64_le().ok()?;
+    let header_bytes = payload.try_get_u8().ok()?;
+    let (header, mut runs) = payload.split_at_checked(header_bytes.into())?;
+    let header = Header::from_bytes(header).ok()?;
+    let mut chunks = IndexSet::default();
+    while runs.has_remaining() {
+        let (first, last) = (runs.try_get_u16_le().ok()?, runs.try_get_u16_le().ok()?);
+        chunks.insert_run(first.into()..u32::from(last) + 1);
+    }
+    // Only the node's own key made stand-ins. A supply saved no parity, and a fetch did.
+    let claim = if header.proposer != *key || header.is_signed_by(chain, key) {
+        Claim::Published { header }
+    } else if chunks.end() <= header.commitment.layout().k() {
+        Claim::Pinned { slot: None }
+    } else {
+        Claim::Fetched { header: None, slot: None }
+    };
+    let claims = vec![(claim, Stamp { run: clock(segment, segment_bytes), time: Duration::ZERO })];
+    Some(Manifest { start, synced_bytes: start, commitment: header.commitment, chunks, claims })
+}
+
+/// Format 3 had an age for each segment, so each gets a clock of its own.
+fn clock(segment: u64, bytes: u64) -> u64 {
+    let hash = blake3::hash([segment, bytes].map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
+}
+
+/// The payload of a file that is one frame of format 3.
+fn read_frame(disk: &dyn Disk, seal: &Seal, name: &str) -> io::Result<Option<Vec<u8>>> {
+    match disk.open(name).and_then(|file| seal.read(&*file, name, 0)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}"))),
+    }
+}
+
+fn read_words(disk: &dyn Disk, seal: &Seal, name: &str) -> Vec<u64> {
+    let payload = read_frame(disk, seal, name).ok().flatten().unwrap_or_default();
+    payload.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
+}
+
+/// Adds a span for each header in `aside`. Until it is deleted, that file is a part of the witness record.
+pub(crate) fn read_aside(disk: &dyn Disk, seal: &Seal, spans: &mut Vec<Span>) -> io::Result<()> {
+    let payload = read_frame(disk, seal, ASIDE)?.unwrap_or_default();
+    let headers = witness::items(&payload).filter_map(|item| Header::from_bytes(item).ok());
+    spans.extend(headers.map(|header| [header; 2]));
+    Ok(())
+}
+
+/// Deletes the record of rounds unless the last release of format 3, which alone kept it up, was the last to run.
+/// This must come before the identity gives the new format.
+pub(crate) fn delete_stale_rounds(disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+    let names = disk.list()?;
+    let next = names.iter().filter_map(|name| name.strip_suffix(NEXT_SUFFIX)?.parse().ok()).max();
+    let has_unmarked_segment =
+        names.iter().filter_map(|it| segment_number(it)).any(|it| Some(it) >= next);
+    // That release ended `slots` with one more word.
+    let has_short_slots = read_words(disk, seal, slots::NOTE.name).len() % 4 == 2;
+    if names.iter().any(|name| name == rounds::NAME) && (has_unmarked_segment || has_short_slots) {
+        disk.remove(rounds::NAME)?;
+        disk.sync_names()?;
+    }
+    Ok(())
+}
+
+impl Store {
+    /// Converts the small files that are still in format 3. What fails is left for the next start.
+    pub(crate) fn migrate(&self) {
+        let steps =
+            [Self::migrate_slots, Self::migrate_ages, Self::migrate_aside, Self::delete_obsolete];
+        for step in steps.into_iter().filter(|_| self.disk.may_write()) {
+            if let Err(error) = step(self) {
+                tracing::warn!(%error, "cannot convert a file of disk format 3; check the disk");
+            }
+        }
+    }
+
+    fn migrate_slots(&self) -> io::Result<()> {
+        let (disk, seal) = (&*self.disk, &self.seal);
+        let [told, ..] = read_words(disk, seal, slots::NOTE.name)[..] else { return Ok(()) };
+        // The slot may have been false, so it does not count as reached.
+        Slots { told: Some::<Slot>(told), reached: 0 }.write(disk, seal)
+    }
+
+    /// An entry has a segment's number, the complement of its length or a checksum, milliseconds and heights.
+    fn migrate_ages(&self) -> io::Result<()> {
+        let words = read_words(&*self.disk, &self.seal, ages::NOTE.name);
+        let reading = |&[segment, length, ms, _]: &[u64; 4]| Stamp {
+            run: clock(segment, !length),
+            time: Duration::from_millis(ms),
+        };
+        let readings = Vec::from_iter(words.as_chunks().0.iter().map(reading));
+        if readings.is_empty() { Ok(()) } else { ages::write(&*self.disk, &self.seal, readings) }
+    }
+
+    fn migrate_aside(&self) -> io::Result<()> {
+        let (disk, seal) = (&*self.disk, &self.seal);
+        if !disk.list()?.iter().any(|name| name == ASIDE) {
+            return Ok(());
+        }
+        self.witness.read(disk, seal);
+        self.witness.trouble().map_or(Ok(()), |cause| Err(io::Error::other(cause)))?;
+        self.witness.mark_due();
+        self.witness.flush(disk, seal)?;
+        disk.sync_names()?;
+        disk.remove(ASIDE)
+    }
+
+    fn delete_obsolete(&self) -> io::Result<()> {
+        let is_obsolete =
+            |it: &&String| OBSOLETE_NAMES.contains(&it.as_str()) || it.ends_with(NEXT_SUFFIX);
+        self.disk
+            .list()?
+            .iter()
+            .filter(is_obsolete)
+            .try_for_each(|it| remove_if_there(&*self.disk, it))
+    }
+}

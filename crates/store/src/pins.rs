@@ -1,0 +1,118 @@
+//! The records of other validators' pins: a log of frames, in numbered files.
+//!
+//! To replace all records, a new file is written and synced, and then the older ones are deleted. A power
+//! cut in between leaves both sets. A reader finds frames by their magic number, so damage costs only its frame.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use swell_protocol::wire::{Field, List};
+use swell_protocol::{PinRecord, PublicKey};
+
+use crate::disk::{Disk, remove_if_there};
+use crate::frame::{MAGIC, Seal};
+
+const SUFFIX: &str = ".pins";
+/// About a page.
+const FRAME_RECORDS: usize = 40;
+/// The rest of a longer file is ignored. This holds over two million records.
+const MAX_FILE_BYTES: u64 = 256 << 20;
+
+/// A pin's owner, and its record.
+pub(crate) type Record = (PublicKey, PinRecord);
+type Frame = List<Record, FRAME_RECORDS>;
+
+/// Records that have yet to be written.
+#[derive(Default)]
+struct Update {
+    records: Vec<Record>,
+    /// True if they replace all earlier records.
+    is_all: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct PinLog {
+    /// The files that have been read or written. No other is deleted.
+    known: BTreeSet<u64>,
+    due: Update,
+}
+
+impl PinLog {
+    /// The records in the files that have not been read yet, oldest first.
+    pub fn read(&mut self, disk: &dyn Disk, seal: &Seal) -> Vec<Record> {
+        let mut records = Vec::new();
+        for number in &numbers(disk).unwrap_or_default() - &self.known {
+            match read_file(disk, seal, &name(number), &mut records) {
+                Ok(()) => _ = self.known.insert(number),
+                Err(error) => tracing::warn!(%error, "cannot read peers' pins; check the disk"),
+            }
+        }
+        records
+    }
+
+    /// The directory has been replaced.
+    pub fn forget_files(&mut self) {
+        self.known.clear();
+    }
+
+    pub fn add(&mut self, records: Vec<Record>, is_all: bool) {
+        if is_all {
+            self.due = Update { records, is_all };
+        } else {
+            self.due.records.extend(records);
+        }
+    }
+
+    /// Writes and syncs what was added. After a failure it is still due.
+    pub fn flush(&mut self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+        if !self.due.is_all && self.due.records.is_empty() {
+            return Ok(());
+        }
+        let number = match self.known.last() {
+            Some(&last) if !self.due.is_all => last,
+            _ => numbers(disk)?.last().map_or(0, |last| last.wrapping_add(1)),
+        };
+        let (name, file) = (name(number), disk.create(&name(number))?);
+        let (start, mut bytes) = (file.bytes()?, Vec::new());
+        for records in self.due.records.chunks(FRAME_RECORDS) {
+            let frame: Frame = List(records.to_vec());
+            bytes.extend(seal.frame(&name, start + bytes.len() as u64, &frame.encoded()));
+        }
+        let written = file.write_at(start, &bytes).and_then(|()| file.sync());
+        if self.known.contains(&number) {
+            written.inspect_err(|_| _ = file.truncate(start))?;
+        } else {
+            written.and_then(|()| disk.sync_names()).inspect_err(|_| _ = disk.remove(&name))?;
+        }
+        self.known.insert(number);
+        if std::mem::take(&mut self.due).is_all {
+            self.known
+                .retain(|&it| it == number || remove_if_there(disk, &self::name(it)).is_err());
+        }
+        Ok(())
+    }
+}
+
+fn read_file(disk: &dyn Disk, seal: &Seal, name: &str, out: &mut Vec<Record>) -> io::Result<()> {
+    let file = disk.open(name)?;
+    let mut bytes = vec![0; file.bytes()?.min(MAX_FILE_BYTES) as usize];
+    file.read_at(0, &mut bytes)?;
+    let mut end = 0;
+    for (at, _) in bytes.windows(MAGIC.len()).enumerate().filter(|(_, window)| window == MAGIC) {
+        if at >= end
+            && let Some(payload) = seal.read(&*file, name, at as u64)?
+        {
+            end = at + Seal::framed_bytes(payload.len());
+            out.extend(Frame::decoded(&payload).into_iter().flat_map(|frame| frame.0));
+        }
+    }
+    Ok(())
+}
+
+fn name(number: u64) -> String {
+    format!("{number}{SUFFIX}")
+}
+
+fn numbers(disk: &dyn Disk) -> io::Result<BTreeSet<u64>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect())
+}

@@ -1,0 +1,145 @@
+//! The witness record: where each validator has signed, so that one that has lost its disk can be told after a
+//! restart here.
+//!
+//! Two files take turns, so a crash in a write leaves the other. Each is a row of frames, overwritten in
+//! place. Every span that was ever written stays true, so a start takes all that it finds in both.
+//! A file that could not be read is a fault, and is not written until it has been.
+
+use std::io;
+use std::sync::Mutex;
+
+use swell_protocol::{Header, Input, Span};
+
+use crate::disk::Disk;
+use crate::frame::Seal;
+use crate::{locked, migration};
+
+const NAMES: [&str; 2] = ["traces.0", "traces.1"];
+/// A frame begins at each multiple of this, and so many spans fit it.
+const FRAME_BYTES: usize = crate::disk::PAGE_BYTES;
+const FRAME_SPANS: usize = 12;
+
+#[derive(Default)]
+pub(crate) struct Witness {
+    state: Mutex<State>,
+    /// The files that may be written, the next one first. It is held across a sync, which `state` must not be.
+    turns: Mutex<Vec<&'static str>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// What the protocol last gave.
+    given: Vec<Span>,
+    /// What was read. It is written too, until the protocol has taken it and given its spans again.
+    found: Vec<Span>,
+    /// True until the protocol has taken `found`.
+    is_news: bool,
+    /// True if no file has these spans.
+    is_due: bool,
+    /// Why a file is unread.
+    trouble: Option<String>,
+}
+
+impl Witness {
+    /// Reads the files: at the start, after a failed read, or in a directory that has replaced ours.
+    pub fn read(&self, disk: &dyn Disk, seal: &Seal) {
+        // Nothing is written until what is found is among it.
+        locked(&self.turns).clear();
+        let (mut spans, mut readable) = (Vec::new(), Vec::new());
+        let mut trouble =
+            migration::read_aside(disk, seal, &mut spans).err().map(|it| it.to_string());
+        for name in NAMES {
+            let first = spans.len();
+            match read(disk, seal, name, &mut spans) {
+                Ok(()) => readable.push((spans[first..].iter().map(|it| it[1].slot).max(), name)),
+                Err(error) => trouble = Some(format!("{name}: {error}")),
+            }
+        }
+        // The older file is overwritten first.
+        readable.sort_unstable();
+        let mut state = locked(&self.state);
+        state.found.extend(spans);
+        state.found.sort_by_key(|span| (span[0].proposer, span.map(|it| it.slot)));
+        state.found.dedup();
+        (state.is_news, state.is_due, state.trouble) = (true, !state.given.is_empty(), trouble);
+        drop(state);
+        *locked(&self.turns) = readable.into_iter().map(|(_, name)| name).collect();
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        locked(&self.state).trouble.clone()
+    }
+
+    /// What has been read, once.
+    pub fn take_news(&self) -> Option<Input> {
+        let mut state = locked(&self.state);
+        let is_unread = state.trouble.is_some();
+        std::mem::take(&mut state.is_news)
+            .then(|| Input::Witnessed { spans: state.found.clone(), is_unread })
+    }
+
+    pub fn set(&self, spans: Vec<Span>) {
+        let mut state = locked(&self.state);
+        (state.given, state.is_due) = (spans, true);
+        if !state.is_news {
+            state.found.clear();
+        }
+    }
+
+    /// Has the next flush write all that is known.
+    pub fn mark_due(&self) {
+        locked(&self.state).is_due = true;
+    }
+
+    /// Writes and syncs what is due. If that fails it stays due, for the same file.
+    pub fn flush(&self, disk: &dyn Disk, seal: &Seal) -> io::Result<()> {
+        let (mut turns, mut state) = (locked(&self.turns), locked(&self.state));
+        if !state.is_due {
+            return Ok(());
+        }
+        let name = *turns.first().ok_or_else(|| io::Error::other("both files are unread"))?;
+        let spans = [&state.given[..], &state.found].concat();
+        state.is_due = false;
+        drop(state);
+        write(disk, seal, name, &spans)
+            .inspect(|()| turns.rotate_left(1))
+            .inspect_err(|_| self.mark_due())
+    }
+}
+
+/// The items of a payload in which each follows its length, as one byte.
+pub(crate) fn items(mut payload: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let bytes = *payload.split_off_first()?;
+        payload.split_off(..usize::from(bytes))
+    })
+}
+
+fn read(disk: &dyn Disk, seal: &Seal, name: &str, spans: &mut Vec<Span>) -> io::Result<()> {
+    let file = match disk.open(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        file => file?,
+    };
+    for at in (0..file.bytes()?).step_by(FRAME_BYTES) {
+        let payload = seal.read(&*file, name, at)?.unwrap_or_default();
+        let headers = Vec::from_iter(items(&payload).map_while(|it| Header::from_bytes(it).ok()));
+        spans.extend(headers.as_chunks().0);
+    }
+    Ok(())
+}
+
+fn write(disk: &dyn Disk, seal: &Seal, name: &str, spans: &[Span]) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    for spans in spans.chunks(FRAME_SPANS) {
+        let headers = spans.as_flattened().iter().map(Header::to_bytes);
+        let payload = Vec::from_iter(headers.flat_map(|it| [vec![it.len() as u8], it]).flatten());
+        bytes.resize(bytes.len().next_multiple_of(FRAME_BYTES), 0);
+        bytes.extend(seal.frame(name, bytes.len() as u64, &payload));
+    }
+    let file = disk.create(name)?;
+    let is_new = file.bytes()? == 0;
+    file.write_at(0, &bytes)?;
+    file.truncate(bytes.len() as u64)?;
+    file.sync()?;
+    if is_new { disk.sync_names() } else { Ok(()) }
+}
