@@ -79,7 +79,13 @@ impl Witness {
     }
 
     /// Passes a witness's signed answer back to the validator that asked, once.
-    pub fn pass_back(&mut self, cx: &mut Cx, witness: PeerId, subject: PublicKey, answer: &Signing) {
+    pub fn pass_back(
+        &mut self,
+        cx: &mut Cx,
+        witness: PeerId,
+        subject: PublicKey,
+        answer: &Signing,
+    ) {
         if let Some(asker) = cx.find(&subject)
             && let Some(question) = self.relayed.get_mut(&(asker, witness))
             && !std::mem::replace(&mut question.is_answered, true)

@@ -14,4 +14,5 @@ mod http;
 #[cfg(feature = "http")]
 mod overload;
 mod sequence;
+mod signing;
 mod unread;

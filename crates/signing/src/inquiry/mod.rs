@@ -308,7 +308,8 @@ impl Inquiry {
     pub fn reach_out(&mut self, cx: &mut Cx, links: &Links, rng: &mut impl Rng) {
         let members = cx.members;
         let is_own = |it: &&Quorum| it.epoch().find(&members.key()).is_some();
-        let awaited = Vec::from_iter(self.sets.values().filter_map(Verdict::awaited).filter(is_own));
+        let awaited =
+            Vec::from_iter(self.sets.values().filter_map(Verdict::awaited).filter(is_own));
         let is_needed = |peer| !self.answers.get(&peer).is_some_and(|it| it.counts(members));
         self.questions.reach_out(cx, &awaited, is_needed, links, rng);
     }

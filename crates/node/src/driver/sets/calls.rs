@@ -97,6 +97,7 @@ impl Driver {
 }
             None => {
                 let may_be_left_out = source == Source::Roster
+                    || self.sets.ended_before(&self.addresses, slot).is_some()
                     || self.has_gap_from(slot)
                     || self.was_over_at_start(slot);
                 self.sets.check_order(slot, may_be_left_out)?;

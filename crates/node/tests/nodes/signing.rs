@@ -1,0 +1,113 @@
+//! Hot spares, and validator sets that name their last slot.
+
+use std::time::Duration;
+
+use swell_node::{Builder, Error, Node, PublishError};
+
+use crate::common::{Cluster, advance, assert_everywhere, block, eventually, key, ready};
+
+/// A second process with validator 0's key, at an address that is in no roster.
+fn spare(cluster: &Cluster) -> Node {
+    let (set, listen) = (Cluster::set(0, &cluster.validators), "127.0.0.1:0".parse().unwrap());
+    let builder = Builder::new("test", key(0), set, listen, cluster.data_dir(99));
+    builder.max_block_bytes(crate::common::MAX_BLOCK_BYTES).start().unwrap()
+}
+
+async fn is_standby(node: &Node) -> bool {
+    node.status().await.unwrap().swarm.standby
+}
+
+#[tokio::test]
+async fn a_spare_stands_by_and_takes_over_and_the_first_node_then_stands_by_for_it() {
+    let open = ("127.0.0.1:0", Some("127.0.0.1"));
+    for place in [open, ("127.0.0.1:0", None)] {
+        let cluster = Cluster::at(&[place, open, open, open]);
+        let mut nodes = cluster.start().await;
+        nodes.push(spare(&cluster));
+        for slot in [4, 12] {
+            advance(&nodes, slot).await;
+            eventually(async || is_standby(&nodes[4]).await).await;
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            let refusal = nodes[4].publish(slot, block(0, 1000)).await.err();
+            assert!(matches!(refusal, Some(Error::Refused(PublishError::Standby))), "{refusal:?}");
+            assert!(!nodes[4].status().await.unwrap().swarm.ready);
+            let bytes = block(slot as u8, 100_000);
+            let root = nodes[0].publish(slot, bytes.clone()).await.unwrap().root();
+            assert_everywhere(&nodes[..4], root, &bytes).await;
+
+            nodes.swap_remove(0).shutdown().await;
+            ready(&nodes).await;
+            assert!(nodes[0].publish(slot, block(0, 1000)).await.is_err());
+            advance(&nodes, slot + 4).await;
+            let bytes = block(slot as u8 + 4, 100_000);
+            let root = nodes[0].publish(slot + 4, bytes.clone()).await.unwrap().root();
+            assert_everywhere(&nodes, root, &bytes).await;
+            if slot == 4 {
+                nodes.push(cluster.builder(0).start().unwrap());
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn of_two_processes_that_start_together_one_signs() {
+    let cluster = Cluster::new(7);
+    let mut nodes = Vec::from_iter((1..7).map(|index| cluster.builder(index).start().unwrap()));
+    nodes.extend([spare(&cluster), cluster.builder(0).start().unwrap()]);
+    let mut signed = [false; 2];
+    eventually(async || {
+        for (twin, node) in nodes[6..].iter().enumerate() {
+            signed[twin] |= node.publish(0, block(twin as u8, 1000)).await.is_ok();
+        }
+        signed.contains(&true)
+    })
+    .await;
+    assert_ne!(signed, [true; 2]);
+    eventually(async || is_standby(&nodes[6 + usize::from(signed[0])]).await).await;
+}
+
+#[tokio::test]
+async fn after_a_sets_last_slot_a_node_signs_nothing_and_says_why_until_it_has_the_next() {
+    let cluster = Cluster::new(1);
+    let set = |first, last| Cluster::set(first, &cluster.validators).ending_with(last);
+    let node = cluster.builder_in(0, set(0, 9)).start().unwrap();
+    node.set_validators(set(10, 19)).await.unwrap();
+    node.shutdown().await;
+
+    let node = cluster.builder_in(0, set(0, 9)).start().unwrap();
+    node.advance_slot(19).await.unwrap();
+    node.publish(19, block(1, 1000)).await.unwrap();
+    node.advance_slot(20).await.unwrap();
+    assert!(node.publish(20, block(2, 1000)).await.is_err());
+    let status = node.status().await.unwrap();
+    assert!(!status.swarm.ready && status.store.fault.unwrap().contains("ended with slot 19"));
+    node.set_validators(set(20, 29)).await.unwrap();
+    node.publish(20, block(2, 1000)).await.unwrap();
+    ready(&[node]).await;
+}
+
+#[tokio::test]
+async fn no_set_begins_within_another_or_ends_before_it_begins() {
+    let cluster = Cluster::new(1);
+    let set = |first, last| Cluster::set(first, &cluster.validators).ending_with(last);
+    assert!(cluster.builder_in(0, set(0, 9)).then(set(9, 19)).start().is_err());
+    let node = cluster.builder_in(0, set(0, 9)).start().unwrap();
+    for (first, last) in [(9, 19), (20, 19)] {
+        let error = node.set_validators(set(first, last)).await.unwrap_err();
+        assert!(error.to_string().contains("last_slot"), "{error}");
+    }
+    node.set_validators(set(10, 19)).await.unwrap();
+    assert!(node.set_validators(set(10, 29)).await.is_err());
+}
+
+#[tokio::test]
+async fn a_set_that_was_missed_can_be_given_after_a_later_one() {
+    let cluster = Cluster::new(1);
+    let set = |first, last| Cluster::set(first, &cluster.validators).ending_with(last);
+    let node = cluster.builder_in(0, set(0, 9)).start().unwrap();
+    node.set_validators(set(20, 29)).await.unwrap();
+    node.advance_slot(10).await.unwrap();
+    assert!(node.publish(10, block(1, 1000)).await.is_err());
+    node.set_validators(set(10, 19)).await.unwrap();
+    node.publish(10, block(1, 1000)).await.unwrap();
+}

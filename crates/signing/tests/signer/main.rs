@@ -1,0 +1,175 @@
+//! Signers that exchange their messages in memory, in virtual time. Node 0 is the one under test.
+
+mod evidence;
+mod twins;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::Commitment;
+use swell_signing::{Output, Signer};
+use swell_types::seam::{Command, Link, Links, Report};
+use swell_types::wire::Control;
+use swell_types::wire::signing::Signing;
+use swell_types::*;
+
+fn key(index: usize) -> SecretKey {
+    SecretKey::from_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes())
+}
+
+struct Node {
+    signer: Signer,
+    members: Membership,
+    config: Config,
+    /// The last [`Output::Witnessed`].
+    disk: Vec<Span>,
+}
+
+struct Net {
+    now: Time,
+    slot: Slot,
+    epoch: Arc<Epoch>,
+    follows_clock: bool,
+    nodes: Vec<Node>,
+    links: BTreeSet<(usize, usize)>,
+    /// The nodes that answer a dial.
+    reachable: fn(usize) -> bool,
+    /// Changes what a node sends.
+    tamper: Box<dyn Fn(usize, &mut Signing)>,
+    starts: u32,
+}
+
+impl Net {
+    fn new(size: usize) -> Self {
+        Self::with(size, size, true)
+    }
+
+    /// Only the first `public` validators have addresses.
+    fn with(size: usize, public: usize, follows_clock: bool) -> Self {
+        let entry = |index| Validator {
+            key: key(index).public(),
+            address: (index < public).then(|| format!("host{index}:1")),
+            stake: 1,
+            up_mbps: None,
+            down_mbps: None,
+            region: None,
+        };
+        let roster = Roster::new((0..size).map(entry).collect()).unwrap();
+        let mut net = Self {
+            now: Time::ZERO,
+            slot: 10,
+            epoch: Epoch::first(0, roster, [0; 32], Arc::new(Listed(vec![0]))).into(),
+            follows_clock,
+            nodes: Vec::new(),
+            links: BTreeSet::new(),
+            reachable: |_| false,
+            tamper: Box::new(|_, _| {}),
+            starts: 0,
+        };
+        net.nodes = (0..size).map(|index| net.process(index)).collect();
+        net
+    }
+
+    /// A new process with an empty disk.
+    fn process(&mut self, index: usize) -> Node {
+        self.starts += 1;
+        let seed = *blake3::hash(&self.starts.to_le_bytes()).as_bytes();
+        let mut config = Config::new(ChainId::named("test"), key(index), seed);
+        config.slots_follow_clock = self.follows_clock;
+        let members = Membership::new(self.now, &config, self.epoch.clone(), self.slot);
+        let signer = Signer::new(config.clone(), &members, self.now);
+        Node { signer, members, config, disk: Vec::new() }
+    }
+
+    fn wipe(&mut self, index: usize) {
+        for (a, b) in self.links.clone().into_iter().filter(|it| it.0 == index || it.1 == index) {
+            self.links.remove(&(a, b));
+            self.report(a, Report::LinkDown(PeerId(b as u32)));
+        }
+        self.nodes[index] = self.process(index);
+    }
+
+    fn report(&mut self, index: usize, report: Report) {
+        let Node { signer, members, .. } = &mut self.nodes[index];
+        signer.on_report(self.now, members, &report);
+    }
+
+    fn link(&mut self, one: usize, others: impl IntoIterator<Item = usize>) {
+        for (a, b) in others.into_iter().flat_map(|other| [(one, other), (other, one)]) {
+            if self.links.insert((a, b)) {
+                self.report(a, Report::LinkUp(PeerId(b as u32)));
+            }
+        }
+    }
+
+    fn deliver(&mut self, from: usize) {
+        while let Some(output) = self.nodes[from].signer.poll_output() {
+            match output {
+                Output::Live(Command::Send(to, mut control)) => {
+                    if let Control::Signing { message } = &mut *control {
+                        (self.tamper)(from, message);
+                    }
+                    self.report(to.index(), Report::Message(PeerId(from as u32), control));
+                    self.deliver(to.index());
+                }
+                Output::Live(Command::Dial(to, _)) if from == 0 && (self.reachable)(to.index()) => {
+                    self.link(from, [to.index()]);
+                }
+                Output::Witnessed(spans) => self.nodes[from].disk = spans,
+                _ => {}
+            }
+        }
+    }
+
+    fn run(&mut self, seconds: f64) {
+        for _ in 0..(4.0 * seconds) as u32 {
+            self.now += Duration::from_millis(250);
+            for index in 0..self.nodes.len() {
+                let link = |&(_, peer): &(usize, usize)| Link {
+                    peer: PeerId(peer as u32),
+                    is_live: true,
+                    is_contact: true,
+                    rtt: None,
+                    backlog: 0,
+                };
+                let all = self.links.range((index, 0)..(index + 1, 0)).map(link).collect();
+                self.report(
+                    index,
+                    Report::Tick(Links { all, dial_budget: 96, ..Links::default() }),
+                );
+                self.deliver(index);
+            }
+        }
+    }
+
+    fn begin(&mut self, slot: Slot) {
+        self.slot = slot;
+        for Node { signer, members, .. } in &mut self.nodes {
+            members.begin_slot(self.now, slot);
+            signer.on_chain(self.now, members);
+        }
+    }
+
+    fn header(&self, signer: usize, slot: Slot) -> Checked<Header> {
+        Checked::sign(&self.nodes[signer].config, slot, Commitment::new(9, [1; 32]).unwrap())
+    }
+
+    /// Shows these nodes a header of node 0's.
+    fn show(&mut self, slot: Slot, witnesses: impl IntoIterator<Item = usize>) {
+        let report = Report::Header(self.header(0, slot).into());
+        witnesses.into_iter().for_each(|index| self.report(index, report.clone()));
+    }
+
+    /// True if node 0 would sign a new root.
+    fn signs(&self, slot: Slot) -> bool {
+        self.nodes[0].may_sign(self.now, slot).is_ok()
+    }
+}
+
+impl Node {
+    fn may_sign(&self, now: Time, slot: Slot) -> Result<(), PublishError> {
+        let root = Commitment::new(9, [2; 32]).unwrap().root();
+        self.signer.may_sign(now, &self.members, slot, Some(root))
+    }
+}
