@@ -1,5 +1,6 @@
 //! Putting a node together.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -8,17 +9,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use swell_protocol::custody::{self, DiskNews};
 use swell_protocol::{
-    BYTES_PER_MBIT, Calendar, ChainId, Config, Engine, Epoch, Follower, Input, LinkRates,
-    PublicKey, SecretKey, Slot, Swarm,
+    BYTES_PER_MBIT, Calendar, ChainId, Config, Engine, Epoch, Input, LinkRates, PublicKey,
+    SecretKey, Slot, Swarm, Tuning,
 };
-use swell_store::{Disk, Held, OpenError, Options, Store};
+use swell_store::{Disk, OpenError, Options, Store};
 use tokio::sync::watch;
 
 use crate::clock::Timetable;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::sets::{Sets, Source, Terms};
-use crate::driver::{AddressBook, Clients, Driver, Items, Preparation, Workers, inbox};
+use crate::driver::{
+    AddressBook, Clients, DiskThreads, Driver, Items, Preparation, Workers, inbox,
+};
 use crate::followers::Following;
 use crate::handle::{BlockingJobs, Shared, StoreRef};
 use crate::items::{self, Stock};
@@ -108,13 +112,12 @@ fn bind_advice(cause: &io::Error) -> &'static str {
     }
 }
 
-type Wrapper<E> = Box<dyn FnOnce(E) -> Box<dyn Engine> + Send>;
+type Wrapper = Box<dyn FnOnce(Swarm) -> Box<dyn Engine> + Send>;
 
 /// The settings of a node that has yet to start.
 #[must_use]
 pub struct Builder {
     config: Config,
-    unused_mark: Option<PathBuf>,
     /// There is at least one.
     sets: Vec<ValidatorSet>,
     source: Source,
@@ -130,8 +133,7 @@ pub struct Builder {
     socket: Option<Box<dyn Socket>>,
     disk: Option<Arc<dyn Disk>>,
     following: Following,
-    wrapper: Wrapper<Swarm>,
-    follower_wrapper: Wrapper<Follower>,
+    wrapper: Wrapper,
 }
 
 impl Builder {
@@ -147,7 +149,6 @@ impl Builder {
     ) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            unused_mark: None,
             config: Config::new(ChainId::named(chain), key, config::random_bytes()),
             slot: None,
             sets: vec![validators],
@@ -164,7 +165,6 @@ impl Builder {
             disk: None,
             following: Following::default(),
             wrapper: Box::new(|swarm| Box::new(swarm)),
-            follower_wrapper: Box::new(|follower| Box::new(follower)),
         }
     }
 
@@ -184,7 +184,6 @@ impl Builder {
             .max_block_bytes(roster.max_block_bytes);
         builder.sets.extend(sets);
         builder.source = Source::Roster;
-        builder.unused_mark = Some(config::unused_mark(&file.key_file));
         builder.genesis_unix_ms = roster.genesis_unix_ms;
         builder.config.rounds_per_height = roster.rounds_per_height.unwrap_or(NonZeroU64::MIN);
         builder.config.retained_slots = roster.retained_slots;
@@ -342,15 +341,6 @@ impl Builder {
         self
     }
 
-    /// The same for a follower.
-    pub fn wrap_follower(
-        mut self,
-        wrapper: impl FnOnce(Follower) -> Box<dyn Engine> + Send + 'static,
-    ) -> Self {
-        self.follower_wrapper = Box::new(wrapper);
-        self
-    }
-
     /// Makes the checks with which [`start`](Self::start) begins. It touches neither disk nor network.
     pub fn check(&self) -> Result<(), StartError> {
         let config = &self.config;
@@ -408,57 +398,34 @@ impl Builder {
         config.slots_follow_clock = self.genesis_unix_ms.is_some();
         let store = open_store(self.disk, &self.data_dir, &config, self.store)
             .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
-        let refilled_in = store.resume_refilled();
-        (config.has_kept_disk, config.refilled_in) =
-            (refilled_in.is_some(), refilled_in.unwrap_or(0));
         config.remembered = store.remembered();
-        config.deleted = store.deleted();
-        config.set_aside = store.resume_aside();
-        config.traces = store.traces();
-        config.has_unread_traces = store.has_unread_traces();
-        let has_run = store.was_used();
-        config.has_run = has_run;
-        config.is_key_new = self.unused_mark.is_some_and(|it| take_unused_mark(&it));
+        config.has_run = store.was_used();
+        config.upstreams = self.following.upstreams.iter().map(|it| it.key).collect();
         config.last_signed = store.guard().last_slot();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         let settings = Settings::of(&config, self.genesis_unix_ms);
         let clients = Clients::new(calendar);
 
-        let held = store.inventory();
         let timetable = self
             .genesis_unix_ms
             .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
         let now = clock.now();
-        let slots = if timetable.is_none() { calendar.retained() as u32 } else { 0 };
-        let mut jumps = crate::driver::Jumps::new(calendar, config.slot_duration * slots);
-        // A stand-in's slot may be one that the chain was wrong about.
-        let signed = held.iter().filter(|held| !held.header.is_stand_in(&config.chain));
-        let signed = Vec::from_iter(signed.map(|held| held.header.slot));
-        let course = jumps.resume(&store, signed.last().copied().unwrap_or(0));
-        // Blocks beyond the last slot that was told are of false slots, or later than the record.
-        let last = *calendar.live(course.slot).end();
-        let newest = signed.iter().copied().rfind(|&slot| slot <= last).unwrap_or(0);
-        // All that were found are of false slots, if the chain is well before them.
-        let first_found = signed.first().copied().unwrap_or(0);
-        let reached = self.slot.filter(|&slot| jumps.is_jump(slot, first_found)).unwrap_or(newest);
-        let chain_slot = given_slot.max(jumps.earliest(reached));
-        // The newest block may have come before its slot, by the leeway at most.
-        let likely = given_slot.max(*calendar.live(newest).start());
-        let slot = match &timetable {
-            Some(timetable) => timetable.slot(),
-            None if self.slot.is_some() => chain_slot,
-            None => likely.max(newest.min(calendar.last_to_keep(likely))),
-        };
-        let earliest = if timetable.is_some() { slot } else { chain_slot };
-        config.earliest_slot = Some(earliest);
+        store.tick(now.time);
+        let restored = store.take_news();
+        let held = signed_slots(&restored);
+        let known = timetable.as_ref().map(Timetable::slot).or(self.slot);
+        let slot = known.unwrap_or_else(|| guess_slot(calendar, given_slot, store.told(), &held));
+        config.earliest_slot = known.is_none().then_some(given_slot);
+        if let Some(slot) = self.slot.filter(|_| timetable.is_none()) {
+            store.note_told(slot);
+        }
 
         let (mailer, inbox) = inbox::channel()?;
-        let mut sets = Sets::new(terms, &self.sets, self.source, jumps.unmarked());
-        let needed = held.iter().map(|held| held.header.slot).chain([earliest]);
+        let mut sets = Sets::new(terms, &self.sets, self.source);
+        let needed = held.into_iter();
         let in_use = sets.open(&store, self.sets, slot, needed);
         self.following.check_addresses(&in_use);
-        let upstreams = Vec::from_iter(self.following.upstreams.iter().map(|it| it.key));
         let mut transport =
             Transport::new(&config.chain, &config.key, self.following.kind(), socket);
         transport.seats = self.following.seats();
@@ -467,26 +434,18 @@ impl Builder {
         addresses.brief(&mut transport);
         let epochs = addresses.epochs();
 
-        let workers = Workers::new(Arc::new(store), mailer.clone(), self.coding_threads.max(1))?;
+        let disk = DiskThreads::new(Arc::new(store), mailer.clone())?;
+        let workers = Workers::new(mailer.clone(), self.coding_threads.max(1))?;
         let stock = Stock::new(self.items, max_block_bytes, config::random_bytes());
         let preparation = Preparation::new(&config);
         let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
 
-        let outliving =
-            crate::driver::Outliving::new(now.time, config.slot_duration, calendar.retained());
-        // The slot that a start is given, or its first set's, may be as false as one that is told later.
-        if self.slot.is_some() || jumps.is_jump(newest, slot) {
-            jumps.on_step(now.time, if has_run { newest } else { slot }, slot);
-        }
-        let first = epochs[0].clone();
-        let mut engine = if upstreams.is_empty() {
+        if config.upstreams.is_empty() {
             check_place(&config, epochs);
-            (self.wrapper)(Swarm::new(config, first, slot, now.time))
-        } else {
-            (self.follower_wrapper)(Follower::new(config, &upstreams, first, slot, now.time))
-        };
+        }
+        let swarm = Swarm::new(config, Tuning::default(), epochs[0].clone(), slot, now.time);
+        let mut engine = (self.wrapper)(swarm);
         let later = epochs[1..].iter().cloned().map(Input::Epoch);
-        let restored = held.into_iter().flat_map(Held::into_inputs).chain(workers.store().ages());
         for input in later.chain(restored) {
             engine.handle(now.time, input);
         }
@@ -495,8 +454,7 @@ impl Builder {
             transport,
             addresses,
             sets,
-            outliving,
-            jumps,
+            disk,
             workers,
             items,
             clients,
@@ -504,8 +462,9 @@ impl Builder {
             clock,
             first_slot: timetable.is_some().then_some(slot),
             timetable,
-            chain_slot,
-            is_unread: false,
+            chain_slot: given_slot,
+            failed_drain_marks: 0,
+            was_standby: false,
             now,
             next_chores: now.real,
             preparation,
@@ -515,12 +474,12 @@ impl Builder {
         let (alive, running) = watch::channel(());
         let (refused, refusal) = std::sync::mpsc::channel();
         let node = Node(Arc::new(Shared {
-            store: StoreRef(Arc::downgrade(driver.workers.store()), mailer.clone()),
+            store: StoreRef(Arc::downgrade(driver.disk.store()), mailer.clone()),
             mailer,
             coding: driver.workers.coding_pool(),
             stock: driver.items.stock.clone(),
             publishes: Arc::default(),
-            is_draining: false.into(),
+            is_stopping: false.into(),
             jobs: BlockingJobs::default(),
             shed: driver.clients.shed.clone(),
             events: driver.clients.events.downgrade(),
@@ -540,6 +499,30 @@ impl Builder {
         })?;
         Ok(node)
     }
+}
+
+/// The slots of the accepted headers among the store's first news.
+fn signed_slots(news: &[Input]) -> BTreeSet<Slot> {
+    let claims = news.iter().flat_map(|input| match input {
+        Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))) => &entry.claims[..],
+        _ => &[],
+    });
+    claims.filter_map(|(claim, _)| claim.header()).map(|header| header.slot).collect()
+}
+
+/// The slot in which to start until the chain tells one: that of the newest block on the disk.
+fn guess_slot(
+    calendar: Calendar,
+    earliest: Slot,
+    told: Option<Slot>,
+    held: &BTreeSet<Slot>,
+) -> Slot {
+    // Blocks beyond the last slot that was told are of false slots, or later than that record.
+    let last = told.map_or(Slot::MAX, |told| *calendar.live(told).end());
+    let newest = held.range(..=last).next_back().copied().unwrap_or(0);
+    // The newest block may have come before its slot, by the leeway at most.
+    let likely = earliest.max(*calendar.live(newest).start());
+    likely.max(newest.min(calendar.last_to_keep(likely)))
 }
 
 fn check_range<T: PartialOrd + std::fmt::Debug>(
@@ -582,18 +565,6 @@ fn check_place(config: &Config, epochs: &[Arc<Epoch>]) {
     if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
         tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
     }
-}
-
-/// Whether the mark of a key that has never been used was there, and has been deleted.
-fn take_unused_mark(path: &std::path::Path) -> bool {
-    let removed = crate::files::remove(path);
-    if let Err(error) = &removed
-        && path.exists()
-    {
-        let path = path.display();
-        tracing::warn!(%path, %error, "this file says that the key is unused; delete it");
-    }
-    removed.is_ok()
 }
 
 fn open_store(

@@ -247,11 +247,6 @@ pub fn write_secret(path: &Path, secret: [u8; 32]) -> Result<(), FileError> {
     })
 }
 
-/// The file beside a key that says that no node has run with it. The first to start deletes it.
-pub fn unused_mark(key_file: &Path) -> PathBuf {
-    key_file.with_added_extension("unused")
-}
-
 /// Reads a validator's key.
 pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
     hex::FromHex::from_hex(read_secret(path)?)

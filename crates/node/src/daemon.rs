@@ -138,7 +138,7 @@ pub fn run(
         }
         tokio::select! {
             () = asked_to_stop(&mut terminate, &mut interrupt) => {}
-            () = drain(&node) => {}
+            () = finish_publishing(&node) => {}
         }
         node.shutdown().await;
         serving.join_all().await.into_iter().collect::<Result<(), _>>()?;
@@ -157,8 +157,8 @@ fn raise_descriptor_limit() {
 }
 
 /// Takes no more blocks to publish, and waits until none of those that it has needs it.
-async fn drain(node: &Node) {
-    node.0.is_draining.store(true, Ordering::SeqCst);
+async fn finish_publishing(node: &Node) {
+    node.0.is_stopping.store(true, Ordering::SeqCst);
     let is_needed = async || {
         // The protocol knows of a block by the time that its call ends.
         let is_publishing = Arc::strong_count(&node.0.publishes) > 1;

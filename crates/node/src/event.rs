@@ -108,7 +108,7 @@ pub enum Event {
 }
 
 impl Event {
-    pub(crate) fn of(news: News, is_signed: impl Fn(BlockId) -> bool) -> Option<Self> {
+    pub(crate) fn of(news: News) -> Option<Self> {
         let ms = |span: Duration| span.as_micros() as f64 / 1e3;
         Some(match news {
             News::Announced(header, proposer) => {
@@ -126,8 +126,8 @@ impl Event {
             News::Invalid(BlockId { slot, root }) => Self::Invalid { slot, root },
             News::Verdict(root, valid) => Self::Verdict { root, valid },
             News::Missing(BlockId { slot, root }) => Self::Missing { slot, root },
-            News::Custody(block @ BlockId { slot, root }, receipt) => Self::Custody {
-                slot: is_signed(block).then_some(slot),
+            News::Custody { block: BlockId { slot, root }, has_header, receipt } => Self::Custody {
+                slot: has_header.then_some(slot),
                 receipt_slot: slot,
                 root,
                 receipt,

@@ -4,7 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use swell_protocol::{Follower, FollowerId, PeerId, PublicKey};
+use swell_protocol::live::Live;
+use swell_protocol::{FollowerId, PeerId, PublicKey};
 
 use crate::ValidatorSet;
 use crate::transport::Kind;
@@ -63,7 +64,7 @@ pub enum BadFollowing {
     /// There are too many upstreams, or they are not all different nodes.
     #[error(
         "these upstreams will not do; name {} at most, each once, and not this node itself",
-        Follower::MAX_UPSTREAMS
+        Live::MAX_UPSTREAMS
     )]
     Upstreams,
     /// An upstream cannot be dialled until a validator set has it. A node only warns of that.
@@ -92,9 +93,7 @@ impl Following {
     pub fn check(&self, key: PublicKey) -> Result<(), BadFollowing> {
         let keys = Vec::from_iter(self.upstreams.iter().map(|it| it.key).chain([key]));
         let is_repeated = |(at, key)| keys[..at].contains(key);
-        if self.upstreams.len() > Follower::MAX_UPSTREAMS
-            || keys.iter().enumerate().any(is_repeated)
-        {
+        if self.upstreams.len() > Live::MAX_UPSTREAMS || keys.iter().enumerate().any(is_repeated) {
             return Err(BadFollowing::Upstreams);
         }
         if self.followers.len().saturating_add(self.other_followers) > MAX_FOLLOWERS {

@@ -5,6 +5,8 @@
 //! that takes a permit for that is [unattended](crate::unattended), so one that is not polled holds nobody up.
 
 mod chain;
+mod drain;
+mod error;
 mod items;
 
 use std::net::SocketAddr;
@@ -13,26 +15,24 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rayon::ThreadPool;
-use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root, TooLarge};
+use swell_codec::{Chunk, Commitment, Encoded, Evidence, Root};
 use swell_protocol::explain::Explanation;
 use swell_protocol::{
-    Absence, AheadError, Answer, Certificate, Epoch, Header, IndexSet, ProposerError, PublicKey,
-    PublishError, Slot,
+    Absence, Answer, Certificate, Epoch, Header, IndexSet, PublicKey, PublishError, Slot,
 };
-use swell_store::{GuardError, Store};
+use swell_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
 use tokio::time::timeout_at;
 
+pub use self::drain::DrainStatus;
+pub use self::error::Error;
 use crate::driver::inbox::Mailer;
-use crate::driver::{
-    BEHIND, DISPUTED, Driver, FAILING_DISK, FETCH_LEASE, OTHER_SETTINGS, OUTVOTED, REFILLING,
-    SLOW_DISK, SharedStock,
-};
-use crate::items::{BadItems, Hint};
+use crate::driver::{Driver, FETCH_LEASE, SharedStock};
+use crate::items::Hint;
 #[cfg(feature = "metrics")]
 use crate::metrics::SocketId;
 use crate::shed::{Shed, ShedCounts};
-use crate::{BadEpoch, Event, Events, MAX_FUTURE_EPOCHS, Status};
+use crate::{Event, Events, Status};
 
 /// After a get's timeout, the network thread has this long to confirm that the block is missing, and
 /// the disk this long to give back one that it holds. A get is promised to end within 0.5 s.
@@ -107,118 +107,6 @@ async fn permit(kind: &Arc<Semaphore>) -> Permit {
     Arc::new(kind.clone().acquire_owned().await.expect("these semaphores are never closed"))
 }
 
-/// Why a call to a running node failed.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The protocol would not take the block.
-    #[error(transparent)]
-    Refused(#[from] PublishError),
-    /// The protocol would not send the items ahead.
-    #[error(transparent)]
-    NotAhead(#[from] AheadError),
-    /// The protocol would not take the chain's word on a proposer.
-    #[error(transparent)]
-    NotProposer(#[from] ProposerError),
-    /// The chain has handed over too many blocks that are still retained. This one is not kept, but is
-    /// served from memory to the peers that wanted it.
-    #[error(
-        "this node keeps no more supplied blocks, and serves this one only to the peers that want \
-         it now; supply it again if it is wanted again"
-    )]
-    TooManySupplied,
-    /// A block that the chain handed over is not on disk.
-    #[error(transparent)]
-    NotSaved(#[from] swell_store::Fault),
-    /// A list of items is wrong in itself.
-    #[error(transparent)]
-    BadItems(#[from] BadItems),
-    /// The disk could not rule out that another block was signed for the slot.
-    #[error(transparent)]
-    Guard(#[from] GuardError),
-    /// Too few receipts came in time. The node goes on sending.
-    #[error(
-        "validators other than this one with over a third of the stake must hold the block, and \
-         too few have signed for it so far, so this node is still needed; keep it running, check \
-         its peers, and publish the same block again to go on waiting"
-    )]
-    NotDispersed,
-    /// No certificate can exist for this validator's blocks. The node goes on sending.
-    #[error(
-        "the block is being sent, but cannot be certified: the other validators hold {others} of \
-         the {total} stake, and more than a third is needed; publish without waiting for dispersal"
-    )]
-    CannotDisperse {
-        /// The stake of all other validators.
-        others: u128,
-        /// The epoch's stake.
-        total: u128,
-    },
-    /// The node's custody could not be read. What was asked for may well be there.
-    #[error(
-        "cannot read from the disk ({0}); try again, and check the disk and the descriptor limit"
-    )]
-    ReadFailed(std::io::Error),
-    /// Slots were advanced by hand on a node that follows the clock.
-    #[error("slots follow the clock here; remove the genesis time to let the chain advance them")]
-    SlotsFollowClock,
-    /// A validator set came out of order.
-    #[error("another validator set already begins at slot {0}; give a later first slot")]
-    EpochOrder(Slot),
-    /// A validator set came too far ahead of its time, or hundreds came within one slot.
-    #[error(
-        "a node takes {MAX_FUTURE_EPOCHS} future epochs at most, and a few hundred in all; \
-         add more once some slots have passed"
-    )]
-    TooManyEpochs,
-    /// The validator sets since the start have named tens of thousands of different keys.
-    #[error("this node has been given too many different keys; restart it to forget the old ones")]
-    TooManyKeys,
-    /// A slot is above [`MAX_SLOT`](crate::MAX_SLOT).
-    #[error("that slot is too large; give one below 2^63")]
-    SlotTooLarge,
-    /// A validator set is wrong in itself.
-    #[error(transparent)]
-    BadEpoch(#[from] BadEpoch),
-    /// A validator set has this follower's key.
-    #[error(transparent)]
-    BadFollowing(#[from] crate::BadFollowing),
-    /// A validator set is in use, and is not on disk.
-    #[error("a restart would lose this validator set ({0}); check the disk, and give it again")]
-    EpochNotKept(std::io::Error),
-    /// The node lacks the block, and has not caught up with its peers, so that means nothing.
-    #[error(
-        "this node has not caught up with its peers, and cannot say yet; try again, and see \
-         `swell doctor` if this lasts"
-    )]
-    CatchingUp,
-    /// Too many calls are waiting.
-    #[error("the node has too many requests waiting; try again in a moment")]
-    Busy,
-    /// The network thread did not answer in time, so nothing is known of the block.
-    #[error("the node did not answer in time; try again, and check its CPU if this repeats")]
-    Unresponsive,
-    /// The disk should hold what was asked for, and was slow, or failed to take it or to give it back.
-    #[error("the node has had this, but did not get it back in time; try again, or check its disk")]
-    Unreadable,
-    /// The node has been shut down.
-    #[error("the node has stopped; start it again")]
-    Stopped,
-}
-
-impl Error {
-    /// Whether the node was only overloaded, slow or behind, so that the same call may succeed in a moment.
-    pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Busy | Self::Unresponsive | Self::Unreadable | Self::ReadFailed(_))
-            || matches!(self, Self::CatchingUp | Self::Refused(PublishError::CatchingUp))
-    }
-}
-
-impl From<TooLarge> for Error {
-    fn from(TooLarge { bytes }: TooLarge) -> Self {
-        PublishError::TooLarge { bytes, max: swell_codec::MAX_BLOCK_BYTES }.into()
-    }
-}
-
 /// What became of a root.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -283,7 +171,7 @@ pub(crate) struct Shared {
     /// Each call of `publish` holds a clone for as long as it runs.
     pub publishes: Arc<()>,
     /// It is about to stop, and would sign a new block only to drop it.
-    pub is_draining: std::sync::atomic::AtomicBool,
+    pub is_stopping: std::sync::atomic::AtomicBool,
     pub jobs: BlockingJobs,
     pub shed: ShedCounts,
     pub events: broadcast::WeakSender<Event>,
@@ -326,14 +214,14 @@ impl Node {
 
     async fn sign_and_send(&self, slot: Slot, block: Bytes) -> Result<Publication, Error> {
         let _running = self.0.publishes.clone();
-        if self.0.is_draining.load(std::sync::atomic::Ordering::SeqCst) {
+        if self.0.is_stopping.load(std::sync::atomic::Ordering::SeqCst) {
             return Err(Error::Stopped);
         }
         let bytes = block.len() as u64;
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;
         let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
-        let rate = self.ask(|driver| driver.swarm().slow_downlink()).await?;
+        let rate = self.ask(|driver| driver.swarm().live().slow_downlink()).await?;
         let encode =
             move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block, rate);
         let (encoded, hint) = self.on_disk(&permit, encode).await??;
@@ -388,7 +276,7 @@ impl Node {
     ) -> Result<Outcome, Error> {
         let recall = async {
             tokio::time::sleep(patience.min(timeout.saturating_add(GRACE / 2))).await;
-            self.ask(move |driver| driver.swarm().is_condemned(root)).await
+            self.ask(move |driver| driver.swarm().is_invalid(root)).await
         };
         tokio::select! {
             biased;
@@ -502,17 +390,7 @@ impl Node {
 
     /// What to tell the operator of a node that is not ready, if the cause is its roster, slot or disk.
     pub(crate) async fn cause_of_unreadiness(&self) -> Option<&'static str> {
-        let cause = |driver: &mut Driver| {
-            let outvoted = driver.swarm().is_outvoted().then_some(OUTVOTED);
-            let settings = driver.swarm().is_outvoted_on_settings().then_some(OTHER_SETTINGS);
-            let outvoted = driver.is_set_disputed().then_some(DISPUTED).or(outvoted).or(settings);
-            let behind = driver.swarm().is_behind().then_some(BEHIND);
-            let failing = driver.swarm().is_disk_failing().then_some(FAILING_DISK);
-            let slow = driver.swarm().is_disk_slow().then_some(SLOW_DISK);
-            let is_refilling = driver.swarm().is_caught_up() && driver.swarm().is_refilling();
-            outvoted.or(behind).or(failing).or(slow).or(is_refilling.then_some(REFILLING))
-        };
-        self.ask(cause).await.ok()?
+        self.ask(|driver| driver.cause_of_unreadiness()).await.ok()?
     }
 
     /// Everything that happens from now on.
@@ -525,31 +403,27 @@ impl Node {
     /// part of the disk that may have one is unread, its slot's set is lacking, or the node has yet to learn
     /// of its peers' headers, it gives a [transient](Error::is_transient) error.
     pub async fn header(&self, root: Root) -> Result<Option<Header>, Error> {
-        let look = move |driver: &mut Driver| {
-            driver.report_losses();
-            // Without its slot's set, a header seems to be signed by the wrong key.
-            let saved = driver.workers.store().header(root).map(|header| header.slot);
-            let lacks_set =
-                driver.lacks_retained_set() || saved.is_some_and(|slot| driver.lacks_set(slot));
-            let swarm = driver.swarm();
-            match swarm.header(root) {
-                None if driver.is_unread || lacks_set => Err(Error::Unreadable),
-                None if !swarm.knows_headers() => Err(Error::CatchingUp),
-                _ if swarm.is_header_in_doubt(root) => Err(Error::CatchingUp),
-                header => Ok(header),
-            }
-        };
-        self.ask(look).await?
+        self.ask(move |driver| driver.header(root)).await?
     }
 
     /// The chunks of `root` that this node has synced to its disk. While a part of the disk that may
     /// have more is unread, it gives a [transient](Error::is_transient) error.
     pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
         let store = self.0.store.upgrade().ok_or(Error::Stopped)?;
-        match store.may_have_more(root) {
-            true => Err(Error::Unreadable),
-            false if store.has_just_gone() => Ok(IndexSet::EMPTY),
-            false => Ok(store.indexes(root)),
+        if store.may_have_more(root) {
+            return Err(Error::Unreadable);
+        }
+        let chunks = store.indexes(root);
+        if chunks.is_empty() || store.has_just_gone() {
+            return Ok(IndexSet::EMPTY);
+        }
+        drop(store);
+        // The disk may keep the chunks of an expired block for a while, in case its slot was false.
+        let (reply, listing) = std::sync::mpsc::channel();
+        self.0.mailer.send_blocking(move |driver| _ = reply.send(driver.listing(root)));
+        match listing.recv_timeout(GRACE) {
+            Ok(Ok((_, acknowledged))) => Ok(acknowledged),
+            _ => Ok(chunks),
         }
     }
 
@@ -577,10 +451,10 @@ impl Node {
     ) -> Result<Option<(Commitment, Chunk)>, Error> {
         let read = move |store: &Store| {
             // Its batch may leave the index during the read, to be scanned again.
-            let before = store.header(root);
+            let before = store.commitment(root);
             let chunk = store.chunk(root, index).map_err(Error::ReadFailed)?;
-            let header = before.or_else(|| store.header(root)).ok_or(Error::Unreadable);
-            chunk.map(|chunk| Ok((header?.commitment, chunk))).transpose()
+            let commitment = before.or_else(|| store.commitment(root)).ok_or(Error::Unreadable);
+            chunk.map(|chunk| Ok((commitment?, chunk))).transpose()
         };
         let reading = self.unattended(async move |node| {
             node.on_disk(&permit(&node.0.jobs.reading).await, read).await?

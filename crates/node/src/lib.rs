@@ -79,7 +79,7 @@ pub use clock::{Clock, unix_ms};
 pub use config::{ConfigFile, RosterFile};
 pub use event::{Event, Events};
 pub use followers::{BadFollowing, Upstream};
-pub use handle::{Error, Node, Outcome, Publication};
+pub use handle::{DrainStatus, Error, Node, Outcome, Publication};
 pub use items::{BadItems, MAX_ITEM_BYTES};
 pub use socket::{Burst, Route, Socket, UdpSocket};
 pub use status::Status;
@@ -97,7 +97,7 @@ pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, Va
 /// What [`Builder::disk`] and [`Builder::wrap_engine`] take. They are for tests that break things.
 pub mod hooks {
     pub use swell_protocol::wire::Packet;
-    pub use swell_protocol::{Engine, Input, Output, Swarm, Time};
+    pub use swell_protocol::{Engine, Input, Output, Swarm, Time, custody, live};
     pub use swell_store::{Disk, File, Lock};
 }
 

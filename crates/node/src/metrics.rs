@@ -148,12 +148,15 @@ impl SocketId {
 }
 
 #[rustfmt::skip]
-fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 26] {
+fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 30] {
     let Status { swarm, store, items, .. } = status;
     let provided = swarm.lanes.iter().filter(|lane| lane.provider.is_some()).count();
     let silent = swarm.peers.iter().filter(|peer| peer.silent).count();
     [
         ("ready", "Whether the node has caught up, can receive blocks, and keeps up with saving them", swarm.ready.into()),
+        ("standby", "Whether another process runs with this key, and this one has yielded to it", swarm.standby.into()),
+        ("draining", "Whether the node is being drained", swarm.custody.draining.into()),
+        ("safe_to_wipe", "Whether a drain has ended, so that the disk may be wiped", swarm.safe_to_wipe.into()),
         ("slot", "The current slot", swarm.slot as f64),
         ("validators", "The size of the current roster", swarm.validators as f64),
         ("roster_differing_stake_ratio", "The share of all stake that says it goes by another validator set", swarm.peer_rosters.differing_stake),
@@ -176,6 +179,7 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 26] {
         ("custody_blocks", "Blocks of which chunks are in custody", store.custody_blocks as f64),
         ("custody_blocks_to_fetch", "Blocks of which custody is still to be fetched", swarm.custody.to_fetch as f64),
         ("custody_blocks_unobtainable", "Blocks of which no peer gives the custody that is lacking", swarm.custody.unobtainable as f64),
+        ("custody_blocks_to_hand_over", "Blocks that a drain still waits for", swarm.custody.to_hand_over as f64),
         ("custody_bytes", "Disk used by custody", store.custody_bytes as f64),
         ("archive_blocks", "Blocks that custody alone can rebuild", store.archive_blocks as f64),
         ("archive_bytes", "Always zero: whole blocks are in custody", store.archive_bytes as f64),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use swell_codec::Root;
 pub use swell_protocol::{
     AheadStatus, BlockState, BlockStatus, CustodyStatus, LaneStatus, NextEpoch, PeerStatus,
     RosterStatus, Status as SwarmStatus, UpstreamStatus,
@@ -36,6 +37,10 @@ pub struct Status {
     pub connections: usize,
     /// Those of them whose path cannot carry a chunk in one piece.
     pub narrow_paths: usize,
+    /// Up to 256 of the roots that this node owes and no peer gives. Readiness does not wait for them, but repair goes on.
+    #[serde(default)]
+    #[cfg_attr(feature = "http", schema(value_type = Vec<String>))]
+    pub unobtainable_roots: Vec<Root>,
     /// The disk.
     pub store: StoreStatus,
     /// The cache of items, and what it has saved.

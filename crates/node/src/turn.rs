@@ -1,11 +1,11 @@
 //! The order in which a node tells its engine things and does what the engine asks.
 //!
 //! Nothing here does I/O or reads a clock. The network thread runs it over QUIC, threads and a disk,
-//! and the simulator runs the same code over its stand-ins for those.
+//! and the simulator runs the same code over its models of those.
 
 use swell_codec::Root;
 use swell_protocol::wire::Packet;
-use swell_protocol::{Engine, Input, Output, PeerId, PublishError, Slot, Time};
+use swell_protocol::{Engine, Input, Output, PeerId, PublishError, Slot, Time, live};
 
 /// The engine must be polled after so many inputs, or its acknowledgements fall behind.
 const MAX_BATCH_INPUTS: usize = 128;
@@ -33,7 +33,7 @@ pub trait Host {
     /// Has the transport send all that it has.
     fn flush(&mut self);
 
-    /// The next [`Input::Overhead`] for what the transport has sent by itself.
+    /// The next [`Overhead`](live::Input::Overhead) for what the transport has sent by itself.
     fn poll_overhead(&mut self) -> Option<Input>;
 
     /// Does, or starts, what the engine asks. If that cannot even be started, it gives the answer.
@@ -74,9 +74,11 @@ pub fn may_publish(
     block_bytes: u64,
     root: Option<Root>,
 ) -> Result<(), PublishError> {
-    let answer = host.engine().0.swarm().may_publish(slot, block_bytes, root);
+    host.read_clock();
+    let (engine, now) = host.engine();
+    let answer = engine.swarm().may_publish(now, slot, block_bytes, root);
     if let Ok(()) | Err(PublishError::CatchingUp) = answer {
-        handle(host, Input::Publishing { block_bytes });
+        handle(host, Input::Live(live::Input::Publishing { block_bytes }));
     }
     answer
 }
@@ -105,7 +107,7 @@ fn take_outputs(host: &mut impl Host) {
 }
 
 fn limit_handshakes(host: &mut impl Host) {
-    let affordable = host.engine().0.swarm().affordable_handshakes();
+    let affordable = host.engine().0.swarm().live().affordable_handshakes();
     host.limit_handshakes(affordable);
 }
 

@@ -137,7 +137,8 @@ impl ValidatorSet {
         };
         let turns = |set: &Self| set.written().map(|it| (it.schedule, it.told_proposers));
         self.first_slot > 0
-            && (self.seed, self.last_slot, seats(self), turns(self)) != (other.seed, other.last_slot, seats(other), turns(other))
+            && (self.seed, self.last_slot, seats(self), turns(self))
+                != (other.seed, other.last_slot, seats(other), turns(other))
     }
 
     /// Whether it would be dealt into other lanes than a set that was taken for the same slot, so that peers would

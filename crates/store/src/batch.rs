@@ -294,7 +294,9 @@ impl Write for Appender<'_> {
         if self.buffer.len() == end {
             self.flush()?;
         }
-        Write::write(&mut self.buffer, &bytes[..bytes.len().min(end - self.buffer.len())])
+        let taken = bytes.len().min(end - self.buffer.len());
+        self.buffer.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {

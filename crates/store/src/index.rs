@@ -235,6 +235,10 @@ impl Index {
         files
     }
 
+    pub fn has_news(&self) -> bool {
+        !self.lost.is_empty() || !self.found.is_empty()
+    }
+
     /// All that has been lost or found since the last call, for the report with this number.
     pub fn take_news(&mut self, report: u64, ages: &mut Ages) -> Vec<DiskNews> {
         let mut news = Vec::new();

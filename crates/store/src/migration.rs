@@ -28,6 +28,8 @@ pub(crate) const ASIDE: &str = "aside";
 const OBSOLETE_NAMES: [&str; 3] = ["aside.partial", "refilled", "stale.slots"];
 /// The name of such an empty file had the first number that no segment had had.
 const NEXT_SUFFIX: &str = ".next";
+/// Each follows a number.
+const OBSOLETE_SUFFIXES: [&str; 3] = [NEXT_SUFFIX, ".merged", ".unmarked"];
 
 /// Translates a manifest of format 3, from the segment with this number and length.
 pub(crate) fn manifest(
@@ -144,8 +146,10 @@ impl Store {
     }
 
     fn delete_obsolete(&self) -> io::Result<()> {
-        let is_obsolete =
-            |it: &&String| OBSOLETE_NAMES.contains(&it.as_str()) || it.ends_with(NEXT_SUFFIX);
+        let is_obsolete = |name: &&String| {
+            let suffix = name.trim_start_matches(|it: char| it.is_ascii_digit());
+            OBSOLETE_NAMES.contains(&name.as_str()) || OBSOLETE_SUFFIXES.contains(&suffix)
+        };
         self.disk
             .list()?
             .iter()

@@ -35,6 +35,16 @@ impl Store {
         std::mem::take(&mut outbox.inputs)
     }
 
+    /// True if there is [news](Self::take_news) to take. It does not touch the disk.
+    pub fn has_news(&self) -> bool {
+        let is_unread = self.is_incomplete();
+        let outbox = locked(&self.outbox);
+        !outbox.inputs.is_empty()
+            || outbox.is_unread != Some(is_unread)
+            || self.witness.has_news()
+            || self.custody.index().has_news()
+    }
+
     pub(crate) fn reports_taken(&self) -> u64 {
         locked(&self.outbox).reports
     }

@@ -43,6 +43,11 @@ impl Store {
         locked(&self.hints).slots.told
     }
 
+    /// True if the drain mark is synced. It does not touch the disk.
+    pub fn is_draining(&self) -> bool {
+        locked(&self.hints).is_draining
+    }
+
     /// The rates that were last written, unless they are damaged or implausible.
     pub fn remembered(&self) -> Option<LinkRates> {
         rates::read(&*self.disk, &self.seal)

@@ -70,6 +70,10 @@ impl Witness {
         locked(&self.state).trouble.clone()
     }
 
+    pub fn has_news(&self) -> bool {
+        locked(&self.state).is_news
+    }
+
     /// What has been read, once.
     pub fn take_news(&self) -> Option<Input> {
         let mut state = locked(&self.state);

@@ -84,7 +84,12 @@ impl Client {
         self.send(path, body, StatusCode::OK)
     }
 
-    /// The same, where a success has no body.
+    pub fn delete(&self, path: &str) -> Result<Reply> {
+        let request = self.agent.delete(format!("http://{}{path}", self.api));
+        self.read(request.header("Authorization", &self.authorization).call(), StatusCode::OK)
+    }
+
+    /// A post where a success has no body.
     pub fn tell(&self, path: &str, body: &[u8]) -> Result<Reply> {
         self.send(path, body, StatusCode::NO_CONTENT)
     }

@@ -2,6 +2,7 @@
 
 mod client;
 mod doctor;
+mod drain;
 mod explain;
 mod get;
 mod init;
@@ -56,6 +57,8 @@ enum Command {
     Get(get::Args),
     /// Show a running validator's peers, lanes, blocks and custody
     Status(status::Args),
+    /// Have other validators confirm all that a running one holds, so that its disk may be wiped
+    Drain(drain::Args),
     /// Say where a block's time went at a running validator, and why
     Explain(explain::Args),
     /// Check a certificate, evidence or an equivocation, offline
@@ -111,6 +114,7 @@ fn main() -> ExitCode {
         Command::Ahead(args) => items::ahead(args),
         Command::Get(args) => get::run(args),
         Command::Status(args) => status::run(args),
+        Command::Drain(args) => drain::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Verify(args) => verify::run(args),
         #[cfg(all(feature = "lab", target_os = "linux"))]

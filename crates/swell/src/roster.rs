@@ -110,9 +110,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             // Of two changes at once, the second must be made to what the first has written.
             _lock = swell_node::config::lock_file(&path)?;
             let mut roster = RosterFile::load(&path)?;
-            let EpochFile { validators: current, last_slot: end, .. } = &roster.epochs[roster.epochs.len() - 1];
+            let EpochFile { validators: current, last_slot: end, .. } =
+                &roster.epochs[roster.epochs.len() - 1];
             let validators = changed(current, &add, &remove)?;
-            let deals_afresh = at_slot.or(last_slot).or(*end).is_some() && add.is_empty() && remove.is_empty();
+            let deals_afresh =
+                at_slot.or(last_slot).or(*end).is_some() && add.is_empty() && remove.is_empty();
             if validators == *current && !deals_afresh {
                 println!("Nothing changes, so {} is left as it was.", path.display());
                 return Ok(ExitCode::SUCCESS);
@@ -222,8 +224,14 @@ fn check_address(entry: &Validator, validators: &[Validator]) -> Result<()> {
 }
 
 fn epoch(first_slot: Slot, told_proposers: bool, validators: Vec<Validator>) -> Result<EpochFile> {
-    let epoch =
-        EpochFile { first_slot, last_slot: None, seed: random_bytes(), schedule: None, told_proposers, validators };
+    let epoch = EpochFile {
+        first_slot,
+        last_slot: None,
+        seed: random_bytes(),
+        schedule: None,
+        told_proposers,
+        validators,
+    };
     ValidatorSet::try_from(epoch.clone())?;
     Ok(epoch)
 }

@@ -60,6 +60,12 @@ fn await_ready(client: &Client, patience: Duration) -> Result<Status> {
         match client.status_within(patience.saturating_sub(start.elapsed())) {
             Ok(status) if status.swarm.ready => return Ok(status),
             _ if start.elapsed() < patience => std::thread::sleep(READY_POLL),
+            Ok(status) if status.swarm.standby => {
+                bail!("the validator stands by, since another node is running with its key")
+            }
+            Ok(status) if status.swarm.custody.draining => {
+                bail!("the validator is draining; run swell drain --cancel to end that")
+            }
             Ok(status) if status.swarm.custody.refilling && status.swarm.custody.to_fetch > 0 => {
                 let blocks = status.swarm.custody.to_fetch;
                 bail!(
@@ -78,6 +84,18 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let is_follower = !swarm.upstreams.is_empty();
     writeln!(out, "{}  {}", if is_follower { "follower " } else { "validator" }, swarm.key)?;
     writeln!(out, "state      {state}")?;
+    if swarm.standby {
+        writeln!(
+            out,
+            "STANDBY    another node is running with this key, so this one signs nothing"
+        )?;
+    }
+    if swarm.safe_to_wipe {
+        writeln!(out, "DRAINED    the disk may be wiped")?;
+    } else if swarm.custody.draining {
+        let blocks = swarm.custody.to_hand_over;
+        writeln!(out, "DRAINING   {blocks} blocks to hand over; do not wipe the disk yet")?;
+    }
     let turn = match (status.next_turn, status.next_turn_in_ms) {
         (None, _) => "no turn in sight".into(),
         (Some(slot), _) if slot <= swarm.slot => "its turn is now".into(),
@@ -119,6 +137,9 @@ fn summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let CustodyStatus { to_fetch, unobtainable, .. } = swarm.custody;
     if to_fetch + unobtainable > 0 {
         writeln!(out, "lacking    {to_fetch} blocks to fetch, {unobtainable} that no peer gives")?;
+    }
+    for root in status.unobtainable_roots.iter().take(RECENT_BLOCKS) {
+        writeln!(out, "           no peer gives {root}")?;
     }
     let cache = &status.items.cache;
     let (used, limit) = (size(cache.known_bytes + cache.ahead_bytes), size(cache.cache_bytes));

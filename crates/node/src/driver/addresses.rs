@@ -299,7 +299,8 @@ fn look_up(name: &str, dual_stack: bool, turn: usize) -> Option<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
-    use swell_protocol::{ChainId, Input, Roster, SecretKey, Validator};
+    use swell_protocol::live::Input;
+    use swell_protocol::{ChainId, Roster, SecretKey, Validator};
 
     use super::*;
     use crate::UdpSocket;

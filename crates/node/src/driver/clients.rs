@@ -111,6 +111,8 @@ impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
     }
 }
 
+pub type Supplier = Box<dyn FnOnce(Result<Root, Error>) + Send>;
+
 pub struct Clients {
     pub verdicts: Waiting<Root, Answer>,
     pub certificates: Waiting<BlockId, Arc<Certificate>>,
@@ -118,6 +120,8 @@ pub struct Clients {
     #[cfg(feature = "metrics")]
     pub metrics: Metrics,
     pub shed: ShedCounts,
+    /// Takes the outcome of the one supply that is under way.
+    pub supplier: Option<Supplier>,
     /// The unannounced roots that the protocol is looking for, and when each lease ends.
     searches: HashMap<Root, Instant>,
 }
@@ -132,6 +136,7 @@ impl Clients {
             #[cfg(feature = "metrics")]
             metrics: Metrics::new(calendar),
             shed: ShedCounts::default(),
+            supplier: None,
             searches: HashMap::new(),
         }
     }
@@ -176,7 +181,7 @@ impl Clients {
             }
             _ => {}
         }
-        if let Some(event) = Event::of(news, |block| swarm.is_signed(block)) {
+        if let Some(event) = Event::of(news) {
             // It fails only if nobody is listening.
             self.events.send(event).ok();
         }

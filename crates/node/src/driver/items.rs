@@ -11,8 +11,8 @@ use swell_protocol::{AheadError, Config, Slot};
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::Driver;
+use super::crew::Crew;
 use super::inbox::Mailer;
-use super::workers::Crew;
 use crate::items::{Batch, Done, Draft, Planner, Stock, Usage, Work};
 
 /// The cache, and its usage as of the last time that it was unlocked.

@@ -6,10 +6,10 @@
 
 mod addresses;
 mod clients;
+mod crew;
+mod disk;
 pub mod inbox;
 mod items;
-mod jumps;
-mod outliving;
 mod prepare;
 pub mod sets;
 mod snapshot;
@@ -19,14 +19,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use swell_codec::{Commitment, Encoded, Root};
+use swell_codec::{Encoded, Root};
+use swell_protocol::custody::{self, DiskJob, DiskNews, SupplyError};
 use swell_protocol::explain::Origin;
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    Absence, Answer, BlockId, Engine, Epoch, Event, IndexSet, Input, Output, PeerId, PublicKey,
-    PublishError, Slot, Supplying, Swarm, Time,
+    Absence, Answer, BlockId, Engine, Epoch, Event, Header, IndexSet, Input, Output, PeerId,
+    PublicKey, PublishError, Slot, Swarm, Time, live,
 };
-use swell_store::OpenError;
+use swell_store::{Fault, OpenError, Store};
 use tokio::sync::oneshot;
 
 use crate::clock::{Now, Timetable};
@@ -38,15 +39,11 @@ use crate::{Clock, Error, Publication};
 pub use addresses::AddressBook;
 use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
+pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
-pub use jumps::Jumps;
-pub use outliving::Outliving;
 pub use prepare::Preparation;
 use sets::Sets;
-pub use snapshot::{
-    BEHIND, DISPUTED, FAILING_DISK, OTHER_SETTINGS, OUTVOTED, REFILLING, SLOW_DISK,
-};
 pub use workers::{QueueDrops, Workers};
 
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
@@ -67,20 +64,21 @@ pub struct Driver {
     pub transport: Transport,
     pub addresses: AddressBook,
     pub sets: Sets,
-    pub outliving: Outliving,
-    pub jumps: Jumps,
+    pub disk: DiskThreads,
     pub workers: Workers,
     pub items: Items,
     pub clients: Clients,
     pub clock: Clock,
     /// Absent if the chain advances the slots.
     pub timetable: Option<Timetable>,
-    /// The slot that such a chain is known to have reached. After a start the node may be further on.
+    /// The earliest slot that such a chain may still tell.
     pub chain_slot: Slot,
     /// The first slot of this process that the clock or the chain gave, and that was no guess.
     pub first_slot: Option<Slot>,
-    /// The last [`Input::Unread`].
-    pub is_unread: bool,
+    /// How often the disk has refused the drain mark.
+    pub failed_drain_marks: u64,
+    /// True if the log says that this process stands by.
+    pub was_standby: bool,
     /// In real time.
     pub tick: Duration,
     pub now: Now,
@@ -96,7 +94,6 @@ impl Driver {
     pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
         let mut last_traffic = self.now.real;
         let mut log = Log::default();
-        self.note_course();
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
             let datagrams = self.datagrams();
@@ -111,9 +108,9 @@ impl Driver {
             }
         }
         self.now = self.clock.now();
-        self.note_course();
+        self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
         self.transport.close_all(self.now);
-        let mut store = self.workers.store().clone();
+        let mut store = self.disk.store().clone();
         let refusal = self.refusal.take();
         drop((inbox, self));
         // It is dropped here, since a count of zero would not show that its lock has gone.
@@ -130,7 +127,7 @@ impl Driver {
         if self.now.real >= self.next_chores {
             self.chores();
         }
-        self.workers.check(self.now.real);
+        self.disk.check(self.now.real);
         let mut errands = 0;
         while errands < inbox::CAPACITY
             && let Some(errand) = inbox.next()
@@ -147,51 +144,39 @@ impl Driver {
     }
 
     /// Tells the protocol something, and does what it asks in return.
-    pub fn handle(&mut self, input: Input) {
-        turn::handle(self, input);
+    pub fn handle(&mut self, input: impl Into<Input>) {
+        turn::handle(self, input.into());
     }
 
-    /// Tells the protocol of the damage that any reader of the disk has come across, and of what has
-    /// been read at last.
-    pub fn report_losses(&mut self) {
-        // If all has been read by now, it is among what is found below.
-        let is_unread = self.workers.store().is_incomplete();
-        for (block, chunks) in self.workers.store().take_lost() {
-            self.handle(Input::Lost(block, chunks));
-        }
-        for held in self.workers.store().take_found() {
-            held.into_late_inputs().for_each(|input| self.handle(input));
-        }
-        if self.workers.store().take_renewal() {
+    /// Tells the protocol all that the disk has done, lost or found.
+    pub fn take_disk_news(&mut self) {
+        if self.store().take_renewal() {
             self.list_sets_again();
         }
-        let store = self.workers.store();
-        for input in [store.take_aside(), store.take_traces()].into_iter().flatten() {
+        for input in self.store().take_news() {
+            let has_failed =
+                matches!(input, Input::Custody(custody::Input::Disk(DiskNews::Draining(Err(_)))));
+            self.failed_drain_marks += u64::from(has_failed);
             self.handle(input);
-        }
-        if std::mem::replace(&mut self.is_unread, is_unread) != is_unread {
-            self.handle(Input::Unread(is_unread));
         }
     }
 
     /// Has the disk asked again for whatever it has refused.
     fn retry_reads(&mut self) {
-        self.refusal = self.refusal.take().or_else(|| self.workers.store().take_refusal());
-        if self.workers.store().has_unread() {
-            self.workers.retry();
+        self.refusal = self.refusal.take().or_else(|| self.store().take_refusal());
+        if self.store().has_unread() {
+            self.disk.retry();
         }
     }
 
     fn chores(&mut self) {
         self.clients.sweep();
         for block in Vec::from_iter(self.clients.certificates.keys().copied()) {
-            self.handle(Input::Awaited(block));
+            self.handle(live::Input::Awaited(block));
         }
-        self.report_losses();
+        self.take_disk_news();
         self.retry_reads();
-        if self.jumps.are_aging() {
-            self.note_course();
-        }
+        self.log_standby();
         self.addresses.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {
@@ -204,26 +189,13 @@ impl Driver {
         self.prepare();
     }
 
-    /// Has the disk note the told slot and the jumps.
-    fn note_course(&mut self) {
-        if let Some(course) = self.jumps.course(self.now.time) {
-            self.workers.note_course(course);
-        }
-    }
-
-    /// The slot that the chain is known to have reached.
-    fn reached(&self) -> Slot {
-        if self.timetable.is_some() { self.swarm().slot() } else { self.chain_slot }
-    }
-
     /// Unlike a chain, a clock can go back. A node that stayed ahead would take every block for stale.
     fn follow_clock(&mut self, slot: Slot) {
         let was = self.swarm().slot();
-        if slot >= was {
-            return self.begin_slot(slot);
+        if slot != was {
+            self.begin_slot(slot);
         }
-        self.handle(Input::Slot(slot));
-        if self.swarm().slot() == slot {
+        if self.swarm().slot() < was {
             tracing::warn!(was, slot, "the clock went back; check what sets it");
         }
     }
@@ -276,7 +248,7 @@ impl Host for Driver {
 
     fn limit_handshakes(&mut self, affordable: Option<usize>) {
         self.transport.limit_handshakes(affordable);
-        self.transport.set_idle_uplink(|| self.engine.swarm().idle_uplink());
+        self.transport.set_idle_uplink(|| self.engine.swarm().live().idle_uplink());
     }
 
     fn receive(&mut self) -> bool {
@@ -284,7 +256,7 @@ impl Host for Driver {
     }
 
     fn poll_input(&mut self) -> Option<Input> {
-        self.transport.poll_input()
+        self.transport.poll_input().map(Input::Live)
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {
@@ -296,56 +268,36 @@ impl Host for Driver {
     }
 
     fn poll_overhead(&mut self) -> Option<Input> {
-        self.transport.poll_overhead()
+        self.transport.poll_overhead().map(Input::Live)
     }
 
     fn obey(&mut self, output: Output) -> Option<Input> {
         let answer = self.items.planner.on_output(self.engine.swarm(), &output);
         match output {
-            Output::Dial(peer) => {
-                let slot = self.engine.swarm().slot();
-                self.addresses.dial(slot, peer, &mut self.transport);
+            Output::Live(output) => self.obey_live(output),
+            Output::Disk(job) => {
+                let dropped = match job {
+                    DiskJob::Load(..) => &mut self.workers.dropped.load,
+                    _ => &mut self.workers.dropped.custody,
+                };
+                *dropped += u64::from(!self.disk.submit(self.now.time, job));
             }
-            Output::Close(peer) => self.transport.close(self.now, peer),
-            Output::Rebuild(block, commitment, pieces) => {
-                let swarm = self.engine.swarm();
-                self.workers.rebuild(block, commitment, pieces, |id| swarm.is_rebuilding(id));
+            Output::Witnessed(spans) => {
+                self.store().witness(spans);
+                self.disk.write();
             }
-            Output::Pack(..) | Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {
-                self.start_work()
-            }
-            Output::Save(header, chunks) => return self.workers.save(header, chunks),
-            Output::Load(block, chunks) => return self.workers.load(block, chunks),
+            Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
             Output::Expire(before) => {
                 if self.addresses.expire(before) {
                     self.addresses.brief(&mut self.transport);
                 }
             }
             Output::Prune(before) => self.addresses.prune(before),
-            Output::Delete { before, spared } => {
-                self.secure_traces(before);
-                self.workers.delete(before, spared, self.jumps.kept(self.now.time))
-            }
-            Output::Discard(blocks) => {
-                let last = blocks.iter().map(|block| block.slot).max();
-                self.secure_traces(last.map_or(0, |slot| slot.saturating_add(1)));
-                self.workers.discard(blocks)
-            }
-            Output::Deleted(roots) => self.workers.note_deleted(roots),
-            Output::Look => self.workers.look(),
-            Output::Refilled => self.workers.note_refilled(Some(self.engine.swarm().slot())),
-            Output::Depleted => self.workers.note_refilled(None),
-            Output::Age(more) => self.workers.grow_older(more),
-            Output::SetAside(headers) => self.workers.set_aside(headers),
-            Output::Traces(spans) => self.workers.keep_traces(spans),
-            Output::Remember(rates) => self.workers.remember(rates),
             Output::Answer(root, answer) => self.clients.verdicts.answer(&root, &answer),
             Output::Event(Event::Banned(peer, offence)) => {
                 let key = self.addresses.key_of(peer).map(|key| key.to_string());
                 tracing::warn!(key, ?offence, "a validator is banned for a time");
             }
-            // The protocol takes chunks whose read has failed for lost.
-            Output::Event(Event::Missing(block)) if self.workers.store().may_hide(block.root) => {}
             Output::Event(event) => {
                 if let Event::Announced(header, _) = &event {
                     self.expect(header);
@@ -360,33 +312,67 @@ impl Host for Driver {
     }
 }
 
-/// What the handle asks for.
 impl Driver {
-    pub fn swarm(&self) -> &Swarm {
-        self.engine.swarm()
+    fn obey_live(&mut self, output: live::Output) {
+        use live::Output::{Close, Dial, Items, Mend, Pack, Rebuild, Recipe, Remember};
+        match output {
+            Dial(peer) => {
+                self.addresses.dial(self.engine.swarm().slot(), peer, &mut self.transport)
+            }
+            Close(peer) => self.transport.close(self.now, peer),
+            Rebuild(block, commitment, pieces) => {
+                let live = self.engine.swarm().live();
+                self.workers.rebuild(block, commitment, pieces, |id| live.is_rebuilding(id));
+            }
+            Pack(..) | Items(..) | Recipe(..) | Mend(..) => self.start_work(),
+            Remember(rates) => {
+                self.store().remember(rates);
+                self.disk.write();
+            }
+        }
     }
 
-    /// Custody that is about to go may be all that the disk has of a header. The store writes these first.
-    fn secure_traces(&self, before: Slot) {
-        if let Some(spans) = self.swarm().unsaved_traces(before) {
-            self.workers.store().set_traces(spans);
+    fn on_supplied(&mut self, root: Root, outcome: Result<(), SupplyError>) {
+        let outcome = outcome.map(|()| root).map_err(|error| match error {
+            SupplyError::NoRoom => Error::TooManySupplied,
+            SupplyError::NotSaved => Error::NotSaved(self.disk_fault()),
+            SupplyError::Draining => Error::Draining,
+        });
+        if let Some(supplier) = self.clients.supplier.take() {
+            supplier(outcome);
         }
+    }
+}
+
+/// What the handle asks for.
+impl Driver {
+    pub fn store(&self) -> &Store {
+        self.disk.store()
+    }
+
+    /// Why the disk has just refused a write.
+    pub fn disk_fault(&self) -> Fault {
+        self.store()
+            .health()
+            .err()
+            .unwrap_or_else(|| Fault::Failed("a write did not finish".into()))
+    }
+
+    pub fn swarm(&self) -> &Swarm {
+        self.engine.swarm()
     }
 
     pub fn is_ready(&self) -> bool {
         self.swarm().is_ready() && !self.is_set_disputed()
     }
 
-    /// Takes the chain's word, even if that puts right a slot that was guessed at the start.
+    /// Takes the chain's word. Its first in this process ends the guess, even if it names the same slot or an earlier one.
     pub fn advance_slot(&mut self, slot: Slot) {
-        if slot >= self.chain_slot {
-            let is_news = slot > self.chain_slot || self.first_slot.is_none();
+        if slot > self.chain_slot || (slot == self.chain_slot && self.first_slot.is_none()) {
             self.chain_slot = slot;
             self.first_slot.get_or_insert(slot);
-            if is_news {
-                self.jumps.on_step(self.now.time, self.swarm().slot(), slot);
-                self.note_course();
-            }
+            self.store().note_told(slot);
+            self.disk.write();
             self.begin_slot(slot);
         }
     }
@@ -404,18 +390,8 @@ impl Driver {
     }
 
     fn begin_slot(&mut self, slot: Slot) {
-        if slot != self.swarm().slot() {
-            let calendar = self.swarm().calendar();
-            let is_new_height = calendar.distance(slot, self.swarm().slot()) > 0;
-            if is_new_height
-                && self.swarm().is_at_frontier()
-                && self.outliving.on_height(self.now.time)
-            {
-                self.workers.store().outlive_unread();
-            }
-            self.handle(Input::Slot(slot));
-            self.workers.inspect();
-        }
+        self.handle(Input::Slot(slot));
+        self.disk.inspect();
     }
 
     pub fn may_publish(
@@ -450,8 +426,8 @@ impl Driver {
         if let Some(hint) = hint.into_input(block) {
             self.handle(hint);
         }
-        self.handle(Input::Publish(slot, encoded));
-        self.workers.mend_guard();
+        self.handle(live::Input::Publish(slot, encoded));
+        self.disk.mend_guard();
         Ok(Publication { commitment, proposer: self.swarm().key(), epoch, certificate })
     }
 
@@ -461,64 +437,52 @@ impl Driver {
 
     pub fn holding(&self, root: Root) -> Holding {
         let Some(commitment) = self.swarm().commitment(root) else { return Holding::Nothing };
-        let in_custody = self.workers.store().indexes(root).len();
+        let in_custody = self.store().indexes(root).len();
         if in_custody >= commitment.layout().k() { Holding::Block } else { Holding::Header }
     }
 
-    /// What to do with a block that the chain hands over, of which there is one at a time.
-    pub fn supplying(&mut self, commitment: Commitment) -> Supplying {
-        self.report_losses();
-        let supplying = self.swarm().supplying(commitment);
-        if let Supplying::Save(header) = &supplying {
-            self.workers.supplying = Some(header.id());
-        }
-        supplying
-    }
-
-    /// A root's custody, and the latest slot for which all of that was saved. With no custody, that
-    /// is the latest slot that has the root. It is an error if more may have been acknowledged.
+    /// A root's acknowledged chunks, and their slot. It is an error if more may have been acknowledged.
     pub fn listing(&mut self, root: Root) -> Result<(Option<Slot>, IndexSet), Error> {
-        let may_have_more = self.workers.store().may_have_more(root);
-        // The protocol must know of all that has been read by then.
-        self.report_losses();
-        let (swarm, store) = (self.swarm(), self.workers.store());
-        let (mut first, mut all) = (None, IndexSet::EMPTY);
-        for (slot, chunks) in store.indexes_by_slot(root).into_iter().rev() {
-            let block = BlockId { slot, root };
-            if chunks.is_subset(&all) {
-                continue;
-            } else if swarm.is_promised(block) {
-                all.add_all(&chunks);
-                first = Some(slot);
-            } else if swarm.may_be_promised(block) {
-                return Err(Error::CatchingUp);
-            }
-        }
-        if may_have_more && (self.fault_of_sets().is_some() || !swarm.is_all_custody(root, &all)) {
+        // The protocol must know of all that has been lost or read by now.
+        self.take_disk_news();
+        let listing = self.swarm().listing(root).ok_or(Error::CatchingUp)?;
+        let may_lack_lane = self.store().may_have_more(root) && self.fault_of_sets().is_some();
+        if !listing.is_complete || may_lack_lane {
             return Err(Error::Unreadable);
         }
-        Ok((first.or_else(|| swarm.header(root).map(|header| header.slot)), all))
+        Ok((listing.slot, listing.chunks))
     }
 
     /// Whether the disk has enough of a root for its verdict, or may have and cannot say so now.
     pub fn may_hold(&mut self, root: Root) -> bool {
-        let is_hidden = self.workers.store().may_hide(root);
-        self.report_losses();
+        let is_hidden = self.store().may_have_more(root);
+        self.take_disk_news();
         is_hidden || self.holding(root) == Holding::Block
     }
 
-    /// What to say of a block that has not come. After a restart the slot is a guess until the chain
-    /// speaks, and no block expires by a guess.
+    /// What to say of a block that has not come.
     pub fn absence(&mut self, root: Root, slot: Option<Slot>, since: Time) -> Absence {
-        if self.may_hold(root) || self.lacks_retained_set() {
+        self.take_disk_news();
+        if self.lacks_retained_set() {
             return Absence::Held;
         }
-        self.swarm().absence_after(root, slot, self.reached(), since..self.now.time)
+        self.swarm().absence(root, slot, since..self.now.time)
+    }
+
+    pub fn header(&mut self, root: Root) -> Result<Option<Header>, Error> {
+        self.take_disk_news();
+        match self.swarm().header(self.now.time, root) {
+            // Without its slot's set, a header seems to be signed by the wrong key.
+            Ok(None) if self.lacks_retained_set() => Err(Error::Unreadable),
+            Ok(header) => Ok(header),
+            Err(Absence::Held) => Err(Error::Unreadable),
+            Err(_) => Err(Error::CatchingUp),
+        }
     }
 
     /// A get begins, at the time that this gives.
     pub fn on_asked(&mut self, root: Root, slot: Option<Slot>) -> Time {
-        self.handle(Input::Asked(root, slot));
+        self.handle(custody::Input::Asked(root, slot));
         self.now.time
     }
 
@@ -536,7 +500,10 @@ impl Driver {
         let is_leased =
             self.swarm().commitment(root).is_some() || self.clients.lease_search(now, root);
         if is_leased {
-            self.handle(Input::Fetch(root, self.now.time + self.clock.protocol(FETCH_LEASE)));
+            self.handle(custody::Input::Fetch(
+                root,
+                self.now.time + self.clock.protocol(FETCH_LEASE),
+            ));
         }
         is_leased
     }

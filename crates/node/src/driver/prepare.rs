@@ -40,8 +40,9 @@ impl Driver {
             return;
         }
         // A recipe is rebuilt before its block, and is still in memory then.
-        let layouts = Vec::from_iter(swarm.recipe_layout(header.slot).into_iter().chain([layout]));
-        let least_s = layouts[0].block_bytes() as f64 / swarm.downlink();
+        let layouts =
+            Vec::from_iter(swarm.live().recipe_layout(header.slot).into_iter().chain([layout]));
+        let least_s = layouts[0].block_bytes() as f64 / swarm.live().downlink();
         let at = self.at_random(Duration::from_secs_f64(least_s), 0.2..0.8);
         self.preparation.due[0] = Some((at, layouts));
         self.next_chores = self.next_chores.min(at);
@@ -69,14 +70,16 @@ impl Driver {
     /// It is taken to be like the last, or else the largest that could be on time.
     fn expect_next(&mut self) {
         let next = self.swarm().calendar().after(self.swarm().slot(), 1);
-        let (is_own, cache) =
-            (self.swarm().may_publish(next, 0, None).is_ok(), self.items.stock.usage());
+        let (is_own, cache) = (
+            self.swarm().may_publish(self.now.time, next, 0, None).is_ok(),
+            self.items.stock.usage(),
+        );
         if self.preparation.turn >= next || !(is_own || cache.known_bytes + cache.ahead_bytes > 0) {
             return;
         }
         let status = self.swarm().status();
         let uplink = if is_own { status.up_mbps * BYTES_PER_MBIT } else { f64::INFINITY };
-        let on_time = uplink.min(self.swarm().slow_downlink()) * TIME_ON_LINK_S;
+        let on_time = uplink.min(self.swarm().live().slow_downlink()) * TIME_ON_LINK_S;
         let bytes = status.blocks.last().map_or(on_time as u64, |block| block.block_bytes);
         // Links that have not been measured yet give no guess. One too high would be kept for long.
         if status.blocks.is_empty() && bytes == 0 {

@@ -308,14 +308,7 @@ impl Sets {
             self.sequence.keys().nth_back(MAX_KEPT - 1).map_or(0, |&it| it.min(oldest));
         let unsaved = self.unsaved.keys().copied().filter(|it| sets.contains_key(it)).collect();
         let merges = !self.marks.are_merged && self.unchecked().next().is_none();
-        Ok(Save {
-            sets,
-            unsaved,
-            merges,
-            is_awaited: false,
-            marks: self.marks.clone(),
-            first_kept,
-        })
+        Ok(Save { sets, unsaved, merges, is_awaited: false, marks: self.marks.clone(), first_kept })
     }
 
     fn check_listed(&self) -> Result<(), Error> {
@@ -418,7 +411,9 @@ impl Sets {
             State::Sound if slot <= now && book.set(slot).is_none() => {
                 Some(format!("the validator set of slot {slot} is yet to be read; wait a moment"))
             }
-            State::Sound if self.is_disputed(book, slot) => Some(Mismatch::Conflict(slot).to_string()),
+            State::Sound if self.is_disputed(book, slot) => {
+                Some(Mismatch::Conflict(slot).to_string())
+            }
             State::Sound => None,
             State::Unread(cause) => Some(unread(cause)),
             // It may have been a validator then.

@@ -4,37 +4,81 @@ use super::Driver;
 use crate::prints::Settings;
 use crate::status::{Counters, Counts, ItemsStatus, Status, StoreStatus, SwarmStatus};
 
+/// The status stays small however much is lacking.
+const MAX_LISTED_ROOTS: usize = 256;
+
 /// What the status, the log and the readiness check say of a disk that does not keep up.
-pub const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its own blocks are \
+const SLOW_DISK: &str = "the disk is too slow, so this node's custody and its own blocks are \
     late; find what else uses the disk, or use a faster one";
 
 /// What the log and the readiness check say of a disk that takes nothing.
-pub const FAILING_DISK: &str = "the disk is full or failing, so this node keeps new blocks only in \
+const FAILING_DISK: &str = "the disk is full or failing, so this node keeps new blocks only in \
     memory, and signs no receipts; see swell status, and make room or replace the disk";
 
 /// What they say of a node whose validator set is not its peers'.
-pub const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
+const OUTVOTED: &str = "this node's roster differs from that of validators with over a third \
     of the stake, or of all its upstreams; fetch the network's roster and reload, or have the chain give its validator set";
 
 /// What they say of a node whose settings are not its peers'.
-pub const OTHER_SETTINGS: &str = "most of this node's peers have another slot_ms, rounds_per_height, \
+const OTHER_SETTINGS: &str = "most of this node's peers have another slot_ms, rounds_per_height, \
     retained_slots or max_block_bytes; fetch the network's roster, and restart";
 
 /// What they say of a node that was given two sets for its slot.
-pub const DISPUTED: &str = "this node's roster conflicts with a validator set that it took before; \
+const DISPUTED: &str = "this node's roster conflicts with a validator set that it took before; \
     see swell status";
 
 /// What they say of a node whose peers have left its slot behind.
-pub const BEHIND: &str = "this node's slot is far behind its peers'; check its clock, or have its \
+const BEHIND: &str = "this node's slot is far behind its peers'; check its clock, or have its \
     chain tell it the slot";
 
 /// What they say of a node that lacks custody which its peers have.
-pub const REFILLING: &str = "this node is fetching the custody that it lacks; swell status shows how \
+const REFILLING: &str = "this node is fetching the custody that it lacks; swell status shows how \
     much is left, and no other node's disk should be emptied until it is done";
+
+/// What they say of a process that has yielded to another with its key.
+const STANDBY: &str = "another node is running with this key, so this one stands by and signs nothing; \
+    it takes over if that node stops, so stop one of them unless this is a spare";
+
+/// What they say of a node that is being drained.
+const DRAINING: &str = "this node is draining, and confirms nothing new; wipe its disk once swell drain \
+    succeeds, or run swell drain --cancel";
+
+/// What they say of a node whose last validator set is over.
+const SET_ENDED: &str = "this node's validator set has ended; give it the next one";
+
+impl Driver {
+    /// What to tell the operator of a node that is not ready, unless it only lacks peers.
+    pub fn cause_of_unreadiness(&self) -> Option<&'static str> {
+        let swarm = self.swarm();
+        let causes = [
+            (swarm.is_standby(), STANDBY),
+            (swarm.is_draining(), DRAINING),
+            (self.is_set_disputed(), DISPUTED),
+            (self.has_set_ended(), SET_ENDED),
+            (swarm.is_outvoted(), OUTVOTED),
+            (swarm.is_outvoted_on_settings(), OTHER_SETTINGS),
+            (swarm.is_behind(), BEHIND),
+            (swarm.is_disk_failing(), FAILING_DISK),
+            (swarm.is_disk_slow(), SLOW_DISK),
+            (swarm.is_caught_up() && swarm.is_refilling(), REFILLING),
+        ];
+        causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
+    }
+
+    /// Logs each change of role. An embedded node has no daemon that would log its readiness.
+    pub(super) fn log_standby(&mut self) {
+        let is_standby = self.swarm().is_standby();
+        match (std::mem::replace(&mut self.was_standby, is_standby), is_standby) {
+            (false, true) => tracing::warn!("{STANDBY}"),
+            (true, false) => tracing::info!("the other node with this key has gone; taking over"),
+            _ => {}
+        }
+    }
+}
 
 impl Status {
     pub(crate) fn of(driver: &Driver, max_block_bytes: u64, settings: Settings) -> Self {
-        let (swarm, store) = (driver.swarm(), driver.workers.store());
+        let (swarm, store) = (driver.swarm(), driver.store());
         let (counters, usage) = (swarm.counters(), store.usage());
         let next_turn = swarm.next_turn();
         let until_turn = driver.timetable.as_ref().zip(next_turn).map(|(t, slot)| t.until(slot));
@@ -49,6 +93,7 @@ impl Status {
             roster: settings.prints(driver.addresses.prints()),
             connections,
             narrow_paths,
+            unobtainable_roots: swarm.unobtainable().into_iter().take(MAX_LISTED_ROOTS).collect(),
             store: StoreStatus {
                 fault: fault.or_else(|| swarm.is_disk_slow().then(|| SLOW_DISK.into())),
                 saving_bytes: swarm.saving_bytes(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use swell_codec::Root;
-use swell_protocol::{IndexSet, Input, PublicKey, PublishError, Slot, Supplying};
+use swell_protocol::{PublicKey, PublishError, Slot, custody};
 use swell_store::Store;
 
 use super::{Error, Node, permit, run_blocking};
@@ -110,29 +110,14 @@ impl Node {
             Ok::<_, Error>(alone.map_err(|_| Error::Busy)?.install(|| swell_codec::encode(block))?)
         };
         let encoded = Arc::new(run_blocking(&permit, encode).await??);
-        let (commitment, root) = (encoded.commitment(), encoded.commitment().root());
-        let Supplying::Save(header) = self.ask(move |driver| driver.supplying(commitment)).await?
-        else {
-            self.ask(move |driver| driver.handle(Input::Lent(encoded))).await?;
-            return Err(Error::TooManySupplied);
-        };
-        let mailer = self.0.mailer.clone();
-        // The job itself reports the save, since its caller may have gone by then.
-        let save = move |store: &Store| {
-            let chunks = IndexSet::from(0..commitment.layout().k());
-            if let Err(fault) = store.supply(&header, &encoded) {
-                mailer.send_blocking(move |driver| {
-                    driver.handle(Input::SupplyFailed);
-                    driver.handle(Input::Lent(encoded));
-                });
-                return Err(fault.into());
-            }
-            mailer.send_blocking(move |driver| {
-                driver.handle(Input::Supplied(header, chunks));
-                driver.workers.supplying = None;
-            });
-            Ok(root)
-        };
-        self.on_disk(&permit, save).await?
+        let (reply, outcome) = tokio::sync::oneshot::channel();
+        // The permit lasts until the save is over, even if this call is cancelled.
+        let supplier = Box::new(move |outcome| drop((reply.send(outcome), permit)));
+        self.ask(|driver| {
+            driver.clients.supplier = Some(supplier);
+            driver.handle(custody::Input::Supply(encoded));
+        })
+        .await?;
+        outcome.await.map_err(|_| Error::Stopped)?
     }
 }

@@ -54,7 +54,7 @@ impl IntoResponse for Failure {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        use PublishError::{AlreadySigned, CatchingUp, OutOfTurn, TooLarge, WrongTime};
+        use PublishError::{AlreadySigned, CatchingUp, OutOfTurn, Standby, TooLarge, WrongTime};
         let (status, word) = match &error {
             Error::Refused(OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
             Error::Refused(WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
@@ -83,6 +83,9 @@ impl From<Error> for Failure {
             }
             Error::NotProposer(_) => (StatusCode::CONFLICT, "wrong_proposer"),
             Error::TooManySupplied => (StatusCode::CONFLICT, "too_many_supplied"),
+            Error::Refused(Standby) => (StatusCode::SERVICE_UNAVAILABLE, "standby"),
+            Error::Draining => (StatusCode::CONFLICT, "draining"),
+            Error::NotDrained(_) => (StatusCode::GATEWAY_TIMEOUT, "not_drained"),
             Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
             Error::CannotDisperse { .. } => (StatusCode::CONFLICT, "cannot_disperse"),
             Error::ReadFailed(_) => (StatusCode::SERVICE_UNAVAILABLE, "read_failed"),

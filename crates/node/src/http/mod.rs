@@ -8,6 +8,7 @@
 //! `connections` limits descriptors and time, `memory` limits bodies, and `scrapes` limits the work that needs no token.
 
 mod connections;
+mod drain;
 mod failure;
 mod lobby;
 mod memory;
@@ -89,6 +90,9 @@ impl FromRef<Shared> for Node {
         routes::explain_slot,
         routes::events,
         routes::status,
+        drain::begin_drain,
+        drain::drain_status,
+        drain::cancel_drain,
         routes::healthz,
         routes::readyz,
         routes::metrics,
@@ -106,7 +110,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
         ResponseBuilder::new().description(description).content("application/json", body).build()
     };
     for (path, item) in &mut document.paths.paths {
-        for operation in [&mut item.get, &mut item.post].into_iter().flatten() {
+        for operation in [&mut item.get, &mut item.post, &mut item.delete].into_iter().flatten() {
             let responses = &mut operation.responses.responses;
             if path.starts_with("/v1/") {
                 responses.insert("401".into(), problem("The token is missing or wrong").into());
@@ -215,6 +219,10 @@ fn router(token: blake3::Hash) -> Router<Shared> {
         .route("/v1/slots/{slot}/explain", get(routes::explain_slot))
         .route("/v1/events", get(routes::events))
         .route("/v1/status", get(routes::status))
+        .route(
+            "/v1/drain",
+            post(drain::begin_drain).get(drain::drain_status).delete(drain::cancel_drain),
+        )
         .route_layer(from_fn_with_state(token, authorise))
         .merge(probes())
         .route("/openapi.json", get(document))

@@ -93,7 +93,7 @@ impl Patience {
         (status = 403, body = Problem, description = "The slot is another validator's"),
         (status = 409, body = Problem, description = "The slot has another block, or is not now"),
         (status = 413, body = Problem, description = "The block is too large"),
-        (status = 503, body = Problem, description = "The node is still catching up"),
+        (status = 503, body = Problem, description = "The node is still catching up; or `standby`: another node runs with this key"),
         (status = 504, body = Problem, description = "The block was not dispersed in time"),
     )
 )]
@@ -253,7 +253,7 @@ pub async fn set_proposer(
     request_body(content = [u8], content_type = "application/octet-stream"),
     responses(
         (status = 200, body = Supplied),
-        (status = 409, body = Problem, description = "The node holds too many supplied blocks. Peers that wanted this one still get it"),
+        (status = 409, body = Problem, description = "The node holds too many supplied blocks, or is `draining`. Peers that wanted this one still get it"),
         (status = 413, body = Problem, description = "The block is too large"),
         (status = 507, body = Problem, description = "It could not be saved"),
     )

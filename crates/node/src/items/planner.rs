@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use swell_codec::{Encoded, Pieces};
 use swell_protocol::MAX_ITEM_BLOBS;
 use swell_protocol::{
-    AheadError, BlockId, Calendar, Config, Event, Header, Input, Output, Slot, Swarm,
+    AheadError, BlockId, Calendar, Config, Event, Header, Input, Output, Slot, Swarm, live,
 };
 
 use super::Batch;
@@ -183,7 +183,7 @@ impl<D> Planner<D> {
         let is_first = bytes > 0 && own.queued_bytes + own.gathered_bytes == 0;
         own.gathered.extend(items);
         own.gathered_bytes += bytes;
-        Ok(is_first.then_some(Input::Waiting { slot, item_bytes: 0 }))
+        Ok(is_first.then_some(Input::Live(live::Input::Waiting { slot, item_bytes: 0 })))
     }
 
     /// The slot's block is being made, so items that have not left would only be in its way.
@@ -203,14 +203,16 @@ impl<D> Planner<D> {
     /// Takes note of any output of the engine. It may have an answer for the engine at once.
     pub fn on_output(&mut self, swarm: &Swarm, output: &Output) -> Option<Input> {
         match output {
-            Output::Pack(slot, bytes) => self.outgoing.get_mut(slot)?.pack_bytes = Some(*bytes),
-            Output::Items(id, blob) => self.on_items(*id, blob.clone()),
-            Output::Recipe(header, recipe) => {
+            Output::Live(live::Output::Pack(slot, bytes)) => {
+                self.outgoing.get_mut(slot)?.pack_bytes = Some(*bytes)
+            }
+            Output::Live(live::Output::Items(id, blob)) => self.on_items(*id, blob.clone()),
+            Output::Live(live::Output::Recipe(header, recipe)) => {
                 return self.on_recipe(swarm.slot(), header.clone(), recipe.clone());
             }
-            Output::Mend(id, parity) => match self.assemblies.get_mut(id) {
+            Output::Live(live::Output::Mend(id, parity)) => match self.assemblies.get_mut(id) {
                 Some(assembly) => assembly.parity = Some(parity.clone()),
-                None => return Some(Input::Assembled(*id, None)),
+                None => return Some(Input::Live(live::Input::Assembled(*id, None))),
             },
             Output::Answer(root, _) => self.assemblies.retain(|id, _| id.root != *root),
             Output::Event(Event::Available(id, timing)) if !timing.verdict.is_zero() => {
@@ -240,7 +242,11 @@ impl<D> Planner<D> {
         let farthest = self.assemblies.keys().max_by_key(|id| distance(current, id.slot));
         let id = *farthest.filter(|_| self.assemblies.len() > MAX_DRAFTS)?;
         self.tally.dropped_drafts += 1;
-        self.assemblies.remove(&id)?.need.is_none().then_some(Input::Drafted(id, None))
+        self.assemblies
+            .remove(&id)?
+            .need
+            .is_none()
+            .then_some(Input::Live(live::Input::Drafted(id, None)))
     }
 
     /// Takes the result of some work, and gives what the engine must be told of it.
@@ -251,7 +257,7 @@ impl<D> Planner<D> {
                 let own = self.outgoing.get_mut(&slot)?;
                 own.queued_bytes += item_bytes;
                 own.waiting_bytes += item_bytes;
-                Some(Input::Waiting { slot, item_bytes })
+                Some(Input::Live(live::Input::Waiting { slot, item_bytes }))
             }
             Done::Packed(slot, packed) => {
                 let (blob, item_bytes) = packed?;
@@ -260,15 +266,15 @@ impl<D> Planner<D> {
                 // They go even if the block has begun meanwhile, since its recipe names them.
                 own.waiting_bytes = own.waiting_bytes.saturating_sub(item_bytes);
                 self.tally.sent_bytes += item_bytes;
-                Some(Input::Ahead { slot, blob, item_bytes })
+                Some(Input::Live(live::Input::Ahead { slot, blob, item_bytes }))
             }
-            Done::Stored => self.unpacking.take().map(Input::Kept),
+            Done::Stored => self.unpacking.take().map(|id| live::Input::Kept(id).into()),
             Done::Refused => self.unpacking.take().and(None),
             Done::Drafted(id, None) => {
                 self.tally.false_recipes += 1;
                 match self.assemblies.remove(&id)?.parity {
-                    Some(_) => Some(Input::Assembled(id, None)),
-                    None => Some(Input::Drafted(id, None)),
+                    Some(_) => Some(Input::Live(live::Input::Assembled(id, None))),
+                    None => Some(Input::Live(live::Input::Drafted(id, None))),
                 }
             }
             Done::Drafted(id, Some((draft, need))) => {
@@ -278,13 +284,14 @@ impl<D> Planner<D> {
                 if need == 0 {
                     assembly.parity.get_or_insert_default();
                 }
-                (is_news && assembly.parity.is_none()).then_some(Input::Drafted(id, Some(need)))
+                (is_news && assembly.parity.is_none())
+                    .then_some(Input::Live(live::Input::Drafted(id, Some(need))))
             }
             Done::Mended(id, block) => {
                 self.assemblies.remove(&id);
                 self.tally.assembled_blocks += u64::from(block.is_some());
                 self.tally.false_recipes += u64::from(block.is_none());
-                Some(Input::Assembled(id, block))
+                Some(Input::Live(live::Input::Assembled(id, block)))
             }
         }
     }

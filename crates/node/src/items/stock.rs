@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use swell_codec::{Encoded, Pieces};
-use swell_protocol::{BlockId, Header, Input, Slot};
+use swell_protocol::{BlockId, Header, Input, Slot, live};
 use swell_recipe::{
     Assembly, Cache, DEFAULT_CACHE_BYTES, Item, Limits, Options, Recipe, Salt, Usage,
 };
@@ -38,7 +38,7 @@ impl Hint {
     pub fn into_input(self, BlockId { slot, root }: BlockId) -> Option<Input> {
         let Self { recipe, unused_bytes } = self;
         let is_news = recipe.is_some() || unused_bytes > 0;
-        is_news.then_some(Input::Hint { slot, root, recipe, unused_bytes })
+        is_news.then_some(live::Input::Hint { slot, root, recipe, unused_bytes }.into())
     }
 }
 

@@ -12,8 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn_proto::{ConnectionError, ConnectionHandle, Incoming, TransportErrorCode};
+use swell_protocol::live::Input;
 use swell_protocol::wire::VERSIONS;
-use swell_protocol::{Input, PeerId, PublicKey};
+use swell_protocol::{PeerId, PublicKey};
 
 use super::allowance::Allowance;
 use super::budget::Priority;

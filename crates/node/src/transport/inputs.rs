@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use swell_protocol::{Input, PeerId};
+use swell_protocol::PeerId;
+use swell_protocol::live::Input;
 
 use super::endpoint::MAX_DATAGRAM_BYTES;
 use super::version::Version;

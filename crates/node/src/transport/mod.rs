@@ -43,8 +43,9 @@ use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Event};
+use swell_protocol::live::Input;
 use swell_protocol::wire::{MAX_PACKET_BYTES, Packet, VERSIONS};
-use swell_protocol::{ChainId, Epoch, Input, PeerId, PublicKey, SecretKey, Time};
+use swell_protocol::{ChainId, Epoch, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
 use crate::followers::Seats;

@@ -8,7 +8,8 @@ use std::time::Instant;
 use bytes::BytesMut;
 use quinn_proto::{Connection, Transmit};
 use serde::{Deserialize, Serialize};
-use swell_protocol::{Input, PeerId};
+use swell_protocol::PeerId;
+use swell_protocol::live::Input;
 
 use super::budget::{Cap, Priority};
 use super::quic;

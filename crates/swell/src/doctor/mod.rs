@@ -166,8 +166,11 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
             findings.warn("roster", found, "publish without waiting for dispersal");
         }
         let is_slot_known = slot != Slot::MAX;
-        if let Some(last) = epoch_at(roster, slot).last_slot.filter(|&it| is_slot_known && it < slot) {
-            let found = format!("the validator set ended with slot {last}, and slot {slot} has none");
+        if let Some(last) =
+            epoch_at(roster, slot).last_slot.filter(|&it| is_slot_known && it < slot)
+        {
+            let found =
+                format!("the validator set ended with slot {last}, and slot {slot} has none");
             findings.fail("roster", found, "give the node the next set");
         }
         own = key

@@ -92,9 +92,9 @@ impl Driver {
             Some(_) => {}
             // It fills a gap.
             None if self.sets.sequence.contains_key(&slot) => {
- self.sets.check_overlap(&self.addresses, &set)?;
- self.addresses.check_keys(&set)?;
-}
+                self.sets.check_overlap(&self.addresses, &set)?;
+                self.addresses.check_keys(&set)?;
+            }
             None => {
                 let may_be_left_out = source == Source::Roster
                     || self.sets.ended_before(&self.addresses, slot).is_some()
@@ -102,7 +102,7 @@ impl Driver {
                     || self.was_over_at_start(slot);
                 self.sets.check_order(slot, may_be_left_out)?;
                 self.sets.check_overlap(&self.addresses, &set)?;
-                let told = self.workers.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
+                let told = self.store().told().filter(|_| self.is_slot_a_guess()).unwrap_or(0);
                 self.addresses.check_room(now.max(told), &set)?;
             }
         }
@@ -151,7 +151,7 @@ impl Driver {
         wanted.extend(sets.unchecked());
         let save = self.save_of_sets().ok();
         let is_urgent = !self.sets_to_read_for(self.swarm().slot()).is_empty();
-        self.workers.tend_sets(is_urgent, move |store, mailer| {
+        self.disk.tend_sets(is_urgent, move |store, mailer| {
             let listing = is_unlisted.then(|| Listing::read(store));
             let found =
                 Vec::from_iter(wanted.into_iter().map(|slot| (slot, read(store.epochs(), slot))));

@@ -57,18 +57,23 @@ impl Rig {
 
     /// Items wait until the node may sign, so it hears from the other validator first.
     fn catch_up(&mut self, mut peer: Swarm) {
-        let connected =
-            |peer| Input::Connected { peer: PeerId(peer), packet_bytes: 1400, version: 2 };
+        let connected = |peer| {
+            Input::Live(live::Input::Connected {
+                peer: PeerId(peer),
+                packet_bytes: 1400,
+                version: 2,
+            })
+        };
         self.swarm.handle(self.now, connected(1));
         peer.handle(self.now, connected(0));
         while self.swarm.may_publish(SLOT, 0, None).is_err() {
             self.now += Duration::from_millis(10);
             assert!(self.now - Time::ZERO < Duration::from_secs(10), "it does not catch up");
             while let Some((_, packet)) = self.swarm.poll_transmit(self.now) {
-                peer.handle(self.now, Input::Packet(PeerId(0), packet));
+                peer.handle(self.now, Input::Live(live::Input::Packet(PeerId(0), packet)));
             }
             while let Some((_, packet)) = peer.poll_transmit(self.now) {
-                self.swarm.handle(self.now, Input::Packet(PeerId(1), packet));
+                self.swarm.handle(self.now, Input::Live(live::Input::Packet(PeerId(1), packet)));
             }
         }
         while self.swarm.poll_output().is_some() {}
@@ -88,7 +93,11 @@ impl Rig {
 
     fn done(&mut self, done: Done<u8>) -> Option<Input> {
         let told = self.planner.on_done(&self.swarm, done);
-        if let Some(input @ (Input::Waiting { .. } | Input::Ahead { .. })) = &told {
+        if let Some(
+            input @ (Input::Live(live::Input::Waiting { .. })
+            | Input::Live(live::Input::Ahead { .. })),
+        ) = &told
+        {
             self.swarm.handle(self.now, input.clone());
         }
         while let Some(output) = self.swarm.poll_output() {
@@ -118,7 +127,7 @@ impl Rig {
             };
             assert!(name == "mend" || self.poll().is_none(), "the cache has one user at a time");
             let told = match self.done(done) {
-                Some(Input::Drafted(_, Some(need))) => format!(", needs {need}"),
+                Some(Input::Live(live::Input::Drafted(_, Some(need)))) => format!(", needs {need}"),
                 _ => String::new(),
             };
             names.push(format!("{name} {slot}{told}"));
@@ -142,7 +151,7 @@ fn the_engine_hears_of_the_first_call_before_its_items_are_queued() {
     let mut call = |items| rig.planner.ahead(&rig.swarm, SLOT, items).unwrap();
     let [none, first, second] = [Vec::new(), items(1, 100), items(1, 100)].map(&mut call);
     assert!(none.is_none() && second.is_none());
-    assert!(matches!(first, Some(Input::Waiting { slot: SLOT, item_bytes: 0 })));
+    assert!(matches!(first, Some(Input::Live(live::Input::Waiting { slot: SLOT, item_bytes: 0 }))));
 }
 
 #[test]
@@ -176,10 +185,10 @@ fn items_that_have_not_left_when_the_block_is_published_never_do() {
 fn the_nearest_slots_draft_comes_first_and_waits_only_for_its_own_items() {
     let mut rig = Rig::new();
     for slot in [SLOT + 2, SLOT + 1, SLOT] {
-        rig.hear(Output::Items(header(slot).id(), Bytes::new()));
+        rig.hear(Output::Live(live::Output::Items(header(slot).id(), Bytes::new())));
     }
-    rig.hear(Output::Recipe(header(SLOT - 2), Bytes::new()));
-    rig.hear(Output::Recipe(header(SLOT + 1), Bytes::new()));
+    rig.hear(Output::Live(live::Output::Recipe(header(SLOT - 2), Bytes::new())));
+    rig.hear(Output::Live(live::Output::Recipe(header(SLOT + 1), Bytes::new())));
     rig.ahead(SLOT + 2, items(1, 1)).unwrap();
     let drafts = ["unpack 51", "draft 51, needs 9", "draft 48, needs 9"];
     assert_eq!(rig.work(9), [drafts, ["queue 52", "unpack 50", "unpack 52"]].concat());
@@ -188,28 +197,31 @@ fn the_nearest_slots_draft_comes_first_and_waits_only_for_its_own_items() {
 #[test]
 fn a_draft_is_finished_when_its_parity_comes_or_at_once_if_it_needs_none() {
     let mut rig = Rig::new();
-    rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
+    rig.hear(Output::Live(live::Output::Recipe(header(SLOT), Bytes::new())));
     assert_eq!(rig.work(0), ["draft 50", "mend 50"]);
 
     let id = header(SLOT + 1).id();
-    rig.hear(Output::Recipe(header(SLOT + 1), Bytes::new()));
+    rig.hear(Output::Live(live::Output::Recipe(header(SLOT + 1), Bytes::new())));
     assert_eq!(rig.work(5), ["draft 51, needs 5"]);
-    rig.hear(Output::Items(header(SLOT + 2).id(), Bytes::new()));
+    rig.hear(Output::Live(live::Output::Items(header(SLOT + 2).id(), Bytes::new())));
     assert!(matches!(rig.poll(), Some(Work::Unpack(..))));
-    assert!(rig.hear(Output::Mend(id, Pieces::default())).is_none());
+    assert!(rig.hear(Output::Live(live::Output::Mend(id, Pieces::default()))).is_none());
     assert!(matches!(rig.poll(), Some(Work::Mend(..))), "it does not wait for the cache");
-    assert!(matches!(rig.done(Done::Mended(id, Some(blob()))), Some(Input::Assembled(_, Some(_)))));
-    let again = rig.hear(Output::Mend(id, Pieces::default()));
-    assert!(matches!(again, Some(Input::Assembled(_, None))));
+    assert!(matches!(
+        rig.done(Done::Mended(id, Some(blob()))),
+        Some(Input::Live(live::Input::Assembled(_, Some(_))))
+    ));
+    let again = rig.hear(Output::Live(live::Output::Mend(id, Pieces::default())));
+    assert!(matches!(again, Some(Input::Live(live::Input::Assembled(_, None)))));
 }
 
 #[test]
 fn late_items_lower_a_drafts_need_but_cannot_be_dripped_for_ever() {
     let mut rig = Rig::new();
-    rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
+    rig.hear(Output::Live(live::Output::Recipe(header(SLOT), Bytes::new())));
     rig.work(9);
     let mut drip = |need| {
-        rig.hear(Output::Items(header(SLOT).id(), Bytes::new()));
+        rig.hear(Output::Live(live::Output::Items(header(SLOT).id(), Bytes::new())));
         rig.work(need)
     };
     assert_eq!(drip(8), ["unpack 50", "refill 50, needs 8"]);
@@ -221,9 +233,9 @@ fn late_items_lower_a_drafts_need_but_cannot_be_dripped_for_ever() {
 fn parity_that_comes_during_a_refill_is_used_after_it() {
     let mut rig = Rig::new();
     let id = header(SLOT).id();
-    rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
+    rig.hear(Output::Live(live::Output::Recipe(header(SLOT), Bytes::new())));
     assert!(rig.poll().is_some());
-    rig.hear(Output::Mend(id, Pieces::default()));
+    rig.hear(Output::Live(live::Output::Mend(id, Pieces::default())));
     assert!(rig.poll().is_none() && rig.done(Done::Drafted(id, Some((0, 3)))).is_none());
     assert_eq!(rig.work(3), ["mend 50"]);
 }
@@ -232,10 +244,12 @@ fn parity_that_comes_during_a_refill_is_used_after_it() {
 fn the_farthest_draft_makes_way_and_a_verdict_ends_a_draft() {
     let mut rig = Rig::new();
     for slot in [SLOT + 2, SLOT - 2, SLOT - 1, SLOT + 1] {
-        assert!(rig.hear(Output::Recipe(header(slot), Bytes::new())).is_none());
+        assert!(rig.hear(Output::Live(live::Output::Recipe(header(slot), Bytes::new()))).is_none());
     }
-    let told = rig.hear(Output::Recipe(header(SLOT), Bytes::new()));
-    assert!(matches!(told, Some(Input::Drafted(id, None)) if id.slot == SLOT + 2));
+    let told = rig.hear(Output::Live(live::Output::Recipe(header(SLOT), Bytes::new())));
+    assert!(
+        matches!(told, Some(Input::Live(live::Input::Drafted(id, None))) if id.slot == SLOT + 2)
+    );
     for slot in [SLOT - 2, SLOT - 1, SLOT + 1] {
         rig.hear(Output::Answer(header(slot).id().root, Answer::Invalid(None)));
     }
@@ -246,8 +260,10 @@ fn the_farthest_draft_makes_way_and_a_verdict_ends_a_draft() {
 fn a_proposers_unread_blobs_are_bounded_and_push_out_nobody_elses() {
     let mut rig = Rig::new();
     let megabyte = Bytes::from(vec![0; 1_000_000]);
-    (0..20).for_each(|_| _ = rig.hear(Output::Items(header(SLOT + 1).id(), megabyte.clone())));
-    rig.hear(Output::Items(header(SLOT).id(), megabyte));
+    (0..20).for_each(|_| {
+        _ = rig.hear(Output::Live(live::Output::Items(header(SLOT + 1).id(), megabyte.clone())))
+    });
+    rig.hear(Output::Live(live::Output::Items(header(SLOT).id(), megabyte)));
     assert_eq!(rig.planner.tally().dropped_blobs, 14);
     assert_eq!(rig.work(0), [&["unpack 50"][..], &["unpack 51"; 6]].concat());
 }
@@ -256,7 +272,7 @@ fn a_proposers_unread_blobs_are_bounded_and_push_out_nobody_elses() {
 fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
     let mut rig = Rig::new();
     for slot in [SLOT, SLOT + 1] {
-        rig.hear(Output::Items(header(slot).id(), Bytes::new()));
+        rig.hear(Output::Live(live::Output::Items(header(slot).id(), Bytes::new())));
     }
     rig.work(0);
     let id = BlockId { slot: SLOT + 1, root: Root::from_bytes([0; 32]) };
@@ -273,8 +289,11 @@ fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
 fn the_engine_is_told_of_a_blob_only_if_the_cache_takes_it() {
     let (mut rig, blob) = (Rig::new(), header(SLOT + 1).id());
     for (done, is_kept) in [(Done::Refused, false), (Done::Stored, true)] {
-        rig.hear(Output::Items(blob, Bytes::new()));
+        rig.hear(Output::Live(live::Output::Items(blob, Bytes::new())));
         assert!(matches!(rig.poll(), Some(Work::Unpack(..))));
-        assert_eq!(matches!(rig.done(done), Some(Input::Kept(id)) if id == blob), is_kept);
+        assert_eq!(
+            matches!(rig.done(done), Some(Input::Live(live::Input::Kept(id))) if id == blob),
+            is_kept
+        );
     }
 }

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use swell_protocol::live::Input;
 use swell_protocol::wire::Packet;
-use swell_protocol::{ChainId, Epoch, Input, PeerId, Roster, SecretKey, Time, Validator};
+use swell_protocol::{ChainId, Epoch, PeerId, Roster, SecretKey, Time, Validator};
 
 use crate::clock::Now;
 use crate::transport::quic::{QuicSettings, header_bytes};

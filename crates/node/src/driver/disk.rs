@@ -1,0 +1,143 @@
+//! The threads that use the disk: one for each of the store's [`Queue`]s, and two for chores.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use swell_protocol::Time;
+use swell_protocol::custody::DiskJob;
+use swell_store::{Queue, Store};
+
+use super::crew::{Crew, Latch};
+use super::inbox::Mailer;
+
+/// The store bounds its own queues. This only has to hold a job for each read that waits there.
+const MAX_JOBS: usize = 1024;
+
+/// Chores come every second, and more often when slots are short or the node publishes.
+const RETRY_GAP: Duration = Duration::from_millis(500);
+
+/// How often the store looks whether its files are still at their paths. Saves, listings and receipts
+/// look for themselves.
+const CHECK_GAP: Duration = Duration::from_millis(200);
+
+pub struct DiskThreads {
+    store: Arc<Store>,
+    mailer: Mailer,
+    writer: Crew,
+    reader: Crew,
+    /// Receipts wait for this thread, so it does nothing else.
+    looker: Crew,
+    /// Made when the disk first refuses something. It may wait long for a bad sector, and holds up nobody.
+    retrier: Option<Crew>,
+    retried_at: Option<Instant>,
+    sets: Crew,
+    sets_tended_at: Instant,
+    check_at: Instant,
+    queued_write: Latch,
+    queued_check: Latch,
+    queued_inspection: Latch,
+    queued_mending: Latch,
+}
+
+impl DiskThreads {
+    pub fn new(store: Arc<Store>, mailer: Mailer) -> io::Result<Self> {
+        Ok(Self {
+            store,
+            mailer,
+            writer: Crew::new("custody", 1, 6, MAX_JOBS)?,
+            reader: Crew::new("reader", 1, 6, MAX_JOBS)?,
+            looker: Crew::new("looker", 1, 0, MAX_JOBS)?,
+            retrier: None,
+            retried_at: None,
+            sets: Crew::new("sets", 1, 6, 1)?,
+            sets_tended_at: Instant::now(),
+            check_at: Instant::now(),
+            queued_write: Latch::default(),
+            queued_check: Latch::default(),
+            queued_inspection: Latch::default(),
+            queued_mending: Latch::default(),
+        })
+    }
+
+    pub fn store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
+    /// A job that does `work`, and then has the network thread take the store's news.
+    fn job<W>(&self, work: W) -> impl FnOnce() + Send + use<W>
+    where
+        W: FnOnce(&Store) + Send,
+    {
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        move || {
+            work(&store);
+            if store.has_news() {
+                mailer.send_blocking(|driver| driver.take_disk_news());
+            }
+        }
+    }
+
+    /// Starts a job of the protocol's. Gives false if its queue was full, and it has failed.
+    pub fn submit(&self, now: Time, job: DiskJob) -> bool {
+        let Some(queue) = self.store.submit(now, job) else {
+            self.mailer.send_blocking(|driver| driver.take_disk_news());
+            return false;
+        };
+        match queue {
+            Queue::Write => self.write(),
+            Queue::Read => _ = self.reader.spawn(self.job(move |store| store.run(queue))),
+            Queue::Look => _ = self.looker.spawn(self.job(move |store| store.run(queue))),
+        }
+        true
+    }
+
+    /// Has the store write all that it has been given.
+    pub fn write(&self) {
+        self.writer.spawn_once(&self.queued_write, self.job(|store| store.run(Queue::Write)));
+    }
+
+    /// Reads again what is unread. If the last attempt is not over, the next call makes up for this one.
+    pub fn retry(&mut self) {
+        if self.retried_at.is_some_and(|at| at.elapsed() < RETRY_GAP) {
+            return;
+        }
+        self.retried_at = Some(Instant::now());
+        self.retrier = self.retrier.take().or_else(|| Crew::new("retrier", 1, 6, 1).ok());
+        if let Some(retrier) = &self.retrier {
+            retrier.spawn(self.job(Store::retry));
+        }
+    }
+
+    /// Does the disk's work for the validator sets, unless the last is not over or was a moment ago.
+    pub fn tend_sets(
+        &mut self,
+        is_urgent: bool,
+        job: impl FnOnce(&Store, &Mailer) + Send + 'static,
+    ) {
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        if (is_urgent || self.sets_tended_at.elapsed() >= RETRY_GAP)
+            && self.sets.spawn(move || job(&store, &mailer))
+        {
+            self.sets_tended_at = Instant::now();
+        }
+    }
+
+    /// If this fails, the next signature mends the guard.
+    pub fn mend_guard(&self) {
+        self.reader.spawn_once(&self.queued_mending, self.job(|store| _ = store.guard().mend()));
+    }
+
+    /// Has the store [inspect](Store::inspect) its directory.
+    pub fn inspect(&self) {
+        self.writer.spawn_once(&self.queued_inspection, self.job(Store::inspect));
+    }
+
+    /// Has the store [check](Store::check) its files, if that is due.
+    pub fn check(&mut self, now: Instant) {
+        if now >= self.check_at {
+            self.check_at = now + CHECK_GAP;
+            self.writer.spawn_once(&self.queued_check, self.job(|store| _ = store.check()));
+        }
+    }
+}
