@@ -15,6 +15,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
+
+	"swell/examples/cometbft/swell"
 )
 
 var keyInEntry = regexp.MustCompile(`(?m)^key = "([0-9a-f]{64})"`)
