@@ -1,0 +1,143 @@
+//! The facade: it passes each input to the parts that need it.
+
+mod parts;
+mod replies;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use swell_codec::{Commitment, Root};
+use swell_types::seam::{Links, Report};
+use swell_types::{Absence, Checked, Config, Header, Membership, Slot, Time};
+
+use self::parts::Parts;
+use crate::cx::Cx;
+use crate::keeper::Keeper;
+use crate::view::View;
+use crate::{Input, Output, links};
+
+/// A chain gives late validator sets one by one, each within this long of the last.
+const NEXT_SET_TIME: Duration = Duration::from_secs(1);
+
+/// One node's custody.
+#[derive(Clone)]
+pub struct Custody {
+    config: Config,
+    links: Links,
+    rng: ChaCha8Rng,
+    outputs: VecDeque<Output>,
+    parts: Parts,
+    /// Until this time, another late set may give a slot back to the signer of its header.
+    sets_settle_at: Time,
+}
+
+impl Custody {
+    /// A custody that knows nothing. The driver must then give it what the disk has.
+    pub fn new(config: Config, members: &Membership, now: Time) -> Self {
+        Self {
+            links: Links::default(),
+            rng: ChaCha8Rng::from_seed(blake3::derive_key("swell 1 custody", &config.seed)),
+            outputs: VecDeque::new(),
+            parts: Parts::new(&config, members, now),
+            sets_settle_at: now,
+            config,
+        }
+    }
+
+    fn run(&mut self, now: Time, members: &Membership, step: impl FnOnce(&mut Parts, &mut Cx)) {
+        let Self { config, links, rng, outputs, parts, .. } = self;
+        let seen = outputs.len();
+        let cx = &mut Cx { now, config, members, links, rng, outputs };
+        step(parts, cx);
+        parts.follow_outputs(cx, seen);
+    }
+
+    /// Takes something that a client or the disk has done.
+    pub fn handle(&mut self, now: Time, members: &Membership, input: Input) {
+        self.run(now, members, |parts, cx| parts.handle(cx, input));
+    }
+
+    /// Takes every report of the live path.
+    pub fn on_report(&mut self, now: Time, members: &Membership, report: &Report) {
+        links::update(&mut self.links, report);
+        self.run(now, members, |parts, cx| parts.on_report(cx, report));
+    }
+
+    /// Takes a header that a peer has shown to the signer.
+    pub fn on_header(&mut self, now: Time, members: &Membership, header: Checked<Header>) {
+        self.run(now, members, |parts, cx| parts.keeper.on_header(cx, header));
+    }
+
+    /// The slot, a proposer or a validator set has changed.
+    pub fn on_chain(&mut self, now: Time, members: &Membership) {
+        self.run(now, members, Parts::on_chain);
+    }
+
+    /// The chain has given a validator set after its first slot.
+    pub fn on_late_set(&mut self, now: Time) {
+        self.sets_settle_at = now + NEXT_SET_TIME;
+    }
+
+    /// The next thing for the live path or the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// What peers have said of the chain.
+    pub fn view(&self) -> &View {
+        &self.parts.view
+    }
+
+    /// What this node owes and holds.
+    pub fn keeper(&self) -> &Keeper {
+        &self.parts.keeper
+    }
+
+    /// A root's commitment, if the ledger has it, or a search has found it and may fetch the block.
+    pub fn commitment(&self, root: Root, members: &Membership) -> Option<Commitment> {
+        let found = self.parts.search.get(root).and_then(|query| query.commitment);
+        let found = found.and_then(|(commitment, is_allowed)| is_allowed.then_some(commitment));
+        found.or_else(|| self.keeper().facts(root, members).commitment)
+    }
+
+    /// What to tell a client that has waited for a block in vain, and may have named its slot.
+    pub fn absence(
+        &self,
+        members: &Membership,
+        root: Root,
+        slot: Option<Slot>,
+        wait: Range<Time>,
+    ) -> Absence {
+        self.parts.evidence((&self.config, members, &self.links), root, slot, wait).absence()
+    }
+
+    /// A root's latest header whose signer has its slot. An error is `Held` or `CatchingUp`, and means "ask again".
+    pub fn header(
+        &self,
+        now: Time,
+        members: &Membership,
+        root: Root,
+    ) -> Result<Option<Header>, Absence> {
+        let (keeper, view) = (self.keeper(), self.view());
+        let facts = keeper.facts(root, members);
+        let is_superseded = facts.latest_slot > facts.header.map(|header| header.slot);
+        if is_superseded && (now < self.sets_settle_at || !view.is_caught_up(members)) {
+            return Err(Absence::CatchingUp);
+        } else if facts.header.is_some() {
+            return Ok(facts.header);
+        }
+        // A header is missing where the block of an unknown root would be, if no header can have been missed.
+        let mut evidence = self.parts.general_evidence(members);
+        evidence.network.is_current &= keeper.knows_headers(now, members) && !view.is_partitioned();
+        match evidence.absence() {
+            Absence::Missing | Absence::Expired => Ok(None),
+            absence => Err(absence),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

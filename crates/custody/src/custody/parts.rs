@@ -1,0 +1,252 @@
+//! The order in which the parts hear of each event.
+
+use swell_codec::Root;
+use swell_types::seam::{Command, Report, Standing};
+use swell_types::wire::Control;
+use swell_types::wire::lookup::Lookup;
+use swell_types::{Absence, Config, Event, Membership, PeerId, Slot, Time};
+
+use crate::cx::Cx;
+use crate::fetches::Fetches;
+use crate::keeper::{Facts, Keeper};
+use crate::search::{self, Search, Wanted};
+use crate::view::{Local, View};
+use crate::{DiskNews, Input, Output};
+
+#[derive(Clone)]
+pub struct Parts {
+    pub view: View,
+    pub keeper: Keeper,
+    pub search: Search,
+    pub wanted: Wanted,
+    fetches: Fetches,
+    /// The standing that the live path was last told.
+    standing: Standing,
+}
+
+/// True if the ledger can serve enough chunks for the verdict.
+pub fn is_held(facts: &Facts) -> bool {
+    facts.commitment.is_some_and(|commitment| facts.readable >= commitment.layout().k())
+}
+
+impl Parts {
+    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
+        Self {
+            view: View::new(config, members, now),
+            keeper: Keeper::new(config, members, now),
+            search: Search::default(),
+            wanted: Wanted::default(),
+            fetches: Fetches::default(),
+            standing: Standing::default(),
+        }
+    }
+
+    fn local(&self, cx: &Cx) -> Local {
+        Local {
+            reached: self.keeper.reached(),
+            aged: self.keeper.aged_slot(cx.now),
+            knows_headers: self.keeper.knows_headers(cx.now, cx.members),
+            awaits_poll: self.keeper.awaits_poll(),
+        }
+    }
+
+    pub fn on_chain(&mut self, cx: &mut Cx) {
+        self.view.on_chain(cx, self.local(cx));
+        self.keeper.on_chain(cx, &self.view);
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, input: Input) {
+        match input {
+            Input::Fetch(root, until) => {
+                let slot = self.search.add_client(cx.now, root, until).slot;
+                self.request(cx, root, slot);
+            }
+            Input::Asked(root, slot) => self.on_asked(cx, root, slot),
+            Input::Supply(block) => {
+                let askers = self.wanted.on_supplied(block.commitment().root());
+                self.keeper.supply(cx, &self.view, block, askers);
+            }
+            Input::Drain(is_draining) => self.keeper.set_draining(cx, is_draining),
+            Input::Disk(news) => {
+                let is_save = matches!(news, DiskNews::Saved(..));
+                self.keeper.on_disk(cx, &self.view, news);
+                if is_save {
+                    self.update_fetches(cx);
+                }
+            }
+        }
+    }
+
+    fn request(&mut self, cx: &mut Cx, root: Root, slot: Option<Slot>) {
+        match self.keeper.on_request(cx, &self.view, root, slot) {
+            Some(answer) => cx.outputs.push_back(Output::Answer(root, answer)),
+            None => self.update_fetch(cx, root),
+        }
+    }
+
+    fn on_asked(&mut self, cx: &mut Cx, root: Root, slot: Option<Slot>) {
+        let Some(client) = self.search.get_mut(root).and_then(|query| query.client.as_mut()) else {
+            // The get has been answered already, but the block is now owed for the slot that it has named.
+            if slot.is_some() {
+                self.keeper.on_request(cx, &self.view, root, slot);
+                self.keeper.on_request_ended(root);
+            }
+            return;
+        };
+        if std::mem::replace(&mut client.slot, slot) != slot {
+            self.request(cx, root, slot);
+        }
+        let evidence = self.evidence((cx.config, cx.members, cx.links), root, slot, cx.now..cx.now);
+        if evidence.is_old() && !evidence.ledger.may_hold {
+            self.search.hurry(cx, root);
+        }
+    }
+
+    pub fn on_report(&mut self, cx: &mut Cx, report: &Report) {
+        if let Report::LinkUp(_) | Report::LinkDown(_) | Report::Tick(_) = report {
+            self.view.on_report(cx, self.local(cx), report);
+        }
+        self.keeper.on_report(cx, &self.view, report);
+        match *report {
+            Report::LinkUp(peer) => self.search.on_link_up(cx, peer),
+            Report::LinkDown(peer) => {
+                self.search.on_link_down(peer);
+                self.wanted.on_link_down(peer);
+            }
+            Report::Tick(_) => self.on_tick(cx),
+            Report::Message(peer, ref message) => {
+                if let Control::Lookup { message } = &**message {
+                    self.on_lookup(cx, peer, message, report);
+                }
+            }
+            Report::Header(ref header) => {
+                if header.slot > *cx.members.live_slots().end() {
+                    self.view.on_future_header();
+                }
+                self.update_fetch(cx, header.id().root);
+            }
+            Report::Verdict(commitment, ..) => {
+                self.fetches.on_verdict(commitment.root());
+                self.end_client(commitment.root());
+                self.announce_block(cx, commitment);
+                self.update_fetches(cx);
+            }
+            Report::Progress(root, progress) => {
+                self.search.get_mut(root).into_iter().for_each(|it| it.on_progress(cx.now, progress));
+            }
+            Report::Late(block) => {
+                let context = (cx.config, cx.members, cx.links);
+                let evidence = self.evidence(context, block.root, Some(block.slot), cx.now..cx.now);
+                if evidence.absence() == Absence::Missing {
+                    cx.report(Event::Missing(block));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn on_lookup(&mut self, cx: &mut Cx, peer: PeerId, message: &Lookup, report: &Report) {
+        let root = match *message {
+            Lookup::Find { find } => return self.on_find(cx, peer, find),
+            Lookup::Found { ref found } => {
+                let frontier = self.view.frontier(cx.members);
+                if let Some(header) = self.search.on_found(cx, peer, found, frontier) {
+                    self.keeper.on_header(cx, header);
+                }
+                found.root
+            }
+            Lookup::WantCertificate { root, first } => {
+                let found = || self.search.get(root)?.certificate.clone();
+                let certificate = self.keeper.facts(root, cx.members).certificate.or_else(found);
+                return certificate.iter().for_each(|it| search::send_page(cx, peer, it, first));
+            }
+            Lookup::Certificate { ref header, first, ref receipts } => {
+                if let Some(whole) = self.search.on_receipts(cx, peer, (header, first, &receipts.0)) {
+                    self.keeper.on_certificate(cx, whole);
+                }
+                header.id().root
+            }
+            _ => return self.view.on_report(cx, self.local(cx), report),
+        };
+        self.update_fetch(cx, root);
+        self.answer_requests(cx, root);
+    }
+
+    fn on_tick(&mut self, cx: &mut Cx) {
+        for root in self.search.expire(cx) {
+            self.keeper.on_request_ended(root);
+        }
+        self.fetches.on_tick();
+        self.update_fetches(cx);
+        let (keeper, members) = (&self.keeper, cx.members);
+        self.search.on_tick(cx, &self.wanted, |root| !is_held(&keeper.facts(root, members)));
+        self.wanted.on_tick(cx, |root| {
+            let facts = keeper.facts(root, members);
+            !is_held(&facts) && facts.is_valid != Some(false)
+        });
+        let relayed = self.search.iter().filter(|(_, query)| !query.requests.is_empty());
+        for root in Vec::from_iter(relayed.map(|(root, _)| root)) {
+            self.answer_requests(cx, root);
+        }
+    }
+
+    /// Reacts to the outputs from position `seen` on, and reports a change of standing.
+    pub fn follow_outputs(&mut self, cx: &mut Cx, seen: usize) {
+        for position in seen..cx.outputs.len() {
+            match cx.outputs[position] {
+                Output::Live(Command::Stored(commitment, ref chunks))
+                    if chunks.len() >= commitment.layout().k() =>
+                {
+                    self.announce_block(cx, commitment);
+                }
+                Output::Live(Command::Lend(ref block, _)) => {
+                    self.announce_block(cx, block.commitment());
+                }
+                Output::Answer(root, _) => {
+                    self.end_client(root);
+                    self.update_fetch(cx, root);
+                }
+                _ => {}
+            }
+        }
+        let standing = self.view.standing(cx.members);
+        if std::mem::replace(&mut self.standing, standing) != standing {
+            cx.command(Command::Standing(standing));
+        }
+    }
+
+    /// The root has its verdict. A client that still waits, because the verdict is withheld, asks again.
+    fn end_client(&mut self, root: Root) {
+        if self.search.get_mut(root).and_then(|query| query.client.take()).is_some() {
+            self.keeper.on_request_ended(root);
+            self.wanted.on_fetched(root);
+        }
+    }
+
+    fn update_fetches(&mut self, cx: &mut Cx) {
+        let wants = self.keeper.wants();
+        let lost = wants.iter().filter(|(_, needs_search)| *needs_search);
+        self.search.set_repairs(cx.now, lost.map(|(fetch, _)| fetch.commitment.root()));
+        let wants = wants.into_iter().map(|(fetch, _)| fetch).collect();
+        for root in self.fetches.set_repairs(wants, &self.search) {
+            self.update_fetch(cx, root);
+        }
+    }
+
+    pub fn update_fetch(&mut self, cx: &mut Cx, root: Root) {
+        let Some(query) = self.search.get_mut(root) else {
+            return self.fetches.update(cx, root, None);
+        };
+        let facts = self.keeper.facts(root, cx.members);
+        let known = facts.commitment.or_else(|| self.fetches.repaired(root));
+        query.commitment = known.map(|commitment| (commitment, true)).or(query.commitment);
+        self.fetches.update(cx, root, Some((query, &facts)));
+        let is_over_limit = matches!(query.commitment, Some((_, false)));
+        let is_unjudged = query.header.is_some_and(|header| {
+            cx.members.is_untold(header.slot) && facts.latest_slot < Some(header.slot)
+        });
+        if query.certificate.is_none() && (is_over_limit || is_unjudged) {
+            self.search.want_certificate(cx, root);
+        }
+    }
+}

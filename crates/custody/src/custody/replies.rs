@@ -1,0 +1,161 @@
+//! Gathers the evidence on a root, and replies to the peers that ask for it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use swell_codec::{Commitment, Root};
+use swell_types::seam::Links;
+use swell_types::wire::lookup::{Find, Found, Lookup, Reply, Scope};
+use swell_types::{Absence, Config, Epoch, Membership, PeerId, Slot, Time};
+
+use super::parts::{Parts, is_held};
+use crate::answer::{Evidence, Ledger, Network};
+use crate::cx::Cx;
+use crate::keeper::Facts;
+use crate::links;
+
+impl Parts {
+    /// The evidence on a root of which nothing is known.
+    pub fn general_evidence(&self, members: &Membership) -> Evidence {
+        let is_caught_up = self.view.is_caught_up(members);
+        // The ledger has not reached a slot that is only this node's guess at its start.
+        let own = if is_caught_up { members.certain_slot() } else { 0 };
+        let slot = own.max(self.view.proven_slot());
+        // Nothing expires by a slot for which this node has no validator set.
+        let last = members.epoch_of(slot).and_then(|epoch| epoch.last_slot());
+        Evidence {
+            ledger: Ledger { may_hold: self.keeper.is_unread(), ..Ledger::default() },
+            network: Network {
+                is_current: is_caught_up && !self.view.has_left(),
+                retained_from: members.calendar().oldest_for_clients(slot.min(last.unwrap_or(slot))),
+                aged: self.view.aged_slot(),
+            },
+            ..Evidence::default()
+        }
+    }
+
+    /// The evidence on a root for a client that has waited during `wait`, and may have named a slot.
+    pub fn evidence(
+        &self,
+        context: (&Config, &Membership, &Links),
+        root: Root,
+        named_slot: Option<Slot>,
+        wait: Range<Time>,
+    ) -> Evidence {
+        let members = context.1;
+        let (general, facts) = (self.general_evidence(members), self.keeper.facts(root, members));
+        let ledger = Ledger {
+            may_hold: general.ledger.may_hold || is_held(&facts),
+            has_verdict: facts.is_valid.is_some(),
+            is_deleted: facts.is_deleted,
+            latest_slot: facts.latest_slot,
+        };
+        let epochs = || self.owing_epochs(members, named_slot);
+        let replies = self.search.get(root).map(|query| query.weigh(wait, &epochs(), context));
+        Evidence { ledger, replies: replies.unwrap_or_default(), named_slot, ..general }
+    }
+
+    /// The sets that may still owe a block. There are none to ask if this node lacks the named slot's set.
+    fn owing_epochs<'a>(&self, members: &'a Membership, named_slot: Option<Slot>) -> Vec<&'a Epoch> {
+        let named = named_slot.map(|slot| members.epoch_of(slot));
+        if matches!(named, Some(None)) {
+            return Vec::new();
+        }
+        let frontier = self.view.frontier(members);
+        let begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= frontier);
+        let outrun = members.expired_since(self.view.aged_slot());
+        outrun.iter().chain(begun).chain(named.flatten()).map(|epoch| &**epoch).collect()
+    }
+
+    pub fn on_find(&mut self, cx: &mut Cx, peer: PeerId, find: Find) {
+        let Find { root, stamp, scope } = find;
+        let facts = self.keeper.facts(root, cx.members);
+        if is_held(&facts) {
+            return self.reply(cx, (peer, stamp), root, Reply::Have, &facts);
+        }
+        self.wanted.on_find(cx, peer, root, stamp);
+        let is_relayed = match scope {
+            Scope::Local => false,
+            Scope::BehindNat | Scope::Links => !links::is_follower(peer) && cx.config.upstreams.is_empty(),
+            Scope::Network { .. } => links::is_follower(peer),
+        };
+        if !(is_relayed && self.search.add_request(cx, peer, find)) {
+            let reply = if links::is_follower(peer) { Reply::Unsure } else { self.own_reply(&facts) };
+            return self.reply(cx, (peer, stamp), root, reply, &facts);
+        }
+        self.update_fetch(cx, root);
+        let since = self.search.get(root).and_then(|query| Some(query.requests.get(&peer)?.since));
+        if matches!(scope, Scope::Network { is_urgent: true, .. }) && since == Some(cx.now) {
+            self.search.hurry(cx, root);
+        }
+        self.answer_requests(cx, root);
+    }
+
+    /// What this node's own ledger has of a block that it cannot give.
+    fn own_reply(&self, facts: &Facts) -> Reply {
+        if self.keeper.is_unread() {
+            Reply::Unsure
+        } else if facts.readable > 0 {
+            Reply::Part { chunks: facts.readable }
+        } else if facts.is_deleted {
+            Reply::Expired
+        } else {
+            Reply::NotFound
+        }
+    }
+
+    /// Tells each peer for which a root's search is relayed what has changed.
+    pub fn answer_requests(&mut self, cx: &mut Cx, root: Root) {
+        let Some(query) = self.search.get(root).filter(|query| !query.requests.is_empty()) else {
+            return;
+        };
+        let facts = self.keeper.facts(root, cx.members);
+        let (is_coming, mut requests) = (query.is_coming(cx.now, cx.links), query.requests.clone());
+        for (&peer, request) in &mut requests {
+            let reply = if is_coming {
+                Reply::Fetching
+            } else if links::is_follower(peer) {
+                let context = (cx.config, cx.members, cx.links);
+                let evidence = self.evidence(context, root, None, request.since..cx.now);
+                match evidence.absence() {
+                    Absence::Expired => Reply::Expired,
+                    Absence::Missing if evidence.replies.is_denied => Reply::NotFound,
+                    _ => Reply::Unsure,
+                }
+            } else {
+                self.own_reply(&facts)
+            };
+            if request.replied.replace(reply) != Some(reply) {
+                self.reply(cx, (peer, request.stamp), root, reply, &facts);
+            }
+        }
+        if let Some(query) = self.search.get_mut(root) {
+            query.requests = requests;
+        }
+    }
+
+    /// This node can now serve a block. Tells everybody who has asked for it.
+    pub fn announce_block(&mut self, cx: &mut Cx, commitment: Commitment) {
+        let root = commitment.root();
+        let requests = self.search.get_mut(root).map(|query| std::mem::take(&mut query.requests));
+        let requests = requests.into_iter().flatten().map(|(peer, request)| (peer, request.stamp));
+        let askers = BTreeMap::from_iter(requests.chain(self.wanted.take_askers(root)));
+        if askers.is_empty() {
+            return;
+        }
+        let facts = Facts { commitment: Some(commitment), ..self.keeper.facts(root, cx.members) };
+        askers.into_iter().for_each(|asker| self.reply(cx, asker, root, Reply::Have, &facts));
+    }
+
+    fn reply(&self, cx: &mut Cx, (peer, stamp): (PeerId, u64), root: Root, reply: Reply, facts: &Facts) {
+        let query = self.search.get(root);
+        let headers = facts.header.into_iter().chain(query.and_then(|query| query.header));
+        let header = headers.max_by_key(|header| header.slot);
+        let commitment = facts.commitment.or(query.and_then(|it| it.commitment).map(|it| it.0));
+        let has_certificate =
+            facts.certificate.is_some() || query.is_some_and(|query| query.certificate.is_some());
+        let commitment = commitment.filter(|_| header.is_none());
+        let found = Found { root, stamp, reply, commitment, header, has_certificate };
+        cx.send(peer, Lookup::Found { found: Box::new(found) });
+    }
+}

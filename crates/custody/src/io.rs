@@ -1,0 +1,47 @@
+//! What custody takes from its driver, and what it gives back.
+
+use std::sync::Arc;
+
+use swell_codec::{Encoded, Root};
+use swell_types::seam::Command;
+use swell_types::{Answer, Event, Slot, Time};
+
+use crate::disk::{DiskJob, DiskNews};
+use crate::keeper::SupplyError;
+
+/// Something that a client or the disk has done.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A client waits for this root until then. The driver keeps the timeout itself.
+    Fetch(Root, Time),
+    /// After its first [`Fetch`](Self::Fetch): a get has begun, and may know its block's slot.
+    Asked(Root, Option<Slot>),
+    /// The chain hands over a block. [`Output::Supplied`] follows.
+    Supply(Arc<Encoded>),
+    /// Begin or cancel a drain.
+    Drain(bool),
+    /// News from the disk.
+    Disk(DiskNews),
+}
+
+/// Something for the live path or the driver to do.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// For the live path.
+    Live(Command),
+    /// For the disk.
+    Disk(DiskJob),
+    /// The validator sets that custody still needs.
+    Sets {
+        /// Keep the sets from this slot on in memory.
+        held: Slot,
+        /// The sets from this slot on still admit their validators, though their slots have expired.
+        outrun: Option<Slot>,
+    },
+    /// The outcome of [`Input::Supply`].
+    Supplied(Root, Result<(), SupplyError>),
+    /// The verdict on a root, for whichever clients wait. It also comes unasked.
+    Answer(Root, Answer),
+    /// News for the chain.
+    Event(Event),
+}

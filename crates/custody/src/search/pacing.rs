@@ -1,0 +1,231 @@
+//! Whom the searches ask and dial, and how fast. The limits are for all roots together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use swell_codec::Root;
+use swell_types::quorum::{self, Weight};
+use swell_types::seam::{Command, Link};
+use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
+use swell_types::{PeerId, Time};
+
+use super::{Query, Wanted};
+use crate::cx::Cx;
+use crate::links;
+
+/// The questions that each tick adds to the budget, usually and under the proposer's cap.
+const FINDS_PER_TICK: usize = 48;
+const CAPPED_FINDS_PER_TICK: usize = 8;
+/// The budget that can be saved up. It lets a few gets ask all of a small set at once.
+const MAX_FINDS: usize = 512;
+/// One link is sent this many questions between two ticks, which is half of its rate limit.
+const MAX_FINDS_PER_LINK: usize = 24;
+/// The first wave asks this many links. The next two each double that.
+const FIRST_WAVE: usize = 8;
+/// Each link is asked again after this long for each link of the node, within these bounds.
+const REPEAT_PER_LINK: Duration = Duration::from_millis(50);
+const REPEAT_RANGE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+/// Repair alone asks again this many times less often.
+const REPAIR_SLOWDOWN: u32 = 4;
+/// The live path has this long to find a known root's holders among the links by itself.
+const LOOKUP_TIME: Duration = Duration::from_millis(500);
+/// A search asks relays once it is this old, and asks others at this interval.
+const RELAY_AFTER: Duration = Duration::from_millis(500);
+const RELAY_GAP: Duration = Duration::from_millis(1500);
+/// Once a client has waited this long, a twentieth of the validators are dialled at each tick.
+const OVERDUE: Duration = Duration::from_millis(1500);
+const DIAL_ROUNDS: usize = 20;
+/// A link is kept for this long after it was dialled, or its peer was last of use.
+const LINK_TIME: Duration = Duration::from_secs(3);
+/// A question passes through this many followers at most. That also ends it in a ring of followers.
+const MAX_HOPS: u8 = 32;
+
+#[derive(Clone, Debug, Default)]
+pub struct Pacer {
+    /// How much of [`MAX_FINDS`] is spent.
+    spent: usize,
+    /// The questions that each link has been sent since the last tick.
+    spent_on: BTreeMap<PeerId, usize>,
+    /// The last stranger that was dialled. They are dialled in turn, from a random start.
+    last_dialled: Option<PeerId>,
+    dialled_at: Time,
+}
+
+impl Pacer {
+    pub fn on_tick(
+        &mut self,
+        cx: &mut Cx,
+        queries: &mut BTreeMap<Root, Query>,
+        wanted: &Wanted,
+        lacks: impl Fn(Root) -> bool,
+    ) {
+        let gain = if cx.links.is_capped { CAPPED_FINDS_PER_TICK } else { FINDS_PER_TICK };
+        self.spent = self.spent.saturating_sub(gain);
+        self.spent_on.clear();
+        let is_of_use = |it| matches!(it, Reply::Have | Reply::Part { .. } | Reply::Fetching);
+        for peer in BTreeSet::from_iter(queries.values().flat_map(|it| it.replied(is_of_use))) {
+            cx.command(Command::Keep(peer, LINK_TIME));
+        }
+
+        let open = queries.iter_mut().filter(|(root, it)| is_open(cx, **root, it) && lacks(**root));
+        let mut open = Vec::from_iter(open.map(|(&root, query)| (root, query)));
+        if open.is_empty() {
+            return;
+        }
+        // Roots that nobody has cannot hold up a new one, nor can peers' roots hold up a client's.
+        let links = links::sources(cx.links).count();
+        open.sort_by_key(|(_, it)| {
+            let is_repeat = it.exchanges.len() + it.requests.len() >= links || it.waves > 8;
+            (is_repeat, !is_repeat && it.client.is_none(), it.asked_at, it.began_at)
+        });
+        let strangers = strangers(cx);
+        for (root, query) in &mut open {
+            self.ask_relays(cx, *root, query, &strangers);
+            self.ask_links(cx, *root, query);
+        }
+        let wide = open.iter().filter(|(_, it)| it.is_network_wide() && cx.now - it.began_at >= RELAY_AFTER);
+        let counts = wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(*root, cx.links)));
+        self.dial(cx, counts.max().unwrap_or(0), &strangers);
+    }
+
+    fn may_ask(&self, cx: &Cx, link: &Link) -> bool {
+        let most = if cx.links.is_capped { MAX_FINDS / 4 } else { MAX_FINDS };
+        self.spent < most
+            && links::has_room(link)
+            && self.spent_on.get(&link.peer).is_none_or(|&spent| spent < MAX_FINDS_PER_LINK)
+    }
+
+    fn ask(&mut self, cx: &mut Cx, root: Root, query: &mut Query, peer: PeerId, scope: Scope) {
+        self.spent += 1;
+        *self.spent_on.entry(peer).or_default() += 1;
+        query.on_asked(cx.now, peer);
+        cx.send(peer, Lookup::Find { find: Find { root, stamp: cx.now.as_nanos(), scope } });
+    }
+
+    /// Sends the next wave: to the links that are due, and were asked longest ago.
+    pub fn ask_links(&mut self, cx: &mut Cx, root: Root, query: &mut Query) {
+        let Some(scope) = scope_for_links(cx, query).filter(|_| self.spent < MAX_FINDS) else {
+            return;
+        };
+        let count = links::sources(cx.links).count() as u32;
+        let slowdown = if query.priority().is_some() { 1 } else { REPAIR_SLOWDOWN };
+        let gap = (REPEAT_PER_LINK * count).clamp(REPEAT_RANGE[0], REPEAT_RANGE[1]) * slowdown;
+        let open = links::sources(cx.links).filter(|it| self.may_ask(cx, it) && covers(cx, query, it.peer));
+        let mut due = Vec::from_iter(open.filter_map(|link| {
+            let sent_at = query.exchanges.get(&link.peer).and_then(|exchange| exchange.sent_at);
+            let is_due = sent_at < query.urgent_since || sent_at.is_none_or(|at| cx.now - at >= gap);
+            is_due.then_some((sent_at, link.peer))
+        }));
+        if due.is_empty() {
+            return;
+        }
+        due.shuffle(cx.rng);
+        due.sort_by_key(|&(sent_at, _)| sent_at);
+        let wave = query.urgent_since.map_or(FIRST_WAVE << query.waves.min(2), |_| usize::MAX);
+        (query.waves, query.asked_at) = (query.waves.saturating_add(1), cx.now);
+        due.into_iter().take(wave).for_each(|(_, peer)| self.ask(cx, root, query, peer, scope));
+    }
+
+    pub fn ask_new_link(&mut self, cx: &mut Cx, peer: PeerId, queries: &mut BTreeMap<Root, Query>) {
+        let Some(link) = links::sources(cx.links).find(|link| link.peer == peer) else { return };
+        let open = queries.iter_mut().filter(|(root, query)| {
+            query.waves > 0 && is_open(cx, **root, query) && covers(cx, query, peer)
+        });
+        let mut open = Vec::from_iter(open);
+        open.shuffle(cx.rng);
+        open.sort_by_key(|(_, query)| query.client.is_none());
+        for (&root, query) in open {
+            if let Some(scope) = scope_for_links(cx, query).filter(|_| self.may_ask(cx, link)) {
+                self.ask(cx, root, query, peer, scope);
+            }
+        }
+    }
+
+    /// Asks one link in each neighbourhood that has a stranger which this node cannot dial.
+    fn ask_relays(&mut self, cx: &mut Cx, root: Root, query: &mut Query, strangers: &[PeerId]) {
+        let age = cx.now - query.began_at;
+        if !query.is_network_wide() || age < RELAY_AFTER || cx.now - query.relayed_at < RELAY_GAP {
+            return;
+        }
+        // Under the proposer's cap a node can hardly dial at all.
+        let scope = if cx.links.is_capped && age >= 2 * OVERDUE { Scope::Links } else { Scope::BehindNat };
+        let targets = strangers.iter().filter(|&&it| scope == Scope::Links || cx.members.is_hidden(it));
+        let targets = BTreeMap::from_iter(targets.map(|&it| (links::neighbourhood(cx.members, it), it)));
+        for target in targets.into_values() {
+            let relay = links::relay_to(cx, target).and_then(|peer| links::find(cx.links, peer));
+            if let Some(link) = relay.filter(|link| self.may_ask(cx, link)) {
+                query.relayed_at = cx.now;
+                self.ask(cx, root, query, link.peer, scope);
+            }
+        }
+    }
+
+    /// How many strangers a search wants dialled at this tick. Probably nobody has a root that most
+    /// contacts look for too, so that gets one dial a second.
+    fn dial_count(&self, cx: &Cx, query: &Query, is_common: bool) -> usize {
+        if is_common {
+            usize::from(cx.now - self.dialled_at >= Duration::from_secs(1))
+        } else if query.client.is_some_and(|client| cx.now - client.since >= OVERDUE) {
+            cx.members.current_epoch().key_count().div_ceil(DIAL_ROUNDS)
+        } else {
+            1
+        }
+    }
+
+    fn dial(&mut self, cx: &mut Cx, count: usize, strangers: &[PeerId]) {
+        let mut open = Vec::from_iter(strangers.iter().copied().filter(|&it| !cx.members.is_hidden(it)));
+        if count == 0 || open.is_empty() {
+            return;
+        }
+        let start = match self.last_dialled {
+            Some(last) => open.partition_point(|&peer| peer <= last),
+            None => cx.rng.random_range(0..open.len()),
+        };
+        open.rotate_left(start);
+        for peer in open.into_iter().take(count.min(cx.links.dial_budget)) {
+            (self.last_dialled, self.dialled_at) = (Some(peer), cx.now);
+            cx.command(Command::Dial(peer, LINK_TIME));
+        }
+    }
+}
+
+/// True if a root needs more holders than the lanes and its fetch have.
+fn is_open(cx: &Cx, root: Root, query: &Query) -> bool {
+    let is_with_live_path = cx.links.arriving.contains(&root)
+        || (query.commitment.is_some() && query.waves == 0 && cx.now - query.began_at < LOOKUP_TIME);
+    let is_overdue = cx.now - query.began_at >= 2 * OVERDUE;
+    (query.urgent_since.is_some() || is_overdue || !is_with_live_path)
+        && query.needs_holders(cx.now, cx.links)
+}
+
+/// True if the search includes this link.
+fn covers(cx: &Cx, query: &Query, peer: PeerId) -> bool {
+    let is_asked_for = query.requests.values().any(|request| request.scope == Scope::Links);
+    query.is_network_wide()
+        || (!query.requests.contains_key(&peer) && (is_asked_for || cx.members.is_hidden(peer)))
+}
+
+/// A validator asks its links about themselves. A follower has its upstreams search for it.
+fn scope_for_links(cx: &Cx, query: &Query) -> Option<Scope> {
+    if cx.config.upstreams.is_empty() {
+        return Some(Scope::Local);
+    }
+    let relayed = query.requests.values().filter_map(|request| match request.scope {
+        Scope::Network { hops, .. } => hops.min(MAX_HOPS).checked_sub(1),
+        _ => None,
+    });
+    let own = (query.client.is_some() || query.is_for_repair).then_some(MAX_HOPS);
+    Some(Scope::Network { hops: own.or(relayed.max())?, is_urgent: query.urgent_since.is_some() })
+}
+
+/// The admitted validators to which a validator has no live link, in order.
+fn strangers(cx: &Cx) -> Vec<PeerId> {
+    let epochs = cx.members.epochs().iter().filter(|_| cx.config.upstreams.is_empty());
+    let mut all = Vec::from_iter(epochs.flat_map(|epoch| quorum::validators(epoch)));
+    all.sort_unstable();
+    all.dedup();
+    all.retain(|&peer| Some(peer) != cx.members.me() && !links::is_live(cx.links, peer));
+    all
+}

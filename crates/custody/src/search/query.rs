@@ -1,0 +1,216 @@
+//! The search for one root: who waits for it, and what each peer has replied.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::Commitment;
+use swell_types::quorum::{self, Weight};
+use swell_types::seam::{Links, Priority, Progress};
+use swell_types::wire::lookup::{Reply, Scope};
+use swell_types::{Certificate, Config, Epoch, Header, Membership, PeerId, Slot, Time};
+
+use crate::answer::Replies;
+use crate::links;
+
+/// An offer is believed for this long without a checked chunk. It is the time in which a block is promised.
+const OFFER_TIME: Duration = Duration::from_secs(12);
+/// A fetch that gains no chunk for this long has stalled, and the search for holders goes on.
+const STALL_TIME: Duration = Duration::from_millis(1500);
+/// Once a quorum has denied a block, the other links have this long from the question to object.
+const STRAGGLER_TIME: Duration = Duration::from_millis(150);
+/// A denial counts for this long, since the bytes may be published again.
+const DENIAL_TIME: Duration = Duration::from_secs(10);
+/// Fewer contacts than this do not speak for a large set. They may be all that a partition has left.
+const FEWEST_CONTACTS: usize = 16;
+
+/// The clients that wait for a root.
+#[derive(Clone, Copy, Debug)]
+pub struct Client {
+    pub since: Time,
+    pub until: Time,
+    /// The slot that the last get has named.
+    pub slot: Option<Slot>,
+}
+
+/// A peer or follower for which this node relays the search.
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    pub scope: Scope,
+    pub stamp: u64,
+    /// When the question with that stamp came.
+    pub since: Time,
+    pub until: Time,
+    /// The last reply to that question.
+    pub replied: Option<Reply>,
+}
+
+/// What one peer was asked, and has replied.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Exchange {
+    /// When the last question was sent on the present link.
+    pub sent_at: Option<Time>,
+    /// The reply, and when the question that it answers was sent.
+    pub reply: Option<(Reply, Time)>,
+    /// When the peer first offered chunks. Repeating an offer does not renew it.
+    pub offered_at: Option<Time>,
+    pub has_certificate: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Query {
+    pub client: Option<Client>,
+    pub requests: BTreeMap<PeerId, Request>,
+    /// True while repair needs a holder.
+    pub is_for_repair: bool,
+    pub began_at: Time,
+    /// Somebody waits only for replies, in order to call the block expired. Those must be newer than this.
+    pub urgent_since: Option<Time>,
+    /// The commitment, which the root proves, and whether its block may be fetched.
+    pub commitment: Option<(Commitment, bool)>,
+    /// The latest signed header that a peer has shown, and whose signer may have had the slot.
+    pub header: Option<Header>,
+    /// A verified certificate that a peer has forwarded.
+    pub certificate: Option<Arc<Certificate>>,
+    /// There is one exchange for each admitted peer at most.
+    pub exchanges: BTreeMap<PeerId, Exchange>,
+    pub progress: Progress,
+    /// When the fetch last gained a chunk, or stopped waiting for this node's own memory or downlink.
+    pub gained_at: Option<Time>,
+    pub waves: u32,
+    pub asked_at: Time,
+    pub relayed_at: Time,
+}
+
+impl Query {
+    pub fn new(now: Time) -> Self {
+        Self { began_at: now, ..Self::default() }
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.client.is_some() || !self.requests.is_empty() || self.is_for_repair
+    }
+
+    /// Whom a fetch of the whole block is for.
+    pub fn priority(&self) -> Option<Priority> {
+        let relay = self.requests.keys().next().map(|&peer| Priority::Relay(peer));
+        self.client.map(|client| Priority::Client(client.since)).or(relay)
+    }
+
+    /// True if the search may dial strangers and use relays. A validator's request never goes further.
+    pub fn is_network_wide(&self) -> bool {
+        self.client.is_some()
+            || self.is_for_repair
+            || self.requests.values().any(|it| matches!(it.scope, Scope::Network { .. }))
+    }
+
+    pub fn on_asked(&mut self, now: Time, peer: PeerId) {
+        self.exchanges.entry(peer).or_default().sent_at = Some(now);
+    }
+
+    /// The peer may have restarted, so it is asked afresh.
+    pub fn on_link_up(&mut self, peer: PeerId) {
+        if let Some(exchange) = self.exchanges.get_mut(&peer) {
+            (exchange.sent_at, exchange.reply) = (None, None);
+        }
+    }
+
+    pub fn on_progress(&mut self, now: Time, progress: Progress) {
+        if progress.checked > self.progress.checked || self.progress.is_queued {
+            self.gained_at = Some(now);
+        }
+        self.progress = progress;
+    }
+
+    /// The peers whose last reply passes a test.
+    pub fn replied(&self, test: impl Fn(Reply) -> bool) -> impl Iterator<Item = PeerId> {
+        let exchanges = self.exchanges.iter();
+        exchanges.filter(move |(_, it)| it.reply.is_some_and(|it| test(it.0))).map(|it| *it.0)
+    }
+
+    /// The linked peers that say they have chunks.
+    pub fn holders(&self, links: &Links) -> impl Iterator<Item = PeerId> {
+        let holders = self.replied(|reply| matches!(reply, Reply::Have | Reply::Part { .. }));
+        holders.filter(|&peer| links::find(links, peer).is_some())
+    }
+
+    /// True if enough is on offer, and the fetch has gained or a new peer has offered within `span`.
+    fn has_prospect(&self, now: Time, links: &Links, span: Duration) -> bool {
+        let Some((commitment, true)) = self.commitment else { return false };
+        let k = commitment.layout().k();
+        let (mut offered, mut latest) = (0u32, self.gained_at);
+        for (_, exchange) in self.exchanges.iter().filter(|it| links::is_live(links, *it.0)) {
+            let is_new = exchange.offered_at.is_some_and(|at| now - at < STALL_TIME);
+            offered = offered.saturating_add(match exchange.reply {
+                Some((Reply::Have | Reply::Fetching, _)) => k,
+                // Parts may overlap. The fetch soon knows how many distinct chunks they have.
+                Some((Reply::Part { chunks }, _)) if is_new => chunks,
+                _ => continue,
+            });
+            latest = latest.max(exchange.offered_at);
+        }
+        offered.max(self.progress.offered) >= k
+            && (self.progress.is_queued || now - latest.unwrap_or(self.began_at) < span)
+    }
+
+    pub fn is_coming(&self, now: Time, links: &Links) -> bool {
+        self.has_prospect(now, links, OFFER_TIME)
+    }
+
+    pub fn needs_holders(&self, now: Time, links: &Links) -> bool {
+        !self.has_prospect(now, links, STALL_TIME)
+    }
+
+    /// Weighs the replies to the questions that were sent during `wait`. The block could have been
+    /// certified by any of `epochs`.
+    pub fn weigh(
+        &self,
+        wait: Range<Time>,
+        epochs: &[&Epoch],
+        (config, members, links): (&Config, &Membership, &Links),
+    ) -> Replies {
+        let (now, since) = (wait.end, wait.start.max(wait.end.before(DENIAL_TIME)));
+        let fresh = |test: fn(Reply) -> bool| {
+            let is_fresh = |it: &Exchange| it.reply.is_some_and(|(it, at)| test(it) && at >= since);
+            Vec::from_iter(self.exchanges.iter().filter(|it| is_fresh(it.1)).map(|it| *it.0))
+        };
+        let expired = fresh(|reply| reply == Reply::Expired);
+        let lacking = fresh(|it| matches!(it, Reply::Expired | Reply::NotFound | Reply::Part { .. }));
+        let may_object = links::sources(links).any(|link| {
+            let patience = STRAGGLER_TIME + 2 * link.rtt.unwrap_or_default();
+            let reply = self.exchanges.get(&link.peer).and_then(|exchange| exchange.reply);
+            reply.is_none_or(|(_, at)| at < since) && now - wait.start < patience
+        });
+        let (is_denied, is_called_expired) = if config.upstreams.is_empty() {
+            let is_honest = |epoch| Weight::of(epoch, expired.iter().copied()).includes_honest();
+            let is_denied = |epoch: &&Epoch| include_signer(&lacking, epoch, members, links);
+            (epochs.iter().all(is_denied), is_honest(members.current_epoch()))
+        } else {
+            // An upstream's reply is its conclusion from its own peers' replies.
+            let is_unanimous = links::sources(links).all(|link| expired.contains(&link.peer));
+            (!lacking.is_empty(), !expired.is_empty() && is_unanimous)
+        };
+        let is_denied = is_denied && !epochs.is_empty() && !may_object;
+        Replies {
+            is_coming: self.is_coming(now, links),
+            latest_slot: self.header.map(|header| header.slot),
+            is_denied,
+            is_called_expired: is_called_expired && is_denied,
+        }
+    }
+}
+
+/// True if these peers and this node include a signer of every certificate of the epoch. A block needs no
+/// certificate, so even a node with most of the stake must hear somebody.
+fn include_signer(peers: &[PeerId], epoch: &Epoch, members: &Membership, links: &Links) -> bool {
+    let is_member = |peer: PeerId| epoch.validator(peer).is_some();
+    let has_heard = peers.iter().copied().any(is_member)
+        || quorum::validators(epoch).all(|peer| Some(peer) == members.me());
+    let contacts = links::sources(links).filter(|link| link.is_contact && is_member(link.peer));
+    let among = contacts.clone().filter(|link| peers.contains(&link.peer)).count();
+    (has_heard && Weight::of(epoch, peers.iter().copied().chain(members.me())).is_quorum())
+        || (quorum::is_large(epoch)
+            && among >= FEWEST_CONTACTS
+            && Weight::by_count(among, contacts.count()).is_quorum())
+}

@@ -1,0 +1,269 @@
+//! What peers have said of their slots, validator sets and settings, and what follows from it.
+//!
+//! A validator polls its [`peers`] for as long as it runs, and [`tally`] weighs their answers by stake.
+//! A follower polls its [`upstreams`], which pass on a validator's conclusions. Both produce the same
+//! [`Conclusions`], so no other module knows the difference.
+
+mod peers;
+mod relay;
+mod setup;
+mod survey;
+mod tally;
+mod upstreams;
+
+use std::time::Duration;
+
+use swell_types::seam::{Report, Standing};
+use swell_types::wire::Control;
+use swell_types::wire::lookup::{Lookup, Setup, Summary};
+use swell_types::{Config, Membership, RosterStatus, Slot, Time};
+
+use self::peers::Peers;
+use self::upstreams::Upstreams;
+use crate::cx::Cx;
+use crate::links::{has_room, is_follower};
+
+/// An idle validator polls one link this often. A follower polls each upstream this often.
+const POLL_GAP: Duration = Duration::from_millis(1500);
+
+/// A poll that a quorum has answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Poll {
+    /// Every answer is to a question that was sent at this time or later.
+    pub asked_at: Time,
+    /// The highest slot that over a third of the stake has ever reached.
+    pub reached: Slot,
+}
+
+/// What the view needs from this node's ledger.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Local {
+    /// The highest slot that this disk has ever reached.
+    pub reached: Slot,
+    /// Slots before this one have had the promised time, by this node's own running time.
+    pub aged: Slot,
+    /// True if repair has compared this node's headers with its peers'.
+    pub knows_headers: bool,
+    /// The ledger waits for a poll that is asked at this time or later.
+    pub awaits_poll: Option<Time>,
+}
+
+/// What follows from all that peers have said.
+#[derive(Clone, Copy, Debug, Default)]
+struct Conclusions {
+    /// True if enough peers have answered, and they support this node's slot and validator set.
+    is_supported: bool,
+    is_partitioned: bool,
+    /// True if no validator admits this node any more.
+    has_left: bool,
+    /// A slot that an honest peer is in by now. This node is behind if that is beyond its live slots.
+    latest: Slot,
+    /// A slot that an honest peer has named. Blocks may expire by it.
+    proven: Slot,
+    /// The earliest slot that any peer may be in by now.
+    least: Option<Slot>,
+    /// Slots before this one have had the promised time.
+    aged: Slot,
+    rosters: RosterStatus,
+    confirmed_epoch: Option<Slot>,
+    poll: Option<Poll>,
+}
+
+#[derive(Clone, Debug)]
+enum Source {
+    Peers(Box<Peers>),
+    Upstreams(Box<Upstreams>),
+}
+
+/// One node's view of its network.
+#[derive(Clone, Debug)]
+pub struct View {
+    /// This node's own setup, as last sent to its links.
+    setup: Setup,
+    source: Source,
+    /// The summary that was current at the last event. Followers hear at once when its kind changes.
+    summary: Summary,
+    /// A follower waits for a poll that is asked at this time or later.
+    follower_awaits_poll: Option<Time>,
+}
+
+impl View {
+    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
+        let setup = setup::of(config, members);
+        let source = match config.upstreams.len() {
+            0 => Source::Peers(Box::new(Peers::new(config, members, &setup, now))),
+            count => Source::Upstreams(Box::new(Upstreams::new(count, members.key()))),
+        };
+        Self { setup, source, summary: Summary::default(), follower_awaits_poll: None }
+    }
+
+    fn conclusions(&self) -> &Conclusions {
+        match &self.source {
+            Source::Peers(peers) => &peers.conclusions,
+            Source::Upstreams(upstreams) => &upstreams.conclusions,
+        }
+    }
+
+    /// True if enough peers have answered since the start, and this node is neither behind nor outvoted.
+    pub fn is_caught_up(&self, members: &Membership) -> bool {
+        let Conclusions { is_supported, rosters, .. } = *self.conclusions();
+        is_supported
+            && !rosters.outvoted
+            && !rosters.outvoted_on_settings
+            && !self.is_behind(members)
+            && !members.current_epoch().ends_before(members.slot())
+    }
+
+    /// True if validators with over a third of the stake, or all connected upstreams, are beyond the live slots.
+    pub fn is_behind(&self, members: &Membership) -> bool {
+        self.conclusions().latest > *members.live_slots().end()
+    }
+
+    /// True if a block could be certified without this node hearing of it. A follower is partitioned
+    /// while no upstream knows all the retained headers.
+    pub fn is_partitioned(&self) -> bool {
+        self.conclusions().is_partitioned
+    }
+
+    /// True if no validator admits this node any more, so that it hears of no block.
+    pub fn has_left(&self) -> bool {
+        self.conclusions().has_left
+    }
+
+    /// A slot that over a third of the stake is in, or has passed.
+    pub fn proven_slot(&self) -> Slot {
+        self.conclusions().proven
+    }
+
+    /// The later of this node's slot and the current slot of over a third of the stake.
+    pub fn frontier(&self, members: &Membership) -> Slot {
+        members.slot().max(self.proven_slot())
+    }
+
+    /// The earliest current slot that any peer has lately named, or this node's own.
+    pub fn least_slot(&self, members: &Membership) -> Slot {
+        self.conclusions().least.unwrap_or(Slot::MAX).min(members.slot())
+    }
+
+    /// Slots before this one have had the promised time. A young process learns that from its peers.
+    pub fn aged_slot(&self) -> Slot {
+        self.conclusions().aged
+    }
+
+    /// The latest poll that a quorum (or a large set's sample, or a follower's upstream) has answered.
+    pub fn last_poll(&self) -> Option<Poll> {
+        self.conclusions().poll
+    }
+
+    pub fn rosters(&self) -> RosterStatus {
+        self.conclusions().rosters
+    }
+
+    pub fn standing(&self, members: &Membership) -> Standing {
+        let (is_behind, is_outvoted) = (self.is_behind(members), self.rosters().outvoted);
+        let confirmed_epoch =
+            self.conclusions().confirmed_epoch.filter(|_| is_behind || is_outvoted);
+        Standing { is_behind, is_outvoted, confirmed_epoch }
+    }
+
+    /// The first slot of each peer's current validator set.
+    pub fn epochs_of_peers(&self) -> Vec<Slot> {
+        match &self.source {
+            Source::Peers(peers) => peers.setups().map(setup::first_slot).collect(),
+            Source::Upstreams(upstreams) => upstreams.setups().map(setup::first_slot).collect(),
+        }
+    }
+
+    /// Takes a tick, a change of links, or a message.
+    pub fn on_report(&mut self, cx: &mut Cx, mut local: Local, report: &Report) {
+        let answered = self.last_poll().map(|poll| poll.asked_at);
+        self.follower_awaits_poll.take_if(|since| answered >= Some(*since));
+        let waits = local.awaits_poll.filter(|&since| answered < Some(since));
+        local.awaits_poll = waits.into_iter().chain(self.follower_awaits_poll).min();
+
+        match report {
+            Report::LinkUp(peer) if is_follower(*peer) => {
+                cx.send(*peer, Lookup::Setup { setup: self.setup.clone() });
+            }
+            Report::Message(peer, message) if is_follower(*peer) => {
+                if let Control::Lookup { message: Lookup::Poll { nonce, is_urgent } } = **message {
+                    self.follower_awaits_poll =
+                        self.follower_awaits_poll.or(is_urgent.then_some(cx.now));
+                    let summary = self.summarise(cx, local);
+                    cx.send(*peer, Lookup::Summary { nonce: Some(nonce), summary });
+                }
+            }
+            _ => match &mut self.source {
+                Source::Peers(peers) => peers.on_report(cx, local, &self.setup, report),
+                Source::Upstreams(upstreams) => upstreams.on_report(cx, local, &self.setup, report),
+            },
+        }
+        self.tell_followers(cx, local);
+    }
+
+    /// A header from beyond the live slots suggests that this node is behind.
+    pub fn on_future_header(&mut self) {
+        if let Source::Peers(peers) = &mut self.source {
+            peers.poll_soon(1);
+        }
+    }
+
+    /// The slot, a proposer or a validator set has changed.
+    pub fn on_chain(&mut self, cx: &mut Cx, local: Local) {
+        let setup = setup::of(cx.config, cx.members);
+        let has_new_setup = setup != self.setup;
+        if has_new_setup {
+            self.setup = setup;
+            for link in &cx.links.all {
+                cx.send(link.peer, Lookup::Setup { setup: self.setup.clone() });
+            }
+        }
+        match &mut self.source {
+            Source::Peers(peers) => peers.on_chain(cx, local, &self.setup, has_new_setup),
+            Source::Upstreams(upstreams) => upstreams.review(cx, local, &self.setup),
+        }
+        self.tell_followers(cx, local);
+    }
+
+    fn summarise(&self, cx: &Cx, local: Local) -> Summary {
+        let conclusions = self.conclusions();
+        // The age is rounded up, so that a poll never seems newer to a follower than it is.
+        let with_age = |it: Poll| ((cx.now - it.asked_at).as_millis() as u64 + 1, it.reached);
+        let mut summary = Summary {
+            slot: cx.members.slot(),
+            is_caught_up: self.is_caught_up(cx.members) && !conclusions.has_left,
+            lacks_headers: !local.knows_headers || conclusions.is_partitioned,
+            proven: conclusions.proven,
+            aged: conclusions.aged,
+            poll: conclusions.poll.map(with_age),
+            path: Default::default(),
+        };
+        match &self.source {
+            Source::Peers(_) if tally::is_own_quorum(cx.members) => {
+                summary.proven = self.frontier(cx.members);
+            }
+            Source::Peers(_) => {}
+            Source::Upstreams(upstreams) => upstreams.pass_on(&mut summary),
+        }
+        summary
+    }
+
+    fn tell_followers(&mut self, cx: &mut Cx, local: Local) {
+        let new = self.summarise(cx, local);
+        let old = std::mem::replace(&mut self.summary, new);
+        let new = &self.summary;
+        let is_as_before = (old.is_caught_up, old.lacks_headers, &old.path)
+            == (new.is_caught_up, new.lacks_headers, &new.path)
+            && cx.members.calendar().live(old.slot).contains(&new.slot);
+        if is_as_before {
+            return;
+        }
+        // A follower whose link is clogged learns of the change from its next poll.
+        for link in cx.links.all.iter().filter(|link| is_follower(link.peer) && has_room(link)) {
+            cx.send(link.peer, Lookup::Summary { nonce: None, summary: new.clone() });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,441 @@
+//! A validator's polls: whom it asks and when, and which answers it keeps.
+//!
+//! Links are polled in turn, slowly while all is well. When a contact turns out to be ahead, or no longer
+//! ahead, two more are polled. If most have changed, the polls soon reach every link. If only a third
+//! say so, the polls die out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use swell_types::quorum::{self, Quorum, Weight};
+use swell_types::seam::{Command, Links, Report};
+use swell_types::wire::Control;
+use swell_types::wire::lookup::{Lookup, PeerState, Setup, Statement};
+use swell_types::{Config, Membership, Offence, PeerId, Signature, Slot, Time};
+
+use super::relay::{self, Relay};
+use super::survey::{Pace, Survey};
+use super::tally::{Answer, Dissent, Record, Tally, count_others};
+use super::{Conclusions, Local, POLL_GAP, setup};
+use crate::cx::Cx;
+use crate::links;
+
+/// Without a quorum, a node stops waiting for more answers this long after the first.
+const START_PATIENCE: Duration = Duration::from_secs(3);
+/// No peer is polled more often than this.
+const MIN_POLL_GAP: Duration = Duration::from_millis(700);
+/// This many more links are polled at each tick while the node is behind, or a poll is awaited.
+const HURRIED_POLLS: usize = 2;
+/// This many links are polled at once, at most.
+const MAX_POLLS: usize = 32;
+/// A peer that said it was ahead, and has gone, is believed for this long. Its clock may have leapt.
+const AHEAD_MEMORY: Duration = Duration::from_secs(30);
+/// A link that is dialled for one poll is kept for this long, which is several round trips.
+const DIAL_TIME: Duration = Duration::from_secs(1);
+/// Links that hold a quorum have this long to answer an awaited poll, before others are dialled.
+const LINKS_PATIENCE: Duration = Duration::from_secs(15);
+/// With more records than this, answers are tallied at the next tick and not one by one.
+const FEW_RECORDS: usize = 32;
+
+/// The last poll that was sent to a validator.
+#[derive(Clone, Copy, Debug)]
+struct Question {
+    /// The nonce and the time of the first try, until the answer comes.
+    open: Option<(u64, Time)>,
+    sent_at: Time,
+    /// The relay that brought the last answer.
+    relay: Option<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Start {
+    /// Nobody has answered.
+    Unheard,
+    /// The node waits for a quorum until this time.
+    Waiting(Time),
+    Over,
+}
+
+#[derive(Clone, Debug)]
+pub struct Peers {
+    /// There is one record and one question for each admitted validator at most.
+    records: BTreeMap<PeerId, Record>,
+    questions: BTreeMap<PeerId, Question>,
+    quorum: Quorum,
+    survey: Survey,
+    relay: Relay,
+    start: Start,
+    dissent: Dissent,
+    /// This node's slot at the last change of the chain.
+    slot: Slot,
+    idle_poll_at: Time,
+    /// The number of links to poll beyond the usual pace.
+    extra_polls: usize,
+    /// The conclusions are worked out again at the first tick from this time on.
+    review_at: Time,
+    pub(super) conclusions: Conclusions,
+}
+
+impl Peers {
+    pub fn new(config: &Config, members: &Membership, setup: &Setup, now: Time) -> Self {
+        let is_alone = count_others(members.current_epoch(), members) == 0;
+        let mut peers = Self {
+            records: BTreeMap::new(),
+            questions: BTreeMap::new(),
+            quorum: Quorum::new(&config.seed, members.current_epoch(), members.me()),
+            survey: Survey::default(),
+            relay: Relay::default(),
+            start: if is_alone { Start::Waiting(now + START_PATIENCE) } else { Start::Unheard },
+            dissent: Dissent::None,
+            slot: members.slot(),
+            idle_poll_at: now + POLL_GAP,
+            extra_polls: 0,
+            review_at: now,
+            conclusions: Conclusions::default(),
+        };
+        let links = &Links::default();
+        let (records, quorum) = (&peers.records, &peers.quorum);
+        let (has_started, has_surveyed) = (is_alone, false);
+        peers.conclusions =
+            Tally { now, config, members, links, setup, records, quorum, has_started, has_surveyed }
+                .conclude(Local::default());
+        peers
+    }
+
+    pub fn setups(&self) -> impl Iterator<Item = &Setup> {
+        self.records.values().filter_map(|record| record.setup.as_ref())
+    }
+
+    /// Has at least this many links polled at the next tick.
+    pub fn poll_soon(&mut self, count: usize) {
+        self.extra_polls = self.extra_polls.max(count);
+    }
+
+    pub fn on_chain(&mut self, cx: &mut Cx, local: Local, setup: &Setup, has_new_setup: bool) {
+        let (slot, last) = (cx.members.slot(), self.slot);
+        self.slot = slot;
+        if slot < last && cx.members.follows_clock() {
+            // The peers' clocks may have been put right too.
+            for record in self.records.values_mut() {
+                record.answer.take_if(|answer| answer.is_ahead(cx.now, cx.members));
+            }
+            self.poll_soon(MAX_POLLS);
+        } else if !cx.members.calendar().live(last).contains(&slot) {
+            self.poll_soon(2 * HURRIED_POLLS);
+        }
+        if has_new_setup {
+            // Those that are not linked may have been given the same set.
+            self.restart_survey(cx, setup);
+        }
+        self.review(cx, local, setup);
+    }
+
+    pub fn on_report(&mut self, cx: &mut Cx, local: Local, setup: &Setup, report: &Report) {
+        match *report {
+            Report::Tick(_) => return self.on_tick(cx, local, setup),
+            Report::LinkUp(peer) => {
+                cx.send(peer, Lookup::Setup { setup: setup.clone() });
+                self.questions.remove(&peer);
+                self.poll(cx, peer);
+            }
+            Report::Message(peer, ref message) => {
+                let Control::Lookup { message } = &**message else { return };
+                if !self.on_message(cx, local, setup, peer, message) {
+                    return;
+                }
+            }
+            _ => {}
+        }
+        self.review_at = cx.now;
+        if self.records.len() <= FEW_RECORDS {
+            self.review(cx, local, setup);
+        }
+    }
+
+    /// Returns true if a record has changed.
+    fn on_message(
+        &mut self,
+        cx: &mut Cx,
+        local: Local,
+        own: &Setup,
+        peer: PeerId,
+        message: &Lookup,
+    ) -> bool {
+        match *message {
+            Lookup::Setup { ref setup } => {
+                self.records.entry(peer).or_default().setup = Some(setup.clone());
+                return true;
+            }
+            Lookup::Status { nonce: Some(nonce), state } => {
+                return self.on_answer(cx, peer, nonce, state);
+            }
+            Lookup::Status { nonce: None, state } => return self.on_flags(peer, state),
+            Lookup::Signed { ref statement, signature } if statement.asker == cx.members.key() => {
+                return self.on_signed(cx, peer, statement, signature);
+            }
+            Lookup::Signed { ref statement, signature } => self.relay.on_answer(cx, peer, statement, signature),
+            Lookup::Poll { nonce, .. } => {
+                let state = self.state(cx, local);
+                cx.send(peer, Lookup::Status { nonce: Some(nonce), state });
+            }
+            Lookup::PollVia { target, nonce } => self.relay.on_poll(cx, peer, target, nonce),
+            Lookup::PollFor { asker, nonce } => {
+                let (signer, state) = (cx.members.key(), self.state(cx, local));
+                let statement = Box::new(Statement { signer, asker, nonce, state, setup: own.clone() });
+                let signature = cx.config.key.sign(&statement.signed_bytes(&cx.config.chain));
+                cx.send(peer, Lookup::Signed { statement, signature });
+            }
+            _ => {}
+        }
+        false
+    }
+
+    fn state(&self, cx: &Cx, local: Local) -> PeerState {
+        let (is_outvoted, is_partitioned) = self.flags();
+        let slot = cx.members.slot();
+        let reached = local.reached.max(slot);
+        PeerState { slot, reached, aged: local.aged.min(reached), is_outvoted, is_partitioned }
+    }
+
+    /// Returns whether this node is outvoted, and whether it is partitioned.
+    fn flags(&self) -> (bool, bool) {
+        let Conclusions { rosters, is_partitioned, .. } = self.conclusions;
+        (rosters.outvoted || rosters.outvoted_on_settings, is_partitioned)
+    }
+
+    fn is_awaited(&self, peer: PeerId, nonce: u64) -> bool {
+        self.questions.get(&peer).and_then(|it| it.open).is_some_and(|open| open.0 == nonce)
+    }
+
+    fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, nonce: u64, state: PeerState) -> bool {
+        let (now, members) = (cx.now, cx.members);
+        let question = self.questions.get_mut(&peer);
+        let Some((_, asked_at)) = question.and_then(|it| it.open.take_if(|it| it.0 == nonce)) else {
+            return false;
+        };
+        if self.start == Start::Unheard {
+            self.start = Start::Waiting(now + START_PATIENCE);
+        }
+        let answer = Answer { state, asked_at, heard_at: now, own_slot: members.slot() };
+        let earlier = self.records.entry(peer).or_default().answer.replace(answer);
+        let was_ahead = earlier.is_some_and(|earlier| earlier.is_ahead(now, members));
+        let is_contact = links::find(cx.links, peer).is_some_and(|link| link.is_contact);
+        if was_ahead != answer.is_ahead(now, members) {
+            // Anybody can dial in again and again, so only a contact's answer has more polled at once.
+            if is_contact { self.poll_links(cx, 2) } else { self.poll_soon(2) }
+        }
+        true
+    }
+
+    /// Takes a status that was sent unasked. Only its flags count.
+    fn on_flags(&mut self, peer: PeerId, state: PeerState) -> bool {
+        let is_outvoted = self.flags().0;
+        let answer = self.records.get_mut(&peer).and_then(|record| record.answer.as_mut());
+        let Some(Answer { state: known, .. }) = answer else { return false };
+        if is_outvoted && known.is_outvoted && !state.is_outvoted {
+            // Those who outvoted the link have come round.
+            self.survey.rewind();
+        }
+        (known.is_outvoted, known.is_partitioned) = (state.is_outvoted, state.is_partitioned);
+        true
+    }
+
+    fn on_signed(
+        &mut self,
+        cx: &mut Cx,
+        relay: PeerId,
+        statement: &Statement,
+        signature: Signature,
+    ) -> bool {
+        let signer = relay::find(cx.members, &statement.signer);
+        let Some(signer) = signer.filter(|&it| self.is_awaited(it, statement.nonce)) else {
+            return false;
+        };
+        if !statement.signer.signed(&statement.signed_bytes(&cx.config.chain), &signature) {
+            cx.command(Command::Ban(relay, Offence::Malformed));
+            return false;
+        }
+        self.questions.entry(signer).and_modify(|question| question.relay = Some(relay));
+        self.records.entry(signer).or_default().setup = Some(statement.setup.clone());
+        self.on_answer(cx, signer, statement.nonce, statement.state)
+    }
+
+    fn on_tick(&mut self, cx: &mut Cx, local: Local, setup: &Setup) {
+        let (now, members) = (cx.now, cx.members);
+        let seems_behind = self.tally(cx, setup).are_most_contacts_ahead();
+        let can_tell = !seems_behind && links::sources(cx.links).next().is_some();
+        self.records.retain(|&peer, record| {
+            let is_stale = |it: Answer| now - it.heard_at > AHEAD_MEMORY && it.is_ahead(now, members);
+            let is_gone = || links::find(cx.links, peer).is_none();
+            members.admits(peer) && !(can_tell && record.answer.is_some_and(is_stale) && is_gone())
+        });
+        self.questions.retain(|&peer, _| members.admits(peer));
+        self.relay.on_tick(now);
+        if now >= self.review_at || self.records.len() <= FEW_RECORDS || self.start != Start::Over {
+            self.review(cx, local, setup);
+        }
+
+        let is_behind = self.conclusions.latest > *members.live_slots().end();
+        let needs_proof = seems_behind && !is_behind;
+        if needs_proof {
+            self.poll_soon(MAX_POLLS / 4);
+        } else if is_behind || !self.conclusions.is_supported || local.awaits_poll.is_some() {
+            self.poll_soon(HURRIED_POLLS);
+        } else if now >= self.idle_poll_at {
+            self.idle_poll_at = now + POLL_GAP;
+            self.poll_soon(1);
+        }
+        let count = std::mem::take(&mut self.extra_polls);
+        self.poll_links(cx, count);
+        if let Some(pace) = self.survey_pace(cx, local, needs_proof) {
+            self.survey(cx, setup, pace);
+        }
+    }
+
+    /// How fast to reach the validators that are not linked, if at all.
+    fn survey_pace(&self, cx: &Cx, local: Local, needs_proof: bool) -> Option<Pace> {
+        let epoch = self.quorum.epoch();
+        let is_large = quorum::is_large(epoch);
+        let are_links_too_few = |since: Time| {
+            let linked = links::sources(cx.links).map(|link| link.peer).chain(cx.members.me());
+            !Weight::of(epoch, linked).is_quorum() || cx.now - since > LINKS_PATIENCE
+        };
+        let is_in_doubt = self.dissent > if is_large { Dissent::Some } else { Dissent::None };
+        let is_outvoted = self.flags().0;
+        if needs_proof || (is_in_doubt && !self.survey.is_complete()) || (is_outvoted && !is_large) {
+            Some(Pace::Fast)
+        } else if is_outvoted || local.awaits_poll.is_some_and(are_links_too_few) {
+            Some(Pace::Steady)
+        } else {
+            // One liar can cause this for ever.
+            (self.dissent > Dissent::None).then_some(Pace::Slow)
+        }
+    }
+
+    fn survey(&mut self, cx: &mut Cx, setup: &Setup, pace: Pace) {
+        let (epoch, members, snapshot) = (self.quorum.epoch().clone(), cx.members, cx.links);
+        let is_due = |peer| {
+            epoch.stake(peer) > 0 && members.admits(peer) && !links::is_live(snapshot, peer)
+        };
+        let most = snapshot.dial_budget.max(1);
+        for peer in self.survey.next(cx.now, pace, most, self.quorum.candidates(), is_due) {
+            // An address that gave no answer in the last pass may lead nowhere.
+            let question = self.questions.get_mut(&peer);
+            let has_failed = question.as_ref().is_some_and(|question| question.open.is_some());
+            let last_relay = question.and_then(|question| question.relay.take());
+            self.questions.remove(&peer);
+            let nonce = self.ask(cx, peer);
+            if !members.is_hidden(peer) {
+                cx.command(Command::Dial(peer, DIAL_TIME));
+            }
+            if (members.is_hidden(peer) || has_failed)
+                && let Some(target) = members.key_of(peer)
+                && let Some(relay) = last_relay.or_else(|| links::relay_to(cx, peer))
+            {
+                cx.send(relay, Lookup::PollVia { target, nonce });
+            }
+        }
+        self.forget_setups(cx, setup, self.survey.stale_before());
+    }
+
+    /// Polls the links that were polled longest ago.
+    fn poll_links(&mut self, cx: &mut Cx, count: usize) {
+        if count == 0 {
+            return;
+        }
+        let open = links::sources(cx.links).filter(|link| links::has_room(link));
+        let polled = open.map(|it| (self.questions.get(&it.peer).map(|it| it.sent_at), it.peer));
+        let mut due =
+            Vec::from_iter(polled.filter(|(at, _)| at.is_none_or(|at| cx.now - at >= MIN_POLL_GAP)));
+        due.sort_unstable();
+        due.into_iter().take(count).for_each(|(_, peer)| self.poll(cx, peer));
+    }
+
+    fn poll(&mut self, cx: &mut Cx, peer: PeerId) {
+        let nonce = self.ask(cx, peer);
+        cx.send(peer, Lookup::Poll { nonce, is_urgent: false });
+    }
+
+    /// Notes a question, and gives its nonce. An open question keeps its nonce, so a slow answer still counts.
+    fn ask(&mut self, cx: &mut Cx, peer: PeerId) -> u64 {
+        let new = Question { open: None, sent_at: cx.now, relay: None };
+        let question = self.questions.entry(peer).or_insert(new);
+        question.sent_at = cx.now;
+        question.open.get_or_insert_with(|| (cx.rng.random(), cx.now)).0
+    }
+
+    fn restart_survey(&mut self, cx: &Cx, setup: &Setup) {
+        self.forget_setups(cx, setup, Time::NEVER);
+        self.survey.restart();
+    }
+
+    /// Forgets the setups that unlinked validators gave before a time. They would not say if those changed.
+    fn forget_setups(&mut self, cx: &Cx, own: &Setup, before: Time) {
+        self.records.retain(|&peer, record| {
+            let is_kept = links::find(cx.links, peer).is_some()
+                || record.answer.is_some_and(|answer| answer.heard_at >= before);
+            // Without its setup, the answer of a validator that differed would pass for support.
+            is_kept || record.setup.take().is_none_or(|other| setup::has_same_set(own, &other))
+        });
+    }
+
+    fn tally<'a>(&'a self, cx: &Cx<'a>, setup: &'a Setup) -> Tally<'a> {
+        Tally {
+            now: cx.now,
+            config: cx.config,
+            members: cx.members,
+            links: cx.links,
+            setup,
+            records: &self.records,
+            quorum: &self.quorum,
+            has_started: self.start == Start::Over,
+            has_surveyed: self.survey.is_complete(),
+        }
+    }
+
+    fn review(&mut self, cx: &mut Cx, local: Local, setup: &Setup) {
+        let members = cx.members;
+        self.review_at = cx.now + POLL_GAP;
+        let frontier = members.slot().max(self.conclusions.proven);
+        let in_force = members.epoch_of(frontier).unwrap_or(members.current_epoch());
+        if in_force.fingerprint() != self.quorum.epoch().fingerprint() {
+            self.quorum = Quorum::new(&cx.config.seed, in_force, members.me());
+            self.survey.restart();
+        }
+        let dissent = self.tally(cx, setup).dissent();
+        match (std::mem::replace(&mut self.dissent, dissent), dissent) {
+            (Dissent::None, Dissent::None) => self.forget_setups(cx, setup, Time::NEVER),
+            // If the links have changed sides, so may the others.
+            (was, is) if was == Dissent::None || is < was => self.restart_survey(cx, setup),
+            _ => {}
+        }
+
+        let is_confirmed = self.start != Start::Over && self.tally(cx, setup).is_confirmed();
+        // A lone validator may yet be given a later set, and must then wait for that set's answers.
+        if (is_confirmed && !self.records.is_empty())
+            || matches!(self.start, Start::Waiting(until) if cx.now >= until)
+        {
+            self.start = Start::Over;
+        }
+        let has_started = is_confirmed || self.start == Start::Over;
+        let mut new = Tally { has_started, ..self.tally(cx, setup) }.conclude(local);
+        let asked_at = |it: &Conclusions| it.poll.map(|poll| poll.asked_at);
+        if asked_at(&new) < asked_at(&self.conclusions) {
+            new.poll = self.conclusions.poll;
+        } else if dissent == Dissent::None && local.awaits_poll <= asked_at(&new) {
+            // The next poll needs the start of the sample again.
+            self.survey.rewind();
+        }
+        let (was_outvoted, was_partitioned) = self.flags();
+        self.conclusions = new;
+        let state = self.state(cx, local);
+        for link in links::sources(cx.links).filter(|link| links::has_room(link)) {
+            if state.is_outvoted != was_outvoted
+                || (state.is_partitioned != was_partitioned && members.is_hidden(link.peer))
+            {
+                cx.send(link.peer, Lookup::Status { nonce: None, state });
+            }
+        }
+    }
+}

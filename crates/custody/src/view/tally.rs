@@ -1,0 +1,402 @@
+//! What follows from validators' answers when a third of the stake may lie. Everything here is pure.
+//!
+//! Answers are weighed against the stake of the whole set, so liars gain nothing by answering first,
+//! last or not at all.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use swell_types::quorum::{self, Quorum, Weight};
+use swell_types::seam::Links;
+use swell_types::wire::lookup::{PeerState, Setup};
+use swell_types::{Config, Epoch, Membership, PeerId, RosterStatus, Slot, Time};
+
+use super::{Conclusions, Local, Poll, setup};
+use crate::links;
+
+/// A member of a large set is partitioned if it has fewer live links than this.
+const FEWEST_LINKS: usize = 8;
+
+/// What one validator has last said.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub setup: Option<Setup>,
+    pub answer: Option<Answer>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    pub state: PeerState,
+    /// When the last poll that the validator has answered was sent.
+    pub asked_at: Time,
+    pub heard_at: Time,
+    /// This node's own slot at `heard_at`.
+    pub own_slot: Slot,
+}
+
+impl Answer {
+    /// The slot that the peer is in by now, at least. A clock has advanced as far as this node's has,
+    /// but no faster than time has passed.
+    fn least_slot_now(&self, now: Time, members: &Membership) -> Slot {
+        let passed = (now - self.heard_at).div_duration_f64(members.slot_duration()).ceil() as u64;
+        let advance = members.slot().saturating_sub(self.own_slot).min(passed);
+        self.state.slot.saturating_add(if members.follows_clock() { advance } else { 0 })
+    }
+
+    /// The slot that the peer is in by now, if its slots have their usual length.
+    fn likely_slot_now(&self, now: Time, members: &Membership) -> Slot {
+        let passed = (now - self.asked_at).div_duration_f64(members.slot_duration()) as u64;
+        self.state.slot.saturating_add(passed)
+    }
+
+    pub fn is_ahead(&self, now: Time, members: &Membership) -> bool {
+        self.least_slot_now(now, members) > *members.live_slots().end()
+    }
+}
+
+/// How many links suggest that this node may be outvoted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dissent {
+    #[default]
+    None,
+    /// A link with stake differs, or says that it is outvoted.
+    Some,
+    /// Most contacts differ.
+    Most,
+}
+
+/// All that the conclusions depend on.
+pub struct Tally<'a> {
+    pub now: Time,
+    pub config: &'a Config,
+    pub members: &'a Membership,
+    pub links: &'a Links,
+    pub setup: &'a Setup,
+    pub records: &'a BTreeMap<PeerId, Record>,
+    /// The quorum test of the set that is in force at the frontier.
+    pub quorum: &'a Quorum,
+    /// True once the node has stopped waiting for the first answers.
+    pub has_started: bool,
+    /// True once every validator has been tried since the dissent began.
+    pub has_surveyed: bool,
+}
+
+/// True if this node alone holds two thirds of the stake.
+pub fn is_own_quorum(members: &Membership) -> bool {
+    Weight::of(members.current_epoch(), members.me()).is_quorum()
+}
+
+/// The number of an epoch's validators other than this node.
+pub fn count_others(epoch: &Epoch, members: &Membership) -> usize {
+    epoch.roster().validators().len() - usize::from(is_member(epoch, members))
+}
+
+fn is_member(epoch: &Epoch, members: &Membership) -> bool {
+    members.me().is_some_and(|me| epoch.validator(me).is_some())
+}
+
+impl Tally<'_> {
+    pub fn conclude(&self, local: Local) -> Conclusions {
+        let (now, members) = (self.now, self.members);
+        let rosters = self.rosters();
+        Conclusions {
+            is_supported: self.has_started && self.is_supported(),
+            is_partitioned: self.is_partitioned(),
+            has_left: self.has_left(),
+            latest: self.honest_slot(|answer| answer.least_slot_now(now, members)),
+            proven: self.proven_slot(),
+            least: self.answers().map(|(_, it)| it.likely_slot_now(now, members)).min(),
+            aged: self.aged_slot(local),
+            rosters,
+            confirmed_epoch: self.confirmed_epoch(),
+            poll: if self.has_started && !rosters.outvoted { self.poll(local) } else { None },
+        }
+    }
+
+    fn epoch(&self) -> &Epoch {
+        self.members.current_epoch()
+    }
+
+    fn answers(&self) -> impl Iterator<Item = (PeerId, &Answer)> {
+        self.records.iter().filter_map(|(&peer, record)| Some((peer, record.answer.as_ref()?)))
+    }
+
+    /// The validators of `epoch` whose records pass a test.
+    fn those(&self, epoch: &Epoch, test: impl Fn(&Record) -> bool) -> Vec<PeerId> {
+        let records = self.records.iter().filter(|(peer, _)| epoch.validator(**peer).is_some());
+        records.filter(|(_, record)| test(record)).map(|(&peer, _)| peer).collect()
+    }
+
+    fn with_own(&self, epoch: &Epoch, peers: &[PeerId]) -> Weight {
+        Weight::of(epoch, peers.iter().copied().chain(self.members.me()))
+    }
+
+    /// True if `epoch` is the large set that has been sampled, and these sorted peers carry the sample.
+    fn carry_sample(&self, epoch: &Epoch, peers: &[PeerId]) -> bool {
+        self.quorum.epoch().fingerprint() == epoch.fingerprint()
+            && self.quorum.is_sample_carried(|peer| peers.binary_search(&peer).is_ok())
+    }
+
+    fn are_quorum(&self, epoch: &Epoch, peers: &[PeerId]) -> bool {
+        self.with_own(epoch, peers).is_quorum() || self.carry_sample(epoch, peers)
+    }
+
+    fn is_ahead(&self, record: &Record) -> bool {
+        record.answer.is_some_and(|answer| answer.is_ahead(self.now, self.members))
+    }
+
+    fn is_level(&self, record: &Record) -> bool {
+        record.answer.is_some() && !self.is_ahead(record)
+    }
+
+    fn has_other_set(&self, record: &Record) -> bool {
+        record.setup.as_ref().is_some_and(|other| !setup::has_same_set(self.setup, other))
+    }
+
+    fn agrees(&self, record: &Record) -> bool {
+        self.is_level(record) && !self.has_other_set(record)
+    }
+
+    /// True if a quorum is level with this node and has its set. A node that is alone in its set must
+    /// hear the other sets' validators, since those may have gone on without it.
+    pub fn is_confirmed(&self) -> bool {
+        let is_confirmed_by = |epoch: &Epoch| {
+            let agreeing = self.those(epoch, |record| self.agrees(record));
+            count_others(epoch, self.members) == 0
+                || (!agreeing.is_empty() && self.are_quorum(epoch, &agreeing))
+        };
+        match count_others(self.epoch(), self.members) {
+            0 => self.later_than(self.epoch()).all(is_confirmed_by),
+            _ => is_confirmed_by(self.epoch()),
+        }
+    }
+
+    /// Without a quorum, it is enough that the peers which agree are not outweighed. A clock is a second
+    /// opinion on the slot, so with a clock only the set is in question.
+    fn is_supported(&self) -> bool {
+        let epoch = self.epoch();
+        let opposes = |record: &Record| {
+            self.has_other_set(record) || (!self.members.follows_clock() && self.is_ahead(record))
+        };
+        let supports = |record: &Record| record.answer.is_some() && !opposes(record);
+        let (ayes, noes) = (self.those(epoch, supports), self.those(epoch, opposes));
+        let is_outweighed = if quorum::is_large(epoch) {
+            // One rich liar could outweigh all of a node's contacts, so they are counted.
+            self.count_contacts(&noes) > self.count_contacts(&ayes)
+                && !self.are_quorum(epoch, &ayes)
+        } else {
+            // This node's own stake says nothing of whether its slot is right.
+            let ahead = Weight::of(epoch, self.those(epoch, |it| opposes(it) && self.is_ahead(it)));
+            let theirs = Weight::of(epoch, ayes.iter().copied());
+            Weight::of(epoch, noes).exceeds(self.with_own(epoch, &ayes))
+                || (ahead.exceeds(theirs) && !self.are_quorum(epoch, &ayes))
+        };
+        count_others(epoch, self.members) == 0
+            || (self.records.values().any(supports) && !is_outweighed)
+    }
+
+    fn count_contacts(&self, peers: &[PeerId]) -> usize {
+        let links = peers.iter().filter_map(|&peer| links::find(self.links, peer));
+        links.filter(|link| link.is_live && link.is_contact).count()
+    }
+
+    fn are_most_contacts(&self, test: impl Fn(&Record) -> bool) -> bool {
+        let contacts = links::sources(self.links).filter(|link| link.is_contact);
+        let some = contacts.clone().filter(|it| self.records.get(&it.peer).is_some_and(&test));
+        Weight::by_count(some.count(), contacts.count()).is_majority()
+    }
+
+    pub fn are_most_contacts_ahead(&self) -> bool {
+        self.are_most_contacts(|record| self.is_ahead(record))
+    }
+
+    pub fn dissent(&self) -> Dissent {
+        let differs = |record: &Record| {
+            record.setup.as_ref().is_some_and(|other| !setup::is_compatible(self.setup, other))
+        };
+        let warns = |it: &Record| differs(it) || it.answer.is_some_and(|it| it.state.is_outvoted);
+        let counts = |peer| self.epoch().stake(peer) > 0 && links::find(self.links, peer).is_some();
+        if !self.those(self.epoch(), warns).into_iter().any(counts) {
+            Dissent::None
+        } else if self.are_most_contacts(differs) {
+            Dissent::Most
+        } else {
+            Dissent::Some
+        }
+    }
+
+    fn later_than(&self, epoch: &Epoch) -> impl Iterator<Item = &Epoch> {
+        let first = epoch.first_slot();
+        self.members.epochs().iter().map(|it| &**it).filter(move |it| it.first_slot() > first)
+    }
+
+    /// The greatest value such that the validators which have named or exceeded it are enough.
+    fn greatest<T: Ord + Copy>(
+        &self,
+        epoch: &Epoch,
+        value: impl Fn(&Answer) -> T,
+        are_enough: impl Fn(&[PeerId]) -> bool,
+    ) -> Option<T> {
+        let answers = self.answers().filter(|(peer, _)| epoch.validator(*peer).is_some());
+        let named = Vec::from_iter(answers.map(|(peer, answer)| (peer, value(answer))));
+        let mut values = Vec::from_iter(named.iter().map(|it| it.1));
+        values.sort_unstable();
+        values.dedup();
+        let backed = values.partition_point(|&least| {
+            are_enough(&Vec::from_iter(named.iter().filter(|it| it.1 >= least).map(|it| it.0)))
+        });
+        values[..backed].last().copied()
+    }
+
+    /// The greatest slot that an honest peer has named. Where this node has most of the stake itself, two
+    /// thirds of the others will do, by number and by stake.
+    fn honest_max(&self, epoch: &Epoch, slot: impl Fn(&Answer) -> Slot) -> Slot {
+        let others = count_others(epoch, self.members);
+        let include_honest = |peers: &[PeerId]| {
+            let weight = Weight::of(epoch, peers.iter().copied());
+            weight.includes_honest()
+                || self.carry_sample(epoch, peers)
+                || (weight.without(epoch, self.members.me()).is_supermajority()
+                    && Weight::by_count(peers.len(), others).is_supermajority())
+        };
+        self.greatest(epoch, slot, include_honest).unwrap_or(0)
+    }
+
+    /// The slot of an honest peer. This node may be in a set that has left, so a later set can also give
+    /// it, if over two thirds of that set say that it has begun and the current set does not object.
+    fn honest_slot(&self, slot: impl Fn(&Answer) -> Slot + Copy) -> Slot {
+        let current = self.epoch();
+        let level = self.those(current, |record| self.is_level(record));
+        let is_current_heard = !level.is_empty() && self.with_own(current, &level).includes_honest();
+        let may_have_left =
+            !is_current_heard && (self.has_started || count_others(current, self.members) == 0);
+        let begun = self.later_than(current).filter(|_| may_have_left).filter(|epoch| {
+            // Until its chain tells it the slot, a joiner is in its set's first slot.
+            let first = epoch.first_slot().saturating_add((!self.members.follows_clock()).into());
+            let inside = self.those(epoch, |it| it.answer.is_some_and(|it| slot(&it) >= first));
+            !inside.is_empty() && self.with_own(epoch, &inside).is_supermajority()
+        });
+        begun.chain([current]).map(|epoch| self.honest_max(epoch, slot)).max().unwrap_or(0)
+    }
+
+    /// Clocks that are ahead prove nothing while honest clocks may be level with this node's.
+    fn proven_slot(&self) -> Slot {
+        let (epoch, members) = (self.epoch(), self.members);
+        let slot = self.honest_slot(|answer| answer.state.slot);
+        if !members.follows_clock() || slot <= *members.live_slots().end() {
+            return slot;
+        }
+        let may_be_level = |peer: &PeerId| match self.records.get(peer) {
+            Some(record) if record.answer.is_some() => self.is_level(record),
+            _ => !self.has_started && Some(*peer) != members.me(),
+        };
+        let level = Weight::of(epoch, quorum::validators(epoch).filter(may_be_level));
+        if level.includes_honest() { members.slot() } else { slot }
+    }
+
+    fn aged_slot(&self, local: Local) -> Slot {
+        let (now, members, calendar) = (self.now, self.members, self.members.calendar());
+        let aged = match self.config.retained_for() {
+            Some(_) => local.aged.max(self.honest_max(self.epoch(), |answer| answer.state.aged)),
+            None => Slot::MAX,
+        };
+        // This node's clock may be the wrong one, so no slot is aged that an honest peer's clock retains.
+        let linked = self.answers().filter(|it| members.follows_clock() && self.is_linked(it.0));
+        let clocks = linked.map(|(peer, it)| (peer, Reverse(it.likely_slot_now(now, members))));
+        quorum::honest_max(self.epoch(), clocks).map_or(aged, |Reverse(slot)| {
+            aged.min(calendar.oldest_for_clients(calendar.after(slot, calendar.leeway)))
+        })
+    }
+
+    fn is_linked(&self, peer: PeerId) -> bool {
+        links::is_live(self.links, peer)
+    }
+
+    fn rosters(&self) -> RosterStatus {
+        let epoch = self.epoch();
+        let of_epoch = self.records.iter().filter(|(peer, _)| epoch.validator(**peer).is_some());
+        let counts = setup::count(self.setup, of_epoch.filter_map(|(_, it)| it.setup.as_ref()));
+        let (differing, outvoted) = self.vote(setup::has_same_set);
+        let outvoted_on_settings = self.vote(setup::accepts).1;
+        RosterStatus { differing_stake: differing.share(), outvoted, outvoted_on_settings, ..counts }
+    }
+
+    /// The stake that differs from this node, and whether that outvotes it. In a large set, the
+    /// validators that have not been tried may all agree with this node.
+    fn vote(&self, agree: fn(&Setup, &Setup) -> bool) -> (Weight, bool) {
+        let epoch = self.epoch();
+        let vote = |record: &Record| record.setup.as_ref().map(|other| agree(self.setup, other));
+        let ayes = self.those(epoch, |record| vote(record) == Some(true));
+        let noes = self.those(epoch, |record| vote(record) == Some(false));
+        let against = Weight::of(epoch, noes);
+        let is_complete = !quorum::is_large(epoch) || self.has_surveyed || against.is_majority();
+        let wins = against.includes_honest() && against.exceeds(self.with_own(epoch, &ayes));
+        (against, wins && is_complete)
+    }
+
+    /// The current set's first slot, if over two thirds of the stake are still in that set. This node may
+    /// hold most of that, so they must also be a third of the others.
+    fn confirmed_epoch(&self) -> Option<Slot> {
+        let (epoch, own) = (self.epoch(), self.setup.sets.0.first());
+        let is_in_it = |it: &Record| it.setup.as_ref().is_some_and(|it| it.sets.0.first() == own);
+        let peers = self.those(epoch, is_in_it);
+        let theirs = Weight::of(epoch, peers.iter().copied()).without(epoch, self.members.me());
+        let are_enough = self.with_own(epoch, &peers).is_supermajority() && theirs.includes_honest();
+        are_enough.then_some(epoch.first_slot())
+    }
+
+    /// The latest poll that a quorum of the set in force has answered. Every later set must be heard too,
+    /// or it may have gone on while this one replays its history.
+    fn poll(&self, local: Local) -> Option<Poll> {
+        let (in_force, members) = (&**self.quorum.epoch(), self.members);
+        let answered_at = |epoch: &Epoch, are_enough: &dyn Fn(&[PeerId]) -> bool| match are_enough(&[]) {
+            true => Some(self.now),
+            false => self.greatest(epoch, |answer| answer.asked_at, are_enough),
+        };
+        let mut asked_at = answered_at(in_force, &|peers| self.are_quorum(in_force, peers));
+        for epoch in self.later_than(in_force) {
+            let by_set = answered_at(epoch, &|peers| self.with_own(epoch, peers).includes_honest());
+            // A set that has this node links to it as soon as it runs. A large one is heard through any link.
+            let is_any_enough = is_member(epoch, members) || quorum::is_large(epoch);
+            let by_any = self.answers().map(|it| it.1.asked_at).max().filter(|_| is_any_enough);
+            asked_at = asked_at.min(by_set.max(by_any));
+        }
+        let own = Weight::of(in_force, members.me()).includes_honest().then_some(local.reached);
+        let reached_by = |epoch: &Epoch| self.honest_max(epoch, |answer| answer.state.reached);
+        let later = self.later_than(in_force).map(|epoch| (reached_by(epoch), epoch.first_slot()));
+        let begun = later.filter(|(reached, first)| reached > first).map(|it| it.0);
+        let reached = begun.chain(own).fold(reached_by(in_force), Slot::max);
+        Some(Poll { asked_at: asked_at?, reached })
+    }
+
+    fn is_partitioned(&self) -> bool {
+        let (epoch, members) = (self.epoch(), self.members);
+        let live = links::sources(self.links).count();
+        if live == 0 || members.is_outside() {
+            return live == 0 && count_others(epoch, members) > 0;
+        }
+        let is_behind_nat = members.me().is_some_and(|me| members.is_hidden(me));
+        let linkable = quorum::validators(epoch)
+            .filter(|&peer| Some(peer) != members.me() && !(is_behind_nat && members.is_hidden(peer)));
+        if quorum::is_large(epoch) {
+            return 3 * live < linkable.take(3 * FEWEST_LINKS).count();
+        }
+        let (linked, lacked): (Vec<_>, Vec<_>) = linkable.partition(|&peer| self.is_linked(peer));
+        // A node behind NAT cannot see on which side the others behind NAT are, but its links can.
+        let mut cut_off = self.those(epoch, |it| it.answer.is_some_and(|it| it.state.is_partitioned));
+        cut_off.retain(|&peer| self.is_linked(peer));
+        let are_links_cut_off =
+            !lacked.is_empty() && Weight::by_count(cut_off.len(), linked.len()).is_majority();
+        let (linked, lacked) = (Weight::of(epoch, linked), Weight::of(epoch, lacked));
+        lacked.includes_honest() || (is_behind_nat && (lacked.exceeds(linked) || are_links_cut_off))
+    }
+
+    /// Leavers may keep an outrun set in use among themselves for longer than the current set does.
+    fn has_left(&self) -> bool {
+        // A dial that is refused can seem to succeed, but it never has a round trip.
+        let mut answering = links::sources(self.links).filter(|link| link.rtt.is_some());
+        self.members.has_left()
+            || (self.members.has_only_outrun_epochs()
+                && !answering.any(|link| self.epoch().validator(link.peer).is_some()))
+    }
+}

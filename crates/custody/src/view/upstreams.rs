@@ -1,0 +1,152 @@
+//! A follower's view, which it has from its upstreams. One honest upstream is enough.
+//!
+//! Followers may follow each other in a ring. As in path-vector routing, each summary lists the followers
+//! that have passed it on, and those ignore it. Every summary that counts therefore began at a validator.
+
+use std::time::Duration;
+
+use swell_types::seam::Report;
+use swell_types::wire::Control;
+use swell_types::wire::lookup::{Lookup, MAX_PATH, Setup, Summary};
+use swell_types::{PeerId, PublicKey, Slot, Time};
+
+use super::{Conclusions, Local, POLL_GAP, Poll, setup};
+use crate::cx::Cx;
+use crate::links;
+
+/// What one upstream has said.
+#[derive(Clone, Debug, Default)]
+struct Upstream {
+    /// These two end with the link.
+    setup: Option<Setup>,
+    summary: Option<Summary>,
+    proven: Slot,
+    poll: Option<Poll>,
+    polled_at: Time,
+}
+
+#[derive(Clone, Debug)]
+pub struct Upstreams {
+    upstreams: Vec<Upstream>,
+    /// This node's entry in a summary's path.
+    mark: [u8; 8],
+    /// The position of the upstream whose summary is passed on.
+    best: Option<usize>,
+    pub(super) conclusions: Conclusions,
+}
+
+impl Upstreams {
+    pub fn new(count: usize, key: PublicKey) -> Self {
+        Self {
+            upstreams: vec![Upstream::default(); count],
+            mark: *key.0.first_chunk().expect("it has 32"),
+            best: None,
+            conclusions: Conclusions { is_partitioned: true, ..Conclusions::default() },
+        }
+    }
+
+    pub fn setups(&self) -> impl Iterator<Item = &Setup> {
+        self.upstreams.iter().filter_map(|upstream| upstream.setup.as_ref())
+    }
+
+    pub fn on_report(&mut self, cx: &mut Cx, local: Local, setup: &Setup, report: &Report) {
+        match *report {
+            Report::LinkUp(peer) => self.poll(cx, local, peer, Duration::ZERO),
+            Report::LinkDown(peer) => {
+                if let Some(upstream) = self.upstreams.get_mut(peer.index()) {
+                    (upstream.setup, upstream.summary) = (None, None);
+                }
+            }
+            Report::Tick(_) => {
+                for link in links::sources(cx.links).filter(|link| links::has_room(link)) {
+                    self.poll(cx, local, link.peer, POLL_GAP);
+                }
+            }
+            Report::Message(peer, ref message) => {
+                if let Control::Lookup { message } = &**message {
+                    self.on_message(peer, message);
+                }
+            }
+            _ => {}
+        }
+        self.review(cx, local, setup);
+    }
+
+    /// Polls an upstream unless that was done within `gap`. The nonce is the time of asking.
+    fn poll(&mut self, cx: &mut Cx, local: Local, peer: PeerId, gap: Duration) {
+        let upstream = self.upstreams.get_mut(peer.index());
+        if let Some(upstream) = upstream.filter(|it| cx.now - it.polled_at >= gap) {
+            upstream.polled_at = cx.now;
+            let is_urgent = local.awaits_poll.is_some();
+            cx.send(peer, Lookup::Poll { nonce: cx.now.as_nanos(), is_urgent });
+        }
+    }
+
+    fn on_message(&mut self, peer: PeerId, message: &Lookup) {
+        let Some(upstream) = self.upstreams.get_mut(peer.index()) else { return };
+        match message {
+            Lookup::Setup { setup } => upstream.setup = Some(setup.clone()),
+            Lookup::Summary { nonce, summary } => {
+                let path = &summary.path.0;
+                if path.len() >= MAX_PATH || path.contains(&self.mark) {
+                    // This upstream has nothing to say that did not come from here.
+                    (upstream.summary, upstream.proven) = (None, Slot::MAX);
+                    return;
+                }
+                let sent_at = nonce.filter(|&nonce| nonce <= upstream.polled_at.as_nanos());
+                let poll = sent_at.zip(summary.poll).and_then(|(sent_at, (age_ms, reached))| {
+                    let asked_at = sent_at.checked_sub(age_ms.checked_mul(1_000_000)?)?;
+                    Some(Poll { asked_at: Time::from_nanos(asked_at), reached })
+                });
+                upstream.poll = poll.or(upstream.poll);
+                (upstream.summary, upstream.proven) = (Some(summary.clone()), summary.proven);
+            }
+            _ => {}
+        }
+    }
+
+    /// Silence changes no conclusion, except that the node is then partitioned.
+    pub fn review(&mut self, cx: &Cx, local: Local, own: &Setup) {
+        let last_live = *cx.members.live_slots().end();
+        let heard = self.upstreams.iter().enumerate().filter_map(|(at, upstream)| {
+            let summary = upstream.summary.as_ref();
+            let summary = summary.filter(|_| links::is_live(cx.links, PeerId(at as u32)))?;
+            let is_compatible = setup::is_compatible(own, upstream.setup.as_ref()?);
+            Some((at, summary, is_compatible && summary.is_caught_up))
+        });
+        let heard = Vec::from_iter(heard);
+        let supports = |&(_, it, is_sound): &(_, &Summary, bool)| is_sound && it.slot <= last_live;
+        let best = heard.iter().min_by_key(|it| (!supports(it), it.1.lacks_headers, it.1.path.0.len()));
+        self.best = best.map(|it| it.0);
+
+        let mut new = self.conclusions;
+        new.is_partitioned = !best.is_some_and(|it| supports(it) && !it.1.lacks_headers);
+        if let Some(least) = heard.iter().map(|it| it.1.slot).min() {
+            (new.latest, new.least) = (least, Some(least));
+            new.is_supported = heard.iter().any(supports);
+            new.aged = heard.iter().map(|it| it.1.aged).min().unwrap_or(0);
+        }
+        if heard.is_empty() || !cx.members.follows_clock() {
+            new.aged = new.aged.max(cx.config.retained_for().map_or(Slot::MAX, |_| local.aged));
+        }
+        let proven = self.upstreams.iter().map(|upstream| upstream.proven).min();
+        new.proven = proven.filter(|&slot| slot < Slot::MAX).unwrap_or(0);
+        let polls = heard.iter().filter_map(|it| self.upstreams[it.0].poll).chain(new.poll);
+        new.poll = polls.max_by_key(|poll| poll.asked_at);
+
+        let mut rosters = setup::count(own, self.setups());
+        (rosters.outvoted, rosters.outvoted_on_settings) = match rosters.heard {
+            0 => (new.rosters.outvoted, new.rosters.outvoted_on_settings),
+            all => (rosters.differing == all, !self.setups().any(|it| setup::accepts(own, it))),
+        };
+        self.conclusions = Conclusions { rosters, ..new };
+    }
+
+    /// Makes this node's summary rest on that of its best upstream alone.
+    pub fn pass_on(&self, summary: &mut Summary) {
+        let best = self.best.and_then(|at| self.upstreams[at].summary.clone()).unwrap_or_default();
+        summary.is_caught_up &= best.is_caught_up;
+        (summary.proven, summary.aged, summary.path) = (best.proven, best.aged, best.path);
+        summary.path.0.push(self.mark);
+    }
+}
