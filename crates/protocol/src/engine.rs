@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use swell_codec::Root;
 use swell_types::wire::Packet;
+use swell_types::wire::signing::Beacon;
 use swell_types::{Answer, Epoch, Event, PeerId, PublicKey, Slot, Span, Time};
 
 use crate::{Swarm, custody, live};
@@ -53,6 +54,8 @@ pub enum Input {
     Live(live::Input),
     /// For custody.
     Custody(custody::Input),
+    /// A beacon has come from a peer, outside its link. With `None`, a connection can now carry beacons.
+    Beacon(PeerId, Option<Box<Beacon>>),
     /// What the disk has of [`Output::Witnessed`]: at the start, and again after a failed read.
     Witnessed {
         /// The spans that were read.
@@ -90,6 +93,8 @@ pub enum Output {
     /// Keep these spans of other validators' signatures. They cover all earlier ones, and must be synced
     /// before a later [`Delete`](custody::DiskJob::Delete) removes a file.
     Witnessed(Vec<Span>),
+    /// Send a beacon to this peer, outside its link.
+    Beacon(PeerId, Box<Beacon>),
     /// The outcome of [`Supply`](custody::Input::Supply).
     Supplied(Root, Result<(), custody::SupplyError>),
     /// Let in no validators of the epochs that end before this slot, but keep their sets: if the clock

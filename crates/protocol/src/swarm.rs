@@ -1,161 +1,188 @@
-//! One node's protocol.
+//! One node's protocol: it passes values between the live path, custody and the signer.
 
-use std::ops::Range;
+mod questions;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use swell_codec::{Commitment, Root};
-use swell_types::*;
+use swell_types::seam::{Command, Report};
+use swell_types::wire::Packet;
+use swell_types::{Config, Epoch, PeerId, Slot, Time};
 
-use crate::explain::Explanation;
-use crate::{Engine, Input, Output, Tuning, custody, live};
+use crate::custody::{self, Custody, DiskJob, DiskNews};
+use crate::live::{self, Live};
+use crate::signing::{self, Signer};
+use crate::{Engine, Input, Output, Tuning};
 
-/// A validator, or a follower if `Config::upstreams` has any.
-pub struct Swarm {}
+/// A validator, or a follower if [`Config::upstreams`] has any.
+pub struct Swarm {
+    live: Live,
+    custody: Custody,
+    signer: Signer,
+    outputs: VecDeque<Output>,
+    /// The time of the last call.
+    now: Time,
+    is_follower: bool,
+    max_block_bytes: u64,
+}
 
-#[allow(unused_variables)]
-impl Engine for Swarm {
-    fn handle(&mut self, now: Time, input: Input) {
-        todo!()
+impl Swarm {
+    /// A node that has just started in `slot`. The driver must give it what the disk has before any connection.
+    pub fn new(config: Config, tuning: Tuning, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
+        let live = Live::new(config.clone(), tuning, epoch, slot, now);
+        Self {
+            is_follower: !config.upstreams.is_empty(),
+            max_block_bytes: config.max_block_bytes,
+            custody: Custody::new(config.clone(), live.members(), now),
+            signer: Signer::new(config, live.members(), now),
+            live,
+            outputs: VecDeque::new(),
+            now,
+        }
     }
-    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, wire::Packet)> {
-        todo!()
+
+    fn on_chain(&mut self, has_changed: bool) {
+        if has_changed {
+            self.custody.on_chain(self.now, self.live.members());
+            self.signer.on_chain(self.now, self.live.members());
+        }
     }
-    fn poll_output(&mut self) -> Option<Output> {
-        todo!()
+
+    /// Passes values on until no part has any. After most packets, all four queues are empty.
+    ///
+    /// A part's commands are carried out before it gets the next report, so none refers to an ended link.
+    fn route(&mut self) {
+        let mut has_ticked = false;
+        loop {
+            if let Some(output) = self.custody.poll_output() {
+                self.on_custody_output(output);
+            } else if let Some(output) = self.signer.poll_output() {
+                self.on_signer_output(output);
+            } else if let Some(report) = self.live.poll_report() {
+                self.signer.on_report(self.now, self.live.members(), &report);
+                self.custody.on_report(self.now, self.live.members(), &report);
+                has_ticked |= matches!(report, Report::Tick(_));
+            } else if let Some(event) = self.live.poll_event() {
+                self.outputs.push_back(Output::Event(event));
+            } else if std::mem::take(&mut has_ticked) {
+                self.release_items();
+            } else {
+                return;
+            }
+        }
     }
-    fn deadline(&self) -> Time {
-        todo!()
+
+    fn release_items(&mut self) {
+        let (now, signer, keeper) = (self.now, &self.signer, self.custody.keeper());
+        self.live.release_items(now, |members, slot| {
+            signer.may_sign(now, members, slot, None).is_ok() && !keeper.status().draining
+        });
     }
-    fn swarm(&self) -> &Swarm {
-        self
+
+    fn on_custody_output(&mut self, output: custody::Output) {
+        let now = self.now;
+        let output = match output {
+            custody::Output::Live(command) => {
+                match &command {
+                    Command::Header { header, .. } => {
+                        self.signer.on_header(now, self.live.members(), **header);
+                    }
+                    Command::Standing(standing) => self.signer.on_standing(*standing),
+                    _ => {}
+                }
+                return self.live.obey(now, command);
+            }
+            custody::Output::Disk(job) => {
+                if let DiskJob::Delete(_, claims) = &job {
+                    self.outputs.extend(self.signer.before_delete(now, claims).map(Output::Witnessed));
+                }
+                Output::Disk(job)
+            }
+            custody::Output::Sets { held, outrun } => {
+                self.live.keep_sets(now, held, outrun);
+                let admitted = self.live.members().oldest_with_epoch();
+                self.outputs.push_back(Output::Expire(admitted));
+                Output::Prune(held.min(admitted))
+            }
+            custody::Output::Supplied(root, result) => Output::Supplied(root, result),
+            custody::Output::Answer(root, answer) => Output::Answer(root, answer),
+            custody::Output::Event(event) => Output::Event(event),
+        };
+        self.outputs.push_back(output);
+    }
+
+    fn on_signer_output(&mut self, output: signing::Output) {
+        match output {
+            signing::Output::Live(command) => {
+                if let Command::Header { header, .. } = &command {
+                    self.custody.on_header(self.now, self.live.members(), **header);
+                }
+                self.live.obey(self.now, command);
+            }
+            signing::Output::Witnessed(spans) => self.outputs.push_back(Output::Witnessed(spans)),
+            signing::Output::Beacon(peer, beacon) => self.outputs.push_back(Output::Beacon(peer, beacon)),
+        }
     }
 }
 
-/// These mean what they did in `swarm/report.rs` and `swarm/absence.rs`.
-#[allow(unused_variables)]
-impl Swarm {
-    pub fn new(config: Config, tuning: Tuning, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
-        todo!()
+impl Engine for Swarm {
+    fn handle(&mut self, now: Time, input: Input) {
+        self.now = now;
+        match input {
+            Input::Live(input @ live::Input::Waiting { .. }) => {
+                self.live.handle(now, input);
+                self.release_items();
+            }
+            Input::Live(input) => self.live.handle(now, input),
+            Input::Slot(slot) => {
+                let has_changed = self.live.begin_slot(now, slot);
+                self.on_chain(has_changed);
+            }
+            Input::Proposer(slot, key) => {
+                let has_changed = self.live.name_proposer(now, slot, key);
+                self.on_chain(has_changed);
+            }
+            Input::Epoch(epoch) => {
+                if epoch.first_slot() <= self.slot() {
+                    self.custody.on_late_set(now);
+                }
+                let has_changed = self.live.add_epoch(now, epoch);
+                self.on_chain(has_changed);
+            }
+            Input::Custody(input) => {
+                if let custody::Input::Disk(DiskNews::Unread(is_unread)) = input {
+                    self.signer.on_custody_unread(is_unread);
+                }
+                self.custody.handle(now, self.live.members(), input);
+            }
+            Input::Beacon(peer, beacon) => {
+                self.signer.on_beacon(now, self.live.members(), peer, beacon.as_deref());
+            }
+            Input::Witnessed { spans, is_unread } => {
+                self.signer.on_read(self.live.members(), &spans, is_unread);
+            }
+        }
+        self.route();
     }
-    /// For `downlink`, `slow_downlink`, `idle_uplink`, `affordable_handshakes`, `recipe_layout` and `is_rebuilding`.
-    pub fn live(&self) -> &live::Live {
-        todo!()
+
+    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.now = now;
+        self.live.run_timers(now);
+        self.route();
+        self.live.poll_transmit(now)
     }
-    pub fn slot(&self) -> Slot {
-        todo!()
+
+    fn poll_output(&mut self) -> Option<Output> {
+        // Sending can end a link, which leaves a report.
+        self.route();
+        self.live.poll_output().map(Output::Live).or_else(|| self.outputs.pop_front())
     }
-    pub fn calendar(&self) -> Calendar {
-        todo!()
+
+    fn deadline(&self) -> Time {
+        self.live.deadline()
     }
-    pub fn key(&self) -> PublicKey {
-        todo!()
-    }
-    pub fn counters(&self) -> &Counters {
-        todo!()
-    }
-    pub fn status(&self) -> Status {
-        todo!()
-    }
-    pub fn is_follower(&self) -> bool {
-        todo!()
-    }
-    pub fn is_proposer(&self, slot: Slot) -> bool {
-        todo!()
-    }
-    pub fn next_turn(&self) -> Option<Slot> {
-        todo!()
-    }
-    pub fn may_name_proposer(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
-        todo!()
-    }
-    /// `now` must be the present, since the process may have been paused.
-    pub fn may_publish(
-        &self,
-        now: Time,
-        slot: Slot,
-        bytes: u64,
-        root: Option<Root>,
-    ) -> Result<(), PublishError> {
-        todo!()
-    }
-    pub fn may_send_ahead(&self, slot: Slot, item_bytes: u64) -> Result<(), AheadError> {
-        todo!()
-    }
-    pub fn is_ready(&self) -> bool {
-        todo!()
-    }
-    pub fn is_caught_up(&self) -> bool {
-        todo!()
-    }
-    pub fn is_behind(&self) -> bool {
-        todo!()
-    }
-    pub fn is_outvoted(&self) -> bool {
-        todo!()
-    }
-    pub fn is_outvoted_on_settings(&self) -> bool {
-        todo!()
-    }
-    pub fn epochs_of_peers(&self) -> Vec<Slot> {
-        todo!()
-    }
-    pub fn is_standby(&self) -> bool {
-        todo!()
-    }
-    pub fn is_refilling(&self) -> bool {
-        todo!()
-    }
-    pub fn is_draining(&self) -> bool {
-        todo!()
-    }
-    pub fn is_safe_to_wipe(&self) -> bool {
-        todo!()
-    }
-    pub fn to_hand_over(&self) -> Vec<Root> {
-        todo!()
-    }
-    pub fn unobtainable(&self) -> Vec<Root> {
-        todo!()
-    }
-    pub fn is_disk_slow(&self) -> bool {
-        todo!()
-    }
-    pub fn is_disk_failing(&self) -> bool {
-        todo!()
-    }
-    pub fn saving_bytes(&self) -> u64 {
-        todo!()
-    }
-    pub fn is_needed(&self) -> bool {
-        todo!()
-    }
-    pub fn commitment(&self, root: Root) -> Option<Commitment> {
-        todo!()
-    }
-    /// An error is `Held` or `CatchingUp`.
-    pub fn header(&self, now: Time, root: Root) -> Result<Option<Header>, Absence> {
-        todo!()
-    }
-    pub fn absence(&self, root: Root, slot: Option<Slot>, wait: Range<Time>) -> Absence {
-        todo!()
-    }
-    /// `None` means "ask again".
-    pub fn listing(&self, root: Root) -> Option<custody::Listing> {
-        todo!()
-    }
-    pub fn has_verdict(&self, root: Root) -> bool {
-        todo!()
-    }
-    pub fn is_invalid(&self, root: Root) -> bool {
-        todo!()
-    }
-    pub fn explain_root(&self, root: Root) -> Vec<Explanation> {
-        todo!()
-    }
-    pub fn explain_slot(&self, slot: Slot) -> Vec<Explanation> {
-        todo!()
-    }
-    pub fn check_invariants(&self) {
-        todo!()
+
+    fn swarm(&self) -> &Swarm {
+        self
     }
 }

@@ -38,6 +38,9 @@ pub enum PublishError {
         "another node is running with this key, so this one signs nothing; publish there, or stop that node"
     )]
     Standby,
+    /// The node is being drained, so it takes on nothing new.
+    #[error("this node is being drained, so it publishes nothing; run `swell drain --cancel` to end that")]
+    Draining,
 }
 
 /// Why this node will not take the chain's word on a slot's proposer.

@@ -130,7 +130,7 @@ impl Custody {
             return Ok(facts.header);
         }
         // A header is missing where the block of an unknown root would be, if no header can have been missed.
-        let mut evidence = self.parts.general_evidence(members);
+        let mut evidence = self.parts.general_evidence(&self.config, members);
         evidence.network.is_current &= keeper.knows_headers(now, members) && !view.is_partitioned();
         match evidence.absence() {
             Absence::Missing | Absence::Expired => Ok(None),

@@ -16,10 +16,11 @@ use crate::links;
 
 impl Parts {
     /// The evidence on a root of which nothing is known.
-    pub fn general_evidence(&self, members: &Membership) -> Evidence {
+    pub fn general_evidence(&self, config: &Config, members: &Membership) -> Evidence {
         let is_caught_up = self.view.is_caught_up(members);
-        // The ledger has not reached a slot that is only this node's guess at its start.
-        let own = if is_caught_up { members.certain_slot() } else { 0 };
+        // Nothing expires by the slot that a node has guessed at its start.
+        let is_guess = config.earliest_slot.is_some() && members.time_into_slot(Time::ZERO).is_none();
+        let own = if is_caught_up && !is_guess { members.slot() } else { 0 };
         let slot = own.max(self.view.proven_slot());
         // Nothing expires by a slot for which this node has no validator set.
         let last = members.epoch_of(slot).and_then(|epoch| epoch.last_slot());
@@ -43,7 +44,7 @@ impl Parts {
         wait: Range<Time>,
     ) -> Evidence {
         let members = context.1;
-        let (general, facts) = (self.general_evidence(members), self.keeper.facts(root, members));
+        let (general, facts) = (self.general_evidence(context.0, members), self.keeper.facts(root, members));
         let ledger = Ledger {
             may_hold: general.ledger.may_hold || is_held(&facts),
             has_verdict: facts.is_valid.is_some(),

@@ -1,0 +1,274 @@
+//! The questions that a driver can ask. None of them changes anything.
+
+use std::ops::Range;
+
+use swell_codec::{Commitment, Root};
+use swell_types::{
+    Absence, AheadError, Calendar, Counters, Header, Membership, ProposerError, PublicKey,
+    PublishError, Slot, Status, Time,
+};
+
+use super::Swarm;
+use crate::custody::{Keeper, Listing};
+use crate::explain::Explanation;
+use crate::live::Live;
+
+/// A status lists this many of the newest blocks. It is made on the network thread.
+const LISTED_BLOCKS: usize = 512;
+
+impl Swarm {
+    /// The live path, for questions about links and transfers.
+    pub fn live(&self) -> &Live {
+        &self.live
+    }
+
+    fn members(&self) -> &Membership {
+        self.live.members()
+    }
+
+    fn keeper(&self) -> &Keeper {
+        self.custody.keeper()
+    }
+
+    /// The current slot.
+    pub fn slot(&self) -> Slot {
+        self.members().slot()
+    }
+
+    /// What measures the distance between slots.
+    pub fn calendar(&self) -> Calendar {
+        self.members().calendar()
+    }
+
+    /// This node's key.
+    pub fn key(&self) -> PublicKey {
+        self.members().key()
+    }
+
+    /// Totals since the start.
+    pub fn counters(&self) -> &Counters {
+        self.live.counters()
+    }
+
+    /// A snapshot for the operator.
+    pub fn status(&self) -> Status {
+        let newest = self.keeper().blocks(None, None, LISTED_BLOCKS, self.members());
+        let mut blocks = Vec::from_iter(newest.into_iter().rev().map(|(_, block)| block));
+        blocks.iter_mut().for_each(|block| self.live.complete(block));
+        Status {
+            ready: self.is_ready(),
+            custody: self.keeper().status(),
+            peer_rosters: self.custody.view().rosters(),
+            safe_to_wipe: self.is_safe_to_wipe(),
+            standby: self.is_standby(),
+            blocks,
+            ..self.live.status()
+        }
+    }
+
+    /// True if this node has upstreams, and no peers.
+    pub fn is_follower(&self) -> bool {
+        self.is_follower
+    }
+
+    /// True if `slot` is this node's.
+    pub fn is_proposer(&self, slot: Slot) -> bool {
+        !self.is_follower && self.members().is_my_slot(slot)
+    }
+
+    /// The first slot from the current one on, within the next 10,000, in which this node may still publish.
+    pub fn next_turn(&self) -> Option<Slot> {
+        self.members().next_turn(|slot| self.signer.signed(slot).is_some())
+    }
+
+    /// Checks whether this node would take the chain's word that `key` has `slot`.
+    pub fn may_name_proposer(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
+        self.members().may_name(slot, key)
+    }
+
+    /// Checks whether this node would publish a block of this length, and with this root if it is known.
+    /// `now` must be the present, since the process may have been paused.
+    pub fn may_publish(
+        &self,
+        now: Time,
+        slot: Slot,
+        bytes: u64,
+        root: Option<Root>,
+    ) -> Result<(), PublishError> {
+        let (members, current, max) = (self.members(), self.slot(), self.max_block_bytes);
+        let signed = self.signer.signed(slot);
+        // A retained block of this node's own may be published again, to go on waiting for its certificate.
+        let is_retained = (self.calendar().oldest_for_clients(current)..current).contains(&slot);
+        let is_on_time = members.is_time_for(slot) || (is_retained && signed.is_some());
+        if bytes > max {
+            Err(PublishError::TooLarge { bytes, max })
+        } else if !self.is_proposer(slot) {
+            Err(PublishError::OutOfTurn(slot))
+        } else if self.signer.is_standby(now) {
+            Err(PublishError::Standby)
+        } else if let Some(other) = signed.filter(|&signed| root.is_some_and(|root| root != signed)) {
+            Err(PublishError::AlreadySigned(slot, other))
+        } else if !is_on_time && is_retained && !(self.is_caught_up() && self.signer.is_ready(now)) {
+            // Peers may yet show that this is a block of its own.
+            Err(PublishError::CatchingUp)
+        } else if !is_on_time {
+            Err(PublishError::WrongTime { slot, current })
+        } else if self.is_draining() {
+            Err(PublishError::Draining)
+        } else {
+            self.signer.may_sign(now, members, slot, root)
+        }
+    }
+
+    /// Checks whether this node would take items of this length to send ahead. They wait until it may sign.
+    pub fn may_send_ahead(&self, slot: Slot, item_bytes: u64) -> Result<(), AheadError> {
+        self.live.may_send_ahead(slot, item_bytes)?;
+        self.signer.signed(slot).map_or(Ok(()), |_| Err(AheadError::Published(slot)))
+    }
+
+    /// True if this node has caught up, may sign, has sources for blocks, has its custody, has a disk that
+    /// keeps up, and is not being drained.
+    pub fn is_ready(&self) -> bool {
+        let custody = self.keeper().status();
+        self.is_caught_up()
+            && (self.is_follower || self.signer.is_ready(self.now))
+            && self.live.has_sources()
+            && !(custody.refilling || custody.draining || self.is_disk_slow() || self.is_disk_failing())
+    }
+
+    /// True if this node has heard from its peers since it started, and is neither behind nor outvoted.
+    pub fn is_caught_up(&self) -> bool {
+        self.custody.view().is_caught_up(self.members())
+    }
+
+    /// True if validators with over a third of the stake, or all connected upstreams, are beyond its live slots.
+    pub fn is_behind(&self) -> bool {
+        self.custody.view().is_behind(self.members())
+    }
+
+    /// True if so many validators go by another validator set that one of them is honest.
+    pub fn is_outvoted(&self) -> bool {
+        self.custody.view().rosters().outvoted
+    }
+
+    /// True if so many have other settings. This node may then refuse blocks that all others take.
+    pub fn is_outvoted_on_settings(&self) -> bool {
+        self.custody.view().rosters().outvoted_on_settings
+    }
+
+    /// The first slot of each peer's current validator set.
+    pub fn epochs_of_peers(&self) -> Vec<Slot> {
+        self.custody.view().epochs_of_peers()
+    }
+
+    /// True if another process runs with this key, and this one has yielded to it.
+    pub fn is_standby(&self) -> bool {
+        self.signer.is_standby(self.now)
+    }
+
+    /// True while readiness waits for custody that can be had.
+    pub fn is_refilling(&self) -> bool {
+        self.keeper().status().refilling
+    }
+
+    /// True from the start of a drain until it is cancelled.
+    pub fn is_draining(&self) -> bool {
+        self.keeper().status().draining
+    }
+
+    /// True once all that this node has confirmed is confirmed elsewhere, or has expired.
+    pub fn is_safe_to_wipe(&self) -> bool {
+        self.keeper().is_safe_to_wipe()
+    }
+
+    /// The roots that a drain still waits for.
+    pub fn to_hand_over(&self) -> Vec<Root> {
+        self.keeper().to_hand_over()
+    }
+
+    /// The roots that readiness has stopped waiting for.
+    pub fn unobtainable(&self) -> Vec<Root> {
+        self.keeper().unobtainable()
+    }
+
+    /// True if saves have been under way for several seconds without a pause.
+    pub fn is_disk_slow(&self) -> bool {
+        self.keeper().is_disk_slow(self.now)
+    }
+
+    /// True if every save has failed for over a second.
+    pub fn is_disk_failing(&self) -> bool {
+        self.keeper().is_disk_failing(self.now)
+    }
+
+    /// The memory that unsaved blocks hold.
+    pub fn saving_bytes(&self) -> u64 {
+        self.keeper().saving_bytes()
+    }
+
+    /// True if a block that this node is publishing could be lost if it stopped now. A set's only validator
+    /// has nobody to give it to but its own disk and its followers.
+    pub fn is_needed(&self) -> bool {
+        let validators = self.members().current_epoch().roster().validators();
+        let is_alone = validators.iter().all(|validator| validator.key == self.key());
+        self.live.is_needed() || (is_alone && self.saving_bytes() > 0)
+    }
+
+    /// A root's commitment. This, and not [`header`](Self::header), says whether the node knows of a root.
+    pub fn commitment(&self, root: Root) -> Option<Commitment> {
+        self.custody.commitment(root, self.members())
+    }
+
+    /// A root's latest header whose signer has its slot. An error is `Held` or `CatchingUp`.
+    pub fn header(&self, now: Time, root: Root) -> Result<Option<Header>, Absence> {
+        self.custody.header(now, self.members(), root)
+    }
+
+    /// What to tell a client that has waited for a block in vain, and may have named its slot.
+    pub fn absence(&self, root: Root, slot: Option<Slot>, wait: Range<Time>) -> Absence {
+        match self.live.has_gathered(root) {
+            true => Absence::Held,
+            false => self.custody.absence(self.members(), root, slot, wait),
+        }
+    }
+
+    /// The chunks of a root that this node has acknowledged. `None` means "ask again".
+    pub fn listing(&self, root: Root) -> Option<Listing> {
+        self.keeper().listing(self.now, root, self.custody.view(), self.members())
+    }
+
+    /// True if this process has reached a root's verdict.
+    pub fn has_verdict(&self, root: Root) -> bool {
+        self.keeper().facts(root, self.members()).is_valid.is_some()
+    }
+
+    /// True if this process has found a root invalid.
+    pub fn is_invalid(&self, root: Root) -> bool {
+        self.keeper().facts(root, self.members()).is_valid == Some(false)
+    }
+
+    /// Where the time of each retained block with this root went, newest first.
+    pub fn explain_root(&self, root: Root) -> Vec<Explanation> {
+        self.explain(Some(root), None)
+    }
+
+    /// Where the time of a slot's blocks went. There are several if its proposer has equivocated.
+    pub fn explain_slot(&self, slot: Slot) -> Vec<Explanation> {
+        self.explain(None, Some(slot))
+    }
+
+    fn explain(&self, root: Option<Root>, slot: Option<Slot>) -> Vec<Explanation> {
+        let blocks = self.keeper().blocks(root, slot, LISTED_BLOCKS, self.members());
+        let explain = |(header, mut block): (Option<Header>, _)| {
+            self.live.complete(&mut block);
+            self.live.explain(header.as_ref(), block)
+        };
+        blocks.into_iter().map(explain).collect()
+    }
+
+    /// Panics if any part's state is inconsistent. It is for tests and fuzzers.
+    pub fn check_invariants(&self) {
+        self.live.check_invariants();
+        self.keeper().check_invariants();
+    }
+}
