@@ -29,7 +29,8 @@ impl Fetches {
         let mut sought = Vec::from_iter(search.iter().map(|(root, query)| (query.began_at, root)));
         sought.sort_unstable();
         let wanted = wants.iter().map(|fetch| fetch.commitment.root());
-        let all = sought.into_iter().map(|it| it.1).chain(wanted).chain(self.standing.keys().copied());
+        let all =
+            sought.into_iter().map(|it| it.1).chain(wanted).chain(self.standing.keys().copied());
         let mut seen = BTreeSet::new();
         let roots = all.filter(|&root| seen.insert(root)).collect();
         self.repairs = wants.into_iter().map(|fetch| (fetch.commitment.root(), fetch)).collect();

@@ -94,7 +94,8 @@ impl Swarm {
             }
             custody::Output::Disk(job) => {
                 if let DiskJob::Delete(_, claims) = &job {
-                    self.outputs.extend(self.signer.before_delete(now, claims).map(Output::Witnessed));
+                    self.outputs
+                        .extend(self.signer.before_delete(now, claims).map(Output::Witnessed));
                 }
                 Output::Disk(job)
             }
@@ -120,7 +121,9 @@ impl Swarm {
                 self.live.obey(self.now, command);
             }
             signing::Output::Witnessed(spans) => self.outputs.push_back(Output::Witnessed(spans)),
-            signing::Output::Beacon(peer, beacon) => self.outputs.push_back(Output::Beacon(peer, beacon)),
+            signing::Output::Beacon(peer, beacon) => {
+                self.outputs.push_back(Output::Beacon(peer, beacon))
+            }
         }
     }
 }

@@ -39,7 +39,9 @@ pub enum PublishError {
     )]
     Standby,
     /// The node is being drained, so it takes on nothing new.
-    #[error("this node is being drained, so it publishes nothing; run `swell drain --cancel` to end that")]
+    #[error(
+        "this node is being drained, so it publishes nothing; run `swell drain --cancel` to end that"
+    )]
     Draining,
 }
 

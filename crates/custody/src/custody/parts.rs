@@ -132,7 +132,10 @@ impl Parts {
                 self.update_fetches(cx);
             }
             Report::Progress(root, progress) => {
-                self.search.get_mut(root).into_iter().for_each(|it| it.on_progress(cx.now, progress));
+                self.search
+                    .get_mut(root)
+                    .into_iter()
+                    .for_each(|it| it.on_progress(cx.now, progress));
             }
             Report::Late(block) => {
                 let context = (cx.config, cx.members, cx.links);
@@ -161,7 +164,8 @@ impl Parts {
                 return certificate.iter().for_each(|it| search::send_page(cx, peer, it, first));
             }
             Lookup::Certificate { ref header, first, ref receipts } => {
-                if let Some(whole) = self.search.on_receipts(cx, peer, (header, first, &receipts.0)) {
+                if let Some(whole) = self.search.on_receipts(cx, peer, (header, first, &receipts.0))
+                {
                     self.keeper.on_certificate(cx, whole);
                 }
                 header.id().root

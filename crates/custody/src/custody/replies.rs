@@ -19,7 +19,8 @@ impl Parts {
     pub fn general_evidence(&self, config: &Config, members: &Membership) -> Evidence {
         let is_caught_up = self.view.is_caught_up(members);
         // Nothing expires by the slot that a node has guessed at its start.
-        let is_guess = config.earliest_slot.is_some() && members.time_into_slot(Time::ZERO).is_none();
+        let is_guess =
+            config.earliest_slot.is_some() && members.time_into_slot(Time::ZERO).is_none();
         let own = if is_caught_up && !is_guess { members.slot() } else { 0 };
         let slot = own.max(self.view.proven_slot());
         // Nothing expires by a slot for which this node has no validator set.
@@ -28,7 +29,9 @@ impl Parts {
             ledger: Ledger { may_hold: self.keeper.is_unread(), ..Ledger::default() },
             network: Network {
                 is_current: is_caught_up && !self.view.has_left(),
-                retained_from: members.calendar().oldest_for_clients(slot.min(last.unwrap_or(slot))),
+                retained_from: members
+                    .calendar()
+                    .oldest_for_clients(slot.min(last.unwrap_or(slot))),
                 aged: self.view.aged_slot(),
             },
             ..Evidence::default()
@@ -44,7 +47,8 @@ impl Parts {
         wait: Range<Time>,
     ) -> Evidence {
         let members = context.1;
-        let (general, facts) = (self.general_evidence(context.0, members), self.keeper.facts(root, members));
+        let (general, facts) =
+            (self.general_evidence(context.0, members), self.keeper.facts(root, members));
         let ledger = Ledger {
             may_hold: general.ledger.may_hold || is_held(&facts),
             has_verdict: facts.is_valid.is_some(),
@@ -57,7 +61,11 @@ impl Parts {
     }
 
     /// The sets that may still owe a block. There are none to ask if this node lacks the named slot's set.
-    fn owing_epochs<'a>(&self, members: &'a Membership, named_slot: Option<Slot>) -> Vec<&'a Epoch> {
+    fn owing_epochs<'a>(
+        &self,
+        members: &'a Membership,
+        named_slot: Option<Slot>,
+    ) -> Vec<&'a Epoch> {
         let named = named_slot.map(|slot| members.epoch_of(slot));
         if matches!(named, Some(None)) {
             return Vec::new();
@@ -77,11 +85,14 @@ impl Parts {
         self.wanted.on_find(cx, peer, root, stamp);
         let is_relayed = match scope {
             Scope::Local => false,
-            Scope::BehindNat | Scope::Links => !links::is_follower(peer) && cx.config.upstreams.is_empty(),
+            Scope::BehindNat | Scope::Links => {
+                !links::is_follower(peer) && cx.config.upstreams.is_empty()
+            }
             Scope::Network { .. } => links::is_follower(peer),
         };
         if !(is_relayed && self.search.add_request(cx, peer, find)) {
-            let reply = if links::is_follower(peer) { Reply::Unsure } else { self.own_reply(&facts) };
+            let reply =
+                if links::is_follower(peer) { Reply::Unsure } else { self.own_reply(&facts) };
             return self.reply(cx, (peer, stamp), root, reply, &facts);
         }
         self.update_fetch(cx, root);
@@ -148,7 +159,14 @@ impl Parts {
         askers.into_iter().for_each(|asker| self.reply(cx, asker, root, Reply::Have, &facts));
     }
 
-    fn reply(&self, cx: &mut Cx, (peer, stamp): (PeerId, u64), root: Root, reply: Reply, facts: &Facts) {
+    fn reply(
+        &self,
+        cx: &mut Cx,
+        (peer, stamp): (PeerId, u64),
+        root: Root,
+        reply: Reply,
+        facts: &Facts,
+    ) {
         let query = self.search.get(root);
         let headers = facts.header.into_iter().chain(query.and_then(|query| query.header));
         let header = headers.max_by_key(|header| header.slot);

@@ -59,7 +59,9 @@ impl Download {
         let epoch = cx.members.epoch_of(header.slot)?;
         for receipt in page {
             let is_new = self.receipts.iter().all(|known| known.signer != receipt.signer);
-            epoch.find(&receipt.signer).filter(|_| is_new && receipt.is_valid(&cx.config.chain, header))?;
+            epoch
+                .find(&receipt.signer)
+                .filter(|_| is_new && receipt.is_valid(&cx.config.chain, header))?;
             self.receipts.push(receipt.clone());
         }
         let signers = self.receipts.iter().filter_map(|receipt| epoch.find(&receipt.signer));
@@ -68,7 +70,10 @@ impl Download {
             return certificate.verify(&cx.config.chain, epoch).is_ok().then(|| certificate.into());
         }
         self.asked_at = cx.now;
-        cx.send(peer, Lookup::WantCertificate { root: self.root, first: self.receipts.len() as u32 });
+        cx.send(
+            peer,
+            Lookup::WantCertificate { root: self.root, first: self.receipts.len() as u32 },
+        );
         None
     }
 }

@@ -67,7 +67,8 @@ impl Search {
 
     /// A client waits for a root until then.
     pub fn add_client(&mut self, now: Time, root: Root, until: Time) -> &mut Client {
-        let client = self.entry(now, root).client.get_or_insert(Client { since: now, until, slot: None });
+        let client =
+            self.entry(now, root).client.get_or_insert(Client { since: now, until, slot: None });
         client.until = client.until.max(until);
         client
     }
@@ -94,15 +95,18 @@ impl Search {
             }
             *count += 1;
         }
-        let new = Request { scope, stamp, since: cx.now, until: cx.now + REQUEST_TIME, replied: None };
+        let new =
+            Request { scope, stamp, since: cx.now, until: cx.now + REQUEST_TIME, replied: None };
         let request = self.entry(cx.now, root).requests.entry(peer).or_insert(new);
         // A repeated question must not void the replies that are being gathered for the last one.
-        let is_open = request.replied == Some(Reply::Unsure) && cx.now - request.since < REQUEST_TIME;
+        let is_open =
+            request.replied == Some(Reply::Unsure) && cx.now - request.since < REQUEST_TIME;
         let is_same = matches!(
             (request.scope, scope),
             (Scope::Network { is_urgent: was, .. }, Scope::Network { is_urgent: is, .. }) if was == is
         );
-        *request = if is_open && is_same { Request { scope, until: new.until, ..*request } } else { new };
+        *request =
+            if is_open && is_same { Request { scope, until: new.until, ..*request } } else { new };
         true
     }
 
@@ -125,7 +129,8 @@ impl Search {
         let query = self.queries.get_mut(&found.root)?;
         let asked_at = Time::from_nanos(found.stamp);
         let exchange = query.exchanges.get_mut(&peer).filter(|it| Some(asked_at) <= it.sent_at)?;
-        (exchange.reply, exchange.has_certificate) = (Some((found.reply, asked_at)), found.has_certificate);
+        (exchange.reply, exchange.has_certificate) =
+            (Some((found.reply, asked_at)), found.has_certificate);
         if matches!(found.reply, Reply::Have | Reply::Part { .. } | Reply::Fetching) {
             exchange.offered_at.get_or_insert(cx.now);
         }
@@ -139,7 +144,8 @@ impl Search {
             query.commitment = Some((commitment, is_allowed));
         }
 
-        let header = found.header.filter(|it| query.header.is_none_or(|known| it.slot > known.slot))?;
+        let header =
+            found.header.filter(|it| query.header.is_none_or(|known| it.slot > known.slot))?;
         let Some(checked) = Checked::header(header, &cx.config.chain) else {
             cx.command(Command::Ban(peer, Offence::BadHeader));
             return None;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use swell_codec::Root;
-use swell_types::quorum::{self, Weight};
+use swell_types::quorum;
 use swell_types::seam::{Command, Link};
 use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
 use swell_types::{PeerId, Time};
@@ -85,8 +85,11 @@ impl Pacer {
             self.ask_relays(cx, *root, query, &strangers);
             self.ask_links(cx, *root, query);
         }
-        let wide = open.iter().filter(|(_, it)| it.is_network_wide() && cx.now - it.began_at >= RELAY_AFTER);
-        let counts = wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(*root, cx.links)));
+        let wide = open
+            .iter()
+            .filter(|(_, it)| it.is_network_wide() && cx.now - it.began_at >= RELAY_AFTER);
+        let counts =
+            wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(*root, cx.links)));
         self.dial(cx, counts.max().unwrap_or(0), &strangers);
     }
 
@@ -112,10 +115,12 @@ impl Pacer {
         let count = links::sources(cx.links).count() as u32;
         let slowdown = if query.priority().is_some() { 1 } else { REPAIR_SLOWDOWN };
         let gap = (REPEAT_PER_LINK * count).clamp(REPEAT_RANGE[0], REPEAT_RANGE[1]) * slowdown;
-        let open = links::sources(cx.links).filter(|it| self.may_ask(cx, it) && covers(cx, query, it.peer));
+        let open = links::sources(cx.links)
+            .filter(|it| self.may_ask(cx, it) && covers(cx, query, it.peer));
         let mut due = Vec::from_iter(open.filter_map(|link| {
             let sent_at = query.exchanges.get(&link.peer).and_then(|exchange| exchange.sent_at);
-            let is_due = sent_at < query.urgent_since || sent_at.is_none_or(|at| cx.now - at >= gap);
+            let is_due =
+                sent_at < query.urgent_since || sent_at.is_none_or(|at| cx.now - at >= gap);
             is_due.then_some((sent_at, link.peer))
         }));
         if due.is_empty() {
@@ -150,9 +155,12 @@ impl Pacer {
             return;
         }
         // Under the proposer's cap a node can hardly dial at all.
-        let scope = if cx.links.is_capped && age >= 2 * OVERDUE { Scope::Links } else { Scope::BehindNat };
-        let targets = strangers.iter().filter(|&&it| scope == Scope::Links || cx.members.is_hidden(it));
-        let targets = BTreeMap::from_iter(targets.map(|&it| (links::neighbourhood(cx.members, it), it)));
+        let scope =
+            if cx.links.is_capped && age >= 2 * OVERDUE { Scope::Links } else { Scope::BehindNat };
+        let targets =
+            strangers.iter().filter(|&&it| scope == Scope::Links || cx.members.is_hidden(it));
+        let targets =
+            BTreeMap::from_iter(targets.map(|&it| (links::neighbourhood(cx.members, it), it)));
         for target in targets.into_values() {
             let relay = links::relay_to(cx, target).and_then(|peer| links::find(cx.links, peer));
             if let Some(link) = relay.filter(|link| self.may_ask(cx, link)) {
@@ -175,7 +183,8 @@ impl Pacer {
     }
 
     fn dial(&mut self, cx: &mut Cx, count: usize, strangers: &[PeerId]) {
-        let mut open = Vec::from_iter(strangers.iter().copied().filter(|&it| !cx.members.is_hidden(it)));
+        let mut open =
+            Vec::from_iter(strangers.iter().copied().filter(|&it| !cx.members.is_hidden(it)));
         if count == 0 || open.is_empty() {
             return;
         }
@@ -194,7 +203,9 @@ impl Pacer {
 /// True if a root needs more holders than the lanes and its fetch have.
 fn is_open(cx: &Cx, root: Root, query: &Query) -> bool {
     let is_with_live_path = cx.links.arriving.contains(&root)
-        || (query.commitment.is_some() && query.waves == 0 && cx.now - query.began_at < LOOKUP_TIME);
+        || (query.commitment.is_some()
+            && query.waves == 0
+            && cx.now - query.began_at < LOOKUP_TIME);
     let is_overdue = cx.now - query.began_at >= 2 * OVERDUE;
     (query.urgent_since.is_some() || is_overdue || !is_with_live_path)
         && query.needs_holders(cx.now, cx.links)

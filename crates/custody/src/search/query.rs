@@ -176,7 +176,8 @@ impl Query {
             Vec::from_iter(self.exchanges.iter().filter(|it| is_fresh(it.1)).map(|it| *it.0))
         };
         let expired = fresh(|reply| reply == Reply::Expired);
-        let lacking = fresh(|it| matches!(it, Reply::Expired | Reply::NotFound | Reply::Part { .. }));
+        let lacking =
+            fresh(|it| matches!(it, Reply::Expired | Reply::NotFound | Reply::Part { .. }));
         let may_object = links::sources(links).any(|link| {
             let patience = STRAGGLER_TIME + 2 * link.rtt.unwrap_or_default();
             let reply = self.exchanges.get(&link.peer).and_then(|exchange| exchange.reply);

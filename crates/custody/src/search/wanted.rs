@@ -75,7 +75,13 @@ impl Wanted {
     pub fn on_find(&mut self, cx: &mut Cx, peer: PeerId, root: Root, stamp: u64) {
         let asker = self.askers.entry(peer).or_default();
         asker.asked += 1;
-        let new = Question { stamp, order: asker.asked, asked_at: cx.now, reported_at: None, is_due: true };
+        let new = Question {
+            stamp,
+            order: asker.asked,
+            asked_at: cx.now,
+            reported_at: None,
+            is_due: true,
+        };
         let question = asker.questions.entry(root).or_insert(new);
         *question = Question { order: question.order, reported_at: question.reported_at, ..new };
         if asker.questions.len() > MAX_ROOTS
@@ -123,7 +129,8 @@ impl Wanted {
 
     /// The next asker and its root. One report serves everybody who has asked for that root.
     fn take_turn(&mut self, now: Time) -> Option<(PeerId, Root)> {
-        let mut in_turn = self.askers.range(self.next_asker..).chain(self.askers.range(..self.next_asker));
+        let mut in_turn =
+            self.askers.range(self.next_asker..).chain(self.askers.range(..self.next_asker));
         let (peer, root) = in_turn.find_map(|(&peer, asker)| Some((peer, asker.next()?)))?;
         self.next_asker = PeerId(peer.0 + 1);
         for asker in self.askers.values_mut() {

@@ -97,9 +97,18 @@ impl Peers {
         let links = &Links::default();
         let (records, quorum) = (&peers.records, &peers.quorum);
         let (has_started, has_surveyed) = (is_alone, false);
-        peers.conclusions =
-            Tally { now, config, members, links, setup, records, quorum, has_started, has_surveyed }
-                .conclude(Local::default());
+        peers.conclusions = Tally {
+            now,
+            config,
+            members,
+            links,
+            setup,
+            records,
+            quorum,
+            has_started,
+            has_surveyed,
+        }
+        .conclude(Local::default());
         peers
     }
 
@@ -174,7 +183,9 @@ impl Peers {
             Lookup::Signed { ref statement, signature } if statement.asker == cx.members.key() => {
                 return self.on_signed(cx, peer, statement, signature);
             }
-            Lookup::Signed { ref statement, signature } => self.relay.on_answer(cx, peer, statement, signature),
+            Lookup::Signed { ref statement, signature } => {
+                self.relay.on_answer(cx, peer, statement, signature)
+            }
             Lookup::Poll { nonce, .. } => {
                 let state = self.state(cx, local);
                 cx.send(peer, Lookup::Status { nonce: Some(nonce), state });
@@ -182,7 +193,8 @@ impl Peers {
             Lookup::PollVia { target, nonce } => self.relay.on_poll(cx, peer, target, nonce),
             Lookup::PollFor { asker, nonce } => {
                 let (signer, state) = (cx.members.key(), self.state(cx, local));
-                let statement = Box::new(Statement { signer, asker, nonce, state, setup: own.clone() });
+                let statement =
+                    Box::new(Statement { signer, asker, nonce, state, setup: own.clone() });
                 let signature = cx.config.key.sign(&statement.signed_bytes(&cx.config.chain));
                 cx.send(peer, Lookup::Signed { statement, signature });
             }
@@ -211,7 +223,8 @@ impl Peers {
     fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, nonce: u64, state: PeerState) -> bool {
         let (now, members) = (cx.now, cx.members);
         let question = self.questions.get_mut(&peer);
-        let Some((_, asked_at)) = question.and_then(|it| it.open.take_if(|it| it.0 == nonce)) else {
+        let Some((_, asked_at)) = question.and_then(|it| it.open.take_if(|it| it.0 == nonce))
+        else {
             return false;
         };
         if self.start == Start::Unheard {
@@ -266,7 +279,8 @@ impl Peers {
         let seems_behind = self.tally(cx, setup).are_most_contacts_ahead();
         let can_tell = !seems_behind && links::sources(cx.links).next().is_some();
         self.records.retain(|&peer, record| {
-            let is_stale = |it: Answer| now - it.heard_at > AHEAD_MEMORY && it.is_ahead(now, members);
+            let is_stale =
+                |it: Answer| now - it.heard_at > AHEAD_MEMORY && it.is_ahead(now, members);
             let is_gone = || links::find(cx.links, peer).is_none();
             members.admits(peer) && !(can_tell && record.answer.is_some_and(is_stale) && is_gone())
         });
@@ -303,7 +317,8 @@ impl Peers {
         };
         let is_in_doubt = self.dissent > if is_large { Dissent::Some } else { Dissent::None };
         let is_outvoted = self.flags().0;
-        if needs_proof || (is_in_doubt && !self.survey.is_complete()) || (is_outvoted && !is_large) {
+        if needs_proof || (is_in_doubt && !self.survey.is_complete()) || (is_outvoted && !is_large)
+        {
             Some(Pace::Fast)
         } else if is_outvoted || local.awaits_poll.is_some_and(are_links_too_few) {
             Some(Pace::Steady)
@@ -315,9 +330,8 @@ impl Peers {
 
     fn survey(&mut self, cx: &mut Cx, setup: &Setup, pace: Pace) {
         let (epoch, members, snapshot) = (self.quorum.epoch().clone(), cx.members, cx.links);
-        let is_due = |peer| {
-            epoch.stake(peer) > 0 && members.admits(peer) && !links::is_live(snapshot, peer)
-        };
+        let is_due =
+            |peer| epoch.stake(peer) > 0 && members.admits(peer) && !links::is_live(snapshot, peer);
         let most = snapshot.dial_budget.max(1);
         for peer in self.survey.next(cx.now, pace, most, self.quorum.candidates(), is_due) {
             // An address that gave no answer in the last pass may lead nowhere.
@@ -346,8 +360,9 @@ impl Peers {
         }
         let open = links::sources(cx.links).filter(|link| links::has_room(link));
         let polled = open.map(|it| (self.questions.get(&it.peer).map(|it| it.sent_at), it.peer));
-        let mut due =
-            Vec::from_iter(polled.filter(|(at, _)| at.is_none_or(|at| cx.now - at >= MIN_POLL_GAP)));
+        let mut due = Vec::from_iter(
+            polled.filter(|(at, _)| at.is_none_or(|at| cx.now - at >= MIN_POLL_GAP)),
+        );
         due.sort_unstable();
         due.into_iter().take(count).for_each(|(_, peer)| self.poll(cx, peer));
     }

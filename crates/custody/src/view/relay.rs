@@ -54,14 +54,22 @@ impl Relay {
     }
 
     /// Forwards a signed answer. The asker bans a relay that passes on a forgery.
-    pub fn on_answer(&mut self, cx: &mut Cx, from: PeerId, statement: &Statement, signature: Signature) {
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Cx,
+        from: PeerId,
+        statement: &Statement,
+        signature: Signature,
+    ) {
         let Some(asker) = find(cx.members, &statement.asker) else { return };
         let poll = self.forwarded.get_mut(&(asker, from));
         if poll.is_none_or(|poll| std::mem::replace(&mut poll.is_answered, true)) {
             return;
         }
         match statement.signer.signed(&statement.signed_bytes(&cx.config.chain), &signature) {
-            true => cx.send(asker, Lookup::Signed { statement: Box::new(statement.clone()), signature }),
+            true => {
+                cx.send(asker, Lookup::Signed { statement: Box::new(statement.clone()), signature })
+            }
             false => cx.command(Command::Ban(from, Offence::Malformed)),
         }
     }

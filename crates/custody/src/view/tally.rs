@@ -267,7 +267,8 @@ impl Tally<'_> {
     fn honest_slot(&self, slot: impl Fn(&Answer) -> Slot + Copy) -> Slot {
         let current = self.epoch();
         let level = self.those(current, |record| self.is_level(record));
-        let is_current_heard = !level.is_empty() && self.with_own(current, &level).includes_honest();
+        let is_current_heard =
+            !level.is_empty() && self.with_own(current, &level).includes_honest();
         let may_have_left =
             !is_current_heard && (self.has_started || count_others(current, self.members) == 0);
         let begun = self.later_than(current).filter(|_| may_have_left).filter(|epoch| {
@@ -318,7 +319,12 @@ impl Tally<'_> {
         let counts = setup::count(self.setup, of_epoch.filter_map(|(_, it)| it.setup.as_ref()));
         let (differing, outvoted) = self.vote(setup::has_same_set);
         let outvoted_on_settings = self.vote(setup::accepts).1;
-        RosterStatus { differing_stake: differing.share(), outvoted, outvoted_on_settings, ..counts }
+        RosterStatus {
+            differing_stake: differing.share(),
+            outvoted,
+            outvoted_on_settings,
+            ..counts
+        }
     }
 
     /// The stake that differs from this node, and whether that outvotes it. In a large set, the
@@ -341,7 +347,8 @@ impl Tally<'_> {
         let is_in_it = |it: &Record| it.setup.as_ref().is_some_and(|it| it.sets.0.first() == own);
         let peers = self.those(epoch, is_in_it);
         let theirs = Weight::of(epoch, peers.iter().copied()).without(epoch, self.members.me());
-        let are_enough = self.with_own(epoch, &peers).is_supermajority() && theirs.includes_honest();
+        let are_enough =
+            self.with_own(epoch, &peers).is_supermajority() && theirs.includes_honest();
         are_enough.then_some(epoch.first_slot())
     }
 
@@ -349,10 +356,11 @@ impl Tally<'_> {
     /// or it may have gone on while this one replays its history.
     fn poll(&self, local: Local) -> Option<Poll> {
         let (in_force, members) = (&**self.quorum.epoch(), self.members);
-        let answered_at = |epoch: &Epoch, are_enough: &dyn Fn(&[PeerId]) -> bool| match are_enough(&[]) {
-            true => Some(self.now),
-            false => self.greatest(epoch, |answer| answer.asked_at, are_enough),
-        };
+        let answered_at =
+            |epoch: &Epoch, are_enough: &dyn Fn(&[PeerId]) -> bool| match are_enough(&[]) {
+                true => Some(self.now),
+                false => self.greatest(epoch, |answer| answer.asked_at, are_enough),
+            };
         let mut asked_at = answered_at(in_force, &|peers| self.are_quorum(in_force, peers));
         for epoch in self.later_than(in_force) {
             let by_set = answered_at(epoch, &|peers| self.with_own(epoch, peers).includes_honest());
@@ -376,14 +384,16 @@ impl Tally<'_> {
             return live == 0 && count_others(epoch, members) > 0;
         }
         let is_behind_nat = members.me().is_some_and(|me| members.is_hidden(me));
-        let linkable = quorum::validators(epoch)
-            .filter(|&peer| Some(peer) != members.me() && !(is_behind_nat && members.is_hidden(peer)));
+        let linkable = quorum::validators(epoch).filter(|&peer| {
+            Some(peer) != members.me() && !(is_behind_nat && members.is_hidden(peer))
+        });
         if quorum::is_large(epoch) {
             return 3 * live < linkable.take(3 * FEWEST_LINKS).count();
         }
         let (linked, lacked): (Vec<_>, Vec<_>) = linkable.partition(|&peer| self.is_linked(peer));
         // A node behind NAT cannot see on which side the others behind NAT are, but its links can.
-        let mut cut_off = self.those(epoch, |it| it.answer.is_some_and(|it| it.state.is_partitioned));
+        let mut cut_off =
+            self.those(epoch, |it| it.answer.is_some_and(|it| it.state.is_partitioned));
         cut_off.retain(|&peer| self.is_linked(peer));
         let are_links_cut_off =
             !lacked.is_empty() && Weight::by_count(cut_off.len(), linked.len()).is_majority();

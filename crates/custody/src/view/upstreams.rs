@@ -116,7 +116,8 @@ impl Upstreams {
         });
         let heard = Vec::from_iter(heard);
         let supports = |&(_, it, is_sound): &(_, &Summary, bool)| is_sound && it.slot <= last_live;
-        let best = heard.iter().min_by_key(|it| (!supports(it), it.1.lacks_headers, it.1.path.0.len()));
+        let best =
+            heard.iter().min_by_key(|it| (!supports(it), it.1.lacks_headers, it.1.path.0.len()));
         self.best = best.map(|it| it.0);
 
         let mut new = self.conclusions;

@@ -106,9 +106,11 @@ impl Swarm {
             Err(PublishError::OutOfTurn(slot))
         } else if self.signer.is_standby(now) {
             Err(PublishError::Standby)
-        } else if let Some(other) = signed.filter(|&signed| root.is_some_and(|root| root != signed)) {
+        } else if let Some(other) = signed.filter(|&signed| root.is_some_and(|root| root != signed))
+        {
             Err(PublishError::AlreadySigned(slot, other))
-        } else if !is_on_time && is_retained && !(self.is_caught_up() && self.signer.is_ready(now)) {
+        } else if !is_on_time && is_retained && !(self.is_caught_up() && self.signer.is_ready(now))
+        {
             // Peers may yet show that this is a block of its own.
             Err(PublishError::CatchingUp)
         } else if !is_on_time {
@@ -133,7 +135,10 @@ impl Swarm {
         self.is_caught_up()
             && (self.is_follower || self.signer.is_ready(self.now))
             && self.live.has_sources()
-            && !(custody.refilling || custody.draining || self.is_disk_slow() || self.is_disk_failing())
+            && !(custody.refilling
+                || custody.draining
+                || self.is_disk_slow()
+                || self.is_disk_failing())
     }
 
     /// True if this node has heard from its peers since it started, and is neither behind nor outvoted.
