@@ -5,13 +5,18 @@
 #[path = "../../crates/lab/src/disk/memory.rs"]
 #[expect(dead_code)]
 mod memory;
+#[path = "../../crates/lab/tests/storage/rig.rs"]
+#[expect(dead_code)]
+mod rig;
 
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 
 use memory::MemoryDisk;
+use rig::Store;
 use swell_fuzz::{BLOCKS, CHAIN, Edit, KEYS, edited};
-use swell_protocol::ToSave;
-use swell_store::{Disk, Options, Store};
+use swell_protocol::custody::DiskJob;
+use swell_protocol::{PinRecord, Term, ToSave};
+use swell_store::{Disk, Options};
 
 #[derive(arbitrary::Arbitrary, Debug)]
 enum Damage {
@@ -32,6 +37,13 @@ static PRISTINE: LazyLock<MemoryDisk> = LazyLock::new(|| {
         store.save(&BLOCKS[1].header, BLOCKS[1].pieces([2, 3, 143])).unwrap();
         let whole = (0..block.header.commitment.layout().k()).into();
         store.save(&block.header, ToSave::FromBlock(block.encoded.clone(), whole)).unwrap();
+        let term = Term { slot: Some(1), left_ms: 1 };
+        let pin = PinRecord { commitment: block.header.commitment, tag: [0; 16], term };
+        store.queue(DiskJob::Pins { records: vec![(KEYS[1].public(), pin)], is_all: false });
+        store.witness(vec![[block.header; 2]]);
+        store.note_told(block.header.slot);
+        store.supply(block.header.slot, &block.encoded).unwrap();
+        store.pass(1);
         store.guard().reserve(block.header.slot).unwrap();
         store.guard().record(block.header.slot, block.header.id().root).unwrap();
     }
@@ -56,6 +68,8 @@ fn contents(disk: &MemoryDisk, name: &str) -> Vec<u8> {
 fn reseal(name: &str, bytes: &mut Vec<u8>, at: usize, edits: &[Edit]) -> Option<()> {
     let len = u32::from_le_bytes(*bytes.get(at + 4..)?.first_chunk()?) as usize;
     let payload = edited(bytes.get(at + 8..at + 8 + len)?, edits);
+    // These two files are sealed under one name in format 3, and under another in format 4.
+    let name = if ["ages", "slots"].contains(&name) && edits.len() % 2 == 0 { &format!("{name}.4") } else { name };
     let key = blake3::derive_key("swell 1 store", &[CHAIN.0, KEYS[0].to_bytes()].concat());
     let tag = blake3::keyed_hash(
         &key,
@@ -88,11 +102,12 @@ libfuzzer_sys::fuzz_target!(|damage: Vec<(u8, Damage)>| {
     }
 
     let store = open(&disk);
-    for held in store.inventory() {
-        let (id, first) = (held.header.id(), held.chunks.iter().next().unwrap_or(0));
-        let chunk = store.chunk(id.root, first).unwrap();
-        let stored = store.load(id, &held.chunks).unwrap();
-        let Some(block) = BLOCKS.iter().find(|block| block.header.id().root == id.root) else {
+    let ledger = store.heard().ledger.clone();
+    for (root, held) in ledger {
+        let first = held.chunks.iter().next().unwrap_or(0);
+        let chunk = store.chunk(root, first).unwrap();
+        let stored = store.load(root, &held.chunks).unwrap();
+        let Some(block) = BLOCKS.iter().find(|block| block.header.id().root == root) else {
             continue;
         };
         for chunk in stored.chunks.iter().chain(&chunk) {
@@ -104,6 +119,7 @@ libfuzzer_sys::fuzz_target!(|damage: Vec<(u8, Damage)>| {
         store.guard().reserve(300).and_then(|()| store.guard().record(300, new.header.id().root));
     store.save(&new.header, new.pieces(0..3)).unwrap();
     store.prune(new.header.slot);
+    store.pass(1);
     drop(store);
-    assert_eq!(open(&disk).load(new.header.id(), &(0..64).into()).unwrap(), new.pieces(0..3));
+    assert_eq!(open(&disk).load(new.header.id().root, &(0..64).into()).unwrap(), new.pieces(0..3));
 });

@@ -1,12 +1,15 @@
 //! Times the store on a real disk: `measure DIRECTORY` fills it with a hundred slots, and run again
 //! on the same directory it times the opening alone.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_protocol::{ChainId, Header, IndexSet, SecretKey, ToSave};
-use swell_store::{Directory, Options, Store};
+use swell_protocol::custody::DiskJob;
+use swell_protocol::{ChainId, Claim, Header, IndexSet, Save, SecretKey, Time, ToSave};
+use swell_store::{Directory, Options, Queue, Store};
 
+const SLOTS: u64 = 100;
 const BLOCK_BYTES: usize = 16_000_000;
 /// As at 1,000 validators. A node keeps the block, and its lane of the parity.
 const LANES: u32 = 16;
@@ -22,45 +25,49 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (chain, key) = (ChainId::named("measure"), SecretKey::from_bytes([1; 32]));
     let began = Instant::now();
     let store = Store::open(Arc::new(Directory::new(path)?), &chain, &key, Options::default())?;
-    println!("open     {:.2?}, finding {} blocks", began.elapsed(), store.inventory().len());
-    if !store.inventory().is_empty() {
+    println!("open     {:.2?}, finding {} blocks", began.elapsed(), store.usage().custody_blocks);
+    if store.usage().custody_blocks > 0 {
         return Ok(());
     }
 
-    let encoded = Arc::new(swell_codec::encode(vec![7; BLOCK_BYTES].into())?);
-    let layout = encoded.commitment().layout();
+    let layout = swell_codec::Layout::of(BLOCK_BYTES as u64)?;
     let lane = (0..layout.n()).filter(|&index| layout.group_of(index).is_multiple_of(LANES));
     let lane: IndexSet = lane.collect();
     let originals = IndexSet::from(0..layout.k());
     let kept: IndexSet = originals.iter().chain(lane.iter()).collect();
-    let header = |slot| Header::sign(&chain, &key, slot, encoded.commitment());
-    let headers: Vec<Header> = (0..100).map(header).collect();
-    let time = |what: &str, act: &dyn Fn(&Header) -> bool| {
-        let mut took: Vec<Duration> = Vec::new();
-        let cpu_before = cpu_time();
-        for header in &headers {
-            let began = Instant::now();
-            assert!(act(header), "{what} failed");
-            took.push(began.elapsed());
-        }
+    let mut times = BTreeMap::<&str, (Vec<Duration>, Duration)>::new();
+    let mut time = |what, act: &dyn Fn() -> bool| {
+        let (began, cpu_before) = (Instant::now(), cpu_time());
+        assert!(act(), "{what} failed");
+        let (took, cpu) = times.entry(what).or_default();
+        took.push(began.elapsed());
+        *cpu += cpu_time() - cpu_before;
+    };
+    for slot in 0..SLOTS {
+        let encoded = Arc::new(swell_codec::encode(vec![slot as u8; BLOCK_BYTES].into())?);
+        let (commitment, root) = (encoded.commitment(), encoded.commitment().root());
+        let claim = Claim::Published { header: Header::sign(&chain, &key, slot, commitment) };
+        time("save", &|| {
+            let chunks = ToSave::FromBlock(encoded.clone(), kept.clone());
+            let save = Save { id: slot, commitment, claims: vec![claim.clone()], chunks };
+            store.submit(Time::ZERO, DiskJob::Save(Box::new(save)));
+            store.run(Queue::Write);
+            store.indexes(root) == kept
+        });
+        let load = |chunks: &IndexSet| {
+            store.load(root, chunks).is_ok_and(|read| read.chunks.len() == chunks.len() as usize)
+        };
+        time("load all", &|| load(&originals));
+        time("a lane", &|| load(&lane));
+        time("a chunk", &|| matches!(store.chunk(root, 5_000), Ok(Some(_))));
+        time("reserve", &|| store.guard().reserve(slot).is_ok());
+    }
+    for (what, (mut took, cpu)) in times {
         took.sort_unstable();
-        println!(
-            "{what:8} median {:.2?}, worst {:.2?}, mean CPU {:.2?}",
-            took[took.len() / 2],
-            took[took.len() - 1],
-            (cpu_time() - cpu_before) / took.len() as u32
-        );
-    };
-    let load = |header: &Header, chunks: &IndexSet| {
-        store.load(header.id(), chunks).is_ok_and(|read| read.chunks.len() == chunks.len() as usize)
-    };
-    let save = || ToSave::FromBlock(encoded.clone(), kept.clone());
-    time("save", &|header| store.save(header, save()).is_ok());
-    time("load all", &|header| load(header, &originals));
-    time("a lane", &|header| load(header, &lane));
-    time("a chunk", &|header| matches!(store.chunk(header.id().root, 5_000), Ok(Some(_))));
-    time("reserve", &|header| store.guard().reserve(header.slot + 100).is_ok());
-    let chunk_bytes = headers.len() * kept.len() as usize * layout.chunk_bytes();
+        let (median, worst, cpu) = (took[took.len() / 2], took[took.len() - 1], cpu / SLOTS as u32);
+        println!("{what:8} median {median:.2?}, worst {worst:.2?}, mean CPU {cpu:.2?}");
+    }
+    let chunk_bytes = SLOTS as usize * kept.len() as usize * layout.chunk_bytes();
     println!("{} bytes on disk for {chunk_bytes} of chunks", store.usage().custody_bytes);
     Ok(())
 }

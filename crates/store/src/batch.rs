@@ -109,7 +109,7 @@ impl Batch {
         file: &dyn File,
         name: &str,
         unscanned: &mut Vec<Range<u64>>,
-        parse: impl Fn(&[u8]) -> Option<Manifest>,
+        mut parse: impl FnMut(&[u8]) -> Option<Manifest>,
     ) -> (Vec<(Self, Manifest)>, io::Result<()>) {
         let (mut batches, mut unread, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
         while unread.len() < MAX_FAILED_PAGES

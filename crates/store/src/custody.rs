@@ -230,7 +230,7 @@ impl Custody {
     }
 }
 
-fn segment_name(number: u64) -> String {
+pub(crate) fn segment_name(number: u64) -> String {
     format!("{number:012}.custody")
 }
 

@@ -5,14 +5,16 @@
 //! guard stay as they are. The small files are converted one by one, and each is deleted or overwritten only after
 //! what must be kept of it is synced. Every start does what is left, so a power cut only repeats a step.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use bytes::Buf;
-use swell_protocol::{ChainId, Claim, Header, IndexSet, PublicKey, Slot, Span};
+use swell_protocol::{ChainId, Claim, Header, IndexSet, PublicKey, Span};
 
 use crate::ages::{self, Stamp};
-use crate::custody::segment_number;
+use crate::batch::Batch;
+use crate::custody::{segment_name, segment_number};
 use crate::disk::{Disk, remove_if_there};
 use crate::frame::Seal;
 use crate::manifest::Manifest;
@@ -31,13 +33,8 @@ const NEXT_SUFFIX: &str = ".next";
 /// Each follows a number.
 const OBSOLETE_SUFFIXES: [&str; 3] = [NEXT_SUFFIX, ".merged", ".unmarked"];
 
-/// Translates a manifest of format 3, from the segment with this number and length.
-pub(crate) fn manifest(
-    mut payload: &[u8],
-    (chain, key): &(ChainId, PublicKey),
-    segment: u64,
-    segment_bytes: u64,
-) -> Option<Manifest> {
+/// A manifest of format 3 with no claim yet, and its header.
+fn parse(mut payload: &[u8]) -> Option<(Manifest, Header)> {
     let start = payload.try_get_u64_le().ok()?;
     let header_bytes = payload.try_get_u8().ok()?;
     let (header, mut runs) = payload.split_at_checked(header_bytes.into())?;
@@ -47,22 +44,52 @@ pub(crate) fn manifest(
         let (first, last) = (runs.try_get_u16_le().ok()?, runs.try_get_u16_le().ok()?);
         chunks.insert_run(first.into()..u32::from(last) + 1);
     }
+    let (commitment, claims) = (header.commitment, Vec::new());
+    Some((Manifest { start, synced_bytes: start, commitment, chunks, claims }, header))
+}
+
+/// Translates a manifest of format 3, from the segment with this number and length.
+pub(crate) fn manifest(
+    payload: &[u8],
+    (chain, key): &(ChainId, PublicKey),
+    segment: u64,
+    segment_bytes: u64,
+) -> Option<Manifest> {
+    let (manifest, header) = parse(payload)?;
     // Only the node's own key made stand-ins. A supply saved no parity, and a fetch did.
     let claim = if header.proposer != *key || header.is_signed_by(chain, key) {
         Claim::Published { header }
-    } else if chunks.end() <= header.commitment.layout().k() {
+    } else if manifest.chunks.end() <= header.commitment.layout().k() {
         Claim::Pinned { slot: None }
     } else {
         Claim::Fetched { header: None, slot: None }
     };
     let claims = vec![(claim, Stamp { run: clock(segment, segment_bytes), time: Duration::ZERO })];
-    Some(Manifest { start, synced_bytes: start, commitment: header.commitment, chunks, claims })
+    Some(Manifest { claims, ..manifest })
 }
 
 /// Format 3 had an age for each segment, so each gets a clock of its own.
 fn clock(segment: u64, bytes: u64) -> u64 {
     let hash = blake3::hash([segment, bytes].map(u64::to_le_bytes).as_flattened());
     u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
+}
+
+/// The sum over a segment's batches by which its age was tied to its contents, and the segment's length.
+fn checksum(disk: &dyn Disk, seal: &Seal, segment: u64) -> io::Result<(u64, u64)> {
+    let name = segment_name(segment);
+    let file = disk.open(&name)?;
+    let (bytes, mut slots) = (file.bytes()?, BTreeMap::new());
+    let parse = |payload: &[u8]| {
+        let (manifest, header) = parse(payload)?;
+        slots.insert(manifest.start, header.slot);
+        Some(manifest)
+    };
+    let (batches, scanned) = Batch::scan(seal, &*file, &name, &mut Vec::from_iter(Some(0..bytes)), parse);
+    let term = |(batch, manifest): &(Batch, Manifest)| {
+        let root = u64::from_le_bytes(batch.commitment.root().as_bytes().as_chunks().0[0]);
+        root ^ slots[&manifest.start] ^ batch.end()
+    };
+    scanned.map(|()| (batches.iter().map(term).fold(0, u64::wrapping_add), bytes))
 }
 
 /// The payload of a file that is one frame of format 3.
@@ -118,18 +145,20 @@ impl Store {
         let (disk, seal) = (&*self.disk, &self.seal);
         let [told, ..] = read_words(disk, seal, slots::NOTE.name)[..] else { return Ok(()) };
         // The slot may have been false, so it does not count as reached.
-        Slots { told: Some::<Slot>(told), reached: 0 }.write(disk, seal)
+        Slots { told: Some(told), reached: 0 }.write(disk, seal)
     }
 
-    /// An entry has a segment's number, the complement of its length or a checksum, milliseconds and heights.
+    /// An entry has a segment's number, a [checksum], milliseconds and heights. A segment that cannot be read gets no age.
     fn migrate_ages(&self) -> io::Result<()> {
-        let words = read_words(&*self.disk, &self.seal, ages::NOTE.name);
-        let reading = |&[segment, length, ms, _]: &[u64; 4]| Stamp {
-            run: clock(segment, !length),
-            time: Duration::from_millis(ms),
+        let (disk, seal) = (&*self.disk, &self.seal);
+        let words = read_words(disk, seal, ages::NOTE.name);
+        let reading = |entries: &[[u64; 4]]| {
+            let (sum, bytes) = checksum(disk, seal, entries[0][0]).ok()?;
+            let &[segment, _, ms, _] = entries.iter().find(|entry| entry[1] == sum)?;
+            Some(Stamp { run: clock(segment, bytes), time: Duration::from_millis(ms) })
         };
-        let readings = Vec::from_iter(words.as_chunks().0.iter().map(reading));
-        if readings.is_empty() { Ok(()) } else { ages::write(&*self.disk, &self.seal, readings) }
+        let readings = words.as_chunks().0.chunk_by(|a, b| a[0] == b[0]).filter_map(reading);
+        if words.is_empty() { Ok(()) } else { ages::write(disk, seal, readings.collect()) }
     }
 
     fn migrate_aside(&self) -> io::Result<()> {

@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, LazyLock, Mutex};
 
 use swell_codec::Root;
 use swell_lab::disk::{self, FaultyDisk, MemoryDisk, Unsynced};
 use swell_lab::plan::DiskFault;
-use swell_protocol::{Age, Header, IndexSet, Input, LinkRates, SecretKey, Slot};
-use swell_store::{Course, Disk, File, Jump, Lock, OpenError, Options, Store};
+use swell_protocol::custody::DiskJob;
+use swell_protocol::{ClaimKey, IndexSet, LinkRates, SecretKey, Slot};
+use swell_store::{Disk, File, Lock, OpenError, Options};
 
-use crate::{Block, chain, files, key, open};
+use crate::{Block, Store, chain, files, key, open};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Call {
@@ -139,6 +139,7 @@ impl File for Handle {
     }
 }
 
+static PINNED: LazyLock<Block> = LazyLock::new(|| Block::new(0, 0));
 const OTHER: Root = Root::from_bytes([9; 32]);
 
 fn signs(store: &Store, slot: Slot, root: Root) -> bool {
@@ -152,6 +153,7 @@ struct Promises {
     chunks: BTreeSet<(usize, u32)>,
     signed: BTreeSet<Slot>,
     sets: BTreeSet<Slot>,
+    is_pinned: bool,
     told: BTreeSet<Slot>,
     pruned_before: Slot,
     /// The seconds that the store has been told of, and for each slot those up to its last save.
@@ -174,20 +176,20 @@ impl Promises {
 
     fn work(&mut self, store: &Store, blocks: &[Block], places: Range<usize>) {
         self.take_claims(store, blocks);
-        store.aside();
-        store.course();
         for block in &blocks[places] {
             let slot = block.header.slot;
             self.signed.extend(signs(store, slot, block.root()).then_some(slot));
             store.guard().mend().ok();
-            store.set_aside(Some(vec![block.header].into()));
+            store.witness(vec![[block.header; 2]]);
+            // Its claim is renewed, so its chunks are copied out of the first segment.
+            self.is_pinned |= store.supply(slot, &PINNED.encoded).is_ok() && slot + 45 >= blocks[4].header.slot;
             for indexes in [0..5, 40..43] {
                 if store.save(&block.header, block.pieces(indexes)).is_ok() {
-                    self.saved_at.insert(slot, self.seconds + 1);
+                    self.saved_at.insert(slot, self.seconds);
                 }
                 self.take_claims(store, blocks);
                 self.seconds += 1;
-                store.grow_older(Age { time: Duration::from_secs(1), heights: 1 });
+                store.pass(1);
             }
             // Every set is given twice, as a chain does after an error, and so is the first.
             for slot in [slot, slot, blocks[0].header.slot] {
@@ -198,7 +200,6 @@ impl Promises {
             let marks = swell_store::Marks {
                 deleted: Some([1, 2]),
                 given: [2].into(),
-                unmarked: 1,
                 are_merged: true,
             };
             store.epochs().mark(&marks).ok();
@@ -207,13 +208,13 @@ impl Promises {
             store.remember(LinkRates { up: 1e6, down: 1e6 });
             // The slot jumps, and goes back.
             for slot in [slot + 1000, slot] {
-                store.note_course(course(slot));
-                store.write_course();
+                store.note_told(slot);
+                store.write();
                 self.told.insert(slot);
             }
             self.pruned_before = slot.saturating_sub(45);
             store.prune(self.pruned_before);
-            store.grow_older(Default::default());
+            store.pass(0);
             store.inspect();
         }
     }
@@ -229,26 +230,22 @@ impl Promises {
                 "a list is short"
             );
         }
-        let (aside, last_saved) = (store.aside(), self.saved_at.keys().next_back());
-        let is_stale = aside.is_some_and(|it| Some(&it.headers[0].slot) < last_saved);
-        assert!(!is_stale, "the headers that were set aside are older than a save");
-        for aged in store.ages() {
-            let Input::Aged { block, age, .. } = aged else { unreachable!() };
-            let most = self.saved_at.get(&block.slot).map_or(self.seconds, |at| self.seconds - at);
-            assert!(age.time.as_secs().max(age.heights) <= most, "{block:?} has aged too fast");
+        assert!(!self.is_pinned || !matches!(store.chunk(PINNED.root(), 0), Ok(None)));
+        for block in blocks {
+            let most = self.seconds - self.saved_at.get(&block.header.slot).unwrap_or(&0);
+            let ages = store.held(block.root()).ages_s();
+            assert!(ages.iter().all(|&age| age <= most), "{:?} has aged too fast", block.id());
         }
-        let was_noted = |it: Course| self.told.contains(&it.slot) && it == course(it.slot);
-        assert!(store.course().is_none_or(was_noted), "the told slots read back as others");
+        assert!(store.told().is_none_or(|it| self.told.contains(&it)), "it was told no such slot");
         assert!(!self.signed.iter().any(|&slot| signs(store, slot, OTHER)), "it signs twice");
     }
 
     /// What must hold once it works.
     fn assert_kept(&self, store: &Store, blocks: &[Block]) {
         self.assert_nothing_is_denied(store, blocks);
-        let inventory = store.inventory();
         for (block, index) in self.owed(blocks) {
-            let held = inventory.iter().find(|held| held.header == block.header);
-            assert!(held.is_some_and(|held| held.chunks.contains(index)), "{:?}", block.id());
+            let held = store.held(block.root());
+            assert!(held.has_header(&block.header) && held.chunks.contains(index), "{:?}", block.id());
             assert_eq!(store.chunk(block.root(), index).unwrap(), Some(block.encoded.chunk(index)));
         }
         let sets = store.epochs().after(0).unwrap();
@@ -259,62 +256,18 @@ impl Promises {
     }
 }
 
-fn course(slot: Slot) -> Course {
-    let jump = |from| Jump { age: Duration::from_millis(slot), from, kept: from / 2..=slot };
-    Course { slot, unmarked: 3, jumps: (0..slot % 3).map(jump).collect() }
-}
 
-#[test]
-fn a_slot_that_has_gone_back_outlasts_a_power_cut_once_any_write_of_it_has_succeeded() {
-    for (first, count) in (0..6).flat_map(|first| [(first, 1), (first, 4)]) {
-        let _case = Case(format!("{count} calls from call {first}"));
-        let below = MemoryDisk::default();
-        let store = open(&below);
-        store.note_course(course(1001));
-        store.write_course();
-        drop(store);
-        let disk = Failing::over(&below);
-        let store = open(&disk);
-        assert_eq!(store.course(), Some(course(1001)));
-        disk.fail(ANY, "slots", first..first + count);
-        store.note_course(course(5));
-        (0..5).for_each(|_| store.write_course());
-        drop(store);
-        assert_eq!(open(&below).course(), Some(course(5)));
-    }
-}
 
-#[test]
-fn a_slot_that_has_gone_back_and_cannot_be_written_leaves_no_later_one() {
-    for (call, is_read) in
-        [Call::Write, Call::Sync].into_iter().flat_map(|it| [(it, true), (it, false)])
-    {
-        let _case = Case(format!("{call:?}, read: {is_read}"));
-        let below = MemoryDisk::default();
-        let store = open(&below);
-        store.note_course(course(1001));
-        store.write_course();
-        drop(store);
-        let disk = Failing::over(&below);
-        let store = open(&disk);
-        disk.fail(ANY, "slots", 0..usize::from(!is_read));
-        assert_eq!(store.course().is_some(), is_read);
-        disk.fail(if call == Call::Write { &[Call::Write] } else { &[Call::Sync] }, "slots", 0..1);
-        store.note_course(course(5));
-        store.write_course();
-        drop(store);
-        assert_eq!(open(&below).course(), None);
-    }
-}
 
 #[test]
 fn the_told_slots_mend_their_bad_sector() {
     let disk = Failing::over(&MemoryDisk::default());
-    let store = open(&disk);
     for (slot, bad_page) in [(1, Some(("slots", 0))), (2, None)] {
-        store.note_course(course(slot));
-        store.write_course();
-        assert_eq!(store.course(), Some(course(slot)));
+        let store = open(&disk);
+        store.note_told(slot);
+        store.write();
+        drop(store);
+        assert_eq!(open(&disk).told(), Some(slot));
         disk.1.lock().unwrap().bad_page = bad_page;
     }
 }
@@ -337,15 +290,8 @@ impl Drop for Case {
 
 /// Fails each call in turn, alone or with those after it, in a life that follows `earlier` blocks.
 /// Those may have left `damaged` pages, which a start or a signature mends.
-fn fail_everywhere(kinds: &'static [Call], past: (usize, &[(&str, u64)])) {
-    fail_with(blocks(), kinds, past);
-}
-
-fn fail_with(
-    blocks: Vec<Block>,
-    kinds: &'static [Call],
-    (earlier, damaged): (usize, &[(&str, u64)]),
-) {
+fn fail_everywhere(kinds: &'static [Call], (earlier, damaged): (usize, &[(&str, u64)])) {
+    let blocks = blocks();
     let (pristine, mut before) = (MemoryDisk::default(), Promises::default());
     if earlier > 0 {
         before.work(&open(&pristine), &blocks, 0..earlier);
@@ -409,18 +355,6 @@ fn no_disk_that_stops_altogether_breaks_a_promise() {
     PASTS.into_iter().for_each(|earlier| fail_everywhere(ANY, earlier));
 }
 
-/// They have segments of their own, and either kind falls back on the other's.
-#[test]
-fn nor_does_any_failure_where_some_blocks_have_stand_ins() {
-    for kinds in [&[Call::Read], &[Call::Write], &[Call::Sync], ANY] {
-        for place in [1, 2] {
-            let mut blocks = blocks();
-            let Header { slot, commitment, .. } = blocks[place].header;
-            blocks[place].header = Header::stand_in(&chain(), &key(), slot, commitment);
-            fail_with(blocks, kinds, (1, &[]));
-        }
-    }
-}
 
 /// A disk after three blocks, in two segments.
 fn used() -> (MemoryDisk, Failing, Vec<Block>, Promises) {
@@ -445,25 +379,24 @@ fn a_segment_that_cannot_be_opened_is_a_fault_and_is_kept_while_the_rest_goes_on
     disk.fail(&[Call::Read], "000000000000.custody", 0..usize::MAX);
     let store = open(&disk);
     assert!(store.health().unwrap_err().to_string().contains("000000000000.custody"));
-    assert!(store.may_hide(OTHER) && store.chunk(blocks[0].root(), 0).is_err());
+    assert!(store.is_incomplete() && store.chunk(blocks[0].root(), 0).is_err());
     assert_eq!(blocks[1].load(&store), blocks[1].pieces((0..5).chain(40..43)));
     store.save(&blocks[3].header, blocks[3].pieces(0..8)).unwrap();
     store.retry();
-    store.outlive_unread();
-    assert!(!store.may_hide(OTHER) && store.health().is_err());
+    assert!(store.heard().is_unread && store.health().is_err());
     store.prune(1_000);
     assert_eq!(files(&disk, ".custody"), ["000000000000.custody"]);
 
     disk.recover();
     store.retry();
     // A block that is found late may still be owed, so it waits until it has been heard of.
+    let key = ClaimKey::Published(1, key().public());
+    store.perform(DiskJob::Delete(blocks[0].root(), vec![key]));
+    store.queue(DiskJob::Delete(blocks[0].root(), vec![key]));
+    assert!(store.held(blocks[0].root()).has_header(&blocks[0].header) && store.health().is_ok());
+    store.write();
+    assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some() && !store.heard().is_unread);
     store.prune(1_000);
-    store.expire(1_000);
-    store.prune_expired();
-    assert_eq!((store.take_found()[0].header, store.health()), (blocks[0].header, Ok(())));
-    assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some());
-    store.expire(1_000);
-    store.prune_expired();
     disk.sync_names().unwrap();
     assert_eq!(files(&below, ".custody"), [""; 0]);
 }
@@ -478,7 +411,7 @@ fn a_bad_sector_anywhere_costs_only_what_it_held_and_no_turn() {
             let store = open(&disk);
             promises.assert_nothing_is_denied(&store, &blocks);
             assert!((32..40).all(|slot| signs(&store, slot, OTHER)));
-            assert!(!store.may_hide(OTHER), "either manifest is enough");
+            assert!(!store.is_incomplete(), "either manifest is enough");
             store.save(&blocks[3].header, blocks[3].pieces(0..8)).unwrap();
         }
     }
@@ -620,7 +553,7 @@ fn a_batch_whose_sync_fails_at_the_start_is_served_and_never_claimed() {
     disk.fail(&[Call::Sync], ".custody", 0..1);
     let store = open(&disk);
     assert!(store.indexes(block.root()).is_empty() && store.health().is_err());
-    let held = store.inventory().remove(0);
+    let held = store.held(block.root());
     assert_eq!((held.chunks, held.unsynced), (IndexSet::EMPTY, (0..8).into()));
     assert_eq!(block.load(&store), block.pieces(0..8));
     // The next sync succeeds, with nothing to do.
@@ -636,12 +569,12 @@ fn chunks_that_are_read_at_last_are_reported_though_one_sector_stays_bad() {
     let store = open(&disk);
     store.save(&block.header, block.pieces(all.iter())).unwrap();
     disk.fail(&[Call::Read], "", 0..usize::MAX);
-    assert!(store.load(block.id(), &all).is_err() && store.may_hide(block.root()));
-    assert_eq!(store.take_lost(), [(block.id(), all.clone())]);
+    assert!(store.load(block.root(), &all).is_err());
+    assert_eq!(store.heard().lost, [(block.root(), all.clone())]);
     disk.recover();
     disk.1.lock().unwrap().bad_page = Some(("000000000000.custody", 409_600));
     store.retry();
-    let lacking = all.difference(&store.take_found()[0].chunks);
+    let lacking = all.difference(&store.held(block.root()).chunks);
     assert!((1..=5).contains(&lacking.len()) && store.health().is_err());
     store.save(&block.header, block.pieces(lacking.iter())).unwrap();
     assert_eq!(store.health(), Ok(()));
@@ -852,89 +785,51 @@ fn a_batch_that_may_be_torn_is_not_claimed_until_it_has_been_read() {
     assert!(!claimed.is_empty() && !store.may_have_more(block.root()));
 }
 
-#[test]
-fn no_stand_in_is_saved_beside_headers_that_a_restart_would_take_for_all() {
-    let (below, disk, blocks, _) = used();
-    let (store, block) = (open(&disk), &blocks[3]);
-    let stand_in = Header::stand_in(&chain(), &key(), 50, block.header.commitment);
-    disk.fail(&[Call::Write], "aside", 0..usize::MAX);
-    store.set_aside(Some(vec![block.header].into()));
-    assert!(store.save(&stand_in, block.pieces(0..8)).is_err());
-    store.save(&blocks[4].header, blocks[4].pieces(0..8)).unwrap();
-    disk.recover();
-    store.save(&stand_in, block.pieces(0..8)).unwrap();
-    drop(store);
-    assert_eq!(open(&below).aside(), Some(vec![block.header].into()));
-}
 
-#[test]
-fn nor_if_those_headers_are_unread_or_their_deletion_is_not_synced() {
-    for (kinds, suffix) in [(ANY, "aside"), (&[Call::Sync][..], "")] {
-        let (below, disk, blocks, _) = used();
-        let (store, block) = (open(&disk), &blocks[3]);
-        let stand_in = Header::stand_in(&chain(), &key(), 50, block.header.commitment);
-        store.save(&blocks[4].header, blocks[4].pieces(0..8)).unwrap();
-        // The file's sync fails, and then the directory's.
-        disk.fail(kinds, suffix, 0..if suffix.is_empty() { 2 } else { usize::MAX });
-        store.set_aside(Some(vec![block.header].into()));
-        let is_saved = store.save(&stand_in, block.pieces(0..8)).is_ok();
-        drop((store, disk));
-        let is_stale = open(&below).aside().is_some_and(|it| it.headers != [block.header]);
-        assert!(!(is_saved && is_stale), "{suffix}: a restart takes the old list for all");
-    }
-}
 
-#[test]
-fn headers_that_are_unread_are_a_fault_and_stay_until_a_retry_has_read_them() {
-    let (below, disk, blocks, _) = used();
-    let (old, new) = (open(&below).aside().unwrap(), blocks[3].header);
-    let store = open(&disk);
-    disk.fail(&[Call::Read], "aside", 0..usize::MAX);
-    assert_eq!(store.aside(), None);
-    store.set_aside(Some(vec![new].into()));
-    let stand_in = Header::stand_in(&chain(), &key(), 50, new.commitment);
-    store.save(&stand_in, blocks[3].pieces(0..8)).unwrap();
-    store.retry();
-    assert!(store.health().is_err() && store.has_unread() && store.take_aside().is_none());
-    let restarted = || open(&disk::snapshot(&below).unwrap()).aside();
-    assert_eq!(restarted(), None, "a restart takes the old list for all");
-
-    disk.recover();
-    store.retry();
-    assert!(matches!(store.take_aside(), Some(Input::Aside(Some(read))) if read == old));
-    assert!(store.health().is_ok() && !store.has_unread());
-    store.set_aside(Some(vec![old.headers[0], new].into()));
-    store.sync_aside();
-    assert_eq!(store.aside(), Some(vec![old.headers[0], new].into()));
-}
 
 #[test]
 fn traces_that_are_unread_are_a_fault_and_a_write_of_them_that_fails_is_repeated() {
-    let (below, disk, blocks, _) = used();
+    let below = MemoryDisk::default();
+    let (disk, blocks) = (Failing::over(&below), blocks());
     let [old, new] = [0, 1].map(|at| [blocks[at].header; 2]);
     let store = open(&disk);
-    store.traces();
+    store.save(&blocks[0].header, blocks[0].pieces(0..8)).unwrap();
     disk.fail(&[Call::Write], "traces.0", 0..usize::MAX);
-    store.set_traces(vec![old]);
-    store.write_traces();
+    store.witness(vec![old]);
+    store.prune(1_000);
+    assert_eq!(files(&disk, ".custody").len(), 1, "the only record of a header has gone");
     disk.recover();
-    assert!(store.has_unread());
-    store.retry();
+    store.pass(1);
+    assert_eq!(files(&disk, ".custody"), [""; 0]);
     drop(store);
 
-    let store = open(&disk);
     disk.fail(&[Call::Read], "traces.0", 0..usize::MAX);
-    assert!(store.traces().is_empty() && store.has_unread_traces() && store.health().is_err());
-    store.set_traces(vec![new]);
-    store.write_traces();
+    let store = open(&disk);
+    assert!(store.heard().spans.is_empty());
+    assert!(store.heard().has_unread_spans && store.health().is_err());
+    store.witness(vec![new]);
+    store.write();
     disk.recover();
     store.retry();
-    let read = store.take_traces();
-    assert!(
-        matches!(read, Some(Input::Traces { spans, is_unread: false }) if spans.contains(&old))
-    );
-    assert!(store.health().is_ok());
+    assert!(store.heard().spans.contains(&old));
+    assert!(!store.heard().has_unread_spans && store.health().is_ok());
     drop((store, disk));
-    let found = open(&below).traces();
+    let found = open(&below).heard().spans.clone();
     assert!(found.contains(&old) && found.contains(&new));
+}
+
+#[test]
+fn chunks_stay_while_the_file_with_their_latest_claim_is_unread() {
+    let (disk, block) = (Failing::over(&MemoryDisk::default()), Block::new(1, 3_000));
+    open(&disk).save(&block.header, block.pieces(0..32)).unwrap();
+    open(&disk).supply(90, &block.encoded).unwrap();
+    disk.fail(&[Call::Read], "1.custody", 0..usize::MAX);
+    let store = open(&disk);
+    store.prune(50);
+    store.pass(1);
+    assert!(store.chunk(block.root(), 0).is_err());
+    disk.recover();
+    store.retry();
+    assert_eq!((store.held(block.root()).chunks.len(), block.load(&store)), (32, block.pieces(0..32)));
 }

@@ -1,24 +1,28 @@
 //! The store, on disks that lose power, rot and fill up.
 
-mod aside;
 mod custody;
 mod damage;
 mod failures;
-mod format;
 mod guard;
+mod migration;
 mod model;
+mod notes;
 mod place;
 mod power;
 mod rates;
 mod reads;
-mod traces;
+mod rig;
+mod space;
+mod witness;
 
 use std::sync::Arc;
 
 use rand::{RngCore, SeedableRng};
 use swell_codec::{Encoded, Pieces, Root};
 use swell_protocol::{BlockId, ChainId, Header, IndexSet, SecretKey, Slot};
-use swell_store::{Disk, Options, Store};
+use swell_store::{Disk, Options};
+
+use crate::rig::Store;
 
 fn chain() -> ChainId {
     ChainId::named("test")
@@ -68,6 +72,12 @@ impl Block {
 
     fn pieces(&self, indexes: impl IntoIterator<Item = u32>) -> Pieces {
         indexes.into_iter().map(|index| self.encoded.chunk(index)).collect()
+    }
+
+    /// Submits a save of these chunks, and gives its id.
+    fn queue(&self, store: &Store, indexes: impl IntoIterator<Item = u32>) -> u64 {
+        let claim = swell_protocol::Claim::Published { header: self.header };
+        store.queue_save(self.header.commitment, claim, self.pieces(indexes).into())
     }
 
     /// All of it that the store gives back.

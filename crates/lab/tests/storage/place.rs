@@ -8,9 +8,9 @@ use std::{fs, io};
 use swell_codec::Root;
 use swell_lab::disk::MemoryDisk;
 use swell_protocol::{IndexSet, SecretKey};
-use swell_store::{Directory, Disk, Fault, File, Lock, OpenError, Options, Store};
+use swell_store::{Directory, Disk, Fault, File, Lock, OpenError, Options};
 
-use crate::{Block, chain, files, key, open};
+use crate::{Block, Store, chain, key, open};
 
 struct Site {
     folder: tempfile::TempDir,
@@ -100,9 +100,9 @@ fn after_a_restore_only_what_is_at_the_path_is_claimed_and_it_is_locked_and_guar
         restore(&site);
         assert!(site.store.check() && !site.store.check());
         assert_eq!((site.counts(), site.store.health()), ([32, 0], Ok(())));
-        let mut lost = site.store.take_lost();
+        let mut lost = site.store.heard().lost.clone();
         lost.retain(|(_, chunks)| !chunks.is_empty());
-        assert_eq!(lost, [(site.blocks[1].id(), IndexSet::from(0..32))]);
+        assert_eq!(lost, [(site.blocks[1].root(), IndexSet::from(0..32))]);
         assert!(matches!(open_at(&site.at("data"), &key()), Err(OpenError::InUse)));
         save(&site.store, &site.blocks[1]).unwrap();
         let site = site.restart();
@@ -116,12 +116,13 @@ fn a_save_or_a_supply_notices_a_restore_by_itself() {
     for restore in RESTORES {
         let site = Site::new();
         restore(&site);
-        assert_eq!(save(&site.store, &Block::new(3, 3000)), Err(Fault::Deleted));
+        save(&site.store, &Block::new(3, 3000)).unwrap();
+        assert!(site.store.held(site.blocks[1].root()).chunks.is_empty(), "the loss is not reported");
         assert_eq!(site.counts()[1], 0);
 
         let site = Site::new();
         restore(&site);
-        site.store.supply(&site.blocks[1].header, &site.blocks[1].encoded).unwrap();
+        site.store.supply(2, &site.blocks[1].encoded).unwrap();
         assert_eq!(site.restart().counts(), [32, 32]);
     }
 }
@@ -139,65 +140,14 @@ fn with_rounds(path: &Path) -> Store {
 }
 
 #[test]
-fn a_lost_guard_frees_no_round_that_an_earlier_release_may_have_signed_since() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("data");
-    assert!(sign(&with_rounds(&path), 20, 1));
-    // That release leaves a segment with no mark after it.
-    for name in ["000000000007.next", "000000000007.custody"] {
-        fs::write(path.join(name), "").unwrap();
+fn a_directory_that_replaces_a_draining_one_gets_the_mark() {
+    for restore in RESTORES {
+        let site = Site::new();
+        site.store.perform(swell_protocol::custody::DiskJob::Draining(true));
+        restore(&site);
+        site.store.inspect();
+        assert_eq!(site.restart().store.heard().draining, Some(Ok(true)));
     }
-    fs::remove_file(path.join("guard")).unwrap();
-    for _ in 0..2 {
-        let store = with_rounds(&path);
-        assert_eq!([0, 30].map(|slot| sign(&store, slot, 2)), [false, false]);
-    }
-}
-
-#[test]
-fn nor_does_it_if_this_release_had_made_no_segment() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("data");
-    assert!(sign(&with_rounds(&path), 20, 1));
-    fs::write(path.join("000000000007.custody"), "").unwrap();
-    fs::remove_file(path.join("guard")).unwrap();
-    let store = with_rounds(&path);
-    assert_eq!([0, 30].map(|slot| sign(&store, slot, 2)), [false, false]);
-}
-
-#[test]
-fn nor_does_it_if_the_guard_was_unread_while_this_release_saved_blocks_again() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("data");
-    assert!(sign(&with_rounds(&path), 20, 1));
-    fs::write(path.join("000000000007.custody"), "").unwrap();
-    fs::remove_file(path.join("guard")).and_then(|()| fs::create_dir(path.join("guard"))).unwrap();
-    save(&with_rounds(&path), &Block::new(3, 3000)).unwrap();
-    fs::remove_dir(path.join("guard")).unwrap();
-    let store = with_rounds(&path);
-    assert_eq!([0, 30].map(|slot| sign(&store, slot, 2)), [false, false]);
-}
-
-/// Whether round 30 is signed after a release that does not know `rounds` has lost its guard, and refused a turn.
-fn signs_after_going_back(has_saved: bool) -> bool {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("data");
-    assert!(!sign(&with_rounds_and_a_lost_guard(&path), 0, 2));
-    for name in ["000000000007.next", "000000000007.custody"].iter().filter(|_| has_saved) {
-        fs::write(path.join(name), "").unwrap();
-    }
-    sign(&with_rounds(&path), 30, 2)
-}
-
-#[test]
-fn nor_does_one_that_the_earlier_release_has_written_again() {
-    assert!(!signs_after_going_back(true));
-}
-
-#[test]
-#[should_panic(expected = "it may sign that round again")]
-fn known_issue_n_vow3_nor_does_it_if_that_release_has_left_no_file() {
-    assert!(!signs_after_going_back(false), "it may sign that round again");
 }
 
 #[test]
@@ -258,7 +208,7 @@ fn known_issue_c26_a_lost_guard_leaves_a_round_of_a_height_that_has_only_eight()
 fn a_supply_into_a_deleted_directory_writes_the_whole_block() {
     let site = Site::new();
     fs::remove_dir_all(site.at("data")).unwrap();
-    site.store.supply(&site.blocks[1].header, &site.blocks[1].encoded).unwrap();
+    site.store.supply(2, &site.blocks[1].encoded).unwrap();
     assert_eq!(site.restart().counts(), [0, 32]);
 }
 
@@ -275,7 +225,7 @@ fn a_directory_that_turns_up_is_read_and_none_of_it_is_overwritten() {
     assert!(site.blocks.iter().all(|block| store.indexes(block.root()).len() == 32));
     assert!(!sign(&store, 2, 9));
     drop(store);
-    assert_eq!(open_at(&path, &key()).unwrap().inventory().len(), 3);
+    assert_eq!(open_at(&path, &key()).unwrap().heard().ledger.len(), 3);
 }
 
 #[test]
@@ -287,7 +237,7 @@ fn so_is_a_backup_that_is_copied_over_a_younger_directory() {
     assert!(store.check() && store.indexes(young.root()).is_empty());
     save(&store, &young).unwrap();
     drop(store);
-    assert_eq!(open_at(&site.at("young"), &key()).unwrap().inventory().len(), 3);
+    assert_eq!(open_at(&site.at("young"), &key()).unwrap().heard().ledger.len(), 3);
 }
 
 #[test]
@@ -311,17 +261,6 @@ fn another_keys_directory_that_takes_its_place_is_left_alone() {
     }
 }
 
-#[test]
-fn no_segment_has_the_number_of_a_deleted_one() {
-    let (disk, block) = (MemoryDisk::default(), Block::new(1, 3000));
-    let mut names = std::collections::BTreeSet::new();
-    for _ in 0..3 {
-        save(&open(&disk), &block).unwrap();
-        let name = files(&disk, ".custody").remove(0);
-        disk.remove(&name).unwrap();
-        assert!(names.insert(name) && files(&disk, ".next").len() == 1);
-    }
-}
 
 /// A disk whose open files die each time that it is attached again.
 #[derive(Clone, Debug, Default)]

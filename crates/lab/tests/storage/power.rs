@@ -1,13 +1,15 @@
 //! A power cut after every single change that a workload makes to the disk.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use swell_codec::Root;
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_protocol::{IndexSet, Slot, ToSave};
-use swell_store::{Options, Store};
+use swell_store::{Options};
 
-use crate::{Block, chain, key, open};
+use crate::{Block, Store, chain, key, open};
+
+static IDLE: LazyLock<Block> = LazyLock::new(|| Block::new(0, 0));
 
 /// What the node has told the world.
 #[derive(Default)]
@@ -15,6 +17,7 @@ struct Promises {
     /// A block's place in the workload, and a chunk's index.
     acknowledged: Vec<(usize, u32)>,
     signed: Vec<Slot>,
+    idle_slots: Vec<Slot>,
     pruned_before: Slot,
 }
 
@@ -34,11 +37,15 @@ fn work(disk: &FaultyDisk, blocks: &[Block]) -> Promises {
             if guard.reserve(slot).and_then(|()| guard.record(slot, block.root())).is_ok() {
                 promises.signed.push(slot);
             }
-            for indexes in [0..7, 90..99] {
-                if store.save(&block.header, block.pieces(indexes.clone())).is_ok() {
-                    promises.acknowledged.extend(indexes.map(|index| (at, index)));
-                }
+            // These two share a sync, so either may be torn.
+            let saves = [0..7, 90..99].map(|indexes| (block.queue(&store, indexes.clone()), indexes));
+            store.write();
+            for (_, indexes) in saves.into_iter().filter(|it| store.heard().saved[&it.0].is_ok()) {
+                promises.acknowledged.extend(indexes.map(|index| (at, index)));
             }
+            // One root is claimed in every slot, so its chunks are copied out of the first segment.
+            let idle = Block::of(slot, IDLE.encoded.clone());
+            promises.idle_slots.extend(store.save(&idle.header, idle.pieces(0..32)).ok().map(|()| slot));
             let whole = IndexSet::from(0..block.header.commitment.layout().k());
             let chunks = ToSave::FromBlock(block.encoded.clone(), whole.clone());
             if store.save(&block.header, chunks).is_ok() {
@@ -53,20 +60,28 @@ fn work(disk: &FaultyDisk, blocks: &[Block]) -> Promises {
 
 /// The first promise that the restarted node breaks.
 fn broken(store: &Store, blocks: &[Block], promises: &Promises) -> Option<String> {
-    for held in store.inventory() {
-        let block = blocks.iter().find(|block| block.header == held.header).unwrap();
+    for block in blocks {
+        let held = store.held(block.root());
         let stored = block.load(store);
         assert!(stored.chunks.iter().all(|c| *c == block.encoded.chunk(c.index())));
         if stored != block.pieces(held.chunks.iter()) {
-            return Some(format!("slot {} claims chunks that it lacks", held.header.slot));
+            return Some(format!("slot {} claims chunks that it lacks", block.header.slot));
         }
     }
     for &(at, index) in &promises.acknowledged {
         let slot = blocks[at].header.slot;
         if slot >= promises.pruned_before
-            && store.chunk(blocks[at].root(), index).unwrap().is_none()
+            && (store.chunk(blocks[at].root(), index).unwrap().is_none()
+                || !store.held(blocks[at].root()).has_header(&blocks[at].header))
         {
             return Some(format!("lost chunk {index} of slot {slot}"));
+        }
+    }
+    let idle = store.held(IDLE.root());
+    for &slot in promises.idle_slots.iter().filter(|&&slot| slot >= promises.pruned_before) {
+        let is_claimed = idle.claims.values().any(|(claim, _)| claim.slot() == Some(slot));
+        if !is_claimed || IDLE.load(store) != IDLE.pieces(0..32) {
+            return Some(format!("lost the empty block of slot {slot}"));
         }
     }
     let (guard, other) = (store.guard(), Root::from_bytes([9; 32]));
@@ -92,7 +107,7 @@ fn cut_everywhere(prepare: impl Fn(&FaultyDisk)) -> Vec<String> {
             let failure = broken(&store, &blocks, &promises);
             found.extend(failure.map(|what| format!("{what}: cut at {changes}, {unsynced:?}")));
             // Whatever was torn, the node can go on.
-            let next = Block::of(200, blocks[0].encoded.clone());
+            let next = Block::new(200, 100);
             store.save(&next.header, next.pieces(20..24)).unwrap();
             assert!(store.guard().reserve(200).or_else(|_| store.guard().reserve(210)).is_ok());
             drop(store);

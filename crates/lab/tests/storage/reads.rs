@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex};
 
 use swell_lab::disk::MemoryDisk;
 use swell_protocol::{IndexSet, ToSave};
-use swell_store::{Disk, Fault, File, Lock};
+use swell_store::{Disk, Fault, File, Lock, Options};
 
-use crate::{Block, files, open};
+use crate::{Block, Store, chain, key, files, open};
 
 /// Linux's numbers for an input/output error, and for a process with too many open files.
 const EIO: i32 = 5;
@@ -100,7 +100,9 @@ fn a_save_from_a_block_writes_what_a_save_of_its_chunks_writes() {
         let kept: IndexSet = (0..n).filter(|&i| i < n / 2 + 3 || i % 7 < 2 || i == n - 1).collect();
         let written = |chunks: ToSave| {
             let disk = MemoryDisk::default();
-            open(&disk).save(&block.header, chunks).unwrap();
+            let options = Options { run: 1, ..Options::default() };
+            let store = Store::open(Arc::new(disk.clone()), &chain(), &key(), options);
+ store.unwrap().save(&block.header, chunks).unwrap();
             assert_eq!(block.load(&open(&disk)), block.pieces(kept.iter()));
             let file = disk.open(&files(&disk, ".custody")[0]).unwrap();
             let mut bytes = vec![0; file.bytes().unwrap() as usize];
@@ -120,7 +122,7 @@ fn a_load_reads_only_the_chunks_that_it_names() {
     assert_eq!(store.usage().whole_blocks, 1);
     disk.state().read_bytes = 0;
     let wanted = IndexSet::from_iter([3, 4, 5, 700, 1_400, 2_000]);
-    assert_eq!(store.load(block.id(), &wanted).unwrap(), block.pieces([3, 4, 5, 700, 1_400]));
+    assert_eq!(store.load(block.root(), &wanted).unwrap(), block.pieces([3, 4, 5, 700, 1_400]));
     assert!(disk.state().read_bytes < 12_000, "five chunks and three proofs");
 }
 
@@ -130,8 +132,8 @@ fn a_read_that_fails_is_an_error_until_the_chunk_has_been_saved_again() {
     let store = open(&disk);
     store.save(&block.header, whole(&block)).unwrap();
     disk.state().bad_bytes = 50_000..50_001;
-    assert!(store.load(block.id(), &originals(&block)).is_err());
-    let [(_, bad)] = &store.take_lost()[..] else { panic!("one block should be restored") };
+    assert!(store.load(block.root(), &originals(&block)).is_err());
+    let [(_, bad)] = &store.heard().lost.clone()[..] else { panic!("one block should be restored") };
     let [index] = bad.iter().collect::<Vec<_>>()[..] else { panic!("one byte is in one chunk") };
 
     let restarted = |store| {
@@ -139,7 +141,7 @@ fn a_read_that_fails_is_an_error_until_the_chunk_has_been_saved_again() {
         open(&disk)
     };
     let store = restarted(store);
-    assert_eq!(store.inventory()[0].chunks, originals(&block).difference(bad));
+    assert_eq!(store.held(block.root()).chunks, originals(&block).difference(bad));
     assert!(store.chunk(block.root(), index).is_err());
     assert!(store.chunk(block.root(), index + 1).unwrap().is_some());
     // It may have been torn, or acknowledged.
@@ -158,11 +160,11 @@ fn a_disk_that_reads_again_has_lost_nothing() {
     let store = open(&disk);
     store.save(&block.header, whole(&block)).unwrap();
     disk.state().bad_bytes = 0..u64::MAX;
-    assert!(store.load(block.id(), &originals(&block)).is_err());
+    assert!(store.load(block.root(), &originals(&block)).is_err());
     assert!(store.chunk(block.root(), 0).is_err());
     disk.state().bad_bytes = 0..0;
     assert_eq!(block.load(&store), block.pieces(originals(&block).iter()));
-    assert!(store.take_lost().iter().all(|(_, chunks)| chunks.is_empty()));
+    assert!(store.heard().lost.iter().all(|(_, chunks)| chunks.is_empty()));
 }
 
 #[test]
@@ -188,95 +190,51 @@ fn what_needs_a_descriptor_and_gets_none_says_so() {
     let store = open(&disk);
     disk.state().is_out_of_descriptors = true;
     assert!(store.chunk(blocks[0].root(), 0).is_err());
-    assert!(store.load(blocks[0].id(), &originals(&blocks[0])).is_err());
+    assert!(store.load(blocks[0].root(), &originals(&blocks[0])).is_err());
     assert_eq!(store.save(&blocks[0].header, whole(&blocks[0])), Err(Fault::NoDescriptors));
-    assert_eq!(store.take_lost(), []);
+    assert_eq!(store.heard().lost, []);
     disk.state().is_out_of_descriptors = false;
     assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some());
 }
 
-#[test]
-fn blocks_that_drip_use_up_only_their_own_room() {
-    let store = open(&MemoryDisk::default());
-    let first = Block::new(0, 500_000);
-    let dripped: Vec<_> = (0..100).map(|slot| Block::of(slot, first.encoded.clone())).collect();
-    for index in 0..200 {
-        for block in &dripped {
-            let saved = store.save(&block.header, block.pieces([index]));
-            assert!(matches!(saved, Ok(()) | Err(Fault::TooManyParts)), "{saved:?}");
-        }
-    }
-    assert_eq!(store.health(), Ok(()));
-    assert!(store.usage().custody_bytes < 100 * 250_000, "{:?}", store.usage());
-    let honest = Block::new(100, 3_000);
-    store.save(&honest.header, honest.pieces(0..8)).unwrap();
-    // The block may be an honest one that liars have held back.
-    store.save(&first.header, whole(&first)).unwrap();
-    assert_eq!(first.load(&store), first.pieces(originals(&first).iter()));
-}
 
-/// No receipt is signed until that header is on the disk.
-#[test]
-fn a_block_that_has_used_up_its_room_still_takes_its_proposers_header_once() {
-    let (store, block) = (open(&MemoryDisk::default()), Block::new(0, 500_000));
-    let (chain, key) = (crate::chain(), crate::key());
-    let stand_in = swell_protocol::Header::stand_in(&chain, &key, 0, block.header.commitment);
-    while store.save(&stand_in, block.pieces([0])).is_ok() {}
-    let name = || store.save(&block.header, block.pieces([]));
-    assert_eq!([name(), name()], [Ok(()), Err(Fault::TooManyParts)]);
-    assert_eq!(store.inventory()[0].header, block.header);
-}
 
 #[test]
 fn a_block_that_is_supplied_after_each_start_is_young_again_and_takes_little_more_room() {
-    use swell_protocol::{Age, Header, Input};
-
     let (disk, block) = (MemoryDisk::default(), Block::new(0, 500_000));
-    let stand_in = Header::stand_in(&crate::chain(), &crate::key(), 0, block.header.commitment);
-    let is_young =
-        || matches!(open(&disk).ages()[..], [Input::Aged { age, .. }] if age == Age::default());
+    let is_young = || open(&disk).held(block.root()).ages_s().contains(&0);
     open(&disk).save(&block.header, whole(&block)).unwrap();
     let mut bytes = Vec::new();
     for _ in 0..50 {
         let store = open(&disk);
-        (0..2).for_each(|_| store.grow_older(Age { heights: 1, ..Age::default() }));
+        store.pass(1);
         drop(store);
         assert!(!is_young());
         let store = open(&disk);
-        store.supply(&stand_in, &block.encoded).unwrap();
+        store.supply(0, &block.encoded).unwrap();
         bytes.push(store.usage().custody_bytes);
         drop(store);
         assert!(is_young());
     }
     assert!(bytes[49] - bytes[14] < 35 * 20_000, "{bytes:?}");
     let store = open(&disk);
-    assert_eq!(store.inventory()[0].header, block.header);
+    assert!(store.held(block.root()).has_header(&block.header));
     assert_eq!(block.load(&store), block.pieces(originals(&block).iter()));
     let k = block.header.commitment.layout().k();
     assert_eq!(store.save(&block.header, block.pieces(k..k + 8)), Ok(()), "its lane has no room");
 }
 
-#[test]
-fn a_supply_writes_what_a_block_with_no_parts_left_lacks() {
-    let (store, block) = (open(&MemoryDisk::default()), Block::new(0, 500_000));
-    let k = block.header.commitment.layout().k();
-    store.save(&block.header, block.pieces(k..2 * k)).unwrap();
-    assert!((1..k).any(|index| store.save(&block.header, block.pieces([index])).is_err()));
-    store.supply(&block.header, &block.encoded).unwrap();
-    assert_eq!(store.indexes(block.root()).len(), 2 * k);
-}
 
 #[test]
-fn a_supply_of_a_block_with_no_parts_left_does_not_rely_on_chunks_that_have_rotted() {
+fn a_supply_does_not_rely_on_chunks_that_have_rotted() {
     let (disk, block) = (MemoryDisk::default(), Block::new(0, 500_000));
     let k = block.header.commitment.layout().k();
     let store = open(&disk);
     store.save(&block.header, whole(&block)).unwrap();
-    while store.save(&block.header, block.pieces([k])).is_ok() {}
     swell_lab::disk::flip_bit(&disk, &files(&disk, ".custody")[0], 8 * 250_000).unwrap();
-    store.supply(&block.header, &block.encoded).unwrap();
+    store.supply(0, &block.encoded).unwrap();
     drop(store);
-    let loaded = open(&disk).load(block.id(), &originals(&block)).unwrap();
+    let loaded = open(&disk).load(block.root(), &originals(&block)).unwrap();
     assert!(loaded == block.pieces(0..k), "a chunk was damaged before it was acknowledged");
 }
 
@@ -289,7 +247,6 @@ fn a_renewal_that_succeeds_outlasts_a_power_cut_whatever_could_be_read() {
     let store = open(&full);
     store.save(&block.header, block.pieces(0..k / 2)).unwrap();
     store.save(&block.header, block.pieces(k..2 * k)).unwrap();
-    while store.save(&block.header, block.pieces([k])).is_ok() {}
     drop(store);
     let mut successes = 0;
     for (changes, seed) in (0..20).flat_map(|changes| (0..4).map(move |seed| (changes, seed))) {
@@ -298,12 +255,12 @@ fn a_renewal_that_succeeds_outlasts_a_power_cut_whatever_could_be_read() {
         let store = open(&disk);
         medium.state().bad_bytes = 0..seed % 2 * 10_000;
         disk.cut_power_after(changes);
-        let is_kept = store.supply(&block.header, &block.encoded).is_ok();
+        let is_kept = store.supply(0, &block.encoded).is_ok();
         drop((store, disk));
         medium.state().bad_bytes = 0..0;
         if is_kept {
             successes += 1;
-            let loaded = open(&medium).load(block.id(), &originals(&block)).unwrap();
+            let loaded = open(&medium).load(block.root(), &originals(&block)).unwrap();
             assert!(loaded == block.pieces(0..k), "{changes} changes, seed {seed}");
         }
     }

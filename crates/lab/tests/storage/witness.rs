@@ -1,12 +1,12 @@
-//! The validators' traces outlast a power cut in any write, and a directory that comes late.
+//! The witness record outlasts a power cut in any write, and a directory that comes late.
 
 use std::sync::Arc;
 
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
-use swell_protocol::{Header, Input};
-use swell_store::{Directory, Store};
+use swell_protocol::Header;
+use swell_store::{Directory};
 
-use crate::{Block, chain, key, open};
+use crate::{Block, Store, chain, key, open};
 
 #[test]
 fn a_power_cut_in_a_write_leaves_the_traces_before_it() {
@@ -17,16 +17,16 @@ fn a_power_cut_in_a_write_leaves_the_traces_before_it() {
         let medium = MemoryDisk::default();
         let disk = FaultyDisk::new(Arc::new(medium.clone()), Unsynced::Torn(seed));
         let store = open(&disk);
-        assert!(store.traces().is_empty());
+        assert!(store.heard().spans.is_empty());
         for from in [0, 1 << 50, 1 << 60] {
             if from == 1 << 60 {
                 disk.cut_power_after(changes);
             }
-            store.set_traces(spans(from));
-            store.write_traces();
+            store.witness(spans(from));
+            store.write();
         }
         drop((store, disk));
-        let found = open(&medium).traces();
+        let found = open(&medium).heard().spans.clone();
         let has = |from| spans(from).iter().all(|span| found.contains(span));
         assert!(has(1 << 50), "{changes}");
         is_whole = has(1 << 60);
@@ -35,33 +35,29 @@ fn a_power_cut_in_a_write_leaves_the_traces_before_it() {
 }
 
 #[test]
-fn a_directory_that_comes_late_keeps_its_traces_and_its_headers_and_tells_them() {
+fn a_directory_that_comes_late_keeps_its_traces_and_tells_them() {
     let folder = tempfile::tempdir().unwrap();
     let [path, volume, early] = ["data", "volume", "early"].map(|name| folder.path().join(name));
     let start = || {
         let disk = Arc::new(Directory::new(&path).unwrap());
         let store = Store::open(disk, &chain(), &key(), Default::default()).unwrap();
-        store.resume_aside();
-        (store.traces(), store)
+        let spans = store.heard().spans.clone();
+(spans, store)
     };
     let [old, new] = [1, 2].map(|slot| Block::new(slot, 1000).header);
     let (_, store) = start();
-    store.set_traces(vec![[old; 2]]);
-    store.write_traces();
-    store.set_aside(Some(vec![old].into()));
-    store.sync_aside();
+    store.witness(vec![[old; 2]]);
+    store.write();
     drop(store);
     std::fs::rename(&path, &volume).unwrap();
 
     let (_, store) = start();
-    store.set_traces(vec![[new; 2]]);
+    store.witness(vec![[new; 2]]);
     std::fs::rename(&path, &early).unwrap();
     std::fs::rename(&volume, &path).unwrap();
     store.inspect();
-    assert!(
-        matches!(store.take_traces(), Some(Input::Traces { spans, .. }) if spans == [[old; 2]])
-    );
-    assert!(matches!(store.take_aside(), Some(Input::Aside(Some(it))) if it.headers == [old]));
+    assert_eq!(store.heard().spans, [[old; 2]]);
+    store.write();
     drop(store);
     let (found, _) = start();
     assert!(found.contains(&[old; 2]) && found.contains(&[new; 2]));

@@ -1,0 +1,174 @@
+//! Directories of format 3. The stores of three earlier commits wrote those in `format-3`, which must never be made anew.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::Root;
+use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
+use swell_protocol::{Claim, Header, IndexSet, LinkRates, SecretKey, Slot};
+use swell_store::{Disk, GuardError};
+
+use crate::rig::Held;
+use crate::{Block, Store, chain, files, open};
+
+fn written_by(commit: &str) -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage/format-3").join(commit);
+    for entry in folder.read_dir().unwrap().map(Result::unwrap) {
+        let file = disk.create(entry.file_name().to_str().unwrap()).unwrap();
+        file.write_at(0, &std::fs::read(entry.path()).unwrap()).unwrap();
+    }
+    disk
+}
+
+#[test]
+fn a_directory_of_commit_702784d_opens_with_all_that_it_held() {
+    let disk = written_by("702784d");
+    let (blocks, other) =
+        ([1, 2, 30].map(|slot| Block::new(slot, 3_000)), Root::from_bytes([9; 32]));
+    for next in [31, 32] {
+        let store = open(&disk);
+        assert_eq!((store.health(), store.heard().ledger.len()), (Ok(()), blocks.len()));
+        for block in &blocks {
+            let held = store.held(block.root());
+            assert!(held.has_header(&block.header) && held.chunks == (0..32).chain(40..44).collect());
+            assert_eq!(block.load(&store), block.pieces((0..32).chain(40..44)));
+            let refusal = store.guard().record(block.header.slot, other);
+            assert!(
+                matches!(refusal, Err(GuardError::AlreadySigned(_, root)) if root == block.root())
+            );
+        }
+        assert_eq!(store.epochs().list().unwrap(), [b"a validator set"]);
+        assert_eq!(store.remembered(), Some(LinkRates { up: 1e6, down: 2e6 }));
+        store.reserve(next).unwrap();
+    }
+}
+
+#[test]
+fn its_guard_goes_on_with_a_full_disk_and_a_lost_copy() {
+    for (is_full, lost) in [(true, 0), (true, 4096), (false, 0), (false, 4096)] {
+        let disk = written_by("702784d");
+        disk.set_capacity(if is_full { disk.used_bytes() } else { u64::MAX });
+        for slot in 31..35 {
+            disk.open("guard").unwrap().write_at(lost, &[0xff; 100]).unwrap();
+            let store = open(&disk);
+            assert!(slot == 31 || store.reserve(slot - 1).is_err());
+            store.reserve(slot).unwrap();
+        }
+    }
+}
+
+fn block(byte: u8) -> Block {
+    Block::of(1, Arc::new(swell_codec::encode(vec![byte; 100].into()).unwrap()))
+}
+
+fn anothers(byte: u8, slot: Slot) -> Header {
+    Header::sign(&chain(), &SecretKey::from_bytes([2; 32]), slot, block(byte).header.commitment)
+}
+
+/// Each block of the two later directories, with its number of chunks, its age in seconds and its claims. The first
+/// was published twice, the second supplied, the third fetched, and the fourth fetched before its header came.
+fn contents() -> [(Block, u32, u64, Vec<Claim>); 4] {
+    let published = |header| Claim::Published { header };
+    let fetched = Claim::Fetched { header: None, slot: None };
+    [
+        (block(1), 40, 90, vec![published(block(1).header), published(anothers(1, 2))]),
+        (block(2), 32, 90, vec![Claim::Pinned { slot: None }]),
+        (block(3), 33, 30, vec![fetched.clone()]),
+        (block(4), 33, 30, vec![fetched, published(anothers(4, 6))]),
+    ]
+}
+
+/// The ages and the told slot are hints, which a power cut may take.
+fn assert_is_whole(store: &Store, has_hints: bool) {
+    assert_eq!((store.health(), store.heard().ledger.len()), (Ok(()), 4));
+    for (block, count, age_s, claims) in contents() {
+        let held = store.held(block.root());
+        let age = Duration::from_secs(if has_hints { age_s } else { age_s.min(held.ages_s()[0]) });
+        let claims = BTreeMap::from_iter(claims.into_iter().map(|it| (it.key(), (it, age))));
+        assert_eq!(held, Held { claims, chunks: (0..count).into(), unsynced: IndexSet::EMPTY });
+        assert_eq!(block.load(store), block.pieces(0..count));
+    }
+    assert!(store.heard().spans.contains(&[anothers(3, 4); 2]), "a header that was set aside is lost");
+    let refusal = store.guard().record(1, block(2).root());
+    assert!(matches!(refusal, Err(GuardError::AlreadySigned(_, root)) if root == block(1).root()));
+    assert_eq!(store.epochs().list().unwrap(), [b"a validator set"]);
+    assert!(store.told() == Some(7) || (!has_hints && store.told().is_none()));
+}
+
+#[test]
+fn a_directory_migrates_whole_and_needs_no_room_for_a_copy() {
+    for commit in ["1192605", "02005d91"] {
+        let disk = written_by(commit);
+        disk.set_capacity(disk.used_bytes() + 3 * 4096);
+        for _ in 0..2 {
+            assert_is_whole(&open(&disk), true);
+        }
+        for obsolete in ["aside", "refilled", ".next"] {
+            assert_eq!(files(&disk, obsolete), [""; 0]);
+        }
+        let mut format = [0; 4];
+        disk.open("identity").unwrap().read_at(8, &mut format).unwrap();
+        assert_eq!(u32::from_le_bytes(format), 4, "an earlier release would take it for its own");
+    }
+    let store = open(&written_by("02005d91"));
+    assert!(store.heard().spans.contains(&[anothers(1, 2); 2]));
+    assert_eq!(store.heard().tombstones, [block(9).root()]);
+}
+
+#[test]
+fn a_full_disk_opens_whole_and_finishes_its_migration_later() {
+    for commit in ["1192605", "02005d91"] {
+        let disk = written_by(commit);
+        for capacity in [disk.used_bytes(), u64::MAX] {
+            disk.set_capacity(capacity);
+            assert_is_whole(&open(&disk), false);
+        }
+        assert_eq!(files(&disk, "aside"), [""; 0]);
+    }
+}
+
+#[test]
+fn no_two_power_cuts_in_a_migration_lose_anything() {
+    for commit in ["1192605", "02005d91"] {
+        for changes in 0.. {
+            let mut is_finished = true;
+            let tears = (0..24).map(|seed| Unsynced::Torn(1_000 * seed + changes));
+            for (later, unsynced) in (0..).zip(tears.chain([Unsynced::Lost, Unsynced::Kept])) {
+                let below = written_by(commit);
+                let has_power = [changes, later].map(|changes| {
+                    let disk = FaultyDisk::new(Arc::new(below.clone()), unsynced);
+                    disk.cut_power_after(changes);
+                    drop(Store::open(Arc::new(disk.clone()), &chain(), &crate::key(), Default::default()));
+                    disk.has_power()
+                });
+                is_finished &= has_power[0];
+                assert_is_whole(&open(&below), false);
+            }
+            if is_finished {
+                assert!(changes > 12, "the migration made only {changes} changes");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn the_old_segments_expire_like_any_others() {
+    let disk = written_by("702784d");
+    let store = open(&disk);
+    store.prune(31);
+    assert_eq!(files(&disk, ".custody"), [""; 0]);
+}
+
+#[test]
+fn a_record_of_rounds_is_kept_only_if_the_release_that_wrote_it_was_the_last_to_run() {
+    for (commit, is_kept) in [("702784d", false), ("1192605", false), ("02005d91", true)] {
+        let disk = written_by(commit);
+        disk.create("rounds").unwrap();
+        (0..2).for_each(|_| drop(open(&disk)));
+        assert_eq!(disk.open("rounds").is_ok(), is_kept, "{commit}");
+    }
+}
