@@ -14,9 +14,9 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use tracing::debug;
 
-use crate::blob::{AHEAD_SLOTS, MAX_ITEM_BLOBS};
 use crate::cx::Cx;
 use crate::signal::Signal;
+use crate::{AHEAD_SLOTS, MAX_ITEM_BLOBS};
 use crate::{BlockId, IndexSet, Output, PeerId, Slot, Time};
 
 /// So many are asked to confirm a blob. With a third lying, liars are most of them once in 11 times,

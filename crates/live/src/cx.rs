@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::explain::{Records, Step};
+use crate::seam::Report;
 use crate::signal::Signal;
 use crate::wire::Message;
 use crate::{BlockId, Counters, Dropped, Event, Incident, Output, PeerId, Time};
@@ -21,8 +22,10 @@ pub(crate) struct Cx {
     pub records: Records,
     /// The router empties this before it returns to the driver.
     signals: VecDeque<Signal>,
-    /// The driver empties this after every batch of inputs.
+    /// The driver empties these three after every batch of inputs.
     outputs: VecDeque<Output>,
+    reports: VecDeque<Report>,
+    events: VecDeque<Event>,
 }
 
 impl Cx {
@@ -34,6 +37,8 @@ impl Cx {
             records: Records::default(),
             signals: VecDeque::new(),
             outputs: VecDeque::new(),
+            reports: VecDeque::new(),
+            events: VecDeque::new(),
         }
     }
 
@@ -54,9 +59,15 @@ impl Cx {
         self.outputs.push_back(output);
     }
 
+    /// Tells custody and signing something.
+    pub fn report(&mut self, report: Report) {
+        self.records.on_report(self.now, &report);
+        self.reports.push_back(report);
+    }
+
     /// Gives the chain news.
-    pub fn report(&mut self, event: Event) {
-        self.output(Output::Event(event));
+    pub fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
     }
 
     /// Notes for the operator something that has happened to a block or its recipe.
@@ -76,10 +87,19 @@ impl Cx {
     pub fn shrink(&mut self) {
         self.signals.shrink_to(USUAL_BURST);
         self.outputs.shrink_to(USUAL_BURST);
+        self.reports.shrink_to(USUAL_BURST);
     }
 
     pub fn next_signal(&mut self) -> Option<Signal> {
         self.signals.pop_front()
+    }
+
+    pub fn next_report(&mut self) -> Option<Report> {
+        self.reports.pop_front()
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
     }
 
     pub fn next_output(&mut self) -> Option<Output> {

@@ -1,9 +1,9 @@
-//! Which peers claim to hold which chunks, of the roots that this node is looking for.
+//! Which links claim to hold which chunks, of the roots that this node is looking for.
 //!
-//! This part owns one lookup for each such root, however many slots it was signed for. A peer is asked with [`Message::Watch`],
-//! and reports again by itself whenever it holds more. It may forget to, so no answer stands for ever. Yet a block that nobody has
-//! costs little, and one that turns up anywhere spreads by itself: every node looks
-//! for its own lane, and is linked to its lane-mates and to members of every other lane.
+//! This part owns one lookup for each such root. A peer is asked with [`Message::Watch`] or
+//! [`Message::WatchRoot`], and then reports by itself whenever it holds more. It may forget to, so no answer
+//! stands for ever. A block that nobody has costs little, and one that turns up anywhere spreads by itself:
+//! every node looks for its own lane, and is linked to its lane-mates and to members of every other lane.
 //!
 //! A claim only makes this node try a peer. The fetcher says when one has proved false.
 
@@ -14,13 +14,13 @@ use rand::seq::SliceRandom;
 use swell_codec::Root;
 
 use crate::bucket::Bucket;
-use crate::catalog::Catalog;
 use crate::cx::Cx;
+use crate::label::Label;
 use crate::peers::Peers;
 use crate::signal::Seek;
 use crate::transfers::OVERDUE;
 use crate::wire::Message;
-use crate::{Dropped, Header, IndexSet, PeerId, Time};
+use crate::{Dropped, IndexSet, Membership, PeerId, Time};
 
 /// A lookup that is short of holders asks more peers this often: once round the world.
 const WAVE_GAP: Duration = Duration::from_millis(300);
@@ -32,8 +32,6 @@ const BACKLOG: usize = 64;
 const BACKLOG_PEERS: usize = 2;
 /// A peer that did not answer, or whose claim failed, is asked again after this long.
 const ASK_AGAIN: Duration = Duration::from_millis(1500);
-/// A peer that knows the root has answered within this long.
-const SILENCE: Duration = Duration::from_secs(1);
 /// However often it has been asked, and whatever it has said, it is asked again after this long while the lookup
 /// is short: for custody, and for a whole block.
 const LONGEST_WAIT: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
@@ -79,7 +77,7 @@ impl Asked {
 }
 
 pub(crate) struct HolderLookup {
-    header: Header,
+    label: Label,
     claims: BTreeMap<PeerId, IndexSet>,
     /// The peers whose claims had no room, and had all of `first_k`.
     whole: IndexSet,
@@ -89,20 +87,10 @@ pub(crate) struct HolderLookup {
     /// When a peer last added to that, after its first answer.
     grown_at: Option<Time>,
     asked: BTreeMap<PeerId, Asked>,
-    /// When each of those was first asked that has said nothing since.
-    unanswered: BTreeMap<PeerId, Time>,
     /// The wave in which each was last asked. This outlasts its link, so there is one for each validator at most.
     turns: BTreeMap<PeerId, u32>,
-    /// The links that have shown the header, and those that have said what they hold.
+    /// The links that have told custody that they have the root.
     leads: IndexSet,
-    answered: IndexSet,
-    /// The leads that the question has reached, and when the last was still waiting for it.
-    reached: IndexSet,
-    lead_at: Time,
-    /// Those whose claims failed while enough was on offer, and that have not spoken since.
-    doubted: IndexSet,
-    /// When one of those last failed, or showed the header again. One that has deleted the block is silent.
-    doubted_at: Time,
     /// The peers whose claims had no room.
     unheard: IndexSet,
     /// Whether it has room for every claim, when it may next get that, and how often it has given it up.
@@ -123,23 +111,17 @@ pub(crate) struct HolderLookup {
 }
 
 impl HolderLookup {
-    fn new(now: Time, header: &Header) -> Self {
+    fn new(now: Time, label: &Label) -> Self {
         Self {
-            header: *header,
+            label: label.clone(),
             claims: BTreeMap::new(),
             whole: IndexSet::EMPTY,
-            first_k: (0..header.commitment.layout().k()).into(),
+            first_k: (0..label.commitment().layout().k()).into(),
             offered: IndexSet::default(),
             grown_at: None,
             asked: BTreeMap::new(),
-            unanswered: BTreeMap::new(),
             turns: BTreeMap::new(),
             leads: IndexSet::EMPTY,
-            answered: IndexSet::EMPTY,
-            reached: IndexSet::EMPTY,
-            lead_at: now,
-            doubted: IndexSet::EMPTY,
-            doubted_at: now,
             unheard: IndexSet::EMPTY,
             is_roomy: false,
             room_at: Time::NEVER,
@@ -170,46 +152,13 @@ impl HolderLookup {
 
     /// The peers that claim the whole block.
     pub fn whole_holders(&self) -> impl Iterator<Item = PeerId> {
-        let k = self.header.commitment.layout().k();
+        let k = self.label.commitment().layout().k();
         self.claims().filter(move |(_, claim)| claim.len() >= k).map(|(peer, _)| peer)
     }
 
     /// Whether every link has been asked, and has had a wave's time to answer.
     pub fn is_exhausted(&self) -> bool {
         self.is_exhausted
-    }
-
-    /// The same, and each that has shown the header has answered, or has been asked and has had its time.
-    pub fn is_settled(&self, now: Time) -> bool {
-        self.is_exhausted && !self.awaits_lead(now)
-    }
-
-    /// Whether one that has shown the header may yet answer.
-    pub fn awaits_lead(&self, now: Time) -> bool {
-        let has_had_time = |peer| self.reached.contains(peer) && now - self.lead_at >= ASK_AGAIN;
-        !self.leads.difference(&self.answered).iter().all(has_had_time)
-    }
-
-    /// Since when those that have shown the header, and have not answered, have had the question.
-    pub fn silent_since(&self) -> Option<Time> {
-        (!self.leads.is_subset(&self.answered)).then_some(self.lead_at)
-    }
-
-    /// Whether enough was on offer from a peer that may only have been slow, or behind a full link.
-    pub fn has_offer_in_doubt(&self, now: Time) -> bool {
-        !self.doubted.is_empty() && now - self.doubted_at < LINGER
-    }
-
-    /// Whether this peer's answer stands, or it has had the question and gives none, since it does not know the root.
-    pub fn has_had_say(&self, now: Time, peer: PeerId, link: &crate::links::Link) -> bool {
-        let is_silent = |&at: &Time| now - at >= SILENCE && !link.has_queued(&watch(&self.header));
-        self.asked.get(&peer).is_some_and(|it| it.wait.is_none())
-            || self.unanswered.get(&peer).is_some_and(is_silent)
-    }
-
-    /// Whether this peer has said nothing since it was last asked.
-    pub fn is_unanswered(&self, peer: PeerId) -> bool {
-        self.unanswered.contains_key(&peer)
     }
 
     /// How often peers have been asked.
@@ -296,7 +245,7 @@ impl HolderLookup {
             |peer: &PeerId| self.asked.get(peer).is_none_or(|it| it.is_due(cx.now, is_urgent));
         let mut unasked: Vec<_> = peers.links.live().filter(is_due).collect();
         unasked.shuffle(&mut cx.rng);
-        let epoch = peers.members.epoch_of(self.header.slot);
+        let epoch = self.label.proposer().and(peers.members.epoch_of(self.label.slot()));
         let lane_of = |peer| epoch?.lanes().lane_of(peer);
         let my_lane = peers.members.me().and_then(lane_of);
         let mut seen: BTreeMap<Option<usize>, usize> = BTreeMap::new();
@@ -306,7 +255,9 @@ impl HolderLookup {
             *position += 1;
             let is_far = !is_urgent && lane_of(peer) != my_lane;
             let turn = self.turns.get(&peer);
-            ranked.push(((turn, peers.scores.is_avoided(cx.now, peer), is_far, *position), peer));
+            let is_avoided = peers.scores.is_avoided(cx.now, peer);
+            ranked
+                .push(((turn, is_avoided, is_far, !self.leads.contains(peer.0), *position), peer));
         }
         ranked.sort_by_key(|&(rank, _)| rank);
         ranked.into_iter().map(|(_, peer)| peer).collect()
@@ -314,7 +265,7 @@ impl HolderLookup {
 }
 
 pub(crate) struct Holders {
-    /// One for each root of the catalog at most.
+    /// One for each root that is live or ordered, at most.
     lookups: BTreeMap<Root, HolderLookup>,
     /// Those that have room for every claim, and since when, oldest first: for custody, and for whole blocks.
     roomy: [VecDeque<(Root, Time)>; 2],
@@ -345,14 +296,14 @@ impl Holders {
     }
 
     /// Keeps up the lookup of a block, and widens it if it is short of holders.
-    pub fn seek(&mut self, cx: &mut Cx, header: &Header, seek: Seek, peers: &mut Peers) {
+    pub fn seek(&mut self, cx: &mut Cx, label: &Label, seek: Seek, peers: &mut Peers) {
         let now = cx.now;
         if seek.is_short {
-            self.give_room(now, header.id().root, seek.is_urgent);
+            self.give_room(now, label.id().root, seek.is_urgent);
         }
         let is_backlog = !seek.is_urgent && self.lookups.len() > BACKLOG;
         let lookup =
-            self.lookups.entry(header.id().root).or_insert_with(|| HolderLookup::new(now, header));
+            self.lookups.entry(label.id().root).or_insert_with(|| HolderLookup::new(now, label));
         lookup.ends_at = now + LINGER;
         let mut budget =
             if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
@@ -371,14 +322,21 @@ impl Holders {
                 return;
             }
         }
-        let lanes = peers.members.epoch_of(header.slot).map_or(0, |epoch| epoch.lanes().count());
+        let lanes = peers
+            .members
+            .epoch_of(label.slot())
+            .unwrap_or(peers.members.current_epoch())
+            .lanes()
+            .count();
         let first_wave =
             if seek.is_urgent { lanes.max(FIRST_WAVE_PEERS) } else { FIRST_WAVE_PEERS };
         let mut unasked = lookup.unasked(cx, seek.is_urgent, peers);
         unasked.retain(|peer| !is_spent || !lookup.turns.contains_key(peer));
         lookup.is_exhausted |= lookup.waves + lookup.put_off >= MAX_FIRST_WAVES
             || (lookup.waves > 0 && unasked.iter().all(|p| lookup.turns.contains_key(p)));
-        let ask = |&peer: &PeerId| peers.links.try_ask(cx, peer, watch(header), seek.is_urgent);
+        let ask = |&peer: &PeerId| {
+            peers.links.try_ask(cx, peer, watch(label, &peers.members), seek.is_urgent)
+        };
         let is_brief = is_backlog && lookup.waves == 0;
         let most = if is_brief { BACKLOG_PEERS } else { first_wave << lookup.waves.min(2) };
         let asked = Vec::from_iter(unasked.iter().copied().filter(ask).take(most));
@@ -394,7 +352,6 @@ impl Holders {
                 .asked
                 .insert(peer, Asked::again_after(now, ASK_AGAIN * lookup.waves.div_ceil(4)));
             lookup.turns.insert(peer, lookup.waves);
-            lookup.unanswered.entry(peer).or_insert(now);
         }
     }
 
@@ -417,26 +374,25 @@ impl Holders {
         }
     }
 
-    /// A peer has sent the header of a block that a client waits for, so it is likely to hold it,
-    /// whatever it has said before. It is asked at once if it never was, and else in the next wave.
+    /// A peer says that it has a root, whatever it has said before. It is preferred in the next wave.
+    /// For a client it is asked at once, if it never was.
     pub fn on_lead(
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        root: Root,
-        catalog: &Catalog,
+        label: &Label,
+        is_urgent: bool,
         peers: &mut Peers,
     ) {
-        let Some(header) = catalog.with_root(root).next().map(|r| &r.header) else { return };
-        let lookup = self.lookups.entry(root).or_insert_with(|| HolderLookup::new(cx.now, header));
-        if lookup.doubted.contains(peer.0) {
-            lookup.doubted_at = cx.now;
-        }
+        let lookup =
+            self.lookups.entry(label.id().root).or_insert_with(|| HolderLookup::new(cx.now, label));
         lookup.leads.insert(peer.0);
         let has_claimed = lookup.whole_holders().any(|holder| holder == peer);
         match lookup.asked.get_mut(&peer) {
             Some(asked) if !has_claimed => asked.wait = Some(WAVE_GAP),
-            None if peers.links.try_ask(cx, peer, watch(header), true) => {
+            None if is_urgent
+                && peers.links.try_ask(cx, peer, watch(label, &peers.members), true) =>
+            {
                 lookup.asked.insert(peer, Asked::again_after(cx.now, ASK_AGAIN));
                 lookup.turns.insert(peer, lookup.waves);
             }
@@ -445,12 +401,12 @@ impl Holders {
     }
 
     /// Keeps up a lookup that has no waves, and asks this peer if that is due.
-    pub fn ask_lead(&mut self, cx: &mut Cx, peer: PeerId, header: &Header, peers: &mut Peers) {
-        let new = || HolderLookup::new(cx.now, header);
-        let lookup = self.lookups.entry(header.id().root).or_insert_with(new);
+    pub fn ask_lead(&mut self, cx: &mut Cx, peer: PeerId, label: &Label, peers: &mut Peers) {
+        let new = || HolderLookup::new(cx.now, label);
+        let lookup = self.lookups.entry(label.id().root).or_insert_with(new);
         lookup.ends_at = cx.now + LINGER;
         if lookup.asked.get(&peer).is_none_or(|it| it.is_due(cx.now, true))
-            && peers.links.try_ask(cx, peer, watch(header), false)
+            && peers.links.try_ask(cx, peer, watch(label, &peers.members), false)
         {
             lookup.asked.insert(peer, Asked::again_after(cx.now, ASK_AGAIN));
             lookup.turns.insert(peer, lookup.waves);
@@ -468,12 +424,9 @@ impl Holders {
     ) -> bool {
         let Some(lookup) = self.lookups.get_mut(&root) else { return false };
         let Some(asked) = lookup.asked.get_mut(&peer) else { return false };
-        lookup.answered.insert(peer.0);
-        lookup.doubted.remove(peer.0);
         let has_answered =
             std::mem::replace(asked, Asked { at: cx.now, wait: None }).wait.is_none();
-        lookup.unanswered.remove(&peer);
-        let chunks = chunks.intersection(&(0..lookup.header.commitment.layout().n()).into());
+        let chunks = chunks.intersection(&(0..lookup.label.commitment().layout().n()).into());
         if lookup.whole.contains(peer.0)
             || lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks))
         {
@@ -498,12 +451,6 @@ impl Holders {
     /// are those whose claims had no room, since the false one may have kept out a true one.
     pub fn on_claim_failed(&mut self, now: Time, root: Root, peer: PeerId) {
         let Some(lookup) = self.lookups.get_mut(&root) else { return };
-        let was_enough =
-            lookup.offered.len() >= lookup.first_k.len() || lookup.has_offer_in_doubt(now);
-        if was_enough && lookup.claims().any(|(holder, _)| holder == peer) {
-            lookup.doubted.insert(peer.0);
-            lookup.doubted_at = now;
-        }
         lookup.forget(peer);
         lookup.unheard.insert(peer.0);
         lookup.recall_unheard(now + WAVE_GAP);
@@ -517,25 +464,7 @@ impl Holders {
             }
             lookup.forget(peer);
             lookup.asked.remove(&peer);
-            let HolderLookup { leads, answered, reached, doubted, .. } = lookup;
-            for peers in [leads, answered, reached, doubted] {
-                peers.remove(peer.0);
-            }
-            lookup.unanswered.remove(&peer);
-        }
-    }
-
-    /// Housekeeping: a lead's time to answer begins once it has had the question, which may wait long for room.
-    pub fn review_leads(&mut self, now: Time, peers: &Peers) {
-        for lookup in self.lookups.values_mut() {
-            let waiting = lookup.leads.difference(&lookup.answered).difference(&lookup.reached);
-            for peer in waiting.iter().map(PeerId) {
-                let link = peers.links.get(peer).filter(|_| lookup.asked.contains_key(&peer));
-                if link.is_some_and(|link| !link.has_queued(&watch(&lookup.header))) {
-                    lookup.reached.insert(peer.0);
-                }
-                lookup.lead_at = now;
-            }
+            lookup.leads.remove(peer.0);
         }
     }
 
@@ -560,8 +489,12 @@ impl Holders {
     }
 }
 
-fn watch(header: &Header) -> Message {
-    Message::Watch(Box::new(*header))
+/// The question for a block. That for a live slot carries the header, which the peer may have missed.
+fn watch(label: &Label, members: &Membership) -> Message {
+    match label.header().filter(|header| members.live_slots().contains(&header.slot)) {
+        Some(header) => Message::Watch(Box::new(*header)),
+        None => Message::WatchRoot(label.id().root),
+    }
 }
 
 #[cfg(test)]

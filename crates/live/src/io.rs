@@ -41,9 +41,9 @@ pub enum Input {
         /// The block's length.
         block_bytes: u64,
     },
-    /// Send this block out. The driver has had [`Swarm::may_publish`] agree, and has made sure on
+    /// Send this block out. The driver has checked that the slot may be signed, and has made sure on
     /// disk that it will never give another block for this slot. Repeating it is harmless, and
-    /// repeats [`Event::Dispersed`] if that has happened.
+    /// repeats [`Dispersed`](crate::Event::Dispersed) if that has happened.
     Publish(Slot, Arc<Encoded>),
     /// A client still waits for the certificate of this block of the node's own. The search for
     /// receipts ends 30 s after the last such word, or the last [`Publish`](Self::Publish).
@@ -61,7 +61,7 @@ pub enum Input {
         unused_bytes: u64,
     },
     /// The driver has taken items of this length for a slot, and none of them before. It has had
-    /// [`Swarm::may_send_ahead`] agree, and keeps them until it is asked to [pack](Output::Pack) them.
+    /// [`may_send_ahead`](crate::Live::may_send_ahead) agree, and keeps them until it is asked to [pack](Output::Pack) them.
     /// With no length, it is only about to take a slot's first.
     Waiting {
         /// The slot whose block may have them.
@@ -97,6 +97,19 @@ pub enum Input {
     },
 }
 
+impl Input {
+    /// The connection that this input came from, or whose state it gives.
+    pub(crate) fn connection(&self) -> Option<PeerId> {
+        match *self {
+            Self::Connected { peer, .. }
+            | Self::Disconnected(peer)
+            | Self::Packet(peer, _)
+            | Self::Malformed(peer) => Some(peer),
+            _ => None,
+        }
+    }
+}
+
 /// Something for the driver to do.
 #[derive(Clone, Debug)]
 pub enum Output {
@@ -113,7 +126,7 @@ pub enum Output {
     /// [`Input::Kept`] if the cache takes them.
     Items(BlockId, Bytes),
     /// This block's proposer has sent its recipe, which is unchecked. Make a draft from it, and
-    /// answer with [`Input::Drafted`]. The draft is of no use after the root's [`Answer`](Self::Answer).
+    /// answer with [`Input::Drafted`]. The draft is of no use after the root's verdict.
     Recipe(Box<Header>, Bytes),
     /// Fill the draft's holes from these parity chunks, and answer with [`Input::Assembled`].
     Mend(BlockId, Pieces),

@@ -94,10 +94,6 @@ impl Scores {
         now < self.wary_until && !self.records.get(&peer).is_some_and(|record| record.is_proven)
     }
 
-    /// When it last sent all that it was asked for.
-    pub fn delivered_at(&self, peer: PeerId) -> Option<Time> {
-        self.records.get(&peer)?.delivered_at
-    }
 
     pub fn check_invariants(&self) {
         assert!(self.records.values().all(|record| record.strikes <= MAX_STRIKES));

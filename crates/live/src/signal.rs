@@ -8,11 +8,12 @@
 
 use std::time::Duration;
 
-use crate::wire::{Hop, Message, PieceId};
-use crate::{BlockId, Header, IndexSet, Offence, PeerId, Slot, Time, ToSave};
+use swell_codec::Root;
 
-/// This node's short name for a block. Its pieces carry it on the wire.
-pub(crate) type Alias = u16;
+pub(crate) use crate::seam::Goal;
+pub(crate) use crate::wire::Alias;
+use crate::wire::{Hop, Message, PieceId};
+use crate::{BlockId, Checked, Header, IndexSet, Offence, PeerId, Slot, Time};
 
 #[derive(Debug)]
 pub(crate) enum Signal {
@@ -26,8 +27,9 @@ pub(crate) enum Signal {
     Keep(PeerId, Duration),
     /// Keep the link to this peer open for this long, and dial if there is none.
     Connect(PeerId, Duration),
-    /// The same for a stranger that may have a wanted root. Such dials have a room of their own.
+    /// Connect to a stranger that may have a wanted root. Such dials have a limit of their own.
     Scout(PeerId, Duration),
+
     /// The link to this peer has ended.
     LinkDown(PeerId),
     /// A piece that was sent to this peer did not arrive.
@@ -46,10 +48,12 @@ pub(crate) enum Signal {
     NeedContacts { epoch: Slot, lane: usize, count: usize },
     /// A header was admitted to the catalog, or became its slot's block.
     Admitted(BlockId),
-    /// A live block has had its time, and has not come.
-    Late(BlockId),
-    /// A proposer has signed both of these headers for one slot.
+    /// A proposer has signed both of these headers for one live slot.
     Equivocation(Box<[Header; 2]>),
+    /// This node's key has signed a header that the catalog has not admitted.
+    OwnHeader(Box<Checked<Header>>),
+    /// These aliases are about to get new meanings, while peers may still know their old ones.
+    AliasesReused(IndexSet),
     /// The k-th chunk of a block has come. The first came at this time.
     Gathered(BlockId, Time),
     /// The holders of this block are of interest.
@@ -59,15 +63,9 @@ pub(crate) enum Signal {
     /// Let this old block leave memory, since a fetch needs its place.
     MakeWay(BlockId),
     /// Start to fetch a block that is not live.
-    Fetch(BlockId, Goal),
-    /// Put these chunks into custody.
-    Save(Box<Header>, ToSave),
+    Fetch(Root, Goal),
     /// Read these chunks back from custody.
-    Load(BlockId, IndexSet),
-    /// Chunks of this block have been found damaged or gone.
-    CustodyLost(BlockId),
-    /// This node now keeps the first k chunks of the block on its disk, and so can sign for it.
-    KeptWhole(BlockId),
+    Load(Root, IndexSet),
     /// Seeds are about to leave, and should be tried at this many bytes a second at least.
     Seeding(f64),
     /// Most contacts hold this node's own block, so further seeds would be wasted.
@@ -121,13 +119,4 @@ pub(crate) struct Seek {
     pub is_urgent: bool,
     /// Whether the holders that are known so far are too few.
     pub is_short: bool,
-}
-
-/// What a fetch must bring.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Goal {
-    /// Any k chunks.
-    Block,
-    /// These chunks, which this node should have in custody.
-    Chunks(IndexSet),
 }

@@ -89,6 +89,11 @@ impl Weight {
         3 * self.stake > self.total
     }
 
+    /// True for over two thirds of the stake of `all`, which includes these validators.
+    pub fn is_most_of(self, all: Self) -> bool {
+        3 * self.stake > 2 * all.stake
+    }
+
     /// True for over half of the stake.
     pub fn is_majority(self) -> bool {
         2 * self.stake > self.total

@@ -369,8 +369,7 @@ impl Capacity {
 }
 
 impl Capacity {
-    pub fn new(cx: &mut Cx, config: &Config) -> Self {
-        let tuning = config.tuning.capacity;
+    pub fn new(cx: &mut Cx, config: &Config, tuning: Tuning) -> Self {
         let gauge = |direction, remembered, ceiling| Gauge {
             meter: Meter::new(),
             controller: Controller::new(tuning, direction, remembered, ceiling),

@@ -12,8 +12,8 @@ use swell_codec::Root;
 use tracing::debug;
 
 use super::{Catalog, Refusal};
-use crate::blob::Label;
 use crate::cx::Cx;
+use crate::label::Label;
 use crate::signal::{Alias, Signal};
 use crate::wire::Message;
 use crate::{BlockId, Dropped, IndexSet, Offence, PeerId, Slot, Time};
@@ -27,8 +27,6 @@ const MAX_HELD: usize = 4;
 /// So many of a peer's aliases are remembered: several times the blocks and blobs that it can have in
 /// memory. It announces a block again when it reads that back.
 const MAX_ALIASES: usize = 1024;
-/// So many more are remembered for blocks that have given our alias back: the newest.
-const MAX_LAID_BY: usize = 256;
 
 /// What an alias on a peer's piece stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,9 +44,6 @@ struct Names {
     /// The peer's aliases, each with ours for the same block. Newest last. Several can have one of
     /// ours, since a fetch takes the pieces of every twin that cannot be judged.
     aliases: Vec<(Alias, Alias)>,
-    /// The same for blocks that have no alias of ours. A peer that still has one in memory does not
-    /// announce it again.
-    laid_by: Vec<(Alias, BlockId)>,
     /// The roots of the aliases that the peer takes for known, whatever has become of their records here.
     /// A later fetch of such a root gets no Announce of its own. Newest last.
     roots: Vec<(Alias, Root)>,
@@ -114,7 +109,7 @@ impl Announcements {
     /// Whether most of these peers are sending blocks of later slots, which this node cannot judge yet.
     /// Then it lags, and a block of `slot` will not come through the lanes, though it seems live.
     pub fn have_passed(&self, slot: Slot, peers: &[PeerId]) -> bool {
-        let is_later = |held: &Held| held.label.block().is_some() && held.label.id().slot > slot;
+        let is_later = |held: &Held| held.label.is_block() && held.label.id().slot > slot;
         let held = peers.iter().filter_map(|peer| self.held.get(peer));
         2 * held.filter(|held| held.iter().any(is_later)).count() > peers.len()
     }
@@ -133,7 +128,6 @@ impl Announcements {
         let id = label.id();
         let names = self.names.entry(peer).or_default();
         names.aliases.retain(|&(alias, _)| alias != theirs);
-        names.laid_by.retain(|&(alias, block)| alias != theirs && block != id);
         let held = self.held.entry(peer).or_default();
         let earlier = held.extract_if(.., |held| held.alias == theirs).next();
         let since = earlier.filter(|held| held.label == label).map(|held| held.since);
@@ -211,28 +205,18 @@ impl Announcements {
         }
     }
 
-    /// These blocks have given our aliases back, and may yet move again.
-    pub fn lay_by(&mut self, ours: &FxHashMap<Alias, BlockId>) {
-        for Names { aliases, laid_by, .. } in self.names.values_mut() {
-            let idle = aliases.extract_if(.., |(_, alias)| ours.contains_key(alias));
-            laid_by.extend(idle.map(|(theirs, alias)| (theirs, ours[&alias])));
-            laid_by.drain(..laid_by.len().saturating_sub(MAX_LAID_BY));
+    /// A peer has given an alias to a root. It gets its meaning from [`recall_root`](Self::recall_root).
+    pub fn on_root(&mut self, peer: PeerId, theirs: Alias, root: Root) {
+        let names = self.names.entry(peer).or_default();
+        names.aliases.retain(|&(alias, _)| alias != theirs);
+        names.refused.insert(theirs.into());
+        if let Some(held) = self.held.get_mut(&peer) {
+            held.retain(|held| held.alias != theirs);
+            if held.is_empty() {
+                self.held.remove(&peer);
+            }
         }
-    }
-
-    /// Gives a peer's alias its meaning again, if it was laid by and its block can have one of `ours`.
-    pub fn recall(
-        &mut self,
-        peer: PeerId,
-        theirs: Alias,
-        ours: impl FnOnce(BlockId) -> Option<Alias>,
-    ) {
-        let Some(Names { aliases, laid_by, .. }) = self.names.get_mut(&peer) else { return };
-        let block = laid_by.extract_if(.., |(alias, _)| *alias == theirs).next();
-        if let Some(ours) = block.and_then(|(_, id)| ours(id)) {
-            aliases.drain(..(aliases.len() + 1).saturating_sub(MAX_ALIASES));
-            aliases.push((theirs, ours));
-        }
+        self.note_root(peer, theirs, root);
     }
 
     /// The peer will not announce this alias again, though it has no meaning here, or only for as long as a record lasts.

@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Catalog, Checked, Refusal, first_in};
-use crate::blob::MAX_ITEM_BLOBS;
+use super::{Catalog, Refusal, first_in};
+use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::signal::Alias;
 use crate::{BlobHeader, BlockId, Content, Dropped, IndexSet, Slot, Time};
+use crate::{Checked, MAX_ITEM_BLOBS};
 
 /// Packing adds a length to each item, so blobs may be longer than their items by one part in this many.
 const PACKING_PART: u64 = 4;
@@ -98,19 +99,19 @@ impl Catalog {
         self.checks.run(|| Checked::blob(header, &self.chain))?.ok_or(Refusal::Forged)
     }
 
-    pub fn add_blob(&mut self, now: Time, header: &Checked<Arc<BlobHeader>>) -> Alias {
+    pub fn add_blob(&mut self, cx: &mut Cx, header: &Checked<Arc<BlobHeader>>) -> Alias {
         let header = Arc::clone(header);
         self.checks.on_useful();
-        let alias = self.take_alias(header.id());
-        let earlier = self.blobs.insert(header.id(), BlobRecord { header, alias, seen_at: now });
+        let alias = self.aliases.take(cx, header.id());
+        let earlier = self.blobs.insert(header.id(), BlobRecord { header, alias, seen_at: cx.now });
         assert!(earlier.is_none(), "a blob is added twice");
         alias
     }
 
     /// Forgets the blobs that are no longer wanted, and returns the aliases that they had.
-    pub fn prune_blobs(&mut self, members: &Membership) -> IndexSet {
+    pub fn prune_blobs(&mut self, now: Time, members: &Membership) -> IndexSet {
         let old = (self.blobs).extract_if(.., |_, blob| !members.still_wants(&blob.header));
         let aliases = old.map(|(_, record)| record.alias);
-        aliases.inspect(|alias| _ = self.ids.remove(alias)).map(u32::from).collect()
+        aliases.inspect(|&alias| self.aliases.free(now, alias)).map(u32::from).collect()
     }
 }

@@ -3,8 +3,6 @@
 //! Over a third of the stake is enough, since that includes one honest validator. But a block with
 //! a single honest holder spreads slowly, so the proposer waits a little for half of the stake.
 
-use std::cell::LazyCell;
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,14 +10,16 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use tracing::debug;
 
-use super::{Names, SetName, first_k, is_old};
+use super::{is_old, is_valid, receipt_of};
+use crate::Time;
 use crate::cx::Cx;
 use crate::overlay::{Contacts, Overlays};
 use crate::peers::Peers;
+use crate::quorum::Weight;
+use crate::seam::Report;
 use crate::signal::Signal;
-use crate::wire::Message;
+use crate::wire::{Message, SignedReceipt};
 use crate::{Certificate, ChainId, Epoch, Event, Header, IndexSet, Offence, PeerId, PublicKey};
-use crate::{Receipt, Signature, Time};
 
 /// Collectors are asked once half of the contacts have signed, or else when the block is due.
 const DUE: Duration = Duration::from_secs(2);
@@ -32,9 +32,6 @@ const MAX_DOUBLINGS: u32 = 4;
 const REPEATS: usize = 32;
 /// After this long, a third of the stake will do. That leaves slack within the promised 5 s.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// Each attempt dials so many signers whose receipts came with no name, and keeps their links for so long.
-const DIALS: usize = 2;
-const HEARING: Duration = Duration::from_secs(2);
 
 pub(super) struct Certifier {
     header: Header,
@@ -46,19 +43,9 @@ pub(super) struct Certifier {
     /// Whether the slot is still this node's, and there are others to have its block.
     is_owed: bool,
     /// One for each validator at most.
-    receipts: BTreeMap<PublicKey, Signature>,
-    /// Their signers, but for those that may have a later set, by their own word or their collector's.
+    receipts: BTreeMap<PublicKey, SignedReceipt>,
+    /// Their signers, but for those that have named a later validator set than this node has for the slot.
     signers: IndexSet,
-    /// The latest set that each has named.
-    names: BTreeMap<PeerId, SetName>,
-    /// The sets of each link that has had a later one for this slot. That outlasts the link and the set.
-    words: BTreeMap<PeerId, Vec<SetName>>,
-    /// Those that are left out only because a collector has brought their receipts with no name.
-    unnamed: IndexSet,
-    /// The links that had gone on to a later set when their receipts came. An earlier release then names none.
-    moved_on: IndexSet,
-    /// The signers whose receipts a collector has brought, and they themselves have not.
-    collected: IndexSet,
     /// The contacts that were asked for their own receipts, and those that were asked to collect.
     asked: IndexSet,
     collectors: IndexSet,
@@ -84,11 +71,6 @@ impl Certifier {
             is_owed: me.is_some() && epoch.roster().validators().len() > 1,
             receipts: BTreeMap::new(),
             signers: IndexSet::default(),
-            names: BTreeMap::new(),
-            words: peers.members.later_sets().clone(),
-            unnamed: IndexSet::default(),
-            moved_on: IndexSet::default(),
-            collected: IndexSet::default(),
             asked: IndexSet::default(),
             collectors: IndexSet::default(),
             reminded: IndexSet::default(),
@@ -102,16 +84,11 @@ impl Certifier {
     /// Forgets all that was concluded from the stakes, and keeps the receipts.
     pub fn start_again(&mut self, now: Time, peers: &Peers) {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
-        (self.receipts, self.signers) = (old.receipts, old.signers);
-        (self.names, self.unnamed) = (old.names, old.unnamed);
-        (self.moved_on, self.collected) = (old.moved_on, old.collected);
-        self.words.extend(old.words);
+        self.receipts = old.receipts;
         if let Some(epoch) = peers.members.epoch_of(self.header.slot) {
-            for signer in self.receipts.keys().filter_map(|key| epoch.find(key)) {
-                if !self.unnamed.contains(signer.0) && !self.has_named_later(signer, epoch) {
-                    self.signers.insert(signer.0);
-                }
-            }
+            let counted = self.receipts.values().filter(|receipt| !epoch.yields_to(receipt.set));
+            self.signers =
+                counted.filter_map(|receipt| Some(epoch.find(&receipt.signer)?.0)).collect();
         }
         (self.started_at, self.ask_at) = (old.started_at, old.ask_at);
         self.wanted_at = old.wanted_at;
@@ -144,7 +121,8 @@ impl Certifier {
     /// Reports the certificate, if there is one.
     fn report(&self, cx: &mut Cx) {
         if let Some(certificate) = &self.certificate {
-            cx.report(Event::Dispersed(certificate.clone()));
+            cx.report(Report::Certified(certificate.clone()));
+            cx.emit(Event::Dispersed(certificate.clone()));
         }
     }
 
@@ -163,108 +141,46 @@ impl Certifier {
         self.reminded.remove(peer.0);
     }
 
-    /// A word that says nothing of this slot takes back none that did.
-    pub fn on_sets(&mut self, peer: PeerId, sets: &[SetName], peers: &Peers) {
-        let (members, slot) = (&peers.members, self.header.slot);
-        let Some((epoch, current)) = members.epoch_of(slot).zip(sets.first()) else { return };
-        if current.0 > slot && self.disowns(peer, epoch, peers) && self.words.contains_key(&peer) {
-            return;
-        }
-        match members.is_disowned_by(sets, epoch, slot) {
-            true => self.words.insert(peer, sets.to_vec()),
-            false => self.words.remove(&peer),
-        };
-    }
-
-    fn disowns(&self, peer: PeerId, epoch: &Epoch, peers: &Peers) -> bool {
-        let (members, slot) = (&peers.members, self.header.slot);
-        members.disowns(peer, epoch, slot)
-            || self.words.get(&peer).is_some_and(|sets| members.is_disowned_by(sets, epoch, slot))
-    }
-
-    /// Checks the names that are new. An honest collector has checked them too.
-    pub fn on_names(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        names: &Names,
-        chain: &ChainId,
-        peers: &Peers,
-    ) {
-        let epoch = peers.members.epoch_of(self.header.slot);
-        let Some(epoch) = epoch.filter(|_| self.certificate.is_none()) else { return };
-        for signed in &names.signatures {
-            let is_news = |it: &PeerId| self.names.get(it).is_none_or(|old| old.0 < names.set.0);
-            let Some(signer) = epoch.find(&signed.0).filter(is_news) else { continue };
-            if !names.is_valid(chain, signed) {
-                return cx.raise(Signal::Offence(peer, Offence::BadReceipt));
-            }
-            self.names.insert(signer, names.set);
-            let was_unnamed = self.unnamed.remove(signer.0);
-            if epoch.yields_to(names.set) {
-                self.signers.remove(signer.0);
-            } else if was_unnamed {
-                self.signers.insert(signer.0);
-            }
-        }
-    }
-
-    fn has_named_later(&self, signer: PeerId, epoch: &Epoch) -> bool {
-        self.names.get(&signer).is_some_and(|&set| epoch.yields_to(set))
-    }
-
     /// Checks the receipts that are new and still of use. An honest collector has checked them too.
     pub fn on_receipts(
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        receipts: Vec<(PublicKey, Signature)>,
+        receipts: Vec<SignedReceipt>,
         chain: &ChainId,
         peers: &Peers,
     ) {
         let Some(epoch) = peers.members.epoch_of(self.header.slot) else { return };
-        for (signer, signature) in receipts {
-            let validator = epoch.find(&signer).filter(|_| signer != self.header.proposer);
-            let Some(validator) = validator.filter(|v| !self.signers.contains(v.0)) else {
-                continue;
-            };
-            // After the certificate, only a contact's own receipt is news: it shows the spread.
-            if self.certificate.is_some() && (self.has_spread || validator != peer) {
+        for receipt in receipts {
+            let validator =
+                epoch.find(&receipt.signer).filter(|_| receipt.signer != self.header.proposer);
+            let Some(validator) = validator else { continue };
+            let is_direct = validator == peer;
+            // A signer can move on to a later set. A collector must not take that back with an older receipt.
+            let is_news =
+                self.receipts.get(&receipt.signer).is_none_or(|old| old.set.0 < receipt.set.0);
+            // After the certificate, only a contact's own receipt is of use: it shows the spread.
+            if !is_news || (self.certificate.is_some() && (self.has_spread || !is_direct)) {
                 continue;
             }
-            // A collector with a later set lies, or its lane-mates are likely to have that set too. What
-            // it brings waits for the set, and is asked of other collectors as if it had not come.
-            let must_wait = self.has_named_later(validator, epoch)
-                || (validator != peer && peers.members.disowns(peer, epoch, self.header.slot));
-            let is_checked = self.receipts.get(&signer) == Some(&signature);
-            if !is_checked && !self.receipt(signer, signature).is_valid(chain, &self.header) {
+            let is_checked = self
+                .receipts
+                .get(&receipt.signer)
+                .is_some_and(|old| old.signature == receipt.signature);
+            if !(is_checked || is_valid(&receipt, &self.header, chain))
+                || !(is_direct || receipt.has_signed_set(chain, self.header.id()))
+            {
                 return cx.raise(Signal::Offence(peer, Offence::BadReceipt));
             }
-            self.receipts.insert(signer, signature);
-            if validator == peer {
+            if is_direct {
                 cx.raise(Signal::Signed(self.header.id(), peer));
-                if peers.members.has_moved_on(peer, self.header.slot) {
-                    self.moved_on.insert(peer.0);
-                }
-                self.collected.remove(peer.0);
-            } else {
-                self.collected.insert(validator.0);
             }
-            // One with no address cannot be asked, and may be of an earlier release.
-            let is_unnamed = validator != peer
-                && !self.names.contains_key(&validator)
-                && epoch.validator(validator).is_some_and(|it| it.address.is_some());
-            if !must_wait && is_unnamed {
-                self.unnamed.insert(validator.0);
-            } else if !must_wait {
-                self.unnamed.remove(validator.0);
-                self.signers.insert(validator.0);
-            }
+            match epoch.yields_to(receipt.set) {
+                true => self.signers.remove(validator.0),
+                false => self.signers.insert(validator.0),
+            };
+            self.receipts.insert(receipt.signer, receipt);
         }
-    }
-
-    fn receipt(&self, signer: PublicKey, signature: Signature) -> Receipt {
-        Receipt { signer, chunks: first_k(&self.header), signature }
     }
 
     /// Acts on the receipts so far. They are weighed afresh each time, since the epoch may change.
@@ -274,7 +190,6 @@ impl Certifier {
         let Some(epoch) = epoch.filter(|_| !is_over) else { return };
         let contacts = overlays.of(epoch).contacts();
         let live: Vec<_> = contacts.all_live(&peers.links).collect();
-        self.review_unnamed(cx.now, &live, peers);
         let signed = live.iter().filter(|peer| self.signers.contains(peer.0)).count();
         // A third can withhold their receipts, and would have seeds go on after the cap.
         let is_safe = self.certificate.is_some() && self.age(cx.now) >= PATIENCE;
@@ -286,73 +201,31 @@ impl Certifier {
             return;
         }
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
-        // Early in an upgrade most collected receipts come with no name, and one liar would stop them all.
-        let trusts_collectors = !self.collected.is_empty() && !are_most_recent(&live, peers);
-        let stake = self.signed_stake(can_wait, trusts_collectors, epoch, peers);
-        let needed = if can_wait { epoch.total_stake() / 2 } else { epoch.total_stake() / 3 };
-        if stake > needed && peers.members.trusts_stakes(epoch) {
+        let weight = Weight::of(epoch, self.signers.iter().map(PeerId));
+        let is_enough = if can_wait { weight.is_majority() } else { weight.includes_honest() };
+        if is_enough
+            && peers.members.trusts_stakes(epoch)
+            && peers.members.has_set(self.header.slot)
+        {
             self.certify(cx, epoch);
         } else if cx.now >= self.ask_at || (self.attempts == 0 && 2 * signed > live.len()) {
             self.ask(cx, contacts, peers);
         }
     }
 
-    /// A signer that has neither named its set for this slot nor listed it may have had any. It does not count if
-    /// anybody has had another. One that has moved on also waits until the other contacts have had their say.
-    fn signed_stake(
-        &self,
-        can_wait: bool,
-        trusts_collectors: bool,
-        epoch: &Epoch,
-        peers: &Peers,
-    ) -> u128 {
-        let (members, slot) = (&peers.members, self.header.slot);
-        let is_disputed = LazyCell::new(|| {
-            members.is_disputed(epoch, slot)
-                || self.words.keys().any(|&peer| self.disowns(peer, epoch, peers))
-                || self.names.values().any(|&set| epoch.yields_to(set))
-        });
-        let is_in_doubt = |peer: PeerId| {
-            let has_listed = || peers.links.is_live(peer) && !members.has_moved_on(peer, slot);
-            let is_hearsay = !trusts_collectors && self.collected.contains(peer.0);
-            !self.names.contains_key(&peer)
-                && ((self.moved_on.contains(peer.0) && (can_wait || *is_disputed))
-                    || (is_hearsay && *is_disputed && !has_listed()))
-        };
-        let counts = |&peer: &PeerId| !self.disowns(peer, epoch, peers) && !is_in_doubt(peer);
-        self.signers.iter().map(PeerId).filter(counts).map(|it| u128::from(epoch.stake(it))).sum()
-    }
-
-    /// Receipts count without names during an upgrade. So in the end do those of signers that cannot be
-    /// dialled, since they or their only collector may be the last to be upgraded.
-    fn review_unnamed(&mut self, now: Time, contacts: &[PeerId], peers: &Peers) {
-        let is_upgrade = !self.unnamed.is_empty() && !are_most_recent(contacts, peers);
-        let is_late = self.age(now) >= PATIENCE;
-        let is_cut_off = |peer| match peers.links.get(peer) {
-            Some(link) => link.silent_since().is_some(),
-            None => peers.links.seems_down(peer),
-        };
-        let counts = |&peer: &u32| is_upgrade || (is_late && is_cut_off(PeerId(peer)));
-        let counted = IndexSet::from_iter(self.unnamed.iter().filter(counts));
-        self.signers.add_all(&counted);
-        self.unnamed = self.unnamed.difference(&counted);
-    }
-
     /// Whether over two thirds of these contacts have signed, both by count and by stake. Liars
     /// may have many keys, or a few rich ones.
     fn have_most_signed(&self, contacts: &[PeerId], epoch: &Epoch) -> bool {
-        let weights: [&dyn Fn(PeerId) -> u128; 2] = [&|_| 1, &|peer| epoch.stake(peer).into()];
-        weights.iter().all(|weight| {
-            let signed = contacts.iter().filter(|peer| self.signers.contains(peer.0));
-            3 * signed.map(|&peer| weight(peer)).sum::<u128>()
-                > 2 * contacts.iter().map(|&peer| weight(peer)).sum::<u128>()
-        })
+        let signed =
+            Vec::from_iter(contacts.iter().copied().filter(|peer| self.signers.contains(peer.0)));
+        3 * signed.len() > 2 * contacts.len()
+            && Weight::of(epoch, signed).is_most_of(Weight::of(epoch, contacts.iter().copied()))
     }
 
     fn certify(&mut self, cx: &mut Cx, epoch: &Epoch) {
         let counted = self.receipts.iter().filter(|(signer, _)| stake_of(epoch, signer) > 0);
         let receipts: Vec<_> =
-            counted.map(|(&signer, &signature)| self.receipt(signer, signature)).collect();
+            counted.map(|(_, signed)| receipt_of(signed, &self.header)).collect();
         debug!(block = ?self.header.id(), receipts = receipts.len(), "a block is dispersed");
         self.certificate = Some(Arc::new(Certificate::new(self.header, receipts)));
         self.report(cx);
@@ -379,9 +252,6 @@ impl Certifier {
             !signers.contains(peer.0) && !links.is_live(peer) && Some(peer) != peers.members.me()
         };
         let (epoch, lanes) = (contacts.epoch(), 0..contacts.lane_count());
-        if self.attempts > 0 {
-            self.dial_unnamed(cx, epoch, peers);
-        }
         let is_hidden = |peer| epoch.validator(peer).is_some_and(|it| it.address.is_none());
         // Any lane's collector may be the only one that is linked to such a validator.
         let is_all_short = lanes.clone().any(|lane| {
@@ -417,16 +287,6 @@ impl Certifier {
         self.ask_at = cx.now + RETRY;
     }
 
-    /// The last validators to be upgraded may be the richest. Over a link they tell their sets themselves.
-    fn dial_unnamed(&self, cx: &mut Cx, epoch: &Epoch, peers: &Peers) {
-        let (linked, mut open): (Vec<_>, Vec<_>) =
-            self.unnamed.iter().map(PeerId).partition(|&peer| peers.links.is_live(peer));
-        linked.into_iter().for_each(|peer| cx.raise(Signal::Keep(peer, HEARING)));
-        open.retain(|&peer| peers.links.may_dial(cx.now, peer));
-        open.sort_by_key(|&peer| Reverse(epoch.stake(peer)));
-        open.into_iter().take(DIALS).for_each(|peer| cx.raise(Signal::Connect(peer, HEARING)));
-    }
-
     fn request(&mut self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
         let is_late = is_old(&self.header, peers) || self.age(cx.now) >= PATIENCE;
         if is_late && self.reminded.insert(peer.0) {
@@ -435,13 +295,6 @@ impl Certifier {
         let (block, lane) = (self.header.id(), self.collectors.contains(peer.0));
         cx.send(peer, Message::WantReceipts { block, lane });
     }
-}
-
-/// Whether two thirds of this node and its contacts name their sets. Until then an upgrade may be under way,
-/// and receipts count without names.
-fn are_most_recent(contacts: &[PeerId], peers: &Peers) -> bool {
-    let recent = contacts.iter().filter(|&&peer| peers.links.is_recent(peer)).count();
-    3 * (recent + 1) >= 2 * (contacts.len() + 1)
 }
 
 fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {

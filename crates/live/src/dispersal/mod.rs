@@ -1,35 +1,30 @@
-//! Gathering the receipts that show that a block no longer needs its proposer.
+//! The collection of receipts, which show that a block no longer needs its proposer.
 //!
-//! A validator that has synced the first k chunks signs for them. If it is linked to the proposer
-//! it sends that receipt at once. In a large network most are not, so the proposer asks a few
-//! contacts in each lane to be *collectors*: they ask their lane-mates, and pass the receipts on. Validators
-//! with no address may have no such mate left, so any collector that is linked to them asks them too.
-//! Such receipts come with the [`names`] of their signers' sets.
+//! Custody signs a receipt once it has synced a block's first k chunks. A validator that is linked to the proposer
+//! sends that receipt at once. In a large network most are not, so the proposer asks a few contacts in each
+//! lane to be *collectors*: they ask their lane-mates, and pass the receipts on. A validator with no address
+//! may have no linked lane-mate, so any collector that is linked to it asks it too.
 //!
-//! This part owns the receipts of this node's own blocks ([`certifier`]), and others' requests for
-//! receipts. It reports [`Event::Dispersed`](crate::Event::Dispersed), and raises
-//! [`Signal::Spread`]. It knows only blocks of the catalog.
+//! This part owns the receipts for this node's own blocks ([`certifier`]), and peers' requests for
+//! receipts. It reports each certificate, and raises [`Signal::Spread`].
 
 mod certifier;
-mod names;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use swell_codec::Root;
+
 use self::certifier::Certifier;
-pub(crate) use self::names::{NAMES, Names, SetName};
-use crate::catalog::Record;
-use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::egress::WINDOW;
 use crate::overlay::Overlays;
 use crate::peers::Peers;
+use crate::seam::Report;
 use crate::signal::Signal;
 use crate::transfers::OVERDUE;
-use crate::wire::Message;
-use crate::{
-    BlockId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Signature, Slot, Time,
-};
+use crate::wire::{List, Message, SignedReceipt};
+use crate::{BlockId, ChainId, Config, Header, IndexSet, Offence, PeerId, Receipt, Slot, Time};
 
 /// Receipts are sought, and requests for them stand, for five of the proposer's upload windows. The
 /// search goes on for so long after a client last waited.
@@ -50,10 +45,8 @@ const MAX_ASKING: usize = 16;
 struct Requests {
     header: Header,
     since: Time,
-    /// This node's own receipt, once a peer has had it signed.
-    signed: Option<Message>,
-    /// The same for the name of its set.
-    named: Option<Message>,
+    /// This node's own receipt, once custody has signed it.
+    signed: Option<SignedReceipt>,
     /// The peers that wait for this node's own receipt.
     waiting: IndexSet,
     /// The lane-mates that this node, as a collector, has asked and not heard from.
@@ -64,28 +57,15 @@ struct Requests {
     collect_at: Time,
     answered: IndexSet,
     /// Their receipts, until housekeeping passes them on.
-    collected: Vec<(PublicKey, Signature)>,
-    /// And the names that came before those.
-    names: BTreeMap<PublicKey, (SetName, Signature)>,
+    collected: Vec<SignedReceipt>,
 }
 
 impl Requests {
     fn pass_on(&mut self, cx: &mut Cx, peers: &Peers) {
         let (block, collected) = (self.header.id(), std::mem::take(&mut self.collected));
-        let mut by_set: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (signer, _) in &collected {
-            if let Some((set, signature)) = self.names.remove(signer) {
-                by_set.entry(set).or_default().push((*signer, signature));
-            }
-        }
         let Some(proposer) = proposer_of(&self.header, peers) else { return };
-        for (set, all) in by_set.into_iter().filter(|_| peers.links.is_recent(proposer)) {
-            for batch in all.chunks(Message::MAX_BATCH) {
-                cx.send(proposer, Names { block, set, signatures: batch.to_vec() }.message());
-            }
-        }
-        for batch in collected.chunks(Message::MAX_BATCH) {
-            cx.send(proposer, Message::Receipts(block, batch.to_vec()));
+        for batch in collected.chunks(Message::MAX_RECEIPTS) {
+            cx.send(proposer, Message::Receipts(block, List(batch.to_vec())));
         }
     }
 }
@@ -118,7 +98,7 @@ impl Dispersal {
     }
 
     /// Whether this peer's request shows that the block's proposer still lacks a certificate.
-    pub fn is_overdue(&self, now: Time, id: BlockId, peer: PeerId, peers: &Peers) -> bool {
+    fn is_overdue(&self, now: Time, id: BlockId, peer: PeerId, peers: &Peers) -> bool {
         let members = &peers.members;
         self.requests.get(&id).is_some_and(|Requests { header, since, waiting, .. }| {
             let is_collector = || {
@@ -178,28 +158,46 @@ impl Dispersal {
         for (_, certifier) in self.own.iter_mut().filter(|(id, _)| is_in_it(id)) {
             certifier.start_again(now, peers);
         }
-        self.requests.values_mut().for_each(|requests| requests.named = None);
+        self.requests.values_mut().for_each(|requests| requests.signed = None);
     }
 
-    /// This node has synced the first k chunks. Its receipt goes to all who are owed it.
-    pub fn on_kept_whole(&mut self, cx: &mut Cx, record: &Record, config: &Config, peers: &Peers) {
-        let header = &record.header;
-        let requests = self.requests.get_mut(&header.id());
-        let mut owed = requests.map(|r| std::mem::take(&mut r.waiting)).unwrap_or_default();
+    /// Sends this node's receipt to the peers that wait for it, and to a live block's proposer.
+    pub fn on_signed(
+        &mut self,
+        cx: &mut Cx,
+        header: &Header,
+        receipt: &Receipt,
+        config: &Config,
+        peers: &Peers,
+    ) {
+        let Some(epoch) = peers.members.epoch_of(header.slot) else { return };
+        let mut signed = SignedReceipt {
+            signer: receipt.signer,
+            signature: receipt.signature,
+            set: (epoch.first_slot(), epoch.fingerprint()),
+            set_signature: None,
+        };
+        let mut requests =
+            self.requests.get_mut(&header.id()).filter(|it| it.header.proposer == header.proposer);
+        let mut owed =
+            requests.as_mut().map(|it| std::mem::take(&mut it.waiting)).unwrap_or_default();
         if header.slot >= *peers.members.live_slots().start()
             && let Some(proposer) = proposer_of(header, peers)
         {
             owed.insert(proposer.0);
         }
-        let owed: Vec<_> =
-            owed.iter().map(PeerId).filter(|&p| peers.links.get(p).is_some()).collect();
-        if !owed.is_empty() {
-            let (message, mut named) = (own_receipt(header, config), None);
-            for peer in owed {
-                name_set(cx, (peer, header), &mut named, config, peers);
-                cx.send(peer, message.clone());
-            }
+        for peer in owed.iter().map(PeerId).filter(|&peer| peers.links.get(peer).is_some()) {
+            send_own(cx, (peer, header), &mut signed, config, peers);
         }
+        if let Some(requests) = requests {
+            requests.signed = Some(signed);
+        }
+    }
+
+    /// Stored chunks of a root are gone, so custody must be asked before a receipt for it is sent again.
+    pub fn on_stock_lost(&mut self, root: Root) {
+        let requests = self.requests.iter_mut().filter(|(id, _)| id.root == root);
+        requests.for_each(|(_, requests)| requests.signed = None);
     }
 
     /// A peer asks for this node's receipt. If the proposer's request `is_for_lane`, this node also
@@ -210,7 +208,7 @@ impl Dispersal {
         peer: PeerId,
         (header, is_for_lane): (&Header, bool),
         config: &Config,
-        custody: &Custody,
+
         peers: &Peers,
     ) {
         let id = header.id();
@@ -222,21 +220,16 @@ impl Dispersal {
             header: *header,
             since: cx.now,
             signed: None,
-            named: None,
             waiting: IndexSet::default(),
             awaited: IndexSet::default(),
             collects_for: None,
             collect_at: cx.now,
             answered: IndexSet::default(),
             collected: Vec::new(),
-            names: BTreeMap::new(),
         });
-        if custody.is_kept_whole(id) {
-            name_set(cx, (peer, header), &mut requests.named, config, peers);
-            let signed = requests.signed.get_or_insert_with(|| own_receipt(header, config));
-            cx.send(peer, signed.clone());
-        } else {
-            requests.waiting.insert(peer.0);
+        match &mut requests.signed {
+            Some(signed) => send_own(cx, (peer, header), signed, config, peers),
+            None => _ = requests.waiting.insert(peer.0),
         }
         if is_for_lane && cx.now >= requests.collect_at && proposer_of(header, peers) == Some(peer)
         {
@@ -252,13 +245,17 @@ impl Dispersal {
                 cx.send(mate, Message::WantReceipts { block: id, lane: false });
             }
         }
+        if requests.signed.is_none() {
+            let is_overdue = self.is_overdue(cx.now, id, peer, peers);
+            cx.report(Report::ReceiptWanted { block: id, is_overdue });
+        }
     }
 
     pub fn on_receipts(
         &mut self,
         cx: &mut Cx,
         peer: PeerId,
-        (id, receipts): (BlockId, Vec<(PublicKey, Signature)>),
+        (id, receipts): (BlockId, Vec<SignedReceipt>),
         config: &Config,
         overlays: &Overlays,
         peers: &Peers,
@@ -267,42 +264,14 @@ impl Dispersal {
             certifier.on_receipts(cx, peer, receipts, &config.chain, peers);
             certifier.review(cx, overlays, peers);
         } else if let Some(requests) = self.requests.get_mut(&id)
-            && let [(signer, signature)] = receipts[..]
+            && let [receipt] = &receipts[..]
             && requests.awaited.remove(peer.0)
         {
-            // The proposer bans a collector that passes on a bad receipt, so it is checked here.
-            let receipt = Receipt { signer, chunks: first_k(&requests.header), signature };
-            if receipt.is_valid(&config.chain, &requests.header) {
+            if is_valid(receipt, &requests.header, &config.chain)
+                && receipt.has_signed_set(&config.chain, id)
+            {
                 requests.answered.insert(peer.0);
-                requests.collected.push((signer, signature));
-            } else {
-                cx.raise(Signal::Offence(peer, Offence::BadReceipt));
-            }
-        }
-    }
-
-    /// A peer has listed its current and coming sets.
-    pub fn on_sets(&mut self, peer: PeerId, sets: &[SetName], peers: &Peers) {
-        self.own.values_mut().for_each(|certifier| certifier.on_sets(peer, sets, peers));
-    }
-
-    pub fn on_names(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        names: Names,
-        config: &Config,
-        peers: &Peers,
-    ) {
-        if let Some(certifier) = self.own.get_mut(&names.block) {
-            certifier.on_names(cx, peer, &names, &config.chain, peers);
-        } else if let Some(requests) = self.requests.get_mut(&names.block)
-            && let [signed @ (signer, signature)] = names.signatures[..]
-            && requests.awaited.contains(peer.0)
-            && peers.members.key_of(peer) == Some(signer)
-        {
-            if names.is_valid(&config.chain, &signed) {
-                requests.names.insert(signer, (names.set, signature));
+                requests.collected.push(receipt.clone());
             } else {
                 cx.raise(Signal::Offence(peer, Offence::BadReceipt));
             }
@@ -365,28 +334,31 @@ fn first_k(header: &Header) -> IndexSet {
     (0..header.commitment.layout().k()).into()
 }
 
-/// Goes before this node's receipt. Anybody but the proposer may be a collector. That hears of this node's
-/// sets over their link, but not of one that has ended.
-fn name_set(
+fn receipt_of(signed: &SignedReceipt, header: &Header) -> Receipt {
+    Receipt { signer: signed.signer, chunks: first_k(header), signature: signed.signature }
+}
+
+fn is_valid(signed: &SignedReceipt, header: &Header, chain: &ChainId) -> bool {
+    receipt_of(signed, header).is_valid(chain, header)
+}
+
+/// Sends this node's receipt. Anybody but the proposer may be a collector, which needs the set to be signed.
+fn send_own(
     cx: &mut Cx,
     (peer, header): (PeerId, &Header),
-    named: &mut Option<Message>,
+    signed: &mut SignedReceipt,
     config: &Config,
     peers: &Peers,
 ) {
-    let has_ended = header.slot < peers.members.current_epoch().first_slot();
-    if peers.links.is_recent(peer)
-        && (has_ended || proposer_of(header, peers) != Some(peer))
-        && let Some(epoch) = peers.members.epoch_of(header.slot)
-    {
-        let named = named.get_or_insert_with(|| Names::sign(config, header.id(), epoch).message());
-        cx.send(peer, named.clone());
+    let is_direct = proposer_of(header, peers) == Some(peer);
+    if !is_direct && signed.set_signature.is_none() {
+        signed.sign_set(&config.chain, &config.key, header.id());
     }
-}
-
-fn own_receipt(header: &Header, config: &Config) -> Message {
-    let receipt = Receipt::sign(&config.chain, &config.key, header.id(), first_k(header));
-    Message::Receipts(header.id(), vec![(receipt.signer, receipt.signature)])
+    let set_signature = signed.set_signature.filter(|_| !is_direct);
+    cx.send(
+        peer,
+        Message::Receipts(header.id(), List(vec![SignedReceipt { set_signature, ..*signed }])),
+    );
 }
 
 fn proposer_of(header: &Header, peers: &Peers) -> Option<PeerId> {

@@ -11,20 +11,16 @@
 
 use std::time::Duration;
 
-use bytes::{Buf, BufMut};
 use rustc_hash::FxHashMap;
 use swell_codec::Root;
 
 use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::peers::Peers;
+use crate::quorum::{self, Weight};
 use crate::transfers::OVERDUE;
-use crate::wire::{Hop, Message};
+use crate::wire::{self, Hop, Message};
 use crate::{Epoch, IndexSet, PeerId, Time};
-
-/// The tags of the optional messages: a proposer's question, and its answer.
-pub(crate) const WHOM: u8 = 134;
-pub(crate) const REACHED: u8 = 135;
 
 /// So many times its length rebuilds a block, with its proofs and framing, though a fifth is lost.
 const PORTION: f64 = 1.4;
@@ -51,12 +47,11 @@ const CAPPED_COST: usize = 4;
 /// A peer counts as a carrier for this long after it has said so, and all carriers have this account.
 const CARRYING_TIME: Duration = Duration::from_secs(2);
 const CARRIERS: PeerId = PeerId(u32::MAX);
-/// A message has a bit for each validator. In a larger roster, two do not share a third of it as their links.
-const MAX_NAMED: usize = 128;
 
-/// Whether a proposer of this epoch can find out that others reach an asker.
+/// Whether a proposer of this epoch can find out that others reach an asker. In a large set, two
+/// validators do not share a third of it as their links.
 pub(crate) fn can_refer(epoch: &Epoch) -> bool {
-    epoch.roster().validators().len() <= MAX_NAMED
+    !quorum::is_large(epoch)
 }
 
 /// Whether a holder with this uplink, in bytes a second, can stand in for the proposer. It has half of the 12 s.
@@ -71,30 +66,21 @@ pub(crate) struct Reach {
 }
 
 impl Reach {
-    pub fn message(&self, tag: u8, epoch: &Epoch) -> Message {
-        let mut bytes = self.root.as_bytes().to_vec();
-        bytes.put_u64(epoch.fingerprint());
-        let named = Vec::from_iter(named(epoch).map(|peer| self.peers.contains(peer.0)));
-        let byte = |bits: &[bool]| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit));
-        bytes.extend(named.chunks(8).map(byte));
-        Message::Optional(tag, bytes.into())
+    pub fn write(&self, epoch: &Epoch) -> Box<wire::Reach> {
+        let named =
+            (0..).zip(quorum::validators(epoch)).filter(|(_, it)| self.peers.contains(it.0));
+        let positions = named.map(|(position, _)| position).collect();
+        Box::new(wire::Reach { root: self.root, fingerprint: epoch.fingerprint(), positions })
     }
 
-    /// Gives it with its epoch, if this node has the same.
-    pub fn read<'a>(mut bytes: &[u8], peers: &'a Peers) -> Option<(Self, &'a Epoch)> {
-        let root = Root::from_bytes(bytes.split_off(..32)?.try_into().ok()?);
-        let fingerprint = bytes.try_get_u64().ok()?;
-        let epoch = peers.members.epochs().iter().find(|it| it.fingerprint() == fingerprint);
+    /// Returns it with its epoch, if this node has the same.
+    pub fn read<'a>(reach: &wire::Reach, peers: &'a Peers) -> Option<(Self, &'a Epoch)> {
+        let epoch = peers.members.epochs().iter().find(|it| it.fingerprint() == reach.fingerprint);
         let epoch = epoch.filter(|it| can_refer(it))?;
-        let bits = bytes.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
-        let set = named(epoch).zip(bits).filter_map(|(peer, is_set)| is_set.then_some(peer.0));
-        Some((Self { root, peers: set.collect() }, epoch))
+        let named =
+            (0..).zip(quorum::validators(epoch)).filter(|it| reach.positions.contains(it.0));
+        Some((Self { root: reach.root, peers: named.map(|(_, peer)| peer.0).collect() }, epoch))
     }
-}
-
-fn named(epoch: &Epoch) -> impl Iterator<Item = PeerId> {
-    let validators = epoch.roster().validators().iter();
-    validators.map(|it| epoch.find(&it.key).expect("it is of that roster"))
 }
 
 struct Drawn {
@@ -160,12 +146,13 @@ impl Drawn {
 fn are_enough(holders: impl Iterator<Item = PeerId>, asker: PeerId, peers: &Peers) -> bool {
     let epoch = peers.members.current_epoch();
     let holders = holders.filter(|&peer| peer != asker && peers.links.is_live(peer));
-    let stake: u128 = holders.map(|peer| u128::from(epoch.stake(peer))).sum();
-    3 * stake > epoch.total_stake() && peers.members.trusts_stakes(epoch) && can_refer(epoch)
+    Weight::of(epoch, holders).includes_honest()
+        && peers.members.trusts_stakes(epoch)
+        && can_refer(epoch)
 }
 
 pub(crate) struct Draws {
-    /// One for each root of the catalog at most.
+    /// One for each root that is stored or in the catalog, at most.
     roots: FxHashMap<Root, Drawn>,
     questions: Bucket,
     /// When each fetch that draws on this node first and last asked it. The price of requests bounds them.
@@ -186,7 +173,7 @@ impl Draws {
     }
 
     /// If this process has not published the block, an earlier one may have spent its allowance.
-    pub(super) fn on_own_header(&mut self, root: Root, block_bytes: u64) {
+    pub fn on_own_header(&mut self, root: Root, block_bytes: u64) {
         self.roots.entry(root).or_insert_with(|| Drawn::new(block_bytes, 0));
     }
 
@@ -266,8 +253,8 @@ impl Draws {
         }
     }
 
-    pub fn forget(&mut self, root: Root) {
-        self.roots.remove(&root);
+    pub fn retain(&mut self, is_kept: impl Fn(Root) -> bool) {
+        self.roots.retain(|&root, _| is_kept(root));
     }
 
     /// Whether a peer or a follower has had all that it may for now.
@@ -299,7 +286,7 @@ impl Draws {
                 drawn.old_answers_end = now + ANSWER_TIME;
             }
             let reach = Reach { root, peers: std::mem::take(&mut drawn.askers) };
-            let question = reach.message(WHOM, peers.members.current_epoch());
+            let question = Message::Whom(reach.write(peers.members.current_epoch()));
             let cost = if is_capped { CAPPED_COST } else { 1 };
             self.questions.spend(now, cost * peers.links.live().count());
             peers.links.live().for_each(|peer| cx.send(peer, question.clone()));

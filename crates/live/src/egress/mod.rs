@@ -30,7 +30,7 @@ use swell_codec::Root;
 use self::allowance::Allowance;
 pub(crate) use self::allowance::{WINDOW, allowance_bytes};
 use self::draws::Draws;
-pub(crate) use self::draws::{REACHED, Reach, WHOM, can_refer, can_serve};
+pub(crate) use self::draws::{Reach, can_refer, can_serve};
 use self::items::{Items, Payer};
 use self::overhead::Overhead;
 use self::scavenger::Scavenger;
@@ -41,7 +41,7 @@ use crate::membership::Membership;
 use crate::shares::Shares;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
-use crate::{FollowerId, IndexSet, PeerId, Purpose, Slot, Time};
+use crate::{BlockId, FollowerId, IndexSet, PeerId, Purpose, Slot, Time};
 
 tunable! {
     /// Pieces are sent until this much waits in front of the uplink, and again when half of it has
@@ -120,6 +120,8 @@ pub(crate) struct Egress {
     scavenger: Scavenger,
     /// One for each block and blob of the catalog at most.
     accounts: FxHashMap<Alias, Account>,
+    /// The wire bytes that were sent for the blocks whose accounts are closed, while their roots are kept.
+    closed: BTreeMap<(Root, Slot), u64>,
     /// Who pays for each blob.
     payers: FxHashMap<Alias, Payer>,
     /// The roots that have lately been capped, until when, and under which block.
@@ -176,6 +178,11 @@ impl Egress {
         if now < self.pressed_until { Pace::Live } else { Pace::Scavenger }
     }
 
+    /// True while a cap governs how this block is sent, so that its account must stay.
+    pub fn needs_account(&self, now: Time, block: Alias) -> bool {
+        self.caps(now, block) || self.is_resumed(now, block)
+    }
+
     fn is_resumed(&self, now: Time, block: Alias) -> bool {
         self.allowance(block).is_some_and(|it| it.is_resumed(self.started_at, now))
     }
@@ -229,6 +236,11 @@ impl Egress {
     /// Whether this is a block of this node's own, and all that is sent of it counts against the cap.
     pub fn caps(&self, now: Time, block: Alias) -> bool {
         self.allowance(block).is_some_and(|allowance| !allowance.has_ended(now))
+    }
+
+    /// True if a cap limits this block: its own, or that of another slot with its root.
+    pub fn limits(&self, now: Time, block: Alias) -> bool {
+        self.caps(now, block) || now < self.shut_until(block)
     }
 
     /// When a control packet may next go to a peer. `is_needed` says that this node chose it.
@@ -314,6 +326,7 @@ impl Egress {
             overhead: Overhead::new(now),
             scavenger: Scavenger::new(send_rate, millis(tuning.scavenger_delay_ms)),
             accounts: FxHashMap::default(),
+            closed: BTreeMap::new(),
             payers: FxHashMap::default(),
             shut_roots: FxHashMap::default(),
             items: BTreeMap::new(),
@@ -384,6 +397,10 @@ impl Egress {
         );
     }
 
+    pub fn uptime(&self, now: Time) -> Duration {
+        now - self.started_at
+    }
+
     /// Whether the cap of an earlier process may still be in force.
     pub fn has_just_started(&self, now: Time) -> bool {
         now < self.started_at + WINDOW
@@ -416,10 +433,9 @@ impl Egress {
     /// A block of this node's own that has no allowance yet is from an earlier process, which may
     /// have spent a whole one. So a recent block waits until its cap must have ended.
     pub fn on_header(&mut self, now: Time, record: &Record, members: &Membership) {
-        let header = &record.header;
-        if header.proposer != members.key() || record.is_stand_in {
+        let Some(header) = record.label.header().filter(|it| it.proposer == members.key()) else {
             return;
-        }
+        };
         self.draws.on_own_header(header.id().root, header.commitment.layout().block_bytes());
         if self.is_own(record.alias) {
             return;
@@ -470,7 +486,7 @@ impl Egress {
     /// Puts another's block under a proposer's cap, from when it was first seen. What has gone for it
     /// counts, as far as that leaves the bytes that are `needed`.
     pub fn stand_in(&mut self, now: Time, record: &Record, needed: usize) {
-        let block_bytes = record.header.commitment.layout().block_bytes();
+        let block_bytes = record.label.commitment().layout().block_bytes();
         let account = self.accounts.entry(record.alias).or_default();
         if account.allowance.is_none() {
             let allowance = account.allowance.insert(Allowance::new(record.seen_at, block_bytes));
@@ -483,6 +499,24 @@ impl Egress {
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.draws.on_link_down(peer);
         self.credits.remove(&peer);
+    }
+
+    /// A record has left the catalog. What was sent for it stays on the books.
+    pub fn close_account(&mut self, record: &Record) {
+        if let sent @ 1.. = self.sent_bytes(record.alias) {
+            *self.closed.entry((record.id().root, record.id().slot)).or_default() += sent;
+        }
+    }
+
+    /// The wire bytes that were sent for a block under its earlier records.
+    pub fn closed_bytes(&self, id: BlockId) -> u64 {
+        self.closed.get(&(id.root, id.slot)).copied().unwrap_or(0)
+    }
+
+    /// Forgets what was sent of the slots before `oldest`, and of the roots that are not kept.
+    pub fn retain_roots(&mut self, oldest: Slot, is_kept: impl Fn(Root) -> bool) {
+        self.closed.retain(|&(root, slot), _| slot >= oldest && is_kept(root));
+        self.draws.retain(is_kept);
     }
 
     pub fn prune(&mut self, aliases: &IndexSet) {

@@ -6,18 +6,20 @@
 
 mod report;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use swell_codec::Root;
 
 pub use self::report::{Bound, Explanation, LaneFlow, Origin, Phase, PhaseTime, Share, TimedStep};
 use crate::cx::Cx;
 use crate::overlay::Overlay;
 use crate::peers::Peers;
+use crate::seam::Report;
 use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{BlobHeader, BlockId, Confidence, Content, Dropped, Event, Output, PeerId, Slot, Time};
+use crate::{BlobHeader, BlockId, Confidence, Content, Dropped, Output, PeerId, Slot, Time};
 
 /// The oldest slot's records make way beyond so many slots: ten minutes of 100 ms slots, and more.
 const MAX_SLOTS: usize = 8192;
@@ -145,6 +147,8 @@ struct Record {
 #[derive(Default)]
 pub(crate) struct Records {
     slots: BTreeMap<Slot, Vec<Record>>,
+    /// The keys of the records, by root.
+    roots: BTreeSet<(Root, Slot)>,
 }
 
 /// Opens a block's record, or says how a block that was only heard of is now being got.
@@ -155,24 +159,39 @@ pub(crate) fn open(cx: &mut Cx, id: BlockId, origin: Origin, peers: &Peers) {
 }
 
 impl Records {
+    /// The latest block of a root that has a record.
+    pub fn latest(&self, root: Root) -> Option<BlockId> {
+        let &(root, slot) = self.roots.range((root, 0)..=(root, Slot::MAX)).next_back()?;
+        Some(BlockId { slot, root })
+    }
+
+    /// What happens to a block that moves by its root alone is noted for that root's latest slot.
+    fn resolve(&self, id: BlockId) -> Option<BlockId> {
+        if id == BlockId::of_root(id.root) { self.latest(id.root) } else { Some(id) }
+    }
+
     fn get(&self, id: BlockId) -> Option<&Record> {
+        let id = self.resolve(id)?;
         self.slots.get(&id.slot)?.iter().find(|record| record.id == id)
     }
 
     /// The record of a block, or of the block that has this recipe.
     fn get_mut(&mut self, id: BlockId) -> Option<&mut Record> {
+        let id = self.resolve(id)?;
         self.slots.get_mut(&id.slot)?.iter_mut().find(|r| r.id == id || r.recipe == Some(id))
     }
 
     /// Says whether all records found room.
     fn open(&mut self, now: Time, id: BlockId, origin: Origin, peers: &Peers) -> bool {
         let members = &peers.members;
+        let id = self.resolve(id).unwrap_or(BlockId { slot: members.slot(), ..id });
         let roots = self.slots.entry(id.slot).or_default();
         let is_first = roots.iter().all(|record| record.id != id);
         if is_first && roots.len() >= MAX_ROOTS {
             return false;
         } else if is_first {
             let into_slot = members.time_into_slot(now).filter(|_| id.slot == members.slot());
+            self.roots.insert((id.root, id.slot));
             roots.reserve_exact(1);
             roots.push(Record::new(now, id, into_slot));
         }
@@ -185,7 +204,8 @@ impl Records {
                 _ => (capacity.downlink(), capacity.down_confidence()),
             };
         }
-        self.slots.len() <= MAX_SLOTS || self.slots.pop_first().is_none()
+        let second = self.slots.keys().nth(1).copied().filter(|_| self.slots.len() > MAX_SLOTS);
+        second.inspect(|&slot| self.prune(slot)).is_none()
     }
 
     /// The block travels the lanes of this overlay.
@@ -263,18 +283,24 @@ impl Records {
     }
 
     pub fn on_output(&mut self, now: Time, output: &Output) {
-        let (id, step) = match output {
-            Output::Recipe(header, _) => (header.id(), Step::RecipeCame),
-            Output::Event(Event::Missing(id)) => (*id, Step::Missing),
-            Output::Event(Event::Custody(id, _)) => (*id, Step::Saved),
-            Output::Event(Event::Dispersed(proof)) => (proof.header.id(), Step::Certified),
-            _ => return,
-        };
-        self.note(now, id, step);
+        if let Output::Recipe(header, _) = output {
+            self.note(now, header.id(), Step::RecipeCame);
+        }
+    }
+
+    pub fn on_report(&mut self, now: Time, report: &Report) {
+        match report {
+            Report::Late(id) => self.note(now, *id, Step::Missing),
+            Report::Certified(proof) => self.note(now, proof.header.id(), Step::Certified),
+            _ => {}
+        }
     }
 
     pub fn prune(&mut self, before: Slot) {
-        self.slots = self.slots.split_off(&before);
+        for record in self.slots.extract_if(..before, |_, _| true).flat_map(|(_, records)| records)
+        {
+            self.roots.remove(&(record.id.root, record.id.slot));
+        }
     }
 }
 

@@ -5,9 +5,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use swell_codec::Layout;
 
 use super::{Flow, Record, Records, STALL, Step};
-use crate::{BYTES_PER_MBIT, BlockStatus, Confidence, Header, IndexSet, PeerId, PublicKey, Time};
+use crate::{
+    BYTES_PER_MBIT, BlockId, BlockStatus, Confidence, Header, IndexSet, PeerId, PublicKey, Time,
+};
 
 /// A link that carried this share of its estimate was full. Blocks fill theirs to about nine tenths.
 const FULL: f64 = 0.75;
@@ -189,10 +192,12 @@ impl Records {
     pub fn explain(
         &self,
         now: Time,
-        (header, block): (&Header, BlockStatus),
+        (header, block): (Option<&Header>, BlockStatus),
         key_of: impl Fn(PeerId) -> Option<PublicKey>,
     ) -> Explanation {
-        let id = header.id();
+        let id = block
+            .slot
+            .map_or(BlockId::of_root(block.root), |slot| BlockId { slot, root: block.root });
         let blank = Record { origin: Origin::Unknown, ..Record::new(now, id, None) };
         let record = self.get(id).unwrap_or(&blank);
         let since = |at: Time| ms(at - record.seen_at);
@@ -209,8 +214,8 @@ impl Records {
         };
         let phases = record.phases(now);
         Explanation {
-            proposer: block.slot.map(|_| header.proposer),
-            k: header.commitment.layout().k(),
+            proposer: block.slot.and(header).map(|header| header.proposer),
+            k: Layout::of(block.block_bytes).map_or(0, |layout| layout.k()),
             origin: record.origin,
             into_slot_ms: block.slot.and(record.into_slot).map(ms),
             block,

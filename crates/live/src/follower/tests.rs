@@ -5,7 +5,7 @@ use super::*;
 use crate::capacity::Intake;
 use crate::fixture::*;
 use crate::links::Link;
-use crate::swarm::Standing;
+use crate::router::Standing;
 use crate::wire::Hop;
 
 /// The alias of [`Sample::piece`].
@@ -1077,7 +1077,7 @@ fn a_root_that_it_has_deleted_is_expired_only_on_an_upstreams_word() {
         rig.run(ms(3000));
         assert_eq!(absence(&rig), crate::Absence::CatchingUp);
         let asked =
-            pick!(rig.heard, (0, Message::Optional(crate::swarm::INQUIRY, it)) => it.clone());
+            pick!(rig.heard, (0, Message::Optional(crate::router::INQUIRY, it)) => it.clone());
         let word = Message::Optional(EXPIRED, asked.last().unwrap().clone());
         rig.links[0].send(word.clone());
         rig.run(ms(10));
@@ -1176,7 +1176,7 @@ fn answer_about_outrun(is_announced: bool) -> crate::Absence {
         rig.announce(0, ALIAS, block.header);
     }
     rig.run(ms(12_000));
-    let asked = pick!(rig.heard, (0, Message::Optional(crate::swarm::INQUIRY, it)) => it.clone());
+    let asked = pick!(rig.heard, (0, Message::Optional(crate::router::INQUIRY, it)) => it.clone());
     rig.links[0].send(Message::Optional(EXPIRED, asked.last().unwrap().clone()));
     rig.run(ms(10));
     rig.follower.swarm().absence_since(root, Some(slot), now, since)

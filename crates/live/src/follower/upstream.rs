@@ -3,19 +3,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use swell_codec::Root;
 
 use super::grant::Grant;
 use crate::capacity::{Intake, Sample};
-use crate::catalog::BACKED_FOR;
 use crate::cx::Cx;
+use crate::links::Link;
+use crate::seam::Report;
 use crate::serving::{MAX_FEEDS, Session};
 use crate::signal::Alias;
-use crate::swarm::{Hearsay, Standing};
 use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
 use crate::{BlockId, Dropped, Event, Header, Offence, Output, PeerId, Purpose};
-use crate::{Slot, Time, UpstreamStatus};
+use crate::{PublicKey, Slot, Time, UpstreamStatus};
 
 /// A link on which nothing has come for this long is probed, so that a dead upstream gets no stripe.
 const HEARTBEAT: Duration = Duration::from_secs(2);
@@ -29,11 +28,9 @@ const MAX_WAITING: usize = 256;
 const MAX_EARLY: usize = 16;
 /// So many of an upstream's own blocks are asked for at a time, and so many more wait: its cap's time of the shortest slots.
 const MAX_OWN: (usize, usize) = (MAX_FEEDS / 2, 640);
-/// No inquiry is sent while so many messages are on their way.
-const MAX_INQUIRIES: usize = 32;
 
 /// A block that an upstream has been asked for.
-pub(super) struct Ask {
+pub(crate) struct Ask {
     /// As the upstream names it.
     pub id: BlockId,
     /// It has none once that has passed to another block, until it is announced again.
@@ -57,17 +54,11 @@ struct Connection {
     is_clogged: bool,
     /// Whether its latest acknowledgement showed our uplink to be clear, until that is taken.
     word: Option<bool>,
-    /// Its last word on the validator sets that it goes by.
-    rosters: Bytes,
-    /// Whether it has said that it has not caught up.
-    is_unsure: bool,
-    /// Whether it has told its standing, and its slot, which comes after that.
-    has_standing: bool,
-    has_greeted: bool,
 }
 
-pub(super) struct Upstream {
-    peer: PeerId,
+pub(crate) struct Upstream {
+    pub peer: PeerId,
+    pub key: PublicKey,
     connection: Option<Connection>,
     /// Never, while a dial is under way.
     dial_at: Time,
@@ -75,26 +66,22 @@ pub(super) struct Upstream {
     grant: Grant,
     useful_bytes: u64,
     useful_at: Time,
-    /// Its last word on its slot, on any connection. An upstream of an earlier release gives none.
-    slot: Slot,
-    standing: Option<Standing>,
 }
 
 /// Opening and closing.
 impl Upstream {
-    pub fn new(peer: PeerId, ceiling: Option<f64>) -> Self {
+    pub fn new(peer: PeerId, key: PublicKey, ceiling: Option<f64>) -> Self {
         let [dial_at, banned_until, useful_at] = [Time::ZERO; 3];
         let grant = Grant::new(ceiling);
         Self {
             peer,
+            key,
             connection: None,
             dial_at,
             banned_until,
             grant,
             useful_bytes: 0,
             useful_at,
-            slot: 0,
-            standing: None,
         }
     }
 
@@ -111,38 +98,34 @@ impl Upstream {
         if cx.now < self.banned_until {
             return self.close(cx);
         }
+        self.end_connection(cx);
         let mut session = Session::new(cx.now, packet_bytes);
         session.link.probe(cx.now);
-        let (asks, early, queued, is_clogged, word, rosters) = Default::default();
-        let (is_unsure, has_standing, has_greeted) = Default::default();
-        self.connection = Some(Connection {
-            session,
-            asks,
-            early,
-            queued,
-            is_clogged,
-            word,
-            rosters,
-            is_unsure,
-            has_standing,
-            has_greeted,
-        });
+        let (asks, early, queued, is_clogged, word) = Default::default();
+        self.connection = Some(Connection { session, asks, early, queued, is_clogged, word });
+        cx.report(Report::LinkUp(self.peer));
     }
 
-    pub fn on_disconnected(&mut self, now: Time) {
-        self.connection = None;
-        self.dial_at = self.banned_until.max(now + REDIAL);
+    pub fn on_disconnected(&mut self, cx: &mut Cx) {
+        self.end_connection(cx);
+        self.dial_at = self.banned_until.max(cx.now + REDIAL);
+    }
+
+    fn end_connection(&mut self, cx: &mut Cx) {
+        if self.connection.take().is_some() {
+            cx.report(Report::LinkDown(self.peer));
+        }
     }
 
     fn close(&mut self, cx: &mut Cx) {
         cx.output(Output::Close(self.peer));
-        self.on_disconnected(cx.now);
+        self.on_disconnected(cx);
     }
 
     pub fn ban(&mut self, cx: &mut Cx, offence: Offence) {
         cx.counters.offences.add(offence, 1);
         if self.is_connected() {
-            cx.report(Event::Banned(self.peer, offence));
+            cx.emit(Event::Banned(self.peer, offence));
             self.banned_until = cx.now + BAN;
             self.close(cx);
         }
@@ -177,66 +160,14 @@ impl Upstream {
         word.take().or(is_overdue.then_some(false))
     }
 
-    pub fn on_rosters(&mut self, bytes: Bytes) {
-        if let Some(it) = &mut self.connection {
-            it.rosters = bytes;
-        }
+    pub fn link(&self) -> Option<&Link> {
+        self.connection.as_ref().map(|it| &it.session.link)
     }
 
-    pub fn on_slot(&mut self, slot: Slot) {
-        self.slot = slot;
-        if let Some(it) = &mut self.connection {
-            // It may have gone back to an earlier release.
-            self.standing.take_if(|_| !it.has_standing);
-            it.has_greeted = true;
-        }
-    }
-
-    pub fn on_standing(&mut self, bytes: &[u8]) {
-        self.standing = Some(Standing::read(bytes).unwrap_or_default());
-        self.connection.iter_mut().for_each(|it| it.has_standing = true);
-    }
-
-    /// Such a one does not say when it has listed all.
-    pub fn is_of_earlier_release(&self) -> bool {
-        self.standing.is_none()
-    }
-
-    pub fn on_unsure(&mut self, is_unsure: bool) {
-        self.connection.iter_mut().for_each(|it| it.is_unsure = is_unsure);
-    }
-
-    /// How many followers its word on the chain has come through, counting itself.
-    pub fn depth(&self) -> usize {
-        self.standing.as_ref().map_or(0, |it| it.via.len())
-    }
-
-    pub fn is_unsure(&self) -> bool {
-        self.connection.as_ref().is_some_and(|it| it.is_unsure)
-    }
-
-    /// What it has said of the chain.
-    pub fn hearsay(&self, now: Time) -> Hearsay {
-        let connection = self.connection.as_ref().filter(|it| it.session.link.rtt().is_some());
-        Hearsay {
-            slot: self.slot,
-            standing: self.standing.clone(),
-            is_connected: connection.is_some(),
-            is_fresh: connection
-                .is_some_and(|it| it.has_greeted && now - it.session.link.heard_at() < BACKED_FOR),
-            is_unsure: connection.is_some_and(|it| it.is_unsure),
-        }
-    }
-
-    pub fn rosters(&self) -> Option<Bytes> {
-        self.connection.as_ref().map(|it| it.rosters.clone())
-    }
-
-    pub fn report(&self, status: &mut UpstreamStatus) {
-        let link = self.connection.as_ref().map(|it| &it.session.link);
-        let rtt = link.filter(|link| link.silent_since().is_none()).and_then(|link| link.rtt());
-        status.rtt_ms = rtt.map(|rtt| rtt.as_secs_f64() * 1e3);
-        status.useful_bytes = self.useful_bytes;
+    pub fn status(&self) -> UpstreamStatus {
+        let rtt = self.link().filter(|link| link.silent_since().is_none()).and_then(Link::rtt);
+        let rtt_ms = rtt.map(|rtt| rtt.as_secs_f64() * 1e3);
+        UpstreamStatus { key: self.key, rtt_ms, useful_bytes: self.useful_bytes }
     }
 }
 
@@ -291,7 +222,7 @@ impl Upstream {
     }
 
     /// Its own blocks may each wait for a cap to end, and those end in order. So a later one waits its turn,
-    /// and takes no earlier one's place. Beyond the limit it is left to be a gap.
+    /// and takes no earlier one's place. Beyond the limit it is left to repair.
     pub fn queue(&mut self, cx: &mut Cx, alias: Alias, header: Header) {
         let Some(Connection { queued, .. }) = &mut self.connection else { return };
         if queued.len() >= MAX_OWN.1 {
@@ -318,15 +249,14 @@ impl Upstream {
     }
 
     /// An upstream drops a request for a block that it has lost sight of, and ignores one that it has.
-    pub fn ask_again(&mut self, root: Root) {
+    pub fn ask_again(&mut self, id: BlockId) {
         let mut asks = self.connection.iter().flat_map(|it| &it.asks);
-        let again =
-            asks.find(|ask| ask.id.root == root).map(|ask| Message::Follow(ask.id, ask.stripe));
+        let again = asks.find(|ask| ask.id == id).map(|ask| Message::Follow(ask.id, ask.stripe));
         again.into_iter().for_each(|message| self.send(message));
     }
 
     /// Asks for a root that has stalled under the name that was announced last, if that is another.
-    /// The upstream may no longer have the first: its slot may have expired, or its loan ended.
+    /// The upstream may no longer have the first: an old block is served by its root alone.
     pub fn ask_for_twin(&mut self, root: Root) {
         let mut asks = self.connection.iter().flat_map(|it| &it.asks);
         let ask = asks.find(|ask| ask.id.root == root);
@@ -353,27 +283,19 @@ impl Upstream {
 
     pub fn find(&mut self, root: Root) {
         if self.answers() {
-            self.send(Message::Find(root));
+            self.send(Message::WatchRoot(root));
         }
     }
 
-    /// Clients may ask at any rate, and must not clog the link.
-    pub fn inquire(&mut self, inquiry: &Message) {
-        if self.connection.as_ref().is_some_and(|it| it.session.link.backlog() < MAX_INQUIRIES) {
-            self.send(inquiry.clone());
-        }
-    }
-
-    /// Gives the header that has made way, if one has.
-    pub fn keep_early(&mut self, cx: &mut Cx, alias: Alias, header: Header) -> Option<Header> {
-        let early = &mut self.connection.as_mut()?.early;
+    /// Keeps a header until the chain has said more of its slot. Repair finds any that makes way.
+    pub fn keep_early(&mut self, cx: &mut Cx, alias: Alias, header: Header) {
+        let Some(Connection { early, .. }) = &mut self.connection else { return };
         early.retain(|&(_, kept)| kept != header);
         early.push_back((alias, header));
-        if early.len() <= MAX_EARLY {
-            return None;
+        if early.len() > MAX_EARLY {
+            cx.count_drop(Dropped::FutureHeader);
+            early.pop_front();
         }
-        cx.count_drop(Dropped::FutureHeader);
-        early.pop_front().map(|(_, header)| header)
     }
 
     pub fn take_early(&mut self) -> VecDeque<(Alias, Header)> {

@@ -162,11 +162,11 @@ impl Control {
 /// What a message takes in memory beyond its place. Sets may take a thousand times what they do in a packet.
 fn heap_bytes(message: &Message) -> usize {
     match message {
-        Message::Holding(_, set) | Message::Sync { known: set, .. } => set.memory_bytes(),
+        Message::Holding(_, set) => set.memory_bytes(),
         Message::Want { proofs, chunks, .. } => proofs.memory_bytes() + chunks.memory_bytes(),
         Message::Headers(headers) => size_of_val(&headers[..]),
-        Message::Receipts(_, receipts) => size_of_val(&receipts[..]),
-        Message::Optional(_, bytes) => bytes.len(),
+        Message::Receipts(_, receipts) => size_of_val(&receipts.0[..]),
+        Message::Control(_) => message.encoded_len(),
         _ => 0,
     }
 }

@@ -61,7 +61,7 @@ const MAX_BACKLOG: usize = 64;
 /// Nor while their sets take so much. The rest of the queue has room for the answers to one window.
 const MAX_BACKLOG_BYTES: usize = control::MAX_QUEUED_BYTES / 2;
 /// Beyond so much for all links, the one with the most is closed. If a third of 1,000 take equal parts,
-/// each has more than the longest answer to Sync.
+/// each has 100 kB.
 const MAX_ALL_QUEUED_BYTES: usize = 32 << 20;
 
 /// A search for holders has only what this node's other messages leave of three quarters of the peer's limit, and
@@ -74,14 +74,6 @@ const SPARE_BACKLOG: [usize; 2] = [MAX_BACKLOG / 2, MAX_BACKLOG * 3 / 4];
 /// While the upload is capped a link may get only a few kilobytes a second, and live blocks' messages wait behind
 /// all others. Those questions then stop while so many have yet to leave.
 const CAPPED_BACKLOG: [usize; 2] = [4, 8];
-
-/// The tag of the optional message by which each end of a link says that it is [recent](Links::is_recent).
-pub(crate) const RECENT: u8 = 150;
-
-/// It is the first message on a link.
-pub(crate) fn recent() -> Message {
-    Message::Optional(RECENT, Default::default())
-}
 
 /// What is remembered of dialling a validator, whether it is connected or not.
 #[derive(Default)]
@@ -111,8 +103,6 @@ struct Session {
     began_at: Time,
     we_keep: bool,
     they_keep: bool,
-    /// Absent until its first message has come.
-    is_recent: Option<bool>,
 }
 
 impl Session {
@@ -180,16 +170,6 @@ impl Links {
         self.sessions.get(&peer).is_some_and(|session| session.they_keep)
     }
 
-    /// Whether a connected peer says that its release names the sets of its receipts, and confirms its answers.
-    pub fn is_recent(&self, peer: PeerId) -> bool {
-        self.sessions.get(&peer).is_some_and(|session| session.is_recent == Some(true))
-    }
-
-    /// Whether it has begun without saying so.
-    pub fn is_of_earlier_release(&self, peer: PeerId) -> bool {
-        self.sessions.get(&peer).is_some_and(|session| session.is_recent == Some(false))
-    }
-
     /// What the messages that wait to go to a peer take in memory.
     pub fn backlog_bytes(&self, peer: PeerId) -> usize {
         self.get(peer).map_or(0, Link::backlog_bytes)
@@ -218,11 +198,6 @@ impl Links {
     pub fn dial_room(&self) -> usize {
         let is_kept = self.is_searching && self.scouts == 0 && self.dial_limit > Some(1);
         self.free_dials().saturating_sub(is_kept.into())
-    }
-
-    /// Whether the upload is capped, and so pays for only a few.
-    pub fn has_few_dials(&self) -> bool {
-        self.dial_limit.is_some()
     }
 
     #[cfg(test)]
@@ -322,7 +297,6 @@ impl Links {
             began_at: now,
             we_keep: true,
             they_keep: true,
-            is_recent: None,
         };
         let earlier = self.sessions.insert(peer, Box::new(session));
         assert!(earlier.is_none(), "two sessions with one peer");
@@ -376,10 +350,6 @@ impl Links {
         }
     }
 
-    pub fn on_recent(&mut self, peer: PeerId) {
-        self.sessions.entry(peer).and_modify(|session| session.is_recent = Some(true));
-    }
-
     /// Probes quiet links, and closes the unneeded and those that have been silent for two slots.
     pub fn tend(&mut self, cx: &mut Cx) {
         let now = cx.now;
@@ -430,10 +400,7 @@ impl Links {
             session.held_until = Time::ZERO;
             match message {
                 // It was paid for when it was allowed.
-                Message::Watch(_) => {}
-                Message::Find(_) | Message::Sync { .. } => {
-                    session.spare.spend(cx.now, message.price())
-                }
+                Message::Watch(_) | Message::WatchRoot(_) => {}
                 // Peers can cause these, so they run up no debt that would shut out a client's questions.
                 _ => _ = session.spare.try_spend(cx.now, message.price()),
             }
@@ -456,11 +423,6 @@ impl Links {
             cx.count_drop(Dropped::ClogLink);
             self.close(cx, *most.expect("only links have queues"));
         }
-    }
-
-    /// Whether a question that can wait would leave room for others on this link.
-    pub fn has_spare_room(&self, now: Time, peer: PeerId) -> bool {
-        self.sessions.get(&peer).is_some_and(|session| session.spare.free_at() <= now)
     }
 
     /// Whether so many messages wait that those about old blocks, which can be sent later, must not join them.
@@ -578,12 +540,8 @@ impl Links {
         // The packet may pay for its acknowledgement.
         session.held_until = Time::ZERO;
         let taken = session.link.receive(cx.now, stamp, wire_bytes, messages);
-        match &taken {
-            None => cx.count_drop(Dropped::EarlyMessage),
-            Some((_, messages)) if !messages.is_empty() => {
-                _ = session.is_recent.get_or_insert(false)
-            }
-            Some(_) => {}
+        if taken.is_none() {
+            cx.count_drop(Dropped::EarlyMessage);
         }
         arm(&mut self.timers, peer, session);
         taken

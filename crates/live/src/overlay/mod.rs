@@ -23,7 +23,7 @@ use crate::membership::Turn;
 use crate::scores::Scores;
 use crate::signal::{Demand, Signal};
 use crate::wire::{Load, Message};
-use crate::{Config, Epoch, LinkRates, PeerId, Slot, Time};
+use crate::{Epoch, LinkRates, PeerId, Slot, Time};
 
 /// Of two standing contacts, the one with the lower key dials. The other tries too after this
 /// long, which is most of a handshake's timeout, in case the first cannot reach it.
@@ -75,8 +75,7 @@ pub(crate) struct Overlay {
 }
 
 impl Overlays {
-    pub fn new(config: &Config) -> Self {
-        let tuning = config.tuning.overlay;
+    pub fn new(tuning: Tuning) -> Self {
         Self { tuning, overlays: Vec::new(), early_loads: BTreeMap::new() }
     }
 

@@ -45,14 +45,14 @@ pub(super) struct Feed {
 
 impl Feed {
     pub fn new(record: &Record, is_live: bool, stripe: Stripe) -> Self {
-        let commitment = record.header.commitment;
+        let commitment = record.label.commitment();
         let layout = commitment.layout();
         let mut first = IndexSet::EMPTY;
         for group in (0..layout.groups()).filter(|&group| stripe.has(group)) {
             first.insert_run(layout.chunks_of(group));
         }
         let rest = IndexSet::from(0..layout.n()).difference(&first);
-        let (id, alias, proofs) = (record.header.id(), record.alias, IndexSet::EMPTY);
+        let (id, alias, proofs) = (record.id(), record.alias, IndexSet::EMPTY);
         Self { id, alias, commitment, is_live, first, rest, proofs, sent: 0, is_resumed: false }
     }
 

@@ -2,13 +2,12 @@
 //!
 //! This part owns their links, and a [`Feed`] for each block that one has asked for. It reads the
 //! chunks that the node has anyway, and raises no signal. No other part knows a [`FollowerId`], so
-//! nothing that a follower says can count as a receipt, a claim, a measurement or an answer to Sync.
+//! nothing that a follower says can count as a receipt, a claim or a measurement.
 //!
 //! Who is a follower, and how many there may be, is the driver's business.
 
 mod feed;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use swell_codec::{Pieces, Root};
@@ -20,10 +19,11 @@ use crate::capacity::Intake;
 use crate::catalog::Record;
 use crate::cx::Cx;
 use crate::links::{Link, Requests};
+use crate::seam::Report;
 use crate::signal::{Alias, Shipment};
 use crate::transfers::Verified;
 use crate::wire::{Hop, Message, Packet, Piece, Stripe};
-use crate::{BlockId, Dropped, IndexSet, Output, PeerId, Slot, Time};
+use crate::{BlockId, Dropped, FollowerId, IndexSet, Output, PeerId, Time};
 
 /// The most blocks that a follower may be asking one upstream for.
 pub(crate) const MAX_FEEDS: usize = 16;
@@ -44,21 +44,6 @@ const MAX_PASSED: u32 = 3;
 const DISK_PATIENCE: Duration = Duration::from_millis(100);
 /// The pause after a read that failed.
 const PAUSE: Duration = Duration::from_secs(1);
-/// A search for a block that this node has missed lasts this long, and that root's next begins no
-/// sooner than the second. Those followers that search have equal parts of one search in each gap.
-const SEARCH: Duration = Duration::from_secs(2);
-const SEARCH_REST: Duration = Duration::from_secs(5);
-const SEARCH_GAP: Duration = Duration::from_millis(250);
-/// A follower's Sync is answered this often at most.
-const LIST_GAP: Duration = Duration::from_millis(200);
-/// A follower is told of so many late headers at each housekeeping, and so many more may wait for all of them.
-const MAX_LATE: (usize, usize) = (8, 1 << 15);
-/// They wait this long, so that a flood of them is not passed on beside the live ones that came with it.
-const LATE_PAUSE: Duration = Duration::from_millis(500);
-/// It is told of none while so many messages are on their way to it.
-const LATE_BACKLOG: usize = 16;
-/// Followers are told of this node's slot no more often than this.
-const SLOT_GAP: Duration = Duration::from_millis(1500);
 /// Followers send no pieces.
 const NO_INTAKE: Intake = Intake { grant: 0.0, own_queue: Duration::ZERO };
 
@@ -88,7 +73,11 @@ impl Session {
         take: impl FnOnce(&mut Bucket, usize) -> bool,
     ) -> bool {
         let is_urgent = packet.stamp.is_some_and(|stamp| stamp.urgent);
-        let price = packet.messages.len();
+        let price_of = |(_, message): &(u16, Message)| match message {
+            Message::Control(control) => control.price(),
+            _ => 1,
+        };
+        let price = packet.messages.iter().map(price_of).sum();
         let is_paid = (price == 0 && !is_urgent) || take(&mut self.requests, price);
         if !is_paid {
             cx.count_drop(Dropped::FloodMessage);
@@ -113,12 +102,6 @@ struct Seat {
     read_at: Time,
     /// The block of which it needs more from the disk.
     waits_for: Option<Root>,
-    may_search_at: Time,
-    may_list_at: Time,
-    /// The last answer to its Sync ended at this slot, and left out the earlier rounds of that height.
-    unlisted: Option<Slot>,
-    /// It has yet to be told of so many of the last late headers.
-    late: usize,
     /// It keeps its turn for so many more pieces, because it has no other upstream. That is good
     /// for a block that came after it connected, and after the last such block, so a lie gains little.
     precedence: u32,
@@ -175,18 +158,16 @@ pub(crate) struct Serving {
     /// How many pieces that validators have asked for have gone since followers were last due.
     passed: u32,
     may_read_at: Time,
-    /// The searches that began lately. Each seat has few, since it must wait for its next.
-    searches: Vec<(Root, Time)>,
-    /// The height that followers were last told of, and when they may be told of another.
-    told_height: (u64, Time),
-    /// The blocks whose headers came too late to be announced as live, and when, oldest first.
-    late: VecDeque<(Time, BlockId)>,
 }
 
 /// What followers say.
 impl Serving {
     pub fn ids(&self) -> impl ExactSizeIterator<Item = FollowerId> {
         self.seats.iter().map(|seat| seat.id)
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = (PeerId, &Link)> {
+        self.seats.iter().map(|seat| (seat.id.connection(), &seat.session.link))
     }
 
     /// Our aliases for the blocks that followers are being sent.
@@ -205,8 +186,10 @@ impl Serving {
         self.seats.iter_mut().find(|seat| seat.id == id)
     }
 
-    pub fn on_connected(&mut self, now: Time, id: FollowerId, packet_bytes: usize) {
-        self.on_disconnected(id);
+    pub fn on_connected(&mut self, cx: &mut Cx, id: FollowerId, packet_bytes: usize) {
+        let now = cx.now;
+        self.on_disconnected(cx, id);
+        cx.report(Report::LinkUp(id.connection()));
         self.seats.push(Seat {
             id,
             session: Session::new(now, packet_bytes),
@@ -215,10 +198,6 @@ impl Serving {
             read: None,
             read_at: now,
             waits_for: None,
-            may_search_at: now + SEARCH_GAP,
-            may_list_at: now,
-            unlisted: None,
-            late: 0,
             precedence: 0,
             precedence_since: now,
             is_starved: true,
@@ -226,17 +205,10 @@ impl Serving {
         });
     }
 
-    /// Whether followers should be told now that this node is at `height`.
-    pub fn is_slot_news(&mut self, now: Time, height: u64) -> bool {
-        let is_news = height != self.told_height.0 && now >= self.told_height.1;
-        if is_news {
-            self.told_height = (height, now + SLOT_GAP);
+    pub fn on_disconnected(&mut self, cx: &mut Cx, id: FollowerId) {
+        if self.seats.extract_if(.., |seat| seat.id == id).next().is_some() {
+            cx.report(Report::LinkDown(id.connection()));
         }
-        is_news
-    }
-
-    pub fn on_disconnected(&mut self, id: FollowerId) {
-        self.seats.retain(|seat| seat.id != id);
     }
 
     /// Takes in a packet, and gives the messages whose turn has come.
@@ -271,14 +243,14 @@ impl Serving {
         let Some(Seat { feeds, stopped, precedence, precedence_since, .. }) = self.seat(id) else {
             return;
         };
-        let root = record.header.id().root;
+        let root = record.id().root;
         if feeds.iter().any(|feed| feed.id.root == root) {
             return;
         } else if feeds.len() >= MAX_FEEDS {
             return cx.count_drop(Dropped::Request);
         }
         if is_live && stripe.count == 1 && record.seen_at > *precedence_since {
-            *precedence = record.header.commitment.layout().k();
+            *precedence = record.label.commitment().layout().k();
             *precedence_since = record.seen_at;
         }
         let position = feeds.partition_point(|feed| feed.is_live || !is_live);
@@ -296,69 +268,6 @@ impl Serving {
             seat.read.take_if(|(of, _)| *of == root);
         }
     }
-
-    /// Until when the node may look for this root for a follower's sake, if it may. It then lets the
-    /// root rest, or followers of each other would ask each other for ever.
-    pub fn may_search(&mut self, now: Time, id: FollowerId, root: Root) -> Option<Time> {
-        self.searches.retain(|&(_, began_at)| now - began_at < SEARCH_REST);
-        let searches = |seat: &&Seat| seat.id == id || now - seat.may_search_at < SEARCH_REST;
-        let gap = SEARCH_GAP * self.seats.iter().filter(searches).count() as u32;
-        let is_resting = self.searches.iter().any(|&(searched, _)| searched == root);
-        self.seat(id).filter(|seat| !is_resting && now >= seat.may_search_at)?.may_search_at =
-            now + gap;
-        self.searches.push((root, now));
-        Some(now + SEARCH)
-    }
-
-    /// Whether to answer its Sync. Headers must not pile up in front of its live blocks' announcements.
-    pub fn may_list(&mut self, now: Time, id: FollowerId) -> bool {
-        let seat = self
-            .seat(id)
-            .filter(|it| now >= it.may_list_at && it.session.link.backlog_bytes() == 0);
-        seat.map(|seat| seat.may_list_at = now + LIST_GAP).is_some()
-    }
-
-    /// Notes where an answer was cut short, and gives the last such note.
-    pub fn replace_unlisted(&mut self, id: FollowerId, slot: Option<Slot>) -> Option<Slot> {
-        std::mem::replace(&mut self.seat(id)?.unlisted, slot)
-    }
-
-    /// A header has come that is not live. A follower may think that it has all of that height, and never ask.
-    pub fn on_late_header(&mut self, cx: &mut Cx, block: BlockId) {
-        self.late.push_back((cx.now, block));
-        if self.late.len() > MAX_LATE.1 {
-            self.late.pop_front();
-            cx.count_drop(Dropped::Report);
-        }
-        self.seats.iter_mut().for_each(|seat| seat.late = self.late.len().min(seat.late + 1));
-    }
-
-    /// Those to announce now. They must not pile up in front of live blocks' announcements.
-    pub fn take_late(&mut self, now: Time) -> Vec<(FollowerId, BlockId)> {
-        let mut due = Vec::new();
-        for seat in self.seats.iter_mut().filter(|it| it.session.link.backlog() < LATE_BACKLOG) {
-            let next = self.late.range(self.late.len() - seat.late..).take(MAX_LATE.0);
-            for &(_, block) in next.take_while(|&&(at, _)| now - at >= LATE_PAUSE) {
-                seat.late -= 1;
-                due.push((seat.id, block));
-            }
-        }
-        let kept = self.seats.iter().map(|seat| seat.late).max().unwrap_or(0);
-        self.late.drain(..self.late.len() - kept);
-        due
-    }
-
-    /// Lets a root be looked for again at the follower's next turn.
-    pub fn end_rest(&mut self, now: Time, id: FollowerId, root: Root) {
-        if self.seat(id).is_some_and(|seat| now >= seat.may_search_at) {
-            self.searches.retain(|&(searched, _)| searched != root);
-        }
-    }
-
-    /// The roots that it was lately allowed to look for.
-    pub fn searched(&self) -> impl Iterator<Item = Root> {
-        self.searches.iter().map(|&(root, _)| root)
-    }
 }
 
 /// What they are sent.
@@ -367,10 +276,6 @@ impl Serving {
         if let Some(seat) = self.seat(id) {
             seat.is_clogged |= !seat.session.link.send(message);
         }
-    }
-
-    pub fn send_to_all(&mut self, message: Message) {
-        Vec::from_iter(self.ids()).into_iter().for_each(|id| self.send(id, message.clone()));
     }
 
     /// The next packet without a piece. `allowed_at` says when the upload budget allows one, if so many bytes wait.
@@ -488,15 +393,14 @@ impl Serving {
         }
     }
 
-    /// Ends the feeds of blocks that are no longer known, and closes the links that do not work.
-    /// Gives the followers that it has dropped.
-    pub fn tend(&mut self, cx: &mut Cx, is_known: impl Fn(BlockId) -> bool) -> Vec<FollowerId> {
-        self.seats.iter_mut().for_each(|seat| seat.feeds.retain(|feed| is_known(feed.id)));
+    /// Closes the links that do not work, and returns their followers.
+    pub fn tend(&mut self, cx: &mut Cx) -> Vec<FollowerId> {
         let now = cx.now;
         let gone = self.seats.extract_if(.., |seat| seat.is_clogged || seat.session.is_dead(now));
         let close = |seat: Seat| {
             cx.counters.dropped.add(Dropped::ClogLink, seat.is_clogged.into());
             cx.output(Output::Close(seat.id.connection()));
+            cx.report(Report::LinkDown(seat.id.connection()));
             seat.id
         };
         gone.map(close).collect()

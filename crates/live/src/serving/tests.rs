@@ -2,9 +2,9 @@ use super::*;
 use crate::agreement::ROSTERS;
 use crate::catalog::UNSURE;
 use crate::fixture::*;
-use crate::swarm::STANDING;
+use crate::router::STANDING;
 use crate::wire::PieceId;
-use crate::{Engine, Input, PublishError, Swarm};
+use crate::{Engine, Input, Live, PublishError};
 
 const FOLLOWER: FollowerId = FollowerId(3);
 const HALF: Stripe = Stripe { index: 1, count: 2 };
@@ -76,7 +76,7 @@ fn a_feed_that_goes_on_from_another_repeats_no_chunk_until_all_have_gone_and_sti
 
 /// A validator that no other validator answers, and the far end of its link to a follower.
 struct Rig {
-    swarm: Swarm,
+    swarm: Live,
     now: Time,
     link: Link,
     heard: Vec<Message>,
@@ -86,7 +86,7 @@ struct Rig {
 
 impl Rig {
     fn new(size: u32, slot: u64) -> Self {
-        let mut swarm = Swarm::new(config(ME), epoch(validators(0..size)), slot, START);
+        let mut swarm = Live::new(config(ME), epoch(validators(0..size)), slot, START);
         let peer = FOLLOWER.connection();
         swarm.handle(START, Input::Connected { peer, packet_bytes: PACKET_BYTES, version: 2 });
         let (heard, pieces, outputs) = Default::default();

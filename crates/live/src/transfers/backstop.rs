@@ -3,7 +3,7 @@
 //! Hold-ups, the share that live blocks leave, the queue's feedback and the estimate of the downlink all
 //! protect the live block, and each could starve a wanted one for ever. None has a say here. An *overdue*
 //! block is asked for by name, at no less than a least rate, and keeps what it has gained. If it is still
-//! starved, its fetcher begins a rescue, and `recovery` looks beyond this node's links.
+//! starved, its fetcher begins a rescue.
 //!
 //! That rate is owed over seconds, and not at every instant. Old blocks that have had it in advance *give way*
 //! to a live block that needs the link, each for a short time. So the backstop can be put off, but not vetoed.
@@ -70,7 +70,7 @@ impl Transfers {
     /// they will bring it in time or nothing could be much faster.
     pub fn review_overdue(&mut self, cx: &mut Cx, is_overdue: impl Fn(Root) -> bool, env: &Env) {
         let downlink = env.peers.capacity.downlink();
-        for transfer in self.memory.iter_mut().filter(|t| t.label().block().is_some()) {
+        for transfer in self.memory.iter_mut().filter(|t| t.label().is_block()) {
             let has_had_time = !transfer.is_live() || transfer.age(cx.now) >= OVERDUE;
             let is_overdue = has_had_time && is_overdue(transfer.id().root);
             let inflow = transfer.inflow();
@@ -121,12 +121,6 @@ impl Transfers {
     /// Whether one more overdue block could be fetched without slowing those under way.
     pub fn has_window_for_overdue(&self) -> bool {
         self.has_overdue_window && !self.advance.is_drawn_on
-    }
-
-    /// Whether this root is being fetched, is overdue, and hardly gains.
-    pub fn is_starved(&self, root: Root) -> bool {
-        let fetchers = self.memory.iter().filter(|t| t.id().root == root);
-        fetchers.filter_map(Transfer::fetcher).any(Fetcher::is_starved)
     }
 
     /// The overdue blocks that share a window of their own in equal parts: the live ones, and old ones that

@@ -12,9 +12,9 @@ use super::scheduler::{DEADLINE, Tier};
 use super::seeder::{Findings, Seeder};
 use super::transfer::Transfer;
 use super::{Env, Transfers};
-use crate::blob::Label;
 use crate::catalog::BlobRecord;
 use crate::cx::Cx;
+use crate::label::Label;
 use crate::{BlobHeader, BlockId, Content, IndexSet, PeerId, Slot, Time};
 
 impl Transfers {
@@ -115,8 +115,8 @@ impl Transfers {
     pub fn on_more(&mut self, now: Time, peer: PeerId, id: BlockId, env: &Env) {
         let Some(transfer) = self.memory.get_mut(id) else { return };
         transfer.on_more(now, peer, env);
-        if transfer.label().block().is_some() && transfer.seeder_mut().is_some() {
-            let is_recipe = |label: &Label| label.block().is_none() && !label.is_items();
+        if transfer.label().is_block() && transfer.seeder_mut().is_some() {
+            let is_recipe = |label: &Label| !label.is_block() && !label.is_items();
             let recipes = self.memory.iter_mut().filter(|t| t.id().slot == id.slot);
             let recipes = recipes.filter(|t| is_recipe(t.label()));
             recipes.filter_map(Transfer::seeder_mut).for_each(Seeder::end_when_held);

@@ -1,8 +1,8 @@
-//! What the router asks about blocks that are on loan from the chain. [`memory`](super::memory) has their room.
+//! Loans: blocks that are in memory only for a peer's sake. [`memory`](super::memory) has their room.
 
 use std::sync::Arc;
 
-use swell_codec::{Encoded, Verdict};
+use swell_codec::{Encoded, Root, Verdict};
 
 use super::{Env, Transfers};
 use crate::catalog::Record;
@@ -11,7 +11,7 @@ use crate::signal::{Alias, Goal};
 use crate::{BlockId, PeerId, Time};
 
 impl Transfers {
-    /// Serves a block for a while without saving it, if these askers have room.
+    /// Serves a block for a while , if these askers have room.
     pub fn lend(
         &mut self,
         cx: &mut Cx,
@@ -27,7 +27,7 @@ impl Transfers {
 
     /// Starts to fetch a block as a loan, if its holders offer more and the asker has room. Says whether it did.
     pub fn carry(&mut self, cx: &mut Cx, record: &Record, asker: PeerId, env: &Env) -> bool {
-        let id = record.header.id();
+        let id = record.id();
         let held = self.chunks(id).cloned().unwrap_or_default();
         if env.holders.get(id.root).is_none_or(|lookup| lookup.offered().is_subset(&held)) {
             return false;
@@ -39,14 +39,13 @@ impl Transfers {
         transfer.map(|it| it.fetch(cx, Goal::Block, self.tuning.fetcher, env)).is_some()
     }
 
-    /// Whether any of this block is on loan.
-    pub fn is_lent(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(|transfer| transfer.borrower().is_some())
+    /// True if this block is being fetched as a loan.
+    pub fn is_relaying(&self, id: BlockId) -> bool {
+        self.is_lent(id) && self.is_under_way(id, false)
     }
 
-    /// This block, if all of it is on loan.
-    pub fn loan(&self, id: BlockId) -> Option<&Arc<Encoded>> {
-        self.memory.get(id).filter(|transfer| transfer.borrower().is_some())?.held().whole()
+    fn is_lent(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(|transfer| transfer.borrower().is_some())
     }
 
     /// A follower has been sent a piece of this block, so if it is on loan it is not idle.
@@ -56,16 +55,8 @@ impl Transfers {
         }
     }
 
-    /// If this block is on loan, it is from now on saved and kept as any other.
-    pub fn keep(&mut self, now: Time, id: BlockId) {
-        if let Some(transfer) = self.memory.get_mut(id) {
-            transfer.keep(now);
-        }
-    }
-
-    /// A loan's record is gone, so whatever has been opened under it goes too.
-    pub fn forget(&mut self, alias: Alias) {
-        self.memory.forget(alias);
-        self.waiting.discard(alias);
+    /// This node needs the root itself, so a loan of it becomes a transfer like any other.
+    pub fn end_loan(&mut self, root: Root) {
+        self.memory.of_root_mut(root).for_each(|transfer| transfer.set_borrower(None));
     }
 }

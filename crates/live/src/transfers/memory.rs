@@ -1,12 +1,11 @@
-//! Which blocks are in memory, in what order, and for how long.
+//! Which blocks are in memory, and for how long.
 //!
-//! Memory has five uses, and none can take from one before it. A live block always gets room.
-//! Old blocks that this node fetches have [`places`] in half of it, which they keep. What is read from disk for peers has a small
-//! cache of its own, and blobs of items have a third. A verdict that the disk has not taken stays until its room is needed.
-//! Those that no peer keeps are [`last_copies`], and have a room beside these, which nothing else can take.
-//! [`loans`] share another half, and give way to live blocks.
+//! Memory has five uses, and a less important one cannot take room from a more important one. A live block
+//! always gets room. Old blocks that this node fetches have [`places`] in half of the memory, and keep them.
+//! Blobs of items have a third, and [`loans`] a half. Chunks that are read for peers have a small cache.
+//!
+//! A verdict goes to custody as soon as it is reached, so any finished block can leave memory.
 
-mod last_copies;
 mod loans;
 mod places;
 
@@ -18,22 +17,20 @@ use rustc_hash::FxHashMap;
 use swell_codec::Root;
 use tracing::debug;
 
-use self::last_copies::LastCopy;
 use self::places::Progress;
 pub(crate) use self::places::{Applicant, Place, Places};
 use super::FLOWING;
 use super::env::Env;
 use super::feeds::{self, Quotas};
 use super::transfer::Transfer;
-use crate::blob::Label;
-use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
 use crate::explain::Step;
+use crate::label::Label;
+use crate::seam::Report;
 use crate::signal::Alias;
-use crate::signal::Signal;
 use crate::{BlockId, Dropped, PeerId, Slot, Time};
 
-/// The most blocks of each use. Slots of 100 ms have 40 live blocks, and a node retains 104.
+/// The most blocks of each use. Slots of 100 ms have 40 live blocks.
 const MAX_BLOCKS: usize = 128;
 /// All blocks together may take this many times the largest: three, with their parity.
 const BLOCKS_OF_MEMORY: u64 = 6;
@@ -74,8 +71,7 @@ fn use_of(transfer: &Transfer) -> Use {
 
 struct Entry {
     alias: Alias,
-    is_reported_missing: bool,
-    last_copy: LastCopy,
+    is_reported_late: bool,
     /// What its last fetch by name was given, and how much it held when that was last looked at.
     place: Option<Place>,
     counted_bytes: u64,
@@ -86,8 +82,7 @@ impl Entry {
     fn new(transfer: Box<Transfer>) -> Self {
         Self {
             alias: transfer.alias(),
-            is_reported_missing: false,
-            last_copy: LastCopy::default(),
+            is_reported_late: false,
             place: None,
             counted_bytes: 0,
             transfer,
@@ -98,9 +93,9 @@ impl Entry {
     fn is_spent(&self, now: Time) -> bool {
         let transfer = &self.transfer;
         matches!(use_of(transfer), Use::Live | Use::Fetch)
-            && transfer.label().block().is_some()
+            && transfer.label().is_block()
             && transfer.held().has_verdict()
-            && !(transfer.is_unsaved() || transfer.is_own() || transfer.is_rationing())
+            && !(transfer.is_own() || transfer.is_rationing())
             && now - transfer.used_at() > FLOWING
     }
 }
@@ -205,7 +200,7 @@ impl Memory {
         purpose: Use,
         env: &Env,
     ) -> Option<&mut Transfer> {
-        if named.1 != NO_ALIAS && self.by_alias(named.1).is_none() {
+        if self.by_alias(named.1).is_none() {
             let now = cx.now;
             // Fetches keep their places, so only what nobody needs makes up for those.
             while purpose == Use::Live
@@ -215,7 +210,7 @@ impl Memory {
                 self.close(cx, position, env);
             }
             while self.is_full(purpose) {
-                let position = self.least_useful(now, purpose, env)?;
+                let position = self.least_useful(purpose, env)?;
                 self.close(cx, position, env);
             }
         }
@@ -235,7 +230,7 @@ impl Memory {
     }
 
     fn entry(&mut self, now: Time, (label, alias): (Label, Alias)) -> Option<&mut Entry> {
-        if alias != NO_ALIAS && self.by_alias(alias).is_none() {
+        if self.by_alias(alias).is_none() {
             let mut transfer = Box::new(Transfer::new(now, label, alias, self.tuning));
             *transfer.quotas() = self.quotas.remove(&transfer.id()).unwrap_or_default();
             self.entries.push(Entry::new(transfer));
@@ -243,9 +238,9 @@ impl Memory {
         self.entries.iter_mut().find(|entry| entry.alias == alias)
     }
 
-    /// The blocks that have no place of either kind, and so can be made to go, with their positions.
+    /// The blocks that have no place , and so can be made to go, with their positions.
     fn movable(&self) -> impl Iterator<Item = (usize, &Transfer)> {
-        let is_movable = |(_, it): &(_, &Entry)| !it.last_copy.has_place && it.place().is_none();
+        let is_movable = |(_, it): &(_, &Entry)| it.place().is_none();
         self.entries.iter().enumerate().filter(is_movable).map(|(at, it)| (at, &*it.transfer))
     }
 
@@ -272,7 +267,7 @@ impl Memory {
 
     /// The position of the block that should make way for one of this `purpose`, if any should. Being
     /// in use is no excuse, or a leech could keep the room.
-    fn least_useful(&self, now: Time, purpose: Use, env: &Env) -> Option<usize> {
+    fn least_useful(&self, purpose: Use, env: &Env) -> Option<usize> {
         // Where it is the number of live blocks that is too great, no other's going would help.
         let are_too_many = self.count(purpose) >= self.max_count;
         // Liars may have had hundreds of the live rounds, and can announce a block for each.
@@ -280,9 +275,7 @@ impl Memory {
         let is_stray = |it: &Transfer| it.fetcher().is_some() && !is_near(it);
         let may_go = |transfer: &Transfer| match purpose {
             Use::Live => !are_too_many || use_of(transfer) == purpose,
-            _ if use_of(transfer) != purpose || transfer.is_decoding() => false,
-            Use::Items => true,
-            _ => !transfer.is_unsaved() || transfer.age(now) > FETCH_TURN,
+            _ => use_of(transfer) == purpose && !transfer.is_decoding(),
         };
         // A block makes way sooner the more blocks its askers want, so that they cannot push out a modest one's.
         let mut open: FxHashMap<PeerId, usize> = FxHashMap::default();
@@ -302,7 +295,7 @@ impl Memory {
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_seeding();
             let fellows = Reverse(items_of(transfer).map_or(0, |slot| blobs[&slot]));
             let kind = (use_of(transfer), !(transfer.is_live() && is_stray(transfer)));
-            (kind, fellows, is_awaited, transfer.is_unsaved(), crowd(transfer), transfer.used_at())
+            (kind, fellows, is_awaited, crowd(transfer), transfer.used_at())
         };
         let candidates = self.movable().filter(|(_, transfer)| may_go(transfer));
         candidates.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)
@@ -316,25 +309,24 @@ impl Memory {
     }
 
     fn close(&mut self, cx: &mut Cx, position: usize, env: &Env) {
-        let mut transfer = self.entries.remove(position).transfer;
+        let Entry { mut transfer, is_reported_late, .. } = self.entries.remove(position);
         self.quotas.insert(transfer.id(), std::mem::take(transfer.quotas()));
         if transfer.fetcher().is_some() {
             debug!(block = ?transfer.id(), "an unfinished block leaves memory");
             cx.count_drop(Dropped::Transfer);
             cx.note(transfer.id(), Step::LeftMemory);
             transfer.stop_fetching(cx, env);
-        } else if transfer.is_unsaved() {
-            cx.count_drop(Dropped::Unsaved);
+            if transfer.is_live() && transfer.label().is_block() && !is_reported_late {
+                cx.report(Report::Late(transfer.id()));
+            }
         }
     }
 
-    /// Closes the blocks that have expired, and retires those whose epoch is forgotten.
+    /// Closes the blobs that are of no more use, and retires the blocks whose epoch is forgotten.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         let members = &env.peers.members;
         self.entries.retain(|Entry { transfer, .. }| match transfer.label() {
-            Label::Block(header) => (env.catalog.get(header.id())).is_some_and(|it| {
-                header.slot >= members.oldest_slot() || env.catalog.outlasts_its_slot(it)
-            }),
+            Label::Block(_) | Label::Root(_) => true,
             Label::Blob(header) => {
                 members.still_wants(header)
                     && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))
@@ -349,13 +341,13 @@ impl Memory {
 
     /// Ends what has gone on for long enough. Each block is in one of these cases:
     ///
-    /// - **Live and incomplete.** It is reported missing after a slot's time. It stops being live
+    /// - **Live and incomplete.** It is reported late after a slot's time. It stops being live
     ///   when newer blocks have left its slot behind, or when it has stalled after [`LIVE_GIVE_UP`].
     /// - **Live and complete.** After [`LIVE_FOR`] it stops being live as soon as it is idle, and
     ///   after a slot's time in any case. A block that is still being seeded stays for longer.
     /// - **A blob** leaves memory when it has been idle, and never becomes old.
     /// - **Old.** A fetch that has stalled is stopped. The block leaves memory once it is idle,
-    ///   unless it is being decoded or has yet to be saved.
+    ///   unless it is being decoded .
     pub fn tend(&mut self, cx: &mut Cx, env: &Env) {
         let now = cx.now;
         let members = &env.peers.members;
@@ -371,20 +363,19 @@ impl Memory {
             let is_busy =
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_spreading();
             let patience = if is_busy { live_for } else { IDLE };
-            transfer.label().block().is_some() || now - transfer.used_at() <= patience
+            transfer.label().is_block() || now - transfer.used_at() <= patience
         });
-        let blocks = self.entries.iter_mut().filter(|e| e.transfer.label().block().is_some());
-        for Entry { transfer, is_reported_missing, .. } in blocks {
+        let blocks = self.entries.iter_mut().filter(|e| e.transfer.label().is_block());
+        for Entry { transfer, is_reported_late, .. } in blocks {
             let patience = if transfer.is_overdue() { OVERDUE_IDLE } else { IDLE };
             let is_stalled = now - transfer.gained_at() > patience;
             if transfer.is_live() && transfer.fetcher().is_some() {
                 let is_over = transfer.id().slot < first_live
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)
-                    && !env.custody.is_unread()
-                    && !std::mem::replace(is_reported_missing, true)
+                    && !std::mem::replace(is_reported_late, true)
                 {
-                    cx.raise(Signal::Late(transfer.id()));
+                    cx.report(Report::Late(transfer.id()));
                 }
                 if is_over {
                     transfer.retire(cx);
@@ -403,10 +394,8 @@ impl Memory {
             }
         }
         let idle = self.entries.extract_if(.., |Entry { transfer, .. }| {
-            let is_needed = transfer.is_live()
-                || transfer.fetcher().is_some()
-                || transfer.is_decoding()
-                || transfer.is_unsaved();
+            let is_needed =
+                transfer.is_live() || transfer.fetcher().is_some() || transfer.is_decoding();
             let patience = if transfer.borrower().is_some() { loans::LOAN_IDLE } else { IDLE };
             !is_needed && now - transfer.used_at() > patience
         });
@@ -416,14 +405,12 @@ impl Memory {
         self.quotas.retain(|_, quotas| quotas.is_in_force(now));
         self.shed_cache();
         self.measure_progress(now, env.peers.capacity.downlink());
-        self.choose_last_copies(env);
         // Live blocks become old without asking for room, and every tick goes through them all.
         while self.count(Use::Fetch) > self.max_count
-            && let Some(position) = self.least_useful(now, Use::Fetch, env)
+            && let Some(position) = self.least_useful(Use::Fetch, env)
         {
             self.close(cx, position, env);
         }
-        self.seek_keepers(cx, env);
     }
 
     fn shed_cache(&mut self) {

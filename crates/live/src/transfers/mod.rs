@@ -6,7 +6,7 @@
 //! |---|---|
 //! | [`seeder`] | the proposer picks a lane and an entry for it |
 //! | this one, [`waiting`] | it arrives, and waits if it has overtaken its header or its proof |
-//! | [`block`], [`verified`] | it is checked; with the k-th the block is rebuilt, and then saved |
+//! | [`transfer`], [`verified`] | it is checked; with the k-th the block is rebuilt, and goes to custody |
 //! | [`feeds`] | it is offered to lane-mates, subscribers and askers |
 //! | [`fetcher`] | if it does not come, it gets another source |
 //!
@@ -25,7 +25,7 @@ mod memory;
 mod reservations;
 mod scheduler;
 mod seeder;
-mod storage;
+
 mod transfer;
 mod turns;
 mod twins;
@@ -53,15 +53,15 @@ use self::transfer::Transfer;
 use self::turns::Turns;
 pub(crate) use self::verified::{Checked, Verified};
 use self::waiting::{Awaited, Waiting};
-use crate::blob::Label;
-use crate::catalog::{Catalog, Meaning, Record};
+use crate::catalog::{Meaning, Record, Stage};
 use crate::cx::Cx;
 use crate::egress::WINDOW;
+use crate::label::Label;
 use crate::ledbat::Ledbat;
 use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
 use crate::wire::{Hop, Piece, PieceId};
-use crate::{Answer, BlockId, Config, Content, Dropped, IndexSet, Offence, PeerId, Purpose};
+use crate::{BlockId, Config, Content, Dropped, IndexSet, Offence, PeerId, Purpose};
 use crate::{Slot, Time, Tuning};
 
 /// A block counts as flowing for this long after a piece of it came or went: once round the world.
@@ -120,12 +120,12 @@ impl Transfers {
 
     /// The same, leaving out items, which trickle.
     pub fn is_seeding_block(&self) -> bool {
-        self.memory.iter().any(|it| it.is_seeding() && it.label().block().is_some())
+        self.memory.iter().any(|it| it.is_seeding() && it.label().is_block())
     }
 
     /// Whether a proposer's cap may yet fall on this node, for a time that has begun.
     pub fn may_stand_in(&self, now: Time) -> bool {
-        let blocks = self.memory.iter().filter(|it| it.label().block().is_some());
+        let blocks = self.memory.iter().filter(|it| it.label().is_block());
         blocks.filter(|it| it.may_stand_in()).any(|it| it.age(now) < WINDOW)
     }
 
@@ -171,32 +171,9 @@ impl Transfers {
         self.memory.get(id).filter(|t| t.is_live() || t.fetcher().is_some()).map(Transfer::alias)
     }
 
-    /// Whether a root's block is here, and may not yet be called available.
-    pub fn is_withheld(&self, root: Root) -> bool {
-        self.memory.is_withheld(root)
-    }
-
-    /// The verdict on a root whose block is in memory, unless that is withheld.
-    pub fn answer(&self, root: Root) -> Option<Answer> {
-        if self.is_withheld(root) {
-            return None;
-        }
-        self.memory.iter().filter(|transfer| transfer.id().root == root).find_map(Transfer::answer)
-    }
-
     /// The chunks of a block that are in memory.
     pub fn chunks(&self, id: BlockId) -> Option<&IndexSet> {
         self.memory.get(id).map(|transfer| transfer.held().chunks())
-    }
-
-    /// Whether all of a block is in memory.
-    pub fn is_whole(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(|transfer| transfer.held().whole().is_some())
-    }
-
-    /// Whether a block is in memory with its verdict.
-    pub fn has_verdict(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(|transfer| transfer.held().has_verdict())
     }
 
     /// Whether the block needs no further fetch: for its verdict if `is_whole`, or else for custody.
@@ -207,8 +184,23 @@ impl Transfers {
         })
     }
 
-    pub fn is_fetching(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(|transfer| transfer.fetcher().is_some())
+    /// True if a fetch of this root waits for other blocks, for custody's read or for the codec.
+    pub fn is_held_up(&self, root: Root) -> bool {
+        let mut transfers = self.memory.iter().filter(|transfer| transfer.id().root == root);
+        transfers.any(|it| {
+            it.is_decoding() || it.is_reading() || it.fetcher().is_some_and(|it| it.is_paused())
+        })
+    }
+
+    /// The roots of the live blocks that have no verdict yet.
+    pub fn arriving(&self) -> impl Iterator<Item = Root> {
+        let live = self.memory.iter().filter(|it| it.is_live() && it.label().is_block());
+        live.filter(|it| it.fetcher().is_some() || it.is_decoding()).map(|it| it.id().root)
+    }
+
+    /// True if the block is in memory only for peers that draw on its stored chunks.
+    pub fn is_serving(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(Transfer::is_serving)
     }
 
     /// Whether the block is in memory, and waits for its verdict.
@@ -252,10 +244,10 @@ impl Transfers {
 
 /// Opening blocks.
 impl Transfers {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, tuning: &Tuning) -> Self {
         Self {
-            tuning: config.tuning.clone(),
-            memory: Memory::new(config.max_block_bytes, config.tuning.feeds)
+            tuning: tuning.clone(),
+            memory: Memory::new(config.max_block_bytes, tuning.feeds)
                 .with_ceiling(config.max_memory_bytes),
             findings: Default::default(),
             waiting: Waiting::default(),
@@ -263,7 +255,7 @@ impl Transfers {
             reservations: Reservations::default(),
             turns: Turns::default(),
             candidates: Vec::new(),
-            ledbat: Ledbat::new(millis(config.tuning.scheduler.old_delay_ms)),
+            ledbat: Ledbat::new(millis(tuning.scheduler.old_delay_ms)),
             has_spare_window: true,
             window_full_at: Time::ZERO,
             has_overdue_window: true,
@@ -274,13 +266,15 @@ impl Transfers {
 
     /// Starts to receive a block that a peer has told of, if it is new and of a live slot. A node
     /// that is not in the slot's roster has no providers, and fetches only what clients ask for.
-    pub fn on_header(&mut self, cx: &mut Cx, record: &Record, catalog: &Catalog, env: &Env) {
-        let id = record.header.id();
-        let is_new = record.outcome.is_none()
-            && self.memory.get(id).is_none_or(Transfer::is_serving)
-            && !env.custody.can_rebuild(id);
-        if is_new || record.was_stand_in {
-            self.on_flowing(cx, record, catalog, env);
+    pub fn on_header(&mut self, cx: &mut Cx, record: &Record, env: &Env) {
+        let id = record.id();
+        let is_unfinished = match record.stage {
+            Stage::Announced => true,
+            Stage::Restored => !env.stock.can_rebuild(id.root),
+            Stage::HasVerdict => false,
+        };
+        if is_unfinished && self.memory.get(id).is_none_or(Transfer::is_serving) {
+            self.on_flowing(cx, record, env);
         }
     }
 
@@ -293,11 +287,10 @@ impl Transfers {
 
     /// Makes a fresh block live in whatever state it is. Subscribers wait for the lane, even if a peer
     /// has given this node the block early, by name.
-    pub fn on_flowing(&mut self, cx: &mut Cx, record: &Record, catalog: &Catalog, env: &Env) {
-        let id = record.header.id();
+    pub fn on_flowing(&mut self, cx: &mut Cx, record: &Record, env: &Env) {
+        let id = record.id();
         let members = &env.peers.members;
-        let is_fresh = record.is_scheduled
-            && cx.now - record.seen_at < LIVE_FOR
+        let is_fresh = cx.now - record.seen_at < LIVE_FOR
             && record.may_flow(members)
             && self.live_alias(id).is_none();
         let overlay = members.epoch_of(id.slot).map(|epoch| env.overlays.of(epoch));
@@ -308,9 +301,9 @@ impl Transfers {
             .memory
             .open(cx, record.named(), Use::Live, env)
             .expect("a live block always has room");
-        transfer.go_live(cx, record.header.into(), overlay, self.tuning.fetcher, env);
+        transfer.go_live(cx, record.label.clone(), overlay, self.tuning.fetcher, env);
         self.begin_turn(cx.now, id.slot, env);
-        if catalog.blocks_of(id.slot).count() > 1 {
+        if env.catalog.blocks_of(id.slot).count() > 1 {
             self.contest(id.slot);
         }
     }
@@ -322,8 +315,7 @@ impl Transfers {
 
     /// Starts to seed this node's own block, unless it is doing so.
     pub fn publish(&mut self, cx: &mut Cx, record: &Record, encoded: Arc<Encoded>, env: &Env) {
-        let epoch =
-            env.peers.members.epoch_of(record.header.slot).expect("a proposer has an epoch");
+        let epoch = env.peers.members.epoch_of(record.id().slot).expect("a proposer has an epoch");
         let transfer = self
             .memory
             .open(cx, record.named(), Use::Live, env)
@@ -331,13 +323,13 @@ impl Transfers {
         if !transfer.is_own() || transfer.epoch().is_some_and(|used| !Arc::ptr_eq(used, epoch)) {
             transfer.publish(
                 cx,
-                record.header.into(),
+                record.label.clone(),
                 encoded,
                 env.overlays.of(epoch),
                 self.tuning.seeder,
             );
-            self.hand_on_findings(record.header.id());
-            self.begin_turn(cx.now, record.header.slot, env);
+            self.hand_on_findings(record.id());
+            self.begin_turn(cx.now, record.id().slot, env);
         }
     }
 
@@ -349,13 +341,15 @@ impl Transfers {
     /// Starts a fetch, for which [`Places`] has found room.
     pub fn fetch(&mut self, cx: &mut Cx, record: &Record, goal: Goal, env: &Env) {
         (self.has_spare_window, self.has_overdue_window) = (false, false);
-        let place = Place::new(&record.header, &goal, env);
+        let place = Place::new(record.label.commitment(), &goal, env);
         if let Some(transfer) = self.memory.open_in(cx.now, record.named(), place) {
+            transfer.relabel(record.label.clone());
+            transfer.set_borrower(None);
             transfer.fetch(cx, goal, self.tuning.fetcher, env);
         }
     }
 
-    /// Closes the blocks that have expired, and retires those whose epoch has.
+    /// Closes the blobs that are of no more use, and retires the blocks whose epoch is forgotten.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         self.memory.prune(cx, env);
     }
@@ -525,7 +519,7 @@ impl Transfers {
         for transfer in self.memory.iter_mut() {
             transfer.on_link_down(peer);
         }
-        self.memory.on_link_down(peer);
+
         self.reservations.on_link_down(peer);
         let dropped = self
             .waiting
@@ -546,37 +540,21 @@ impl Transfers {
         }
     }
 
-    /// Says whether a block that has just been rebuilt could be lost, so that its verdict must wait.
-    pub fn withhold(&mut self, id: BlockId, env: &Env) -> bool {
-        self.memory.withhold(id, env)
-    }
-
-    /// The blocks whose verdicts need wait no longer.
-    pub fn release(&mut self, env: &Env) -> Vec<(BlockId, Arc<Encoded>)> {
-        self.memory.release(env)
-    }
-
-    /// A peer has signed for a block.
-    pub fn on_receipt(&mut self, id: BlockId, peer: PeerId) {
-        self.memory.on_receipt(id, peer);
-    }
-
-    pub fn on_loaded(&mut self, cx: &mut Cx, id: BlockId, pieces: Option<&Pieces>, env: &Env) {
-        for transfer in self.memory.of_root_mut(id.root) {
+    pub fn on_loaded(&mut self, cx: &mut Cx, root: Root, pieces: Option<&Pieces>, env: &Env) {
+        for transfer in self.memory.of_root_mut(root) {
             transfer.on_loaded(cx, pieces, env);
         }
     }
 
-    /// Chunks have reached the disk by another way: the chain has supplied them, or they were unread.
-    pub fn on_custody_gained(&mut self, cx: &mut Cx, root: Root, env: &Env) {
+    pub fn on_stock_gained(&mut self, cx: &mut Cx, root: Root, env: &Env) {
         for transfer in self.memory.of_root_mut(root) {
-            transfer.on_custody_gained(cx, env);
+            transfer.on_stock_gained(cx, env);
         }
     }
 
-    pub fn on_custody_lost(&mut self, id: BlockId) {
-        for transfer in self.memory.of_root_mut(id.root) {
-            transfer.on_custody_lost();
+    pub fn on_stock_lost(&mut self, root: Root) {
+        for transfer in self.memory.of_root_mut(root) {
+            transfer.on_stock_lost();
         }
     }
 
@@ -612,12 +590,12 @@ impl Transfers {
             })
     }
 
-    pub fn check_invariants(&self, catalog: &Catalog, env: &Env) {
+    pub fn check_invariants(&self, env: &Env) {
         self.memory.check_invariants();
         self.waiting.check_invariants();
         self.deferred.check_invariants();
         for transfer in self.memory.iter() {
-            assert_eq!(catalog.id_of(transfer.alias()), Some(transfer.id()));
+            assert_eq!(env.catalog.id_of(transfer.alias()), Some(transfer.id()));
             transfer.check_invariants(env);
         }
     }

@@ -137,7 +137,7 @@ pub(super) struct Order {
 impl Order {
     pub fn standing(self, transfer: &Transfer) -> Standing {
         let slot = transfer.id().slot;
-        let part = if transfer.label().block().is_some() { Part::Block } else { Part::Recipe };
+        let part = if transfer.label().is_block() { Part::Block } else { Part::Recipe };
         let turn = match transfer.wait().filter(|_| transfer.tier() != Tier::Items) {
             None => Turn::Any,
             Some(_) if slot > self.slot => Turn::Early(slot, part),

@@ -9,16 +9,16 @@
 //! announcement of another epoch for its slot changes nothing under it.
 //!
 //! It knows nothing of verdicts on record, receipts or clients. This file has the states, and the
-//! pieces that come in. [`sending`] has those that go out, and [`disk`] the saves and reads.
+//! pieces that come in. [`sending`] has those that go out, and [`stored`] the exchanges with custody.
 //! A blob, and a block with a recipe, have a [`limit`], and such a block has a [`draft`].
 //! One that came from its draft has a [`ration`].
 
-mod disk;
 mod draft;
 mod limit;
 mod ration;
 mod reports;
 mod sending;
+mod stored;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,21 +31,21 @@ use self::limit::Limit;
 pub(crate) use self::limit::Tuning as LimitTuning;
 use self::ration::{Lone, Ration};
 use self::reports::Reports;
+use self::stored::{HAND_OVER_AFTER, ReadBack};
 use super::downlink::Inflow;
 use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
 use super::scheduler::{Tier, Wait};
 use super::seeder::{self, Seeder};
-use super::storage::Storage;
 use super::verified::{Checked, Verified};
-use crate::blob::Label;
 use crate::cx::Cx;
 use crate::explain::{self, Origin};
+use crate::label::Label;
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Goal, Signal};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Answer, BlockId, Epoch, IndexSet, Offence, Output, PeerId, Time};
+use crate::{BlockId, Epoch, IndexSet, Offence, Output, PeerId, Time};
 
 enum State {
     /// Chunks are read from disk for others; nothing more is sought.
@@ -79,9 +79,10 @@ pub(super) struct Transfer {
     live: Option<Live>,
     held: Verified,
     feeds: Feeds,
-    /// Only a block has one.
-    storage: Option<Storage>,
-    /// The peer for which it is on loan. It then has no storage.
+    read_back: ReadBack,
+    /// When this node's lane is next handed to custody, if there is no verdict by then.
+    hand_over_at: Time,
+    /// The peer for which it is on loan.
     borrower: Option<PeerId>,
     limit: Option<Limit>,
     draft: Option<Draft>,
@@ -183,7 +184,7 @@ impl Transfer {
 
     /// Whether its custody has been read back, where that was needed.
     pub fn has_read(&self) -> bool {
-        self.storage.as_ref().is_none_or(Storage::has_read)
+        self.read_back == ReadBack::Done
     }
 
     /// Whether a fetch waits for this node's own disk.
@@ -191,10 +192,8 @@ impl Transfer {
         self.fetcher().is_some() && !self.has_read()
     }
 
-    /// Whether it has a verdict that is not yet on disk, so that this may be the last copy.
-    pub fn is_unsaved(&self) -> bool {
-        matches!(self.state, State::Complete | State::Publishing(_))
-            && self.storage.as_ref().is_some_and(|storage| !storage.is_saved())
+    pub fn borrower(&self) -> Option<PeerId> {
+        self.borrower
     }
 
     pub fn is_asking(&self, peer: PeerId) -> bool {
@@ -236,7 +235,8 @@ impl Transfer {
             live: None,
             held: Verified::new(label.commitment()),
             feeds: Feeds::new(tuning),
-            storage: label.block().map(|header| Storage::new(now, *header)),
+            read_back: ReadBack::Done,
+            hand_over_at: now + HAND_OVER_AFTER,
             borrower: None,
             started_at: now,
             first_chunk_at: None,
@@ -256,11 +256,19 @@ impl Transfer {
         }
     }
 
+    /// Sets the peer for which the block is in memory. With none, the block is this node's own business.
+    pub fn set_borrower(&mut self, peer: Option<PeerId>) {
+        self.borrower = peer;
+    }
+
+    pub fn renew_loan(&mut self, now: Time) {
+        if self.borrower.is_some() {
+            self.used_at = now;
+        }
+    }
+
     /// Takes another header of the same block, and tells it to the peers that next draw on it.
     pub fn relabel(&mut self, label: Label) {
-        if let Some((storage, header)) = self.storage.as_mut().zip(label.block()) {
-            storage.set_header(*header);
-        }
         if self.label != label {
             self.announced = IndexSet::EMPTY;
         }
@@ -270,6 +278,7 @@ impl Transfer {
     fn join(&mut self, now: Time, label: Label, overlay: &Overlay, downlink: f64) {
         let contacts = overlay.contacts();
         self.relabel(label);
+        self.borrower = None;
         self.started_at = now;
         self.feeds.set_scarcity(contacts.cost().scarcity());
         self.feeds.set_lanes(contacts.lane_count());
@@ -281,7 +290,7 @@ impl Transfer {
             share: contacts.share(my_lane),
             wait: Wait { since: now, until: now },
             inflow: Inflow::new(now, &self.held, downlink),
-            proposer: contacts.epoch().find(&self.label.proposer()),
+            proposer: self.label.proposer().and_then(|key| contacts.epoch().find(&key)),
             is_contested: false,
             reports: Reports::default(),
         });
@@ -300,13 +309,13 @@ impl Transfer {
         // At a node that was away the block cannot come fast, so old ones need not make room for it.
         let inflow = if overlay.has_most_providers() { env.peers.capacity.downlink() } else { 0.0 };
         self.join(cx.now, label, overlay, inflow);
-        if self.label.block().is_some() {
+        if self.label.is_block() {
             explain::open(cx, self.id(), Origin::Live, env.peers);
             cx.records.on_live(self.id(), overlay);
         }
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
-        let has_passed = self.label.block().is_some() && self.id().slot < env.peers.members.slot();
+        let has_passed = self.label.is_block() && self.id().slot < env.peers.members.slot();
         match &mut self.state {
             State::Serving => {
                 let fetcher = if has_passed && !overlay.has_most_providers() {
@@ -350,10 +359,8 @@ impl Transfer {
         self.state = State::Fetching(Box::new(fetcher));
         self.gained_at = cx.now;
         self.stopped = IndexSet::EMPTY;
-        if let Some(storage) = &mut self.storage {
-            storage.on_fetch_begins();
-        }
-        self.read_custody(cx, env);
+        self.read_back = ReadBack::Needed;
+        self.read_back(cx, env);
     }
 
     /// Starts to seed this node's own block.
@@ -370,7 +377,7 @@ impl Transfer {
         self.held.complete(encoded);
         self.limit = None;
         let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
-        if self.label.block().is_some() {
+        if self.label.is_block() {
             cx.records.on_live(self.id(), overlay);
             cx.raise(Signal::Seeding(seeder.least_rate()));
         }
@@ -431,15 +438,12 @@ impl Transfer {
         self.end_ration();
     }
 
-    /// Nothing more is sought, and what there is of this node's lane goes into custody.
+    /// Seeks nothing more, and hands what has come to custody.
     pub fn stop_fetching(&mut self, cx: &mut Cx, env: &Env) {
-        if self.fetcher().is_some() {
+        if let Some(fetcher) = self.fetcher() {
+            self.hand_over_fetched(cx, fetcher.goal(), env);
             self.stop_senders(cx, None);
             self.state = State::Serving;
-            if let Some(storage) = &mut self.storage {
-                storage.on_fetch_ends(cx.now);
-            }
-            self.save(cx, env);
         }
     }
 
@@ -450,8 +454,8 @@ impl Transfer {
             return self.mend_if_ready(cx);
         };
         fetcher.finish(cx, &self.held, env);
-        // Strays are many and small, and a Stop would take a quarter of what a link may ask for one.
-        if env.catalog.get(self.id()).is_some_and(|it| it.is_stray()) {
+        // Old blocks can be many and small, and a Stop would take a quarter of what a link may ask for one.
+        if matches!(self.label, Label::Root(_)) {
             let done = self.senders.iter().filter(|&it| !fetcher.is_owed(PeerId(it), &self.held));
             self.stopped.add_all(&done.collect());
         }
@@ -477,6 +481,7 @@ impl Transfer {
         }
         self.stop_senders(cx, None);
         self.state = State::Complete;
+        self.read_back = ReadBack::Done;
         self.used_at = cx.now;
         match verdict {
             Verdict::Available(encoded) => self.held.complete(encoded.clone()),
@@ -487,7 +492,6 @@ impl Transfer {
         self.report(cx, env);
         self.confirm_if_owed(cx);
         self.deal_parts(cx, env);
-        self.save(cx, env);
     }
 
     /// Offers subscribers all that is held of this node's lane.
@@ -629,7 +633,7 @@ impl Transfer {
     /// Runs its timers. `window` is what it may ask for by name, or `None` if it must wait behind
     /// another block.
     pub fn tick(&mut self, cx: &mut Cx, window: Option<&mut Window>, env: &Env) {
-        self.read_custody(cx, env);
+        self.read_back(cx, env);
         self.decode_if_ready(cx, env);
         let is_reading = self.is_reading();
         let window = window.filter(|_| !self.waits_for_driver(cx.now));
@@ -661,26 +665,22 @@ impl Transfer {
             }
             _ => {}
         }
-        self.save(cx, env);
-    }
-
-    pub fn answer(&self) -> Option<Answer> {
-        self.held.answer().filter(|_| self.label.block().is_some())
+        self.hand_over_lane(cx, env);
     }
 
     pub fn check_invariants(&self, env: &Env) {
         self.held.check_invariants();
         self.feeds.check_invariants(&env.peers.links);
         assert!(self.epoch().is_none_or(|epoch| env.peers.members.has_epoch(epoch.first_slot())));
-        assert!(self.is_live() || self.label.block().is_some(), "a blob that is not live");
+        assert!(self.is_live() || self.label.is_block(), "a blob that is not live");
         match &self.state {
-            State::Serving => assert!(self.held.answer().is_none()),
+            State::Serving => assert!(!self.held.has_verdict()),
             State::Fetching(fetcher) => {
                 assert!(self.is_live() || !fetcher.follows_lanes());
                 fetcher.check_invariants(env);
             }
             State::Decoding => assert!(self.held.count() >= self.held.layout().k()),
-            State::Complete => assert!(self.held.answer().is_some()),
+            State::Complete => assert!(self.held.has_verdict()),
             State::Publishing(seeder) => {
                 assert!(self.is_live());
                 seeder.check_invariants();

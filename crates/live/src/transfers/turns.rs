@@ -108,11 +108,11 @@ impl Transfers {
     /// Starts the reads that askers wait for, and says whether there are any. Reading keeps just
     /// ahead of sending, so asking costs the disk no more than it costs the uplink.
     pub(super) fn read_for_askers(&mut self, cx: &mut Cx, env: &Env) -> bool {
-        let is_loading = |transfer: &Transfer| env.custody.is_loading(transfer.id().root);
+        let is_loading = |transfer: &Transfer| env.stock.is_reading(transfer.id().root);
         let mut reads = self.memory.iter().filter(|t| t.is_serving() && is_loading(t)).count();
         let (mut waiting, mut is_sending) = (Vec::new(), false);
         for transfer in self.memory.iter_mut_from(self.ticks).filter(|t| t.has_read()) {
-            if reads < MAX_READS && !is_loading(transfer) && transfer.answer().is_none() {
+            if reads < MAX_READS && !is_loading(transfer) && !transfer.held().has_verdict() {
                 let alias = transfer.alias();
                 waiting.extend(transfer.review_askers(cx, env).into_iter().map(|p| (alias, p)));
             }

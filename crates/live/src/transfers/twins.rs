@@ -1,12 +1,11 @@
-//! Blocks of different slots that have the same root, and so the same chunks.
+//! Twins: blocks of different slots that have the same root, and so the same chunks.
 //!
-//! Any proposer can sign any root for its own slots. The slot decides a live block's lanes, and for
-//! how long a block is kept. It decides nothing about chunks that are asked for by name: those are
-//! served under whichever slot the holder has, and taken under whichever slot they come.
+//! An idle chain publishes the same bytes in every slot, and any proposer can sign any root. Each live slot has
+//! its own transfer, since its header and its receipts must travel. The transfers share one verdict and one copy
+//! of the chunks. A request by name is for the root: the holder serves it from whichever transfer has most, and
+//! the asker takes the pieces under whichever alias they come.
 
-use std::sync::Arc;
-
-use swell_codec::{Encoded, Root};
+use swell_codec::{Root, Verdict};
 
 use super::transfer::Transfer;
 use super::{Env, Transfers, Use, Verified, accept};
@@ -28,18 +27,19 @@ impl Transfers {
     pub fn source<'a>(&self, root: Root, catalog: &'a Catalog) -> Option<&'a Record> {
         let in_memory = self.memory.iter().filter(|transfer| transfer.id().root == root);
         let known = in_memory
-            .filter_map(|it| Some(((it.held().count(), it.is_own()), catalog.unexpired(it.id())?)));
-        let most = known.max_by_key(|&(count, record)| (count, record.header.slot));
+            .filter_map(|it| Some(((it.held().count(), it.is_own()), catalog.get(it.id())?)));
+        let most =
+            known.max_by_key(|&(count, record)| (count, record.label.header().map(|it| it.slot)));
         most.map(|(_, record)| record).or_else(|| catalog.with_root(root).next())
     }
 
     /// The most that is in memory of a root's block.
     pub fn held(&self, root: Root) -> Option<&Verified> {
-        let blocks = self.memory.iter().filter(|it| it.id().root == root);
+        let blocks = self.memory.iter().filter(|it| it.id().root == root && it.label().is_block());
         blocks.map(Transfer::held).max_by_key(|held| (held.has_verdict(), held.count()))
     }
 
-    /// Opens a block that was gathered elsewhere, so that its verdict can be kept and saved.
+    /// Opens a block that was gathered elsewhere, so that its verdict can be served.
     pub fn make_room(&mut self, cx: &mut Cx, record: &Record, env: &Env) {
         self.memory.open(cx, record.named(), Use::Live, env);
     }
@@ -47,7 +47,7 @@ impl Transfers {
     /// The block that answers a peer's request: the one that it names if that is live, since the
     /// request may be for its lanes, and otherwise the root's source.
     pub fn source_for<'a>(&self, id: BlockId, catalog: &'a Catalog) -> Option<&'a Record> {
-        let live = self.live_alias(id).and_then(|_| catalog.unexpired(id));
+        let live = self.live_alias(id).and_then(|_| catalog.get(id));
         live.or_else(|| self.source(id.root, catalog))
     }
 
@@ -58,19 +58,15 @@ impl Transfers {
 
     /// A header has been admitted, perhaps in the place of another with which its block was opened.
     pub fn on_admitted(&mut self, record: &Record) {
-        if let Some(transfer) = self.memory.get_mut(record.header.id()) {
-            transfer.relabel(record.header.into());
+        if let Some(transfer) = self.memory.get_mut(record.id()) {
+            transfer.relabel(record.label.clone());
         }
     }
 
-    /// The block that a fetch is for, if a twin has it. They then share it, and nothing is read or rebuilt.
-    /// A block that has custody of its own reads that back instead, if the disk can give the rest.
-    pub fn whole_twin(&self, id: BlockId, env: &Env) -> Option<&Arc<Encoded>> {
-        self.memory.get(id)?.fetcher()?;
-        let is_new = env.custody.held(id).is_empty();
-        let twins = self.memory.iter().filter(|it| it.id().root == id.root);
-        let twins = twins.filter(|it| it.label().block().is_some() && (is_new || it.is_unsaved()));
-        twins.filter_map(|it| it.held().whole()).next()
+    /// The verdict on a root, if memory has it.
+    pub fn verdict(&self, root: Root) -> Option<Verdict> {
+        let twins = self.memory.iter().filter(|it| it.id().root == root && it.label().is_block());
+        twins.filter_map(|it| it.held().verdict()).next()
     }
 
     /// The blocks with this root that are still being fetched.
@@ -89,7 +85,7 @@ impl Transfers {
         piece: &Piece,
         env: &Env,
     ) -> Option<bool> {
-        // The alias may be a blob's. A record that has expired here will do: its holder may have a lease.
+        // The alias may be a blob's.
         let is_twin = |transfer: &&Transfer| {
             let root = transfer.id().root;
             transfer.alias() != alias

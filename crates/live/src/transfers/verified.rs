@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use swell_codec::{Chunk, Commitment, Encoded, Evidence, Layout, Pieces, Proof};
+use swell_codec::{Chunk, Commitment, Encoded, Evidence, Layout, Pieces, Proof, Verdict};
 
 use crate::wire::{Message, PieceId};
-use crate::{Answer, BlockId, IndexSet, Offence, ToSave};
+use crate::{BlockId, IndexSet, Offence};
 
 pub(crate) struct Verified {
     commitment: Commitment,
@@ -52,6 +52,10 @@ impl Verified {
             count: 0,
             evidence: None,
         }
+    }
+
+    pub fn commitment(&self) -> Commitment {
+        self.commitment
     }
 
     pub fn layout(&self) -> Layout {
@@ -173,23 +177,9 @@ impl Verified {
         }
     }
 
-    pub fn answer(&self) -> Option<Answer> {
-        match (&self.evidence, &self.content) {
-            (Some(evidence), _) => Some(Answer::Invalid(Some(evidence.clone()))),
-            (None, Content::Whole(encoded)) => Some(Answer::Available(encoded.block())),
-            (None, Content::Partial { .. }) => None,
-        }
-    }
-
-    /// The k chunks from which the verdict can be reached again, if there is a verdict.
-    pub fn verdict_chunks(&self) -> Option<IndexSet> {
-        match (&self.evidence, &self.content) {
-            (Some(evidence), _) => {
-                Some(evidence.pieces().chunks.iter().map(Chunk::index).collect())
-            }
-            (None, Content::Whole(_)) => Some((0..self.layout().k()).into()),
-            (None, Content::Partial { .. }) => None,
-        }
+    pub fn verdict(&self) -> Option<Verdict> {
+        let invalid = self.evidence.clone().map(Verdict::Invalid);
+        invalid.or_else(|| self.whole().cloned().map(Verdict::Available))
     }
 
     /// The bytes of a piece, if it is held.
@@ -215,17 +205,12 @@ impl Verified {
 
     /// Every chunk that is held, with its proof.
     pub fn pieces(&self) -> Pieces {
-        self.chunks.iter().map(|index| self.chunk(index)).collect()
+        self.pieces_of(&self.chunks)
     }
 
-    /// These chunks, which must be held, in the form in which the disk takes them.
-    pub fn to_save(&self, indexes: IndexSet) -> ToSave {
-        match &self.content {
-            Content::Whole(encoded) => ToSave::FromBlock(encoded.clone(), indexes),
-            Content::Partial { .. } => {
-                ToSave::Pieces(indexes.iter().map(|index| self.chunk(index)).collect())
-            }
-        }
+    /// These chunks, which must be held.
+    pub fn pieces_of(&self, indexes: &IndexSet) -> Pieces {
+        indexes.iter().map(|index| self.chunk(index)).collect()
     }
 
     fn chunk(&self, index: u32) -> Chunk {

@@ -260,7 +260,7 @@ impl Message {
             // The next piece makes the receiver announce the block again.
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
             Self::Query(_) | Self::Watch(_) | Self::WatchRoot(_) => 2,
-            Self::Whom(_) => 4,
+            Self::Whom(_) | Self::Reached(_) => 2,
             Self::Headers(headers) => headers.len().max(1),
             Self::Receipts(_, List(receipts)) => {
                 let checks = receipts.iter().map(|it| 1 + usize::from(it.set_signature.is_some()));

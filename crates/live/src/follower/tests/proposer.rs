@@ -25,7 +25,7 @@ impl Star {
         let roster = Roster::new(validators(0..1)).unwrap();
         let epoch = Arc::new(Epoch::first(0, roster, [0; 32], Arc::new(Listed(vec![0]))));
         let mut nodes: Vec<Box<dyn Engine>> =
-            vec![Box::new(Swarm::new(config(ME), epoch.clone(), 0, START))];
+            vec![Box::new(Live::new(config(ME), epoch.clone(), 0, START))];
         let connected = |peer| Input::Connected { peer, packet_bytes: PACKET_BYTES, version: 2 };
         let mut inputs = VecDeque::new();
         for seat in 0..followers {

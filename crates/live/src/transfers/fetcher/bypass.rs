@@ -20,10 +20,10 @@ use tracing::debug;
 
 use super::sounding::Sounding;
 use super::{Fetcher, SILENCE, Window, is_slow_for, peer_is_proposer};
-use crate::blob::Label;
 use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::egress::can_refer;
+use crate::label::Label;
 use crate::signal::Signal;
 use crate::transfers::OVERDUE;
 use crate::transfers::env::Env;
@@ -372,8 +372,8 @@ fn reach_proposer(cx: &mut Cx, label: &Label, env: &Env) -> Option<PeerId> {
     let linked = peers.links.live().find(|&it| peer_is_proposer(it, label, env));
     if linked.is_none()
         && was_far_faster(&peers.capacity)
-        && let Some(epoch) = peers.members.epoch_of(label.id().slot)
-        && let Some(proposer) = epoch.find(&label.proposer())
+        && let Some(epoch) = peers.members.epoch_of(label.slot())
+        && let Some(proposer) = label.proposer().and_then(|key| epoch.find(&key))
         && peers.can_dial(now, epoch, proposer)
     {
         cx.raise(Signal::Scout(proposer, MAX_WAIT));

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use crate::blob::Label;
 use crate::cx::Cx;
 use crate::explain::{Step, Trouble};
+use crate::label::Label;
 use crate::overlay::{self, Overlay};
 use crate::signal::{Demand, Service, Signal};
 use crate::transfers::downlink::REQUEST_LIFE;
@@ -188,7 +188,7 @@ impl LaneMonitor {
     pub fn new(now: Time, label: impl Into<Label>, overlay: &Overlay, tuning: Tuning) -> Self {
         let label = label.into();
         let contacts = overlay.contacts();
-        let proposer = contacts.epoch().find(&label.proposer());
+        let proposer = label.proposer().and_then(|key| contacts.epoch().find(&key));
         let lane_chunks = f64::from(label.commitment().layout().n()) / contacts.lane_count() as f64;
         let lane = |lane| Lane {
             source: overlay.provider(lane).filter(|&provider| Some(provider) != proposer),

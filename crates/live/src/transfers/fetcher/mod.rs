@@ -30,11 +30,11 @@ use self::sparing::Sparing;
 pub(crate) use self::sparing::is_slow_for;
 use super::env::Env;
 use super::verified::Verified;
-use crate::blob::Label;
 use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::explain::Step;
 use crate::holders::HolderLookup;
+use crate::label::Label;
 use crate::overlay::Overlay;
 use crate::signal::{Goal, Seek, Service, Signal};
 use crate::tunable::millis;
@@ -105,6 +105,8 @@ pub(super) struct Fetcher {
     others_heard_at: Time,
     /// The new chunks from peers that the backstop has not yet counted.
     gained: usize,
+    /// True if the last tick gave the downlink to other blocks.
+    is_paused: bool,
 }
 
 impl Fetcher {
@@ -127,6 +129,7 @@ impl Fetcher {
             sparing: Sparing::default(),
             others_heard_at: cx.now + PROPOSER_WAIT,
             gained: 0,
+            is_paused: false,
         }
     }
 
@@ -147,6 +150,10 @@ impl Fetcher {
 
     pub fn go_for_block(&mut self) {
         self.goal = Goal::Block;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
     }
 
     pub fn follows_lanes(&self) -> bool {
@@ -297,7 +304,7 @@ impl Fetcher {
         if let Some(lane) = lanes.lane_of(peer).filter(|_| monitor.sources().any(|p| p == peer)) {
             let missing = lanes.chunks(lane, held.layout()).difference(held.chunks());
             cx.send(peer, held.want(self.id(), missing));
-        } else if lanes.count() == 1 && self.label.block().is_some() {
+        } else if lanes.count() == 1 && self.label.is_block() {
             self.leave_lanes(cx);
         }
     }
@@ -318,6 +325,7 @@ impl Fetcher {
 
     /// Calls off all requests and deadlines, since another block goes first.
     pub fn pause(&mut self, cx: &mut Cx) {
+        self.is_paused = true;
         self.check_at = self.check_at.max(cx.now + millis(self.tuning.stall_ms));
         if let Some(lanes) = &mut self.lanes {
             lanes.reset();
@@ -339,8 +347,9 @@ impl Fetcher {
 
     /// Checks the deadlines, and asks for more. The `window` is lowered by what is on its way.
     pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut Window, env: &Env) {
+        self.is_paused = false;
         // A blob stays on its lanes. If they fail it, the block's own chunks take its place.
-        if self.follows_lanes() && self.label.block().is_some() && self.has_stalled(cx.now, held) {
+        if self.follows_lanes() && self.label.is_block() && self.has_stalled(cx.now, held) {
             self.leave_lanes(cx);
         }
         self.tend_sparing(cx, held, env);
@@ -472,7 +481,7 @@ impl Fetcher {
         });
         let sought = needed.min((window.bytes / layout.chunk_bytes()) as u32);
         let batch = sought.div_ceil(trusted.len().max(1) as u32).max(MIN_BATCH);
-        let slot = self.id().slot;
+        let slot = self.label.slot();
         let duty = LazyCell::new(|| env.peers.members.duty(slot, layout));
         for (peer, claim) in trusted {
             let owed = self.requests.get(&peer).map_or(0, |request| request.chunks.len());
@@ -509,7 +518,7 @@ impl Fetcher {
             lookup.claims().filter(|&(peer, _)| peers.links.is_live(peer)).collect();
         // Its claim may only be the first to have come, and in a large roster it cannot refer askers to others.
         if now < self.others_heard_at
-            && self.id().slot < peers.members.slot()
+            && self.label.slot() < peers.members.slot()
             && !can_refer(peers.members.current_epoch())
         {
             claims.retain(|&(peer, _)| !peer_is_proposer(peer, &self.label, env));
@@ -547,7 +556,7 @@ impl Fetcher {
         held: &Verified,
         env: &Env,
     ) {
-        let is_old = self.id().slot < *env.peers.members.live_slots().start();
+        let is_old = self.label.slot() < *env.peers.members.live_slots().start();
         let must_wait = is_old && env.peers.links.is_congested(peer);
         if chunks.is_empty() || self.is_drawn_on(peer) || self.sparing.spares(peer) || must_wait {
             return;
@@ -592,7 +601,7 @@ fn view_for<'a>(monitor: &LaneMonitor, env: &Env<'a>) -> lanes::View<'a> {
 }
 
 fn peer_is_proposer(peer: PeerId, label: &Label, env: &Env) -> bool {
-    env.peers.members.key_of(peer) == Some(label.proposer())
+    label.proposer().is_some_and(|key| env.peers.members.key_of(peer) == Some(key))
 }
 
 #[cfg(test)]

@@ -167,7 +167,8 @@ impl Fetcher {
         let on_trial = self.requests.iter().filter(is_on_trial).count();
         let mut trials = rescue.trials.saturating_sub(on_trial);
         let mut room = (window.bytes / layout.chunk_bytes()) as u32;
-        let (deficit, duty) = (self.deficit(held), env.peers.members.duty(self.id().slot, layout));
+        let (deficit, duty) =
+            (self.deficit(held), env.peers.members.duty(self.label.slot(), layout));
         // Where holders are few or far, earning the window would take many round trips.
         let equal_part = room.min(deficit) / claims.len().max(1) as u32;
         for (peer, claim) in claims {

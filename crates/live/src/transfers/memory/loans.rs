@@ -1,16 +1,14 @@
-//! Blocks that the chain has handed over for a peer, and for which the disk has no room, and those
-//! that this node fetches on a peer's errand.
+//! The room for loans: blocks that custody lends to a peer, and those that this node relays for one.
 //!
-//! Such a *loan* is served from memory and never saved. It leaves when it is idle, so its room returns
-//! with time alone. Each counts against a peer that asked for it, so that no key can keep out another.
+//! A loan is served from memory. It leaves when it is idle, so its room returns with time alone.
+//! Each counts against a peer that asked for it, so that no key can keep out another.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::{Entry, IDLE, LIVE_GIVE_UP, Memory, Use};
-use crate::blob::Label;
-use crate::catalog::NO_ALIAS;
 use crate::cx::Cx;
+use crate::label::Label;
 use crate::signal::Alias;
 use crate::transfers::env::Env;
 use crate::transfers::transfer::Transfer;
@@ -29,23 +27,15 @@ impl Memory {
         env: &Env,
     ) -> Option<&mut Transfer> {
         let asker = askers.iter().copied().min_by_key(|&asker| self.loans_of(asker))?;
-        if alias == NO_ALIAS {
-            return None;
-        }
-        self.forget(alias);
+        self.entries.retain(|entry| entry.alias != alias);
         while self.is_full(Use::Loan) {
             cx.count_drop(Dropped::Transfer);
             self.entries.remove(self.loan_to_end(cx.now, asker)?).transfer.stop_fetching(cx, env);
         }
         let mut transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
-        transfer.lend_to(asker);
+        transfer.set_borrower(Some(asker));
         self.entries.push(Entry::new(transfer));
         self.by_alias_mut(alias)
-    }
-
-    /// Lets go of a block whose record is gone.
-    pub fn forget(&mut self, alias: Alias) {
-        self.entries.retain(|entry| entry.alias != alias);
     }
 
     fn loans_of(&self, peer: PeerId) -> usize {

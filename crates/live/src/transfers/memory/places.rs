@@ -7,12 +7,12 @@
 
 use std::time::Duration;
 
-use swell_codec::Root;
+use swell_codec::{Commitment, Root};
 
 use super::{Entry, FETCH_TURN, Memory, Use, use_of};
 use crate::signal::Goal;
 use crate::transfers::env::Env;
-use crate::{BlockId, Header, IndexSet, Time};
+use crate::{BlockId, IndexSet, Time};
 
 /// The room gains if a turn brings one part in so many of the downlink, or of the blocks that have places.
 const DOWNLINK_PART: f64 = 8.0;
@@ -32,9 +32,9 @@ pub(crate) struct Place {
 }
 
 impl Place {
-    pub fn new(header: &Header, goal: &Goal, env: &Env) -> Self {
-        let layout = header.commitment.layout();
-        let on_disk = env.custody.held_of(header.id().root).len();
+    pub fn new(commitment: Commitment, goal: &Goal, env: &Env) -> Self {
+        let layout = commitment.layout();
+        let on_disk = env.stock.chunks(commitment.root()).len();
         let [gathered, most] = match goal {
             Goal::Chunks(chunks) if chunks.len() + on_disk < layout.k() => {
                 [chunks.len() + on_disk; 2]
@@ -49,7 +49,7 @@ impl Place {
 
 /// A fetch that asks for a place.
 pub(crate) struct Applicant {
-    pub id: BlockId,
+    pub root: Root,
     pub place: Place,
     pub is_for_client: bool,
     pub attempts: u32,
@@ -59,9 +59,7 @@ pub(crate) struct Applicant {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Hold {
     /// For anybody, since it is over.
-    Saved,
-    /// The same, since the disk has had its time.
-    Unsaved,
+    Finished,
     /// For a client's fetch from peers, which it would have to wait for anyway; and for others if the room is stuck.
     ForCustody,
     /// For another client, if the room is stuck.
@@ -104,9 +102,9 @@ impl Places {
             self.waiting[usize::from(place.is_read)] = first.or(Some(place));
             return None;
         };
-        self.occupants.retain(|it| it.id != applicant.id && !leaving.contains(&it.id));
+        self.occupants.retain(|it| it.id.root != applicant.root && !leaving.contains(&it.id));
         self.occupants.push(Occupant {
-            id: applicant.id,
+            id: BlockId::of_root(applicant.root),
             hold: Hold::Busy,
             held_bytes: 0,
             bytes: place.bytes,
@@ -118,7 +116,7 @@ impl Places {
 
     fn make_way(&self, applicant: &Applicant, env: &Env) -> Option<Vec<BlockId>> {
         let Place { gathered, is_read, .. } = applicant.place;
-        let others = || self.occupants.iter().filter(|it| it.id != applicant.id);
+        let others = || self.occupants.iter().filter(|it| it.id.root != applicant.root);
         // Reads and fetches wait for different things, so neither keeps out the first of the other.
         let is_first = others().all(|it| it.is_read != Some(is_read));
         let rivals = || others().filter(|it| !is_first || it.is_read.is_none());
@@ -140,14 +138,14 @@ impl Places {
 
     fn gives_way(&self, occupant: &Occupant, applicant: &Applicant, env: &Env) -> bool {
         let has_had_turn = || {
-            let lookup = env.holders.get(applicant.id.root);
+            let lookup = env.holders.get(applicant.root);
             let mut holders = lookup.into_iter().flat_map(|it| it.claims());
             self.is_stuck
                 && occupant.age > FETCH_TURN * (1 << applicant.attempts.min(MAX_DOUBLINGS))
                 && holders.any(|(peer, _)| !self.owing.contains(peer.0))
         };
         match occupant.hold {
-            Hold::Saved | Hold::Unsaved => true,
+            Hold::Finished => true,
             Hold::ForCustody => {
                 (applicant.is_for_client && !applicant.place.is_read) || has_had_turn()
             }
@@ -188,10 +186,8 @@ impl Entry {
             Some(_) => Hold::ForCustody,
             // A live block that has been left behind unfinished stays on the live ones' account.
             None if is_busy || transfer.fetcher().is_some() => return None,
-            None if use_of(transfer) != Use::Fetch || self.last_copy.has_place => return None,
-            None if !transfer.is_unsaved() => Hold::Saved,
-            None if transfer.age(now) > FETCH_TURN => Hold::Unsaved,
-            None => Hold::Busy,
+            None if use_of(transfer) != Use::Fetch => return None,
+            None => Hold::Finished,
         };
         Some(Occupant {
             id: transfer.id(),

@@ -33,9 +33,9 @@ pub(super) use self::findings::Findings;
 use self::monitors::Monitors;
 use super::env::Env;
 use super::feeds::Pick;
-use crate::blob::Label;
 use crate::cx::Cx;
 use crate::egress::WINDOW;
+use crate::label::Label;
 use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
@@ -185,7 +185,7 @@ impl Seeder {
         let mut seeder = Self {
             tuning,
             block: label.id(),
-            is_block: label.block().is_some(),
+            is_block: label.is_block(),
             layout,
             epoch: contacts.epoch().clone(),
             started_at: now,

@@ -126,7 +126,7 @@ impl Transfer {
         for peer in providers.filter(|&peer| Some(peer) != live.proposer).chain(proposer) {
             cx.send(peer, Message::More(self.label.id()));
         }
-        if self.label.block().is_some() && live.epoch.lanes().count() < MIN_LANES {
+        if self.label.is_block() && live.epoch.lanes().count() < MIN_LANES {
             fetcher.leave_lanes(cx);
         }
     }

@@ -1,0 +1,208 @@
+//! Where blobs go: this node's own to the network, and peers' to the driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::{Encoded, Root, Verdict};
+
+use super::Live;
+use crate::catalog::{Refusal, Stage};
+use crate::signal::Alias;
+use crate::transfers::PLAIN_COST;
+use crate::wire::Message;
+use crate::{
+    BlobHeader, BlockId, Checked, Content, Dropped, Header, Membership, Output, Recipe, Slot, Time,
+};
+
+/// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
+const PARITY_PER_HOLE: f64 = 1.25;
+
+/// What the driver has said of the block that it is about to publish.
+pub(super) struct Hint {
+    pub slot: Slot,
+    pub root: Root,
+    pub recipe: Option<Recipe>,
+    pub unused_bytes: u64,
+}
+
+/// This node's own blobs.
+impl Live {
+    pub(super) fn on_waiting(&mut self, slot: Slot, item_bytes: u64) {
+        if item_bytes == 0 {
+            self.egress.expect_items(self.cx.now);
+        } else if self.may_send_ahead(slot, item_bytes).is_ok() {
+            self.ahead.hold(slot, item_bytes);
+        }
+    }
+
+    /// Lets waiting items go for the slots that may be signed. Call it after each tick and each
+    /// [`Input::Waiting`](crate::Input::Waiting).
+    ///
+    /// Items begin their cap only once their slot may be signed, or it could keep the node from the
+    /// links that it needs for that.
+    pub fn release_items(&mut self, now: Time, may_sign: impl Fn(&Membership, Slot) -> bool) {
+        self.cx.now = now;
+        let slots = self.ahead.slots().chain(self.ahead.held());
+        self.signable = slots.filter(|&slot| may_sign(&self.peers.members, slot)).collect();
+        let is_free =
+            |&slot: &Slot| self.may_send_ahead(slot, 0).is_ok() && self.signable.contains(&slot);
+        for slot in Vec::from_iter(self.ahead.held().filter(is_free)) {
+            let item_bytes = self.ahead.release(slot);
+            let members = &self.peers.members;
+            let ends_at = members.end_of(slot);
+            let begins_at = ends_at.before(members.slot_duration());
+            self.ahead.on_taken(self.cx.now, slot, item_bytes, begins_at);
+            self.egress.on_items(self.cx.now, slot, item_bytes, ends_at);
+            self.ask_for_blobs();
+            self.wake();
+        }
+    }
+
+    /// A slot has room for the blob that it can afford, unless another slot's block would suffer.
+    pub(super) fn ask_for_blobs(&mut self) {
+        let now = self.cx.now;
+        self.ahead.tick(&mut self.cx, |slot| {
+            let may_go = self.peers.members.is_my_slot(slot)
+                && self.signable.contains(&slot)
+                && !self.transfers.is_other_block_arriving(now, slot);
+            let room = self.egress.room_for_items(slot).min(self.catalog.room_for_items(slot));
+            may_go.then_some(room)
+        });
+    }
+
+    pub(super) fn on_ahead(&mut self, slot: Slot, blob: Arc<Encoded>, item_bytes: u64) {
+        let (now, bytes) = (self.cx.now, blob.commitment().layout().block_bytes());
+        if self.may_send_ahead(slot, 0).is_err()
+            || !self.signable.contains(&slot)
+            || bytes >= self.catalog.room_for_items(slot)
+            || !self.egress.begin_items(slot, bytes)
+        {
+            return self.cx.count_drop(Dropped::ExtraBlob);
+        }
+        self.wake();
+        let Some(id) = self.seed_blob(slot, blob, None) else {
+            return;
+        };
+        let epoch = self.peers.members.epoch_of(slot).expect("a proposer has an epoch");
+        let contacts = self.overlays.of(epoch).contacts();
+        let sample = (0..contacts.lane_count()).flat_map(|lane| contacts.sample(now, lane));
+        let sample = sample.filter(|&peer| self.peers.links.is_live(peer));
+        let take = Duration::from_secs_f64(bytes as f64 / contacts.cost().pace);
+        for peer in self.ahead.on_sent(&mut self.cx, id, (item_bytes, take), sample) {
+            self.transfers.announce(&mut self.cx, peer, id);
+            self.cx.send(peer, Message::Query(id));
+        }
+    }
+
+    /// Signs a blob and starts to seed it, unless it is known.
+    fn seed_blob(
+        &mut self,
+        slot: Slot,
+        blob: Arc<Encoded>,
+        recipe: Option<(Checked<Header>, u32)>,
+    ) -> Option<BlockId> {
+        let header = Checked::sign_blob(&self.config, (slot, blob.commitment()), recipe);
+        if self.catalog.blob(header.id()).is_some() {
+            return None;
+        }
+        self.open_blob(&header, Some(blob));
+        Some(header.id())
+    }
+
+    /// Seeds the recipe of a block that has just been published, unless its slot has had one.
+    /// Blobs that are given up leave holes, so more parity goes with it.
+    ///
+    /// Where late blobs have kept most items from going ahead, a recipe would fare as they did, and the
+    /// block goes plainly. That is only if its `items` have left enough of its allowance.
+    pub(super) fn seed_recipe(
+        &mut self,
+        block: Checked<Header>,
+        recipe: Option<Recipe>,
+        items: Option<(f64, f64)>,
+    ) {
+        let layout = block.commitment.layout();
+        let goes_plainly = items.is_some_and(|(left, confirmed_bytes)| {
+            self.ahead.has_been_late(self.cx.now, block.slot)
+                && 2.0 * confirmed_bytes < self.ahead.taken_bytes(block.slot) as f64
+                && left >= PLAIN_COST * layout.block_bytes() as f64
+        });
+        let recipe = recipe.filter(|_| !goes_plainly);
+        let mut holes = 0.0;
+        for (blob, item_bytes) in self.ahead.on_publish(self.cx.now, block.slot, recipe.is_some()) {
+            self.transfers.on_spread(blob);
+            holes += PARITY_PER_HOLE * item_bytes as f64 / layout.chunk_bytes() as f64;
+        }
+        let Some(recipe) = recipe else { return };
+        let parity = recipe.parity.saturating_add(holes.ceil() as u32);
+        let bytes = recipe.blob.commitment().layout().block_bytes();
+        let total = bytes + u64::from(parity) * layout.chunk_bytes() as u64;
+        let content = Content::Recipe { block: *block, parity };
+        if total < layout.block_bytes()
+            && self.catalog.recipe_of(block.slot).is_none()
+            && self.peers.members.has_use_for(block.slot, &content)
+        {
+            self.seed_blob(block.slot, recipe.blob, Some((block, parity)));
+        }
+    }
+}
+
+/// Anybody's blobs.
+impl Live {
+    /// Takes in a peer's header of a blob, and with a recipe that of its block.
+    pub(super) fn admit_blob(&mut self, header: &Arc<BlobHeader>) -> Result<Alias, Refusal> {
+        if let Some(known) = self.catalog.blob(header.id()) {
+            return Ok(known.alias);
+        }
+        self.catalog.check_blob(self.cx.now, header, &self.peers.members)?;
+        if let Content::Recipe { block, .. } = header.content() {
+            self.admit(*block, true)?;
+        }
+        Ok(self.open_blob(&self.catalog.verify_blob(header)?, None))
+    }
+
+    fn open_blob(&mut self, header: &Checked<Arc<BlobHeader>>, own: Option<Arc<Encoded>>) -> Alias {
+        let alias = self.catalog.add_blob(&mut self.cx, header);
+        let block = match header.content() {
+            Content::Items => None,
+            Content::Recipe { block, .. } => self.catalog.get(block.id()).map(|block| block.alias),
+        };
+        let is_own = header.proposer() == self.peers.members.key();
+        self.egress.on_blob(alias, header.id().slot, block, is_own);
+        self.cx.records.on_blob(self.cx.now, header);
+        let record = self.catalog.blob(header.id()).expect("it has just been added");
+        self.transfers.open_blob(&mut self.cx, record, own, env!(self));
+        self.transfers.tie_to_block(header);
+        alias
+    }
+
+    /// k chunks of a blob have been decoded. An inconsistent blob is simply of no use.
+    pub(super) fn on_blob_rebuilt(&mut self, header: &BlobHeader, verdict: &Verdict) {
+        let cx = &mut self.cx;
+        self.transfers.on_verdict(cx, header.id(), verdict, env!(self));
+        let bytes = match verdict {
+            Verdict::Available(encoded) => Some(encoded.block()),
+            Verdict::Invalid(_) => None,
+        };
+        let output = match header.content() {
+            Content::Items => bytes.map(|bytes| Output::Items(header.id(), bytes)),
+            Content::Recipe { block, .. } => {
+                let is_wanted = self.transfers.on_recipe(cx.now, block.id(), bytes.is_some());
+                bytes.filter(|_| is_wanted).map(|bytes| Output::Recipe(Box::new(*block), bytes))
+            }
+        };
+        if let Some(output) = output {
+            cx.output(output);
+        }
+        self.wake();
+    }
+
+    /// A draft has been mended. If that failed, the block goes on to k chunks.
+    pub(super) fn on_assembled(&mut self, id: BlockId, block: Option<Arc<Encoded>>) {
+        match block.filter(|block| block.commitment().root() == id.root) {
+            Some(_)
+                if self.catalog.get(id).is_none_or(|record| record.stage == Stage::HasVerdict) => {}
+            Some(block) => self.on_verdict(id, &Verdict::Available(block)),
+            None => self.transfers.on_drafted(&mut self.cx, id, None, env!(self)),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Where the packets of this node's followers go, and where their pieces come from.
+//!
+//! A follower's inputs reach only [`serving`](crate::serving) and custody. The egress accounts also hear
+//! of its connection, since every byte must be paid for.
+
+use super::Live;
+use crate::egress::Pace;
+use crate::seam::Report;
+use crate::serving::Source;
+use crate::wire::{Message, Packet};
+use crate::{BlockId, FollowerId, Input, Offence, Output, PeerId, Purpose, Time};
+
+/// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
+/// there are 61, and with rounds there could be more than its link's queue holds.
+const MAX_GREETING: usize = 64;
+
+impl Live {
+    pub(super) fn on_follower_input(&mut self, id: FollowerId, input: Input) {
+        self.egress.set_provoker(Some(id.connection()));
+        match input {
+            Input::Connected { packet_bytes, .. } => {
+                self.serving.on_connected(&mut self.cx, id, packet_bytes);
+                let members = &self.peers.members;
+                let live = self.catalog.in_slots(members.live_slots());
+                let live = live.filter(|record| record.may_flow(members)).map(|record| record.id());
+                let newest = Vec::from_iter(live.rev().take(MAX_GREETING));
+                newest.into_iter().rev().for_each(|block| self.announce_to(id, block));
+            }
+            Input::Packet(_, packet) => {
+                self.cx.counters.received_bytes.add(Purpose::Follower, packet.wire_bytes());
+                for message in self.serving.on_packet(&mut self.cx, id, packet) {
+                    self.on_follower_message(id, message);
+                }
+            }
+            Input::Malformed(_) => self.drop_follower(id, Offence::Malformed),
+            _ => self.on_follower_gone(id),
+        }
+        self.egress.set_provoker(None);
+    }
+
+    pub(super) fn drop_follower(&mut self, id: FollowerId, offence: Offence) {
+        self.cx.counters.offences.add(offence, 1);
+        self.cx.output(Output::Close(id.connection()));
+        self.on_follower_gone(id);
+    }
+
+    fn on_follower_gone(&mut self, id: FollowerId) {
+        self.serving.on_disconnected(&mut self.cx, id);
+        self.egress.on_link_down(id.connection());
+    }
+
+    fn on_follower_message(&mut self, id: FollowerId, message: Message) {
+        match message {
+            Message::Follow(block, stripe) => {
+                // The block's record may have gone since it was announced. The root can still be served.
+                let Some(record) = self.catalog.get(block) else { return self.offer_to(id, block) };
+                let is_live = record.may_flow(&self.peers.members);
+                let is_capped = self.egress.limits(self.cx.now, record.alias);
+                self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe, is_capped);
+            }
+            Message::Stop(block) => self.serving.on_stop(id, block.root),
+            Message::WatchRoot(root) => self.offer_to(id, BlockId::of_root(root)),
+            Message::Control(message) => self.cx.report(Report::Message(id.connection(), message)),
+            _ => {}
+        }
+    }
+
+    /// Announces a root under its latest slot, or under none, if this node has it or is fetching it.
+    fn offer_to(&mut self, id: FollowerId, asked: BlockId) {
+        let latest = self.catalog.with_root(asked.root).next().map(|record| record.id());
+        if let Some(block) = latest.or_else(|| self.open_source(asked)) {
+            self.announce_to(id, block);
+        }
+    }
+
+    /// Tells every follower of a live block that has just been admitted.
+    pub(super) fn announce_to_followers(&mut self, block: BlockId) {
+        if self.catalog.get(block).is_some_and(|record| record.may_flow(&self.peers.members)) {
+            Vec::from_iter(self.serving.ids())
+                .into_iter()
+                .for_each(|id| self.announce_to(id, block));
+        }
+    }
+
+    fn announce_to(&mut self, id: FollowerId, block: BlockId) {
+        let Some(record) = self.catalog.get(block) else { return };
+        let message = record.label.announcement(record.alias);
+        // A block that is capped pays for nothing, and must not end the credit of an earlier one.
+        if !self.egress.caps(self.cx.now, record.alias) {
+            self.egress.credit(self.cx.now, id.connection(), record.alias, message.wire_bytes());
+        }
+        self.serving.send(id, message);
+    }
+
+    /// The next packet for a follower. It is asked for only when validators are owed none.
+
+    pub(super) fn next_for_follower(&mut self) -> Option<(PeerId, Packet)> {
+        let Self { cx, serving, egress, .. } = self;
+        let now = cx.now;
+        let allowed_at = |id, bytes| egress.follower_allowed_at(now, id, bytes);
+        let own_queue = |id: FollowerId| self.peers.capacity.intake(now, id.connection()).own_queue;
+        if let Some((id, packet)) = serving.next_control(now, allowed_at, own_queue) {
+            egress.charge_control(cx, id.connection(), packet.wire_bytes());
+            return Some((id.connection(), packet));
+        }
+        // A follower that asks under a slot that is shut has its turn at the allowance of the one that
+        // is capped. Others would spend all of that before it had asked again.
+        let payer = |id: BlockId| {
+            let twin = egress.shut_by(now, id.root, self.catalog.get(id)?.alias);
+            let twin = twin.and_then(|it| self.catalog.id_of(it)).filter(|it| it.root == id.root);
+            self.catalog.get(twin.unwrap_or(id))
+        };
+        let source = |seat: FollowerId, id: BlockId| {
+            let Some(record) = payer(id) else { return Source::Nothing };
+            let id = record.id();
+            // While a proposer's cap lasts, followers get only what validators have left of it.
+            let is_reserved = egress.caps(now, record.alias)
+                && (self.dispersal.is_needed_for(id)
+                    || self.transfers.askers_wait(now, id)
+                    || egress.open_to_followers_at(record.alias) > now);
+            match self.transfers.held(id.root) {
+                _ if is_reserved || now < egress.shut_until(record.alias) => Source::Nothing,
+                _ if egress.draws.has_had_portion(now, id.root, seat.connection()) => {
+                    Source::Nothing
+                }
+                Some(held) if held.has_verdict() => Source::Whole(held),
+                _ if self.stock.can_rebuild(id.root) => Source::Disk,
+                held => {
+                    self.follower.held(id.root).or(held).map_or(Source::Nothing, Source::Arriving)
+                }
+            }
+        };
+        let next = serving.next_piece(now, egress.has_room(now, egress.lowest_pace(now)), source);
+        let mut draw = None;
+        if let Some((id, packet @ Packet { piece: Some(piece), .. })) = &next {
+            let bytes = packet.wire_bytes();
+            let payer = self.catalog.id_of(piece.alias).and_then(payer);
+            let payer = payer.map_or(piece.alias, |record| record.alias);
+            egress.on_paced(now, None, Pace::Scavenger);
+            self.transfers.renew_loan(now, piece.alias);
+            egress.charge_piece(cx, id.connection(), payer, Purpose::Follower, bytes);
+            draw = Some((payer, (id.connection(), piece.hop), bytes));
+        }
+        if next.is_some() || serving.waits_for_disk() {
+            self.wake();
+        }
+        if let Some((payer, to, bytes)) = draw {
+            self.count_draw(payer, to, bytes);
+        }
+        next.map(|(id, packet)| (id.connection(), packet))
+    }
+
+    pub(super) fn next_for_follower_at(&self) -> Time {
+        let allowed_at = |id, bytes| self.egress.follower_allowed_at(self.cx.now, id, bytes);
+        let pace = self.egress.lowest_pace(self.cx.now);
+        self.serving.deadline(self.egress.room_at(pace), allowed_at)
+    }
+
+    /// Starts reads for followers, if no other is under way or they have waited for long enough.
+    pub(super) fn read_for_follower(&mut self) {
+        let now = self.cx.now;
+        if self.serving.waits_for_disk() && (self.stock.is_idle() || self.serving.is_read_due(now))
+        {
+            for (block, chunks) in
+                self.serving.next_reads(now, |root| self.stock.chunks(root).clone())
+            {
+                self.stock.read(&mut self.cx, block.root, &chunks);
+            }
+        }
+    }
+
+    pub(super) fn tend_followers(&mut self) {
+        for id in self.serving.tend(&mut self.cx) {
+            self.egress.on_link_down(id.connection());
+        }
+    }
+}

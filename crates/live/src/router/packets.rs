@@ -1,0 +1,381 @@
+//! Where the parts of a peer's packet go: its acknowledgement, its messages and its piece.
+
+use std::time::Duration;
+
+use super::{Live, TICK};
+use crate::catalog::{Catalog, Meaning};
+use crate::egress::{Egress, Reach, can_refer, can_serve};
+use crate::label::Label;
+use crate::seam::Report;
+use crate::signal::{Demand, Signal};
+use crate::stock::Stock;
+use crate::transfers::{Transfers, purpose_of};
+use crate::watchers::Offer;
+use crate::wire::{self, List, Message, Packet, Piece};
+use crate::{BlockId, Dropped, IndexSet, PeerId, Purpose, Time, capacity};
+
+/// A link that a proposer asks about is probed if it has been quiet for this long.
+const QUIET: Duration = Duration::from_secs(1);
+
+impl Live {
+    pub(super) fn on_packet(&mut self, peer: PeerId, packet: Packet) {
+        let now = self.cx.now;
+        let wire_bytes = packet.wire_bytes();
+        let Packet { stamp, ack, messages, piece, padding } = packet;
+        self.peers.capacity.on_arrival(now, wire_bytes);
+        if piece.is_none() {
+            let purpose = if padding > 0 { Purpose::Train } else { Purpose::Control };
+            self.cx.counters.received_bytes.add(purpose, wire_bytes);
+        }
+        if let Some(ack) = ack
+            && let Some(sample) = self.peers.links.on_ack(&mut self.cx, peer, &ack)
+        {
+            self.peers.capacity.on_delivered(peer, sample);
+        }
+        let Some(stamp) = stamp else {
+            if let [(_, report @ Message::Holding(block, chunks))] = &messages[..]
+                && self.peers.links.admit_report(&mut self.cx, peer, report)
+            {
+                self.transfers.on_holding(&mut self.cx, peer, *block, chunks, env!(self));
+            }
+            return;
+        };
+        if let Some(piece) = &piece {
+            // The packet's own messages could change what the alias means.
+            let meaning = if messages.is_empty() {
+                self.recall_root(peer, piece.alias);
+                self.announcements.meaning(peer, piece.alias)
+            } else {
+                Meaning::Unknown
+            };
+            // A node that is behind refuses good pieces.
+            if !self.transfers.is_trailing(now, meaning) && !self.standing.is_behind {
+                self.peers.capacity.charge(peer);
+            }
+            let is_deferred = messages.is_empty() && self.can_defer(peer, piece);
+            if !is_deferred && !self.transfers.can_take(peer, meaning, piece) {
+                return self.cx.count_drop(Dropped::UncheckablePiece);
+            }
+        }
+        let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
+        let Some((sample, messages)) = taken else { return };
+        self.peers.capacity.on_received(peer, sample);
+        self.route();
+        self.egress.set_provoker(Some(peer));
+        if !messages.is_empty() {
+            let queued = self.peers.links.backlog_bytes(peer);
+            self.one_by_one(peer, messages, |live, it| live.on_message(peer, it));
+            self.peers.links.on_answered(now, peer, queued);
+        }
+        self.egress.set_provoker(None);
+        if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
+            self.on_piece(peer, piece, sample);
+            self.route();
+            self.egress.set_provoker(None);
+            self.review_grant(peer);
+        }
+    }
+
+    pub(super) fn review_grant(&mut self, peer: PeerId) {
+        let now = self.cx.now;
+        self.peers.links.review_grant(now, peer, self.peers.capacity.intake(now, peer).grant);
+    }
+
+    fn can_defer(&self, peer: PeerId, piece: &Piece) -> bool {
+        self.announcements.is_deferred(peer, piece.alias) && self.transfers.can_defer(peer)
+    }
+
+    fn on_piece(&mut self, peer: PeerId, piece: Piece, sample: capacity::Sample) {
+        let is_deferred = self.can_defer(peer, &piece);
+        let cx = &mut self.cx;
+        let meaning = self.announcements.meaning(peer, piece.alias);
+        let purpose = if is_deferred {
+            let purpose =
+                if meaning == Meaning::Refused { Purpose::Surplus } else { purpose_of(&piece) };
+            self.transfers.defer(cx.now, peer, piece);
+            Some(purpose)
+        } else {
+            self.transfers.on_piece(cx, peer, meaning, piece, env!(self))
+        };
+        cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
+        if self.transfers.is_proposer(peer, meaning) {
+            cx.raise(Signal::Grant(peer, Demand::Seeds));
+        }
+        let payer = match (meaning, purpose) {
+            (Meaning::Block(alias), None) => {
+                // Pieces of several blocks may come in turn, and each would add a Stop.
+                let link = self.peers.links.get(peer);
+                let is_told = |id| link.is_some_and(|it| it.has_queued(&Message::Stop(id)));
+                match self.catalog.id_of(alias).is_some_and(is_told) {
+                    true => cx.count_drop(Dropped::UnwantedPiece),
+                    false => self.announcements.stop(cx, peer, alias, &self.catalog),
+                }
+                None
+            }
+            (Meaning::Block(alias), Some(purpose)) if purpose != Purpose::Surplus => {
+                self.peers.capacity.on_useful_piece(peer, sample);
+                Some(alias)
+            }
+            _ => None,
+        };
+        self.egress.set_provoker(payer.is_none().then_some(peer));
+        // A block that a useless piece has held up pays to tell its sender of a smaller grant.
+        if let Some(alias) = payer.or_else(|| self.transfers.any_fetched()) {
+            self.egress.credit(cx.now, peer, alias, 0);
+        }
+        self.wake();
+    }
+
+    /// A proposer asks whom this node would serve with its block. The links of those that ask it for the
+    /// block are probed, so that the next answer leaves out any that have died.
+    fn on_whom(&mut self, peer: PeerId, reach: &wire::Reach) {
+        let Some((Reach { root, peers: askers }, epoch)) = Reach::read(reach, &self.peers) else {
+            return;
+        };
+        let (now, links) = (self.cx.now, &self.peers.links);
+        // If this node has proposed that root too, the two must not refer askers to each other.
+        let offer = self.offer(BlockId::of_root(root));
+        let commitment = self.catalog.get(offer.id).map(|record| record.label.commitment());
+        let layout = commitment.or_else(|| self.stock.commitment(root)).map(|it| it.layout());
+        let serves = layout.filter(|_| !self.egress.draws.is_own(root)).is_some_and(|layout| {
+            self.transfers.rationed(offer.id, offer.chunks, true).len() >= layout.k()
+                && can_serve(layout.block_bytes(), self.peers.capacity.uplink())
+        });
+        let reached = links
+            .live()
+            .filter(|&other| serves && links.answers(other) && links.rtt(other).is_some())
+            .filter(|&other| !self.egress.draws.is_too_slow_for(now, root, other));
+        let mut reach = Reach { root, peers: IndexSet::from_iter(reached.map(|other| other.0)) };
+        for asker in askers.intersection(&reach.peers).iter().map(PeerId) {
+            if links.get(asker).is_none_or(|link| now - link.heard_at() < QUIET) {
+                continue;
+            }
+            // This node's own cap has no room for probes, so it leaves out those that it is unsure of.
+            if self.egress.is_capped() {
+                reach.peers.remove(asker.0);
+            } else {
+                self.cx.raise(Signal::Probe(asker));
+            }
+        }
+        self.cx.send(peer, Message::Reached(reach.write(epoch)));
+        // An asker is alive, so a silent link to it may be to an earlier process. It is dialled afresh.
+        let proposer = self.catalog.get(offer.id).and_then(|record| record.label.proposer());
+        let may_be_proposer =
+            proposer.is_none_or(|key| self.peers.members.key_of(peer) == Some(key));
+        for asker in askers.iter().map(PeerId).filter(|_| serves && may_be_proposer) {
+            if self.peers.links.get(asker).is_some() && !self.peers.links.is_live(asker) {
+                self.peers.links.close(&mut self.cx, asker);
+            }
+        }
+    }
+
+    pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {
+        if let Message::Want { block, .. } | Message::NeedProof(block, _) = message
+            && self.refuses(block, peer)
+        {
+            return self.cx.count_drop(Dropped::Request);
+        }
+        let cx = &mut self.cx;
+        let peers = &self.peers;
+        match message {
+            Message::Keep(keep) => {
+                if keep {
+                    let is_active = |epoch| peers.members.is_active(epoch);
+                    self.overlays.report_to(cx, peer, is_active, &peers.for_overlay());
+                } else {
+                    self.peers.links.release(cx.now, peer);
+                }
+                self.peers.links.on_keep(peer, keep)
+            }
+            Message::Load(load) => self.overlays.on_load(peer, load),
+            Message::Subscribe { epoch, limit } => {
+                self.overlays.on_subscribe(cx, peer, epoch, limit, &peers.for_overlay())
+            }
+            Message::Subscribed { epoch, accepted } => {
+                self.overlays.on_subscribed(cx, peer, epoch, accepted, &peers.for_overlay())
+            }
+            Message::Unsubscribe(epoch) => self.overlays.on_unsubscribe(peer, epoch),
+            Message::Announce(alias, header) => {
+                // A header that is still held is not refused a second time.
+                if self.announcements.meaning(peer, alias) == Meaning::Refused {
+                    self.announcements.note_root(peer, alias, header.id().root);
+                }
+                self.on_announce(peer, alias, (*header).into())
+            }
+            Message::AnnounceBlob(alias, header) => {
+                self.on_announce(peer, alias, Label::Blob(header))
+            }
+            Message::More(block) => self.transfers.on_more(cx.now, peer, block, env!(self)),
+            Message::Want { block, proofs, chunks } if self.catalog.blob(block).is_some() => {
+                self.transfers.on_blob_want(cx, peer, block, (&proofs, &chunks), env!(self))
+            }
+            Message::NeedProof(blob, group) if self.catalog.blob(blob).is_some() => {
+                self.transfers.on_need_proof(cx.now, peer, blob, group)
+            }
+            Message::Query(blob) if self.catalog.blob(blob).is_some() => {
+                self.transfers.on_blob_query(cx, peer, blob)
+            }
+            Message::Reserve(block, is_reserved) => {
+                self.transfers.on_reserve(peer, is_reserved.then_some(block.slot))
+            }
+            Message::Stop(block) => self.transfers.on_stop(peer, block),
+            Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block, env!(self)),
+            Message::Want { block, proofs, chunks } => {
+                self.on_want(peer, block, (&proofs, &chunks))
+            }
+            Message::AnnounceRoot(alias, root) => self.on_announce_root(peer, alias, root),
+            Message::NeedProof(block, group) => {
+                if let Some(record) = self.transfers.source_for(block, &self.catalog) {
+                    self.transfers.on_need_proof(cx.now, peer, record.id(), group);
+                }
+            }
+            Message::Query(block) => {
+                if self.transfers.source_for(block, &self.catalog).is_some()
+                    || self.stock.commitment(block.root).is_some()
+                {
+                    let held = self.transfers.rationed(block, self.offer(block).chunks, false);
+                    self.cx.send(peer, Message::Holding(block, held));
+                }
+            }
+            Message::Watch(header) => {
+                self.on_header(peer, *header);
+                self.on_watch(peer, header.id());
+            }
+            Message::WatchRoot(root) => self.on_watch(peer, BlockId::of_root(root)),
+            Message::Holding(block, chunks) => {
+                let n = self.catalog.blob(block).map(|blob| blob.header.commitment().layout().n());
+                if n == Some(chunks.len()) {
+                    self.ahead.on_whole(cx, peer, block);
+                }
+                self.transfers.on_holding(cx, peer, block, &chunks, env!(self));
+                if self.holders.on_holding(cx, peer, block.root, &chunks, peers) {
+                    self.fetches.wake();
+                }
+            }
+            Message::Headers(headers) => {
+                self.one_by_one(peer, headers, |live, header| live.on_header(peer, header))
+            }
+            Message::WantReceipts { block, lane } => self.on_want_receipts(peer, block, lane),
+            Message::Receipts(block, List(receipts)) => self.dispersal.on_receipts(
+                cx,
+                peer,
+                (block, receipts),
+                &self.config,
+                &self.overlays,
+                peers,
+            ),
+            Message::WantTrain { kb_per_s, wait_ms, span_ms } => {
+                let [wait, span] = [wait_ms, span_ms].map(|ms| Duration::from_millis(ms.into()));
+                let train = (f64::from(kb_per_s) * 1e3, wait, span);
+                self.peers.capacity.on_want_train(cx, peer, train, self.peers.links.linked().len());
+            }
+            Message::LimitTrains(kb_per_s) => {
+                self.peers.capacity.on_limit_trains(peer, f64::from(kb_per_s) * 1e3)
+            }
+            Message::Follow(..) => cx.count_drop(Dropped::Request),
+            Message::Whom(reach) => self.on_whom(peer, &reach),
+            Message::Reached(reach) => {
+                if let Some((reach, _)) = Reach::read(&reach, peers) {
+                    self.egress.draws.on_reached(cx.now, peer, reach);
+                }
+            }
+            Message::Relaying(root) => {
+                self.fetches.on_asked(peer, root, false);
+                self.egress.draws.on_carrier(cx.now, root, peer);
+            }
+            Message::Control(message) => {
+                self.last_asker = Some((peer, cx.now));
+                cx.report(Report::Message(peer, message));
+            }
+        }
+    }
+}
+
+/// Requests for blocks.
+impl Live {
+    fn on_want(&mut self, peer: PeerId, block: BlockId, wanted: (&IndexSet, &IndexSet)) {
+        let Some(record) = self.open_source(block).and_then(|id| self.catalog.get(id)) else {
+            return self.cx.count_drop(Dropped::Request);
+        };
+        if can_refer(self.peers.members.current_epoch()) {
+            self.egress.draws.on_want(self.cx.now, block.root, peer);
+        }
+        self.transfers.on_want(&mut self.cx, peer, record.named(), wanted, env!(self));
+        self.timers.tick_at = self.timers.tick_at.min(self.cx.now + TICK);
+    }
+
+    fn on_watch(&mut self, peer: PeerId, block: BlockId) {
+        self.fetches.on_asked(peer, block.root, true);
+        let mut offer = self.offer(BlockId::of_root(block.root));
+        let watched = if block == BlockId::of_root(block.root) { offer.id } else { block };
+        if let Some(part) = self.transfers.on_watch(&mut self.cx, peer, watched, env!(self)) {
+            let k = self.transfers.held(block.root).map_or(u32::MAX, |held| held.layout().k());
+            (offer.is_enough, offer.chunks) = (part.len() >= k, part);
+        }
+        self.watchers.on_watch(&mut self.cx, peer, offer);
+        self.wake();
+    }
+
+    pub(super) fn tend_watchers(&mut self) {
+        let Self { cx, watchers, transfers, catalog, stock, egress, .. } = self;
+        let now = cx.now;
+        watchers.tend(cx, transfers.ids().map(|id| id.root), |root| {
+            let Offer { id, chunks, is_enough } =
+                offer(now, BlockId::of_root(root), transfers, catalog, stock, egress);
+            let chunks = transfers.rationed(id, chunks, true);
+            let is_rationed =
+                transfers.held(root).is_some_and(|held| chunks.len() < held.layout().k());
+            Offer { id, chunks, is_enough: is_enough && !is_rationed }
+        });
+    }
+
+    fn offer(&self, asked: BlockId) -> Offer {
+        offer(self.cx.now, asked, &self.transfers, &self.catalog, &self.stock, &self.egress)
+    }
+
+    /// A request for receipts counts only if its header is known. For an old block the asker has sent that first.
+    fn on_want_receipts(&mut self, peer: PeerId, block: BlockId, is_for_lane: bool) {
+        let (cx, members) = (&mut self.cx, &self.peers.members);
+        let is_new = !self.dispersal.has_been_asked(block);
+        if is_new
+            && !members.live_slots().contains(&block.slot)
+            && !self.catalog.checks.may_sign(cx.now, peer)
+        {
+            return cx.count_drop(Dropped::Request);
+        }
+        let record = self.catalog.get(block).filter(|record| record.is_scheduled);
+        let header = record.and_then(|record| record.label.header().copied()).or_else(|| {
+            // A restarted node may not have been told the slot's proposer again. Custody judges the header.
+            let signer = members.proposer(block.slot).or(members.key_of(peer))?;
+            let header = self.catalog.sighting(block, signer)?;
+            if is_new {
+                cx.report(Report::Header(Box::new(header)));
+            }
+            Some(*header)
+        });
+        if let Some(header) = header {
+            self.dispersal.on_want(cx, peer, (&header, is_for_lane), &self.config, &self.peers);
+        }
+    }
+}
+
+/// What a peer that `asked` for a block now would be sent, before any ration.
+fn offer(
+    now: Time,
+    asked: BlockId,
+    transfers: &Transfers,
+    catalog: &Catalog,
+    stock: &Stock,
+    egress: &Egress,
+) -> Offer {
+    let source = transfers.source_for(asked, catalog);
+    let id = source.map_or(BlockId::of_root(asked.root), |record| record.id());
+    let mut chunks = IndexSet::EMPTY;
+    if source.is_none_or(|it| now >= egress.allowed_at(it.alias)) && !transfers.askers_wait(now, id)
+    {
+        chunks.add_all(stock.chunks(id.root));
+        chunks.add_all(transfers.chunks(id).unwrap_or(&IndexSet::EMPTY));
+    }
+    let commitment = source.map(|it| it.label.commitment()).or_else(|| stock.commitment(id.root));
+    Offer { id, is_enough: commitment.is_some_and(|it| chunks.len() >= it.layout().k()), chunks }
+}

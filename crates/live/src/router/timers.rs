@@ -1,0 +1,276 @@
+//! The timers, and the choice of the next packet.
+//!
+//! A *tick* runs the timers of the blocks that are moving. *Housekeeping* looks after links, subscriptions and
+//! lookups, and ends in the report that is the timer of custody and signing.
+
+use std::time::Duration;
+
+use swell_codec::Root;
+
+use super::{HOUSEKEEPING, Live, TICK};
+use crate::capacity::{Contact, View};
+use crate::egress::Pace;
+use crate::explain::Step;
+use crate::membership::Turn;
+use crate::peers::Peers;
+use crate::seam::Report;
+use crate::signal::{Shipment, Signal};
+use crate::transfers::{Outgoing, Priority};
+use crate::wire::{Hop, Packet};
+use crate::{Output, PeerId, Purpose, Time};
+
+/// Trains end this long before this node's slot, so that the queue that they leave has drained.
+const TURN_NOTICE: Duration = Duration::from_millis(1200);
+/// The tables that have an entry for each stored root are swept this often.
+const SWEEP: Duration = Duration::from_secs(10);
+
+/// When each timer is next due.
+pub(super) struct Timers {
+    pub tick_at: Time,
+    pub housekeeping_at: Time,
+    sweep_at: Time,
+}
+
+impl Timers {
+    pub fn new(now: Time) -> Self {
+        Self { tick_at: now, housekeeping_at: now, sweep_at: now + SWEEP }
+    }
+}
+
+impl Live {
+    /// When to call [`run_timers`](Self::run_timers) and [`poll_transmit`](Self::poll_transmit) if nothing happens.
+    pub fn deadline(&self) -> Time {
+        let egress = &self.egress;
+        let piece_at = self.transfers.deadline(|block, pace| {
+            egress.open_at(block).max(egress.room_at(egress.pace_of(self.cx.now, block, pace)))
+        });
+        let timers =
+            self.timers.tick_at.min(self.timers.housekeeping_at).min(self.fetches.deadline());
+        let timers = timers.min(self.peers.capacity.tick_at()).min(self.follower.deadline());
+        let padding_at = self.peers.capacity.padding_at().max(egress.padding_at());
+        let packet_at = self.peers.links.deadline().min(padding_at);
+        timers.min(packet_at).min(piece_at).min(self.next_for_follower_at())
+    }
+
+    /// Runs the timers that are due. Reports should be passed on before [`poll_transmit`](Self::poll_transmit).
+    pub fn run_timers(&mut self, now: Time) {
+        self.cx.now = now;
+        if now
+            >= self
+                .timers
+                .tick_at
+                .min(self.timers.housekeeping_at)
+                .min(self.peers.capacity.tick_at())
+        {
+            self.tick();
+        }
+        if now >= self.timers.housekeeping_at {
+            self.housekeeping();
+        }
+        if now >= self.fetches.deadline() {
+            self.plan_fetches();
+            if now >= self.timers.tick_at {
+                self.tick();
+            }
+        }
+        if now >= self.follower.find_at() {
+            self.find_at_upstreams();
+        }
+    }
+
+    /// Makes sure that the timers run, since something has started to move.
+    pub(super) fn wake(&mut self) {
+        self.timers.tick_at = self.timers.tick_at.min(self.cx.now + TICK);
+    }
+
+    fn tick(&mut self) {
+        let now = self.cx.now;
+        let is_flowing = self.transfers.is_flowing(now);
+        self.tick_capacity();
+        let capacity = &self.peers.capacity;
+        self.egress.update(now, capacity.send_rate(), is_flowing);
+        self.holders.set_overhead(now, self.egress.overhead_rate());
+        self.egress.steer_scavenger(now, capacity.scavengers_uplink(), capacity.uplink_delay());
+        if !self.is_follower() {
+            self.peers.links.limit_dials(self.egress.affordable_dials(now));
+        }
+        self.retry_announcements();
+        self.route();
+        self.ask_for_blobs();
+        let is_overdue = |root| self.fetches.is_overdue(now, root);
+        self.transfers.review_overdue(&mut self.cx, is_overdue, env!(self));
+        let is_busy =
+            self.transfers.tick(&mut self.cx, |root| self.fetches.is_requested(root), env!(self))
+                || self.ahead.is_waiting();
+        let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
+        self.timers.tick_at = if is_busy { now + TICK } else { Time::NEVER };
+        self.route();
+        self.read_for_follower();
+        self.fetches.on_tick(&self.transfers);
+    }
+
+    fn tick_capacity(&mut self) {
+        let now = self.cx.now;
+        let Peers { members, links, capacity, .. } = &mut self.peers;
+        let epoch = members.current_epoch();
+        let contact = |peer| Contact { peer, rtt: links.rtt(peer).filter(|_| links.answers(peer)) };
+        let contacts = self.overlays.of(epoch).contacts();
+        let live_block_bytes = self.transfers.flowing_bytes(now);
+        let is_used = |slot| self.catalog.signed_here(slot).is_some();
+        // A node that has every turn would never measure its link.
+        let is_next = members.turn(now, epoch.first_slot(), is_used) == Turn::Next
+            && (capacity.has_probed_uplink() || !members.stands_still(now));
+        let view = View {
+            contacts: &contacts.all_live(links).map(contact).collect::<Vec<_>>(),
+            most_liars: if contacts.is_full_mesh() {
+                epoch.roster().validators().len() / 3
+            } else {
+                0
+            },
+            live_block_bytes,
+            live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
+            is_proposing: self.egress.is_quiet(now)
+                || self.transfers.may_stand_in(now)
+                || (is_next && !members.is_between_blocks(now, TURN_NOTICE))
+                || (live_block_bytes == 0 && members.may_be_named_soon(now)),
+            is_seeding: self.transfers.is_seeding_block(),
+            is_capped: self.egress.is_capped(),
+            has_backlog: self.egress.has_backlog(),
+            lateness: now - self.timers.tick_at.min(self.timers.housekeeping_at),
+        };
+        capacity.tick(&mut self.cx, &view);
+    }
+
+    fn housekeeping(&mut self) {
+        let now = self.cx.now;
+        self.timers.housekeeping_at = now + HOUSEKEEPING;
+        self.cx.shrink();
+        self.prune_catalog();
+        self.close_unadmitted();
+        self.route();
+        self.review_restart();
+        self.send_waiting_dials();
+        let is_seeding = self.transfers.is_flowing(now) && self.transfers.is_seeding();
+        let is_used = |slot| self.catalog.signed_here(slot).is_some();
+        let members = &self.peers.members;
+        let turn = |epoch| {
+            let turn = if is_seeding { Turn::Next } else { members.turn(now, epoch, is_used) };
+            members.is_active(epoch).then_some(turn)
+        };
+        self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
+        self.evidence.tend(&mut self.cx, &self.peers);
+        self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
+        self.tend_watchers();
+        self.holders.tend(now);
+        self.grant_proposers();
+        self.declare_relays();
+        self.plan_fetches();
+        self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));
+        self.peers.links.tend(&mut self.cx);
+        self.tend_followers();
+        self.tend_upstreams();
+        let capacity = &self.peers.capacity;
+        let confidences = [capacity.up_confidence(), capacity.down_confidence()];
+        if let Some(rates) = self.reminder.review(now, capacity.rates(), confidences) {
+            self.cx.output(Output::Remember(rates));
+        }
+        self.route();
+        if now >= self.timers.tick_at {
+            self.tick();
+        }
+        if now >= self.timers.sweep_at {
+            self.sweep();
+        }
+        self.report_progress();
+        self.cx.report(Report::Tick(self.links()));
+    }
+
+    /// Forgets what has been sent of the roots that this node no longer has.
+    fn sweep(&mut self) {
+        self.timers.sweep_at = self.cx.now + SWEEP;
+        let is_kept = |root: Root| {
+            self.stock.commitment(root).is_some() || self.catalog.with_root(root).next().is_some()
+        };
+        self.egress.retain_roots(self.peers.members.oldest_with_epoch(), is_kept);
+    }
+}
+
+/// Sending.
+impl Live {
+    /// The next packet to send now. Consecutive packets tend to be for one peer and of one size.
+    pub fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        self.cx.now = now;
+        let next = self.next_for_upstream().or_else(|| self.next_control()).or_else(|| {
+            let has_room = self.egress.has_room(now, self.egress.lowest_pace(now));
+            let is_due = has_room && self.serving.take_turn();
+            is_due.then(|| self.next_for_follower()).flatten()
+        });
+        let next = next.or_else(|| self.next_piece()).or_else(|| self.next_padding());
+        next.or_else(|| self.next_for_follower())
+    }
+
+    fn next_control(&mut self) -> Option<(PeerId, Packet)> {
+        let allowed_at = |peer, is_needed| self.egress.control_allowed_at(peer, is_needed);
+        let now = self.cx.now;
+        let intake = |peer| self.peers.capacity.intake(now, peer);
+        let paid = |peer| self.egress.paid_bytes(now, peer);
+        let next = self.peers.links.poll_control(&mut self.cx, intake, allowed_at, paid);
+        if let Some((peer, packet)) = &next {
+            self.egress.charge_control(&mut self.cx, *peer, packet.wire_bytes());
+        }
+        self.route();
+        next
+    }
+
+    fn next_piece(&mut self) -> Option<(PeerId, Packet)> {
+        let now = self.cx.now;
+        let is_open = |block, priority: Priority| {
+            let pace = self.egress.pace_of(now, block, priority.pace());
+            self.egress.has_room(now, pace) && self.egress.open_at(block) <= now
+        };
+        let Outgoing { peer, piece, purpose, pace } =
+            self.transfers.next(&mut self.cx, is_open, env!(self))?;
+        let (block, hop) = (piece.alias, piece.hop);
+        if self.peers.links.is_stale(peer, block) {
+            // Its Announce has just been raised, and must arrive first.
+            self.cx
+                .raise(Signal::Lost(peer, Shipment { alias: block, id: piece.id, hop: piece.hop }));
+            self.route();
+            return None;
+        }
+        let intake = || self.peers.capacity.intake(now, peer);
+        let packet = self.peers.links.carry(&self.cx, peer, piece, intake);
+        self.egress.on_paced(now, Some(peer), pace);
+        if pace == Pace::Scavenger && matches!(purpose, Purpose::Repair | Purpose::Proof) {
+            self.serving.on_passed();
+        }
+        self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
+        self.count_draw(block, (peer, hop), packet.wire_bytes());
+        if let Some(id) = self.catalog.id_of(block).filter(|_| hop != Hop::Seed)
+            && self.refuses(id, peer)
+        {
+            self.transfers.on_stop(peer, id);
+        }
+        if purpose == Purpose::Seed
+            && self.egress.allowed_at(block) > now
+            && let Some(id) = self.catalog.id_of(block)
+        {
+            self.cx.note(id, Step::AllowanceSpent);
+        }
+        self.wake();
+        self.route();
+        Some((peer, packet))
+    }
+
+    fn next_padding(&mut self) -> Option<(PeerId, Packet)> {
+        while self.egress.padding_at() <= self.cx.now
+            && let Some((peer, urgent)) = self.peers.capacity.next_padding(&mut self.cx)
+        {
+            if let Some(packet) = self.peers.links.pad(&self.cx, peer, urgent) {
+                self.egress.charge_padding(&mut self.cx, packet.wire_bytes());
+                return Some((peer, packet));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,145 @@
+//! At a follower, where its upstreams' packets go.
+
+use std::collections::BTreeMap;
+
+use super::Live;
+use crate::catalog::{Refusal, Stage};
+use crate::egress::WINDOW;
+use crate::explain::{self, Origin};
+use crate::follower::Reason;
+use crate::label::Label;
+use crate::seam::Report;
+use crate::signal::Alias;
+use crate::wire::{Message, Packet};
+use crate::{BlockId, Header, Input, Offence, PeerId, Purpose};
+
+impl Live {
+    pub(super) fn is_follower(&self) -> bool {
+        !self.config.upstreams.is_empty()
+    }
+
+    pub(super) fn on_upstream_input(&mut self, from: PeerId, input: Input) {
+        let Some(upstream) = self.follower.upstreams.get_mut(from.index()) else { return };
+        match input {
+            Input::Packet(_, packet) => return self.on_upstream_packet(from, packet),
+            Input::Connected { packet_bytes, .. } => {
+                upstream.on_connected(&mut self.cx, packet_bytes)
+            }
+            Input::Malformed(_) => upstream.ban(&mut self.cx, Offence::Malformed),
+            _ => upstream.on_disconnected(&mut self.cx),
+        }
+        self.follower.forget_unasked(&mut self.cx);
+    }
+
+    fn on_upstream_packet(&mut self, from: PeerId, mut packet: Packet) {
+        let received = self.follower.upstreams[from.index()].receive(&mut self.cx, &mut packet);
+        let Some((sample, messages)) = received else { return };
+        for message in messages {
+            match message {
+                _ if !self.follower.upstreams[from.index()].is_connected() => return,
+                Message::Announce(alias, header) => self.on_upstream_header(from, alias, *header),
+                Message::AnnounceRoot(alias, root) => {
+                    let held =
+                        self.follower.held(root).map(|it| Label::of_root(it.commitment(), None));
+                    let label = self.fetches.label(root).or(held).filter(|_| self.lacks(root));
+                    let upstream = &mut self.follower.upstreams[from.index()];
+                    upstream.on_alias(alias, BlockId::of_root(root), label.is_some());
+                    label.into_iter().for_each(|label| self.follow(from, (alias, &label), false));
+                }
+                Message::Control(message) => self.cx.report(Report::Message(from, message)),
+                _ => {}
+            }
+        }
+        match packet.piece {
+            Some(piece) => self.follower.on_piece(&mut self.cx, from, piece, sample),
+            None => self.cx.counters.received_bytes.add(Purpose::Control, sample.bytes),
+        }
+    }
+
+    fn on_upstream_header(&mut self, from: PeerId, alias: Alias, header: Header) {
+        let (now, id) = (self.cx.now, header.id());
+        let judged = self.at_cost_of(from, id, |live| live.admit(header, false));
+        if self.is_new(id) {
+            explain::open(&mut self.cx, id, Origin::Followed, &self.peers);
+        }
+        self.route();
+        // A root binds its commitment, so any header will do for one that is ordered.
+        let is_ordered = self.fetches.get(id.root).is_some() && self.lacks(id.root);
+        let is_wanted = judged != Err(Refusal::Forged) && (is_ordered || self.is_new(id));
+        let is_live = self.peers.members.live_slots().contains(&id.slot);
+        let (cx, upstream) = (&mut self.cx, &mut self.follower.upstreams[from.index()]);
+        upstream.on_alias(alias, id, is_wanted);
+        match judged {
+            Err(Refusal::Forged) => upstream.ban(cx, Offence::BadHeader),
+            Err(Refusal::Early) => upstream.keep_early(cx, alias, header),
+            Err(Refusal::Unwanted(reason)) if !is_wanted => cx.count_drop(reason),
+            _ => {}
+        }
+        // A client gains nothing by a block's going out of turn, until its cap has ended.
+        let takes_turns = upstream.key == header.proposer
+            && judged.is_ok()
+            && !upstream.is_asked_for(id.root)
+            && upstream.queued_at(id.root).map_or(is_live, |at| now - at < WINDOW);
+        if is_wanted && takes_turns {
+            upstream.queue(cx, alias, header);
+        } else if is_wanted {
+            self.follow(from, (alias, &header.into()), false);
+        }
+    }
+
+    /// True if this block is live and has no verdict.
+    fn is_new(&self, id: BlockId) -> bool {
+        let record = self.catalog.get(id);
+        record.is_some_and(|it| it.may_flow(&self.peers.members) && it.stage != Stage::HasVerdict)
+    }
+
+    fn follow(&mut self, from: PeerId, (alias, label): (Alias, &Label), is_own: bool) {
+        let (id, upstream) = (label.id(), &mut self.follower.upstreams[from.index()]);
+        if upstream.is_asked_for(id.root) {
+            return upstream.ask_again(id);
+        }
+        let reason = if is_own || self.is_new(id) { Reason::Live } else { Reason::Ordered };
+        explain::open(&mut self.cx, id, Origin::Followed, &self.peers);
+        self.follower.ask(&mut self.cx, from, (alias, label), reason, is_own);
+    }
+
+    /// Judges again the headers that came before the chain's word on their slots.
+    pub(super) fn retry_upstreams_headers(&mut self) {
+        for from in (0..self.follower.upstreams.len() as u32).map(PeerId) {
+            for (alias, header) in self.follower.upstreams[from.index()].take_early() {
+                self.on_upstream_header(from, alias, header);
+            }
+        }
+    }
+
+    pub(super) fn find_at_upstreams(&mut self) {
+        let orders = self.fetches.iter().map(|fetch| (fetch.commitment.root(), fetch));
+        let lacking = BTreeMap::from_iter(orders.filter(|&(root, _)| self.lacks(root)));
+        self.follower.find(self.cx.now, lacking);
+    }
+
+    /// The next packet for an upstream. Each is first asked for its own blocks whose turn has come.
+    pub(super) fn next_for_upstream(&mut self) -> Option<(PeerId, Packet)> {
+        for from in (0..self.follower.upstreams.len() as u32).map(PeerId) {
+            let oldest = self.peers.members.oldest_slot();
+            while let Some((alias, header)) =
+                self.follower.upstreams[from.index()].take_queued(oldest)
+            {
+                if header.slot >= oldest
+                    && (self.is_new(header.id()) || self.lacks(header.id().root))
+                {
+                    self.follow(from, (alias, &header.into()), true);
+                }
+            }
+        }
+        self.follower.upstreams.iter_mut().find_map(|upstream| upstream.poll(&mut self.cx))
+    }
+
+    pub(super) fn tend_upstreams(&mut self) {
+        if self.is_follower() {
+            self.follower.tend(&mut self.cx, |root| self.fetches.get(root).is_some());
+            // With no contacts, a follower cannot measure its uplink as a validator does.
+            self.peers.capacity.guess(Some(self.follower.uplink()), None);
+        }
+    }
+}
