@@ -416,7 +416,7 @@ impl Builder {
         let held = signed_slots(&restored);
         let known = timetable.as_ref().map(Timetable::slot).or(self.slot);
         let slot = known.unwrap_or_else(|| guess_slot(calendar, given_slot, store.told(), &held));
-        config.earliest_slot = known.is_none().then_some(given_slot);
+        config.earliest_slot = timetable.is_none().then_some(given_slot);
         if let Some(slot) = self.slot.filter(|_| timetable.is_none()) {
             store.note_told(slot);
         }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use swell_node::items::{Batch, Done, Settings, Stock, Work};
+use swell_protocol::live::Input::Hint;
 use swell_protocol::{ChainId, Header, Input, SecretKey};
 
 const LIMIT: Duration = Duration::from_millis(150);
@@ -59,7 +60,7 @@ fn is_assembled_in_time(block: Bytes, prepare: impl FnOnce(&mut Stock, &mut Stoc
         let (chain, key) = (ChainId::named("test"), SecretKey::from_bytes([1; 32]));
         let header = Header::sign(&chain, &key, SLOT, encoded.commitment());
         let hint = proposer.hint(SLOT, &block, [2; 16], 1e6).into_input(header.id());
-        let Some(Input::Hint { recipe: Some(recipe), .. }) = hint else { panic!("no recipe") };
+        let Some(Input::Live(Hint { recipe: Some(recipe), .. })) = hint else { panic!("no recipe") };
         let mut assemble = || {
             let drafted = receiver.work(Work::Draft(header.into(), recipe.blob.block()));
             let Done::Drafted(_, Some((draft, need))) = drafted else { panic!("no draft") };

@@ -10,6 +10,7 @@ use swell_store::{Queue, Store};
 
 use super::crew::{Crew, Latch};
 use super::inbox::Mailer;
+use crate::clock::Now;
 
 /// The store bounds its own queues. This only has to hold a job for each read that waits there.
 const MAX_JOBS: usize = 1024;
@@ -134,9 +135,10 @@ impl DiskThreads {
     }
 
     /// Has the store [check](Store::check) its files, if that is due.
-    pub fn check(&mut self, now: Instant) {
-        if now >= self.check_at {
-            self.check_at = now + CHECK_GAP;
+    pub fn check(&mut self, now: Now) {
+        if now.real >= self.check_at {
+            self.check_at = now.real + CHECK_GAP;
+            self.store.tick(now.time);
             self.writer.spawn_once(&self.queued_check, self.job(|store| _ = store.check()));
         }
     }

@@ -127,7 +127,7 @@ impl Driver {
         if self.now.real >= self.next_chores {
             self.chores();
         }
-        self.disk.check(self.now.real);
+        self.disk.check(self.now);
         let mut errands = 0;
         while errands < inbox::CAPACITY
             && let Some(errand) = inbox.next()

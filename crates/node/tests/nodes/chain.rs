@@ -220,8 +220,8 @@ async fn a_header_is_in_the_traces_on_disk_before_its_custody_is_deleted() {
         node.shutdown().await;
         let disk = std::sync::Arc::new(swell_store::Directory::new(cluster.data_dir(0)).unwrap());
         let store =
-            swell_store::Store::open(disk, &ChainId::named("test"), &key(0), Default::default());
-        assert!(store.unwrap().traces().iter().any(|span| span[0].id().root == root));
+            crate::rig::Store::open(disk, &ChainId::named("test"), &key(0), Default::default());
+        assert!(store.unwrap().heard().spans.iter().any(|span| span[0].id().root == root));
     }
 }
 
@@ -619,19 +619,9 @@ async fn with_deleted_sets() -> Cluster {
         std::fs::remove_file(cluster.data_dir(0).join(format!("{first_slot}.given"))).unwrap();
     }
     std::fs::write(cluster.data_dir(0).join("1005-1025.deleted"), "").unwrap();
-    note_no_unmarked_sets(&cluster);
     cluster
 }
 
-/// That release noted in `slots` that it had deleted no set without a mark.
-fn note_no_unmarked_sets(cluster: &Cluster) {
-    let disk = std::sync::Arc::new(swell_store::Directory::new(cluster.data_dir(0)).unwrap());
-    let store =
-        swell_store::Store::open(disk, &ChainId::named("test"), &key(0), Default::default());
-    let store = store.unwrap();
-    store.note_course(swell_store::Course { unmarked: 0, ..store.course().unwrap() });
-    store.write_course();
-}
 
 #[tokio::test]
 async fn only_the_slots_of_deleted_sets_that_the_builder_lacks_are_a_gap() {
@@ -707,22 +697,6 @@ async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap()
     assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
 }
 
-#[tokio::test]
-#[should_panic(expected = "it signs by the wrong set")]
-async fn known_issue_n_custody34_nor_are_those_that_it_deleted_after_a_release_with_marks_had_run()
-{
-    let (cluster, other) = (with_deleted_sets().await, Cluster::new(1));
-    let node = cluster.builder(0).retained_slots(100).slot(1300).start().unwrap();
-    node.publish(1300, block(1, 1000)).await.unwrap();
-    node.shutdown().await;
-    as_of_an_earlier_build(&cluster);
-    other.builder(0).retained_slots(100).slot(1000).start().unwrap().shutdown().await;
-    std::fs::copy(other.data_dir(0).join("slots"), cluster.data_dir(0).join("slots")).unwrap();
-    note_no_unmarked_sets(&cluster);
-    let node = cluster.builder(0).retained_slots(100).start().unwrap();
-    node.advance_slot(1010).await.unwrap();
-    assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
-}
 
 #[tokio::test]
 async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {

@@ -4,10 +4,11 @@ use std::fs;
 use std::sync::Arc;
 
 use crate::common::{Cluster, PATIENCE, block, eventually, next_named};
+use crate::rig::Store;
 use swell_codec::Root;
 use swell_node::Node;
 use swell_protocol::{ChainId, IndexSet};
-use swell_store::{Directory, Fault, GuardError, OpenError, Options, Store};
+use swell_store::{Directory, Fault, GuardError, OpenError, Options};
 
 /// Publishes in slot 0, and gives what node 1 keeps once it has the whole block.
 async fn spread(nodes: &[Node]) -> (Root, IndexSet) {
@@ -82,22 +83,22 @@ async fn a_deleted_directory_is_made_again_with_all_that_was_acknowledged() {
 }
 
 #[tokio::test]
-async fn a_save_into_a_deleted_file_fails_and_the_next_succeeds() {
+async fn a_deleted_directory_is_a_fault_until_a_save_succeeds() {
     let cluster = Cluster::new(4);
     let nodes = cluster.start().await;
     let (root, _) = spread(&nodes).await;
     let header = nodes[1].header(root).await.unwrap().unwrap();
     nodes[1].shutdown().await;
     let store = open(&cluster, 1).unwrap();
-    let pieces = store.load(header.id(), &store.indexes(root)).unwrap();
+    let pieces = store.load(root, &store.indexes(root)).unwrap();
     store.save(&header, pieces.clone()).unwrap();
     let held = store.indexes(root);
 
     fs::remove_dir_all(cluster.data_dir(1)).unwrap();
-    assert_eq!(store.save(&header, pieces.clone()), Err(Fault::Deleted));
+    assert!(store.check());
     assert_eq!(store.health(), Err(Fault::Deleted));
     assert!(store.indexes(root).is_empty());
-    assert_eq!(store.take_lost(), [(header.id(), held.clone())]);
+    assert_eq!(store.heard().lost, [(root, held.clone())]);
 
     let usurper = open(&cluster, 1).unwrap();
     assert!(store.save(&header, pieces.clone()).is_err() && store.reserve(1).is_err());

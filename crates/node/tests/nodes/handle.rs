@@ -12,6 +12,7 @@ use crate::common::{
 };
 use swell_codec::{Encoded, Evidence};
 use swell_node::{Error, Event, Node, Outcome, PublishError, RosterFile, StartError};
+use swell_protocol::live::Input::Publish;
 use swell_protocol::wire::Packet;
 use swell_protocol::{ChainId, Engine, Input, Output, PeerId, Swarm, Time};
 
@@ -333,7 +334,7 @@ struct Swapping(Swarm, Arc<Encoded>);
 impl Engine for Swapping {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
-            Input::Publish(slot, _) => self.0.handle(now, Input::Publish(slot, self.1.clone())),
+            Input::Live(Publish(slot, _)) => self.0.handle(now, Publish(slot, self.1.clone()).into()),
             input => self.0.handle(now, input),
         }
     }

@@ -13,6 +13,9 @@ mod handle;
 mod http;
 #[cfg(feature = "http")]
 mod overload;
+#[path = "../../../lab/tests/storage/rig.rs"]
+#[expect(dead_code, reason = "the store's own tests use the rest")]
+mod rig;
 mod sequence;
 mod signing;
 mod unread;

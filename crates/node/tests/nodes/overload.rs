@@ -14,6 +14,7 @@ use swell_node::http::Server;
 use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_store::{Directory, Disk, File, Lock};
 use tokio::task::JoinSet;
 
@@ -57,11 +58,12 @@ struct Controlled<T>(T, Arc<Controls>);
 
 impl Engine for Controlled<Swarm> {
     fn handle(&mut self, now: Time, input: Input) {
-        if let Input::Fetch(root, until) = input {
+        if let Input::Custody(custody::Input::Fetch(root, until)) = input {
             self.1.fetches.lock().unwrap().push((root, until - now));
             hang_while(&self.1.network_hangs);
-        } else if let Input::Aged { block, age, .. } = input {
-            self.1.ages.lock().unwrap().push((block.root, age.time));
+        } else if let Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))) = &input {
+            let ages = entry.claims.iter().map(|&(_, age)| (entry.commitment.root(), age));
+self.1.ages.lock().unwrap().extend(ages);
         }
         self.0.handle(now, input);
     }
@@ -72,7 +74,7 @@ impl Engine for Controlled<Swarm> {
 
     fn poll_output(&mut self) -> Option<Output> {
         let output = self.0.poll_output();
-        self.1.saves.fetch_add(matches!(output, Some(Output::Save(..))).into(), SeqCst);
+        self.1.saves.fetch_add(matches!(output, Some(Output::Disk(DiskJob::Save(_)))).into(), SeqCst);
         output
     }
 
@@ -321,7 +323,7 @@ async fn invalid_is_given_again_while_a_read_of_the_evidence_hangs() {
     let (cluster, root) = (Cluster::new(1), bad.commitment().root());
     let (chain, key) = (swell_protocol::ChainId::named("test"), crate::common::key(0));
     let directory = || Directory::new(cluster.data_dir(0)).unwrap();
-    let store = swell_store::Store::open(Arc::new(directory()), &chain, &key, Default::default());
+    let store = crate::rig::Store::open(Arc::new(directory()), &chain, &key, Default::default());
     let header = swell_protocol::Header::sign(&chain, &key, 0, bad.commitment());
     store.unwrap().save(&header, swell_protocol::ToSave::FromBlock(bad, (0..n).into())).unwrap();
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swell_node::{Error, Node, Outcome, Root, Slot, Turns};
-use swell_protocol::wire::Packet;
-use swell_protocol::{BlockId, Engine, Event, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{Claim, Header, ToSave};
 use swell_store::{Directory, Disk, File, Lock};
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
+use crate::rig::Store;
 
 /// Which call fails, for the files whose names end how.
 type Refusal = Arc<Mutex<Option<(&'static str, &'static str)>>>;
@@ -637,7 +637,7 @@ async fn custody_that_is_partly_unread_is_listed_whole_or_not_at_all() {
     // Each start begins a segment.
     for indexes in [0..8, 8..16] {
         let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
-        let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+        let store = Store::open(disk, &chain, &key(0), Default::default()).unwrap();
         let pieces = swell_codec::Pieces::from_iter(indexes.map(|index| encoded.chunk(index)));
         store.save(&header, pieces).unwrap();
     }
@@ -689,51 +689,34 @@ async fn a_restart_undoes_a_wrong_first_slot_though_the_disk_was_unread_at_the_s
 }
 
 #[tokio::test]
-async fn headers_that_were_set_aside_and_are_unread_are_a_fault_until_they_are_read() {
+async fn a_witness_record_that_is_unread_is_a_fault_until_it_is_read() {
     let cluster = Cluster::new(2);
     start(&cluster, None).0.shutdown().await;
-    std::fs::write(cluster.data_dir(0).join("aside"), [0; 4096]).unwrap();
-    let (node, refusal) = start(&cluster, Some(("read", "aside")));
-    assert!(fault(&node).await.unwrap().contains("aside"));
+    std::fs::write(cluster.data_dir(0).join("traces.0"), [0; 4096]).unwrap();
+    let (node, refusal) = start(&cluster, Some(("read", "traces.0")));
+    assert!(fault(&node).await.unwrap().contains("traces.0"));
     *refusal.lock().unwrap() = None;
     eventually(async || fault(&node).await.is_none()).await;
 }
 
-/// A protocol that gives up these blocks, the last first, when slot 10 begins.
-struct GivesUp(Swarm, Vec<BlockId>);
-
-impl Engine for GivesUp {
-    fn handle(&mut self, now: Time, input: Input) {
-        self.0.handle(now, input);
-    }
-    fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        self.0.poll_transmit(now)
-    }
-    fn poll_output(&mut self) -> Option<Output> {
-        let block = self.1.pop_if(|_| self.0.slot() == 10);
-        block.map(|block| Output::Event(Event::Missing(block))).or_else(|| self.0.poll_output())
-    }
-    fn deadline(&self) -> Time {
-        self.0.deadline()
-    }
-    fn swarm(&self) -> &Swarm {
-        &self.0
-    }
-}
-
 #[tokio::test]
 async fn no_event_calls_a_block_missing_whose_chunks_are_unread() {
-    let (cluster, root, _) = only_holder().await;
-    let other = Root::from_bytes([7; 32]);
-    let blocks = [other, root].map(|root| BlockId { slot: 1, root }).into();
+    let ((cluster, root, bytes), clock) = (only_holder().await, swell_node::Clock::default());
     let refusal = Arc::new(Mutex::new(Some(("read chunks", ".custody"))));
-    let directory = Directory::new(cluster.data_dir(0)).unwrap();
-    let builder = cluster.builder(0).disk(Arc::new(Refusing(directory, String::new(), refusal)));
-    let holder = builder.wrap_engine(|swarm| Box::new(GivesUp(swarm, blocks))).start().unwrap();
+    let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal.clone());
+    let holder = cluster.builder(0).disk(Arc::new(disk)).clock(clock.clone()).start().unwrap();
     let mut events = holder.events();
-    holder.advance_slot(10).await.unwrap();
-    let first = crate::common::next_named(&mut events, "missing").await;
-    assert!(matches!(first, swell_node::Event::Missing { root, .. } if root == other), "{first:?}");
+    for slot in 1..=10 {
+        holder.advance_slot(slot).await.unwrap();
+        assert!(holder.get(root, Duration::ZERO).await.is_err());
+        clock.skip_ms(6000);
+    }
+    *refusal.lock().unwrap() = None;
+    assert!(holder.get(root, PATIENCE).await.unwrap() == Outcome::Available(bytes));
+    holder.shutdown().await;
+    while let Some(event) = events.next().await {
+        assert_ne!(event.name(), "missing");
+    }
 }
 
 #[tokio::test]
@@ -763,20 +746,16 @@ async fn a_block_that_was_supplied_in_its_own_slot_outlasts_a_jump_though_it_is_
 }
 
 #[tokio::test]
-async fn a_stand_in_hides_no_header_that_was_on_the_disk_before_it() {
+async fn a_pin_hides_no_header_that_was_on_the_disk_before_it() {
     for is_read_late in [false, true] {
         let (cluster, chain) = (Cluster::new(2), swell_protocol::ChainId::named("test"));
         let (bytes, all) = (block(1, 200_000), 0..swell_codec::Layout::of(200_000).unwrap().k());
-        let encoded = swell_codec::encode(bytes.clone()).unwrap();
+        let encoded = encoded(&bytes);
         let signed = swell_protocol::Header::sign(&chain, &key(1), 1, encoded.commitment());
-        let stand_in = swell_protocol::Header::stand_in(&chain, &key(0), 1, encoded.commitment());
         let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
-        let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
-        // The power goes just after a supply, before the header has been saved again.
-        for header in [signed, stand_in] {
-            let pieces = swell_codec::Pieces::from_iter(all.clone().map(|it| encoded.chunk(it)));
-            store.save(&header, pieces).unwrap();
-        }
+        let store = Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+        store.save(&signed, ToSave::FromBlock(encoded.clone(), all.into())).unwrap();
+        store.supply(1, &encoded).unwrap();
         drop(store);
         let (node, refusal) =
             start(&cluster, is_read_late.then_some(("read", "000000000000.custody")));
@@ -915,20 +894,20 @@ async fn a_set_is_confirmed_with_all_before_it_though_a_false_jump_has_expired_o
 }
 
 #[tokio::test]
-async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_supplied() {
+async fn a_block_that_was_saved_many_times_does_not_fail_the_disk_when_it_is_supplied() {
     let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
     let chain = swell_protocol::ChainId::named("test");
     let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
     let header = swell_protocol::Header::sign(&chain, &key(0), 10, encoded.commitment());
     let layout = encoded.commitment().layout();
     let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
-    let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+    let store = Store::open(disk, &chain, &key(0), Default::default()).unwrap();
     let chunks = |count| swell_protocol::ToSave::FromBlock(encoded.clone(), (0..count).into());
     store.save(&header, chunks(0)).unwrap();
-    while store.save(&header, chunks(1)).is_ok() {}
+    (0..64).for_each(|_| store.save(&header, chunks(1)).unwrap());
     drop(store);
 
-    // It is supplied under a stand-in, after which the proposer's header and the lane are saved.
+    // It is supplied, after which the lane is saved.
     let (node, _) = start_counting(&cluster, 10, None);
     node.supply(bytes).await.unwrap();
     let failed = async || node.status().await.unwrap().store.failed_saves;
@@ -939,50 +918,43 @@ async fn a_block_that_has_used_up_its_saves_does_not_fail_the_disk_when_it_is_su
 }
 
 /// Opens the store of node 0, which is stopped.
-fn open_store(cluster: &Cluster) -> swell_store::Store {
+fn open_store(cluster: &Cluster) -> Store {
     let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
     let chain = swell_protocol::ChainId::named("test");
-    swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap()
+    Store::open(disk, &chain, &key(0), Default::default()).unwrap()
 }
 
 /// Leaves on its disk what a process leaves that runs for so many heights, and saves nothing.
 fn run_for(cluster: &Cluster, heights: u64) {
-    grow_older(&open_store(cluster), heights);
+    open_store(cluster).pass(6 * heights);
 }
 
-fn grow_older(store: &swell_store::Store, heights: u64) {
-    for heights in [0, heights] {
-        let time = Duration::from_secs(6 * heights);
-        store.grow_older(swell_protocol::Age { time, heights });
-    }
+
+fn encoded(bytes: &Bytes) -> Arc<swell_codec::Encoded> {
+    Arc::new(swell_codec::encode(bytes.clone()).unwrap())
 }
 
-/// A block's header of this slot, by node 1, and its stand-in at node 0. Each has the first k chunks.
-fn twins(bytes: &Bytes, slot: Slot) -> [(swell_protocol::Header, swell_protocol::ToSave); 2] {
-    let chain = swell_protocol::ChainId::named("test");
-    let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
-    let (commitment, k) = (encoded.commitment(), encoded.commitment().layout().k());
-    let signed = swell_protocol::Header::sign(&chain, &key(1), slot, commitment);
-    let stand_in = swell_protocol::Header::stand_in(&chain, &key(0), slot, commitment);
-    [signed, stand_in]
-        .map(|it| (it, swell_protocol::ToSave::FromBlock(encoded.clone(), (0..k).into())))
+/// A block's header of this slot, by node 1, and its first k chunks.
+fn published(bytes: &Bytes, slot: Slot) -> (Header, ToSave) {
+    let (chain, block) = (swell_protocol::ChainId::named("test"), encoded(bytes));
+    let header = Header::sign(&chain, &key(1), slot, block.commitment());
+    (header, ToSave::FromBlock(block, (0..header.commitment.layout().k()).into()))
 }
 
 #[tokio::test]
 async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread() {
     let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
-    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 11);
-    open_store(&cluster).save(&stand_in, chunks).unwrap();
+    let (signed, _) = published(&bytes, 11);
+    open_store(&cluster).supply(11, &encoded(&bytes)).unwrap();
     run_for(&cluster, 90);
     open_store(&cluster).save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
     run_for(&cluster, 1);
-    // That header has begun its lease again, so this saves nothing.
     let (node, _) = start_counting(&cluster, 102, None);
     let root = node.supply(bytes.clone()).await.unwrap();
     node.shutdown().await;
     run_for(&cluster, 20);
 
-    let (node, refusal) = start_counting(&cluster, 122, Some("000000000001.custody"));
+    let (node, refusal) = start_counting(&cluster, 122, Some("000000000002.custody"));
     node.advance_slot(123).await.unwrap();
     *refusal.lock().unwrap() = None;
     eventually(async || fault(&node).await.is_none()).await;
@@ -993,23 +965,23 @@ async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread(
 async fn blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read() {
     for is_read_late in [false, true] {
         let cluster = Cluster::new(2);
-        let run_for = |heights, saved: Option<(_, swell_protocol::ToSave)>| {
+        let run_for = |heights, saved: Option<Arc<_>>| {
             let refusal = Arc::new(Mutex::new(Some(("read", "000000000000.custody"))));
             let directory = Directory::new(cluster.data_dir(0)).unwrap();
             let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
             let chain = swell_protocol::ChainId::named("test");
-            let store = swell_store::Store::open(disk, &chain, &key(0), Default::default());
+            let store = Store::open(disk, &chain, &key(0), Default::default());
             let store = store.unwrap();
             if is_read_late {
                 *refusal.lock().unwrap() = None;
                 store.retry();
             }
-            saved.into_iter().for_each(|(header, chunks)| store.save(&header, chunks).unwrap());
-            grow_older(&store, heights);
+            saved.into_iter().for_each(|block| store.supply(11, &block).unwrap());
+            store.pass(6 * heights);
         };
-        let [[_, unread], [_, later]] = [1, 2].map(|seed| twins(&block(seed, 1000), 11));
-        let root = later.0.id().root;
-        open_store(&cluster).save(&unread.0, unread.1).unwrap();
+        let [unread, later] = [1, 2].map(|seed| encoded(&block(seed, 1000)));
+        let root = later.commitment().root();
+        open_store(&cluster).supply(11, &unread).unwrap();
         run_for(60, Some(later));
         run_for(60, None);
 
@@ -1022,62 +994,44 @@ async fn blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read() 
 }
 
 /// Opens the store of node 0, on a disk that cannot read the files whose names end so.
-fn open_beside(cluster: &Cluster, unread: &'static str) -> swell_store::Store {
+fn open_beside(cluster: &Cluster, unread: &'static str) -> Store {
     let refusal = Arc::new(Mutex::new(Some(("read", unread))));
     let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal);
     let chain = swell_protocol::ChainId::named("test");
-    swell_store::Store::open(Arc::new(disk), &chain, &key(0), Default::default()).unwrap()
+    Store::open(Arc::new(disk), &chain, &key(0), Default::default()).unwrap()
 }
 
 /// In heights.
-fn age_of(store: &swell_store::Store, id: BlockId) -> u64 {
-    let age = |input| match input {
-        Input::Aged { block, age, .. } if block == id => Some(age.heights),
-        _ => None,
-    };
-    store.ages().into_iter().find_map(age).unwrap()
+fn age_of(store: &Store, root: Root) -> u64 {
+ store.held(root).ages_s().into_iter().min().unwrap() / 6
 }
 
-/// An unread file is deleted. A start that cannot read `ages` makes a file for a block's second save,
-/// and the next start cannot read that. Gives the block's age.
-fn age_after_a_number_is_used_again(is_as_long: bool) -> u64 {
-    let cluster = Cluster::new(2);
-    let [[(signed, _), kept], [_, deleted]] = [1, 2].map(|seed| twins(&block(seed, 1000), 11));
-    open_store(&cluster).save(&kept.0, kept.1.clone()).unwrap();
-    open_store(&cluster).save(&deleted.0, deleted.1).unwrap();
-    grow_older(&open_beside(&cluster, "1.custody"), 90);
-    std::fs::remove_file(cluster.data_dir(0).join("000000000001.custody")).unwrap();
-    let chunks = if is_as_long { kept.1 } else { swell_codec::Pieces::from_iter([]).into() };
-    open_beside(&cluster, "ages").save(&signed, chunks).unwrap();
-    let has = |name: &&str| cluster.data_dir(0).join(name).exists();
-    let newest = ["000000000002.custody", "000000000001.custody"].into_iter().find(has).unwrap();
-    age_of(&open_beside(&cluster, newest), signed.id())
-}
 
 #[test]
-fn an_unread_file_does_not_take_the_age_of_a_deleted_one_with_its_number() {
-    assert_eq!(age_after_a_number_is_used_again(false), 0);
+fn a_file_does_not_take_the_age_of_a_deleted_one_with_its_number_and_contents() {
+    let (cluster, block) = (Cluster::new(2), encoded(&block(1, 1000)));
+    open_store(&cluster).supply(11, &block).unwrap();
+    run_for(&cluster, 90);
+    std::fs::remove_file(cluster.data_dir(0).join("000000000000.custody")).unwrap();
+    open_beside(&cluster, "ages").supply(11, &block).unwrap();
+    assert_eq!(age_of(&open_store(&cluster), block.commitment().root()), 0);
 }
 
-#[test]
-fn nor_does_one_that_is_just_as_long() {
-    assert_eq!(age_after_a_number_is_used_again(true), 0, "it has just been saved");
-}
 
 /// Saves a block to each of three files, and then runs for 60 heights beside each of these unread files.
 /// Gives the age that the last start knows for the third block.
 fn age_beside(unread: [&'static str; 3]) -> u64 {
     let cluster = Cluster::new(2);
     let blocks = [1, 2, 3].map(|seed| {
-        let [_, (header, chunks)] = twins(&block(seed, 1000), 11);
-        open_store(&cluster).save(&header, chunks).unwrap();
-        header.id()
+        let block = encoded(&block(seed, 1000));
+ open_store(&cluster).supply(11, &block).unwrap();
+ block.commitment().root()
     });
     run_for(&cluster, 1);
     let ages = unread.map(|name| {
         let store = open_beside(&cluster, name);
         let age = age_of(&store, blocks[2]);
-        grow_older(&store, 60);
+        store.pass(6 * 60);
         age
     });
     ages[2]
@@ -1101,12 +1055,15 @@ fn blocks_grow_old_though_each_start_fails_on_another_file() {
 async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
     for has_own_header in [false, true] {
         let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
-        let [signed, stand_in] = twins(&bytes, 11);
-        let (header, chunks) = if has_own_header { signed } else { stand_in.clone() };
-        open_store(&cluster).save(&header, chunks).unwrap();
+        let (header, chunks) = published(&bytes, 11);
+        if has_own_header {
+            open_store(&cluster).save(&header, chunks).unwrap();
+        } else {
+            open_store(&cluster).supply(11, &encoded(&bytes)).unwrap();
+        }
         run_for(&cluster, 90);
         // A process is killed in the middle of this save, and the file can never be synced.
-        open_store(&cluster).save(&stand_in.0, stand_in.1).unwrap();
+        open_store(&cluster).supply(11, &encoded(&bytes)).unwrap();
         run_for(&cluster, 1);
         let refusal = Arc::new(Mutex::new(Some(("sync", "000000000001.custody"))));
         let directory = Directory::new(cluster.data_dir(0)).unwrap();
@@ -1127,9 +1084,9 @@ async fn a_supply_relies_on_no_save_that_could_not_be_synced() {
 #[tokio::test]
 async fn no_receipt_rests_on_a_proposers_header_that_could_not_be_synced() {
     let (cluster, bytes) = (Cluster::new(2), block(1, 1000));
-    let [(signed, _), (stand_in, chunks)] = twins(&bytes, 1);
+    let (signed, _) = published(&bytes, 1);
     let store = open_store(&cluster);
-    store.save(&stand_in, chunks).unwrap();
+    store.supply(1, &encoded(&bytes)).unwrap();
     // For all that the next process knows, this one is killed before the sync.
     store.save(&signed, swell_codec::Pieces::from_iter([])).unwrap();
     drop(store);
@@ -1201,16 +1158,16 @@ async fn a_restart_undoes_a_jump_though_only_the_false_slots_block_can_be_read_a
 }
 
 #[tokio::test]
-async fn a_whole_block_that_has_used_up_its_saves_can_be_supplied() {
+async fn a_whole_block_that_was_saved_many_times_can_be_supplied() {
     let (cluster, bytes) = (Cluster::new(1), block(1, 100_000));
     let chain = swell_protocol::ChainId::named("test");
     let encoded = Arc::new(swell_codec::encode(bytes.clone()).unwrap());
     let header = swell_protocol::Header::sign(&chain, &key(0), 10, encoded.commitment());
     let disk = Arc::new(Directory::new(cluster.data_dir(0)).unwrap());
-    let store = swell_store::Store::open(disk, &chain, &key(0), Default::default()).unwrap();
+    let store = Store::open(disk, &chain, &key(0), Default::default()).unwrap();
     let k = encoded.commitment().layout().k();
     let chunks = || swell_protocol::ToSave::FromBlock(encoded.clone(), (0..k).into());
-    while store.save(&header, chunks()).is_ok() {}
+    (0..64).for_each(|_| store.save(&header, chunks()).unwrap());
     drop(store);
 
     let (node, _) = start_counting(&cluster, 10, None);

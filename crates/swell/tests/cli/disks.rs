@@ -155,3 +155,29 @@ fn a_rolling_restart_keeps_what_a_fast_chain_has_outrun() {
     site.restart_in_turn(|data| fs::remove_dir_all(data).unwrap());
     site.assert_alone_has_all(0);
 }
+
+#[test]
+fn a_drain_names_what_only_its_node_has_and_ends_once_the_disk_may_go() {
+    let (mut site, block) = (Site::new(), vec![7; 50_000]);
+    site.publish(2);
+    (1..NODES).for_each(|node| site.stop(node));
+    let root = crate::chain::field(&site.chain.call(0, "blocks", Some(&block)).unwrap(), "root");
+    assert_eq!(site.chain.0.fails("drain --timeout 1 @0", &root), 1);
+
+    site.stop(0);
+    site.start(0);
+    let swarm = site.chain.0.status(0).swarm;
+    assert!(swarm.custody.draining && !swarm.safe_to_wipe && !swarm.ready);
+    assert_eq!(site.chain.call(0, "blocks", Some(b"more")), Err("409 draining".into()));
+    (1..NODES).for_each(|node| site.start(node));
+    site.chain.0.succeeds("drain --timeout 120 @0");
+    assert!(site.chain.0.status(0).swarm.safe_to_wipe);
+
+    site.stop(0);
+    let got = || site.chain.call(1, &format!("blocks/{root}?timeout_ms=10000"), None);
+    eventually("the others have the block", || got().as_ref() == Ok(&block));
+    site.start(0);
+    site.chain.0.succeeds("drain --cancel @0");
+    site.chain.0.succeeds("status --wait-ready 60 @0");
+    assert!(!site.chain.0.status(0).swarm.safe_to_wipe);
+}

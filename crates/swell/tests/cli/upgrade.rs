@@ -1,4 +1,4 @@
-//! A rolling upgrade from an earlier release, on real processes and under load.
+//! The coordinated restart from a release with disk format 3, on real processes and under load.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -10,20 +10,27 @@ use std::{env, fs, thread};
 use serde_json::Value;
 use swell_node::config::random_bytes;
 
+use crate::chain::{Chain, field};
 use crate::common::{Network, Running, eventually};
 
 const NODES: usize = 4;
 
+struct Certified {
+ proposer: usize,
+ slot: u64,
+ root: String,
+ block: Vec<u8>,
+}
+
 struct Site {
-    network: Network,
+    chain: Chain,
     old: PathBuf,
-    /// The root and the bytes of each block that has had its certificate.
-    certified: Mutex<Vec<(String, Vec<u8>)>>,
+    certified: Mutex<Vec<Certified>>,
 }
 
 impl Site {
     fn old_command(&self, line: &str) -> Command {
-        self.network.command_of(&self.old, line)
+        self.chain.0.command_of(&self.old, line)
     }
 
     fn status(&self, node: usize) -> Option<Value> {
@@ -36,7 +43,7 @@ impl Site {
         Running::spawn(&mut if is_old {
             self.old_command(&line)
         } else {
-            self.network.command(&line)
+            self.chain.0.command(&line)
         })
     }
 
@@ -57,12 +64,12 @@ impl Site {
             };
             last = Some(slot);
             let block = Vec::from_iter((0..6000).flat_map(|_| random_bytes()));
-            fs::write(self.network.path(format!("{slot}")), &block).unwrap();
+            fs::write(self.chain.0.path(format!("{slot}")), &block).unwrap();
             let line = format!("publish {slot} --slot {slot} --wait @{node}");
             let output = self.old_command(&line).output().unwrap();
             if output.status.success() {
                 let root = String::from_utf8(output.stdout).unwrap().trim().into();
-                self.certified.lock().unwrap().push((root, block));
+                self.certified.lock().unwrap().push(Certified { proposer: node, slot, root, block });
             }
         }
     }
@@ -73,9 +80,33 @@ impl Site {
         eventually("blocks are certified", || count() >= enough);
     }
 
+    /// Has every node publish, and does `meanwhile` once so many more blocks are certified.
+    fn under_load(&self, blocks: usize, meanwhile: impl FnOnce()) {
+        (0..NODES).for_each(|node| self.await_ready(node));
+        let is_done = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            (0..NODES).for_each(|node| drop(scope.spawn(move || self.publish_until(node, is_done))));
+            self.await_blocks(blocks);
+            meanwhile();
+            is_done.store(true, Ordering::Relaxed);
+        });
+    }
+
+    /// The chunks that a node lists of each block that is certified so far.
+    fn listed(&self, node: usize) -> Vec<(String, u64)> {
+        let roots = Vec::from_iter(self.certified.lock().unwrap().iter().map(|it| it.root.clone()));
+        let of_root = |root: String| {
+            let listing = self.chain.call(node, &format!("blocks/{root}/custody"), None).unwrap();
+            let chunks = serde_json::from_slice::<Value>(&listing).unwrap()["chunks"].take();
+            let chunks: Vec<u64> = serde_json::from_value(chunks).unwrap();
+            chunks.into_iter().map(move |index| (root.clone(), index))
+        };
+        roots.into_iter().flat_map(of_root).collect()
+    }
+
     fn assert_has_all(&self, node: usize) {
-        for (root, block) in self.certified.lock().unwrap().iter() {
-            let got = self.network.output(&format!("get {root} --timeout-ms 30000 @{node}"));
+        for Certified { root, block, .. } in self.certified.lock().unwrap().iter() {
+            let got = self.chain.0.output(&format!("get {root} --timeout-ms 30000 @{node}"));
             assert!(got.stdout == *block, "{node} lacks {root}");
         }
     }
@@ -88,35 +119,50 @@ fn stop(running: Running) {
 
 #[test]
 #[ignore = "it needs an earlier release in $SWELL_OLD: .ci/run runs it"]
-fn a_rolling_upgrade_under_load_loses_no_block_and_can_be_undone() {
+fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() {
     let old = fs::canonicalize(env::var_os("SWELL_OLD").expect("SWELL_OLD is not set")).unwrap();
-    let site = Site { network: Network::empty(), old, certified: Mutex::default() };
-    let port = site.network.port;
+    let site = Site { chain: Chain(Network::empty()), old, certified: Mutex::default() };
+    let port = site.chain.0.port;
     let init = format!("init --validators {NODES} --out net --port {port} --slot-ms 1000");
     assert!(site.old_command(&init).output().unwrap().status.success());
-    site.network.edit_roster(|roster| roster.epochs[0].schedule = Some((0..NODES).collect()));
-    let mut running = Vec::from_iter((0..NODES).map(|node| site.spawn(node, true)));
-    (0..NODES).for_each(|node| site.await_ready(node));
-
-    let is_done = AtomicBool::new(false);
-    thread::scope(|scope| {
-        let (site, is_done) = (&site, &is_done);
-        (0..NODES).for_each(|node| drop(scope.spawn(move || site.publish_until(node, is_done))));
-        // The last step takes the first node back.
-        for step in 0..=NODES {
-            site.await_blocks(3);
-            stop(running.remove(0));
-            running.push(site.spawn(step % NODES, step == NODES));
-            site.await_ready(step % NODES);
+    site.chain.0.edit_roster(|roster| roster.epochs[0].schedule = Some((0..NODES).collect()));
+    let running = Vec::from_iter((0..NODES).map(|node| site.spawn(node, true)));
+    let (mut listed, mut supplied) = (Vec::new(), Vec::new());
+    site.under_load(8, || {
+        for node in 0..NODES {
+            let answer = site.chain.call(node, "blocks", Some(&[node as u8; 5000])).unwrap();
+            supplied.push(field(&answer, "root"));
+            listed.push(site.listed(node));
         }
-        site.await_blocks(3);
-        is_done.store(true, Ordering::Relaxed);
+        // Half of the nodes are killed.
+        running.into_iter().step_by(2).for_each(stop);
     });
 
+    // With no peer, a node has only what the earlier release has left on its disk.
+    for node in 0..NODES {
+        let alone = site.spawn(node, false);
+        eventually("it answers", || site.status(node).is_some());
+        assert!(listed[node].len() > 500);
+        for (root, index) in &listed[node] {
+            site.chain.call(node, &format!("blocks/{root}/chunks/{index}"), None).unwrap();
+        }
+        let got = site.chain.call(node, &format!("blocks/{}?timeout_ms=30000", supplied[node]), None);
+        assert!(got == Ok(vec![node as u8; 5000]), "{node} has lost what it was supplied with");
+        stop(alone);
+    }
+
+    let running = Vec::from_iter((0..NODES).map(|node| site.spawn(node, false)));
+    (0..NODES).for_each(|node| site.await_ready(node));
+    for Certified { proposer, slot, root, .. } in site.certified.lock().unwrap().iter() {
+        let again = site.chain.call(*proposer, &format!("slots/{slot}/block"), Some(b"other bytes"));
+        assert!(again.unwrap_err().starts_with("409"));
+        let header = site.chain.call(*proposer, &format!("blocks/{root}/header"), None).unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&header).unwrap()["slot"], *slot);
+    }
+    site.under_load(4, || ());
     (0..NODES).for_each(|node| site.assert_has_all(node));
     running.into_iter().for_each(stop);
-    // With no peer, it has only what the two releases have left on its disk.
-    let _alone = site.spawn(1, false);
-    eventually("it answers", || site.status(1).is_some());
-    site.assert_has_all(1);
+
+    let downgrade = site.old_command("run @0").output().unwrap();
+    assert!(String::from_utf8_lossy(&downgrade.stderr).contains("has format 4"));
 }

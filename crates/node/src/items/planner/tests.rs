@@ -49,8 +49,8 @@ impl Rig {
         let defaults = Config::new(ChainId::named("test"), key(0), [0; 32]);
         let config = Config { max_block_bytes: MAX_BLOCK_BYTES, ..defaults };
         let (planner, now) = (Planner::new(&config), Time::ZERO);
-        let peer = Swarm::new(Config::new(config.chain, key(1), [1; 32]), epoch.clone(), SLOT, now);
-        let mut rig = Self { planner, swarm: Swarm::new(config, epoch, SLOT, now), now };
+        let peer = Swarm::new(Config::new(config.chain, key(1), [1; 32]), Default::default(), epoch.clone(), SLOT, now);
+        let mut rig = Self { planner, swarm: Swarm::new(config, Default::default(), epoch, SLOT, now), now };
         rig.catch_up(peer);
         rig
     }
@@ -61,12 +61,12 @@ impl Rig {
             Input::Live(live::Input::Connected {
                 peer: PeerId(peer),
                 packet_bytes: 1400,
-                version: 2,
+                version: 3,
             })
         };
         self.swarm.handle(self.now, connected(1));
         peer.handle(self.now, connected(0));
-        while self.swarm.may_publish(SLOT, 0, None).is_err() {
+        while self.swarm.may_publish(self.now, SLOT, 0, None).is_err() {
             self.now += Duration::from_millis(10);
             assert!(self.now - Time::ZERO < Duration::from_secs(10), "it does not catch up");
             while let Some((_, packet)) = self.swarm.poll_transmit(self.now) {

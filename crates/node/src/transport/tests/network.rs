@@ -194,9 +194,9 @@ impl Network {
     pub fn affordable_while_publishing(&self) -> usize {
         use swell_protocol::{Config, Engine, Swarm};
         let config = Config::new(ChainId::named("test"), key(999), [0; 32]);
-        let mut swarm = Swarm::new(config, self.epoch.clone(), 0, Time::ZERO);
-        swarm.handle(Time::ZERO, Input::Publishing { block_bytes: 1 });
-        swarm.affordable_handshakes().unwrap()
+        let mut swarm = Swarm::new(config, Default::default(), self.epoch.clone(), 0, Time::ZERO);
+        swarm.handle(Time::ZERO, Input::Publishing { block_bytes: 1 }.into());
+        swarm.live().affordable_handshakes().unwrap()
     }
 
     pub fn conditions(&self) -> MutexGuard<'_, Conditions> {
