@@ -407,23 +407,18 @@ impl Node {
     }
 
     /// The chunks of `root` that this node has synced to its disk. While a part of the disk that may
-    /// have more is unread, it gives a [transient](Error::is_transient) error.
+    /// have more is unread, it gives a [transient](Error::is_transient) error. It blocks for one turn of the network thread.
     pub fn custody(&self, root: Root) -> Result<IndexSet, Error> {
-        let store = self.0.store.upgrade().ok_or(Error::Stopped)?;
-        if store.may_have_more(root) {
-            return Err(Error::Unreadable);
-        }
-        let chunks = store.indexes(root);
-        if chunks.is_empty() || store.has_just_gone() {
-            return Ok(IndexSet::EMPTY);
-        }
-        drop(store);
-        // The disk may keep the chunks of an expired block for a while, in case its slot was false.
         let (reply, listing) = std::sync::mpsc::channel();
         self.0.mailer.send_blocking(move |driver| _ = reply.send(driver.listing(root)));
-        match listing.recv_timeout(GRACE) {
-            Ok(Ok((_, acknowledged))) => Ok(acknowledged),
-            _ => Ok(chunks),
+        let listing = listing.recv_timeout(GRACE);
+        let store = self.0.store.upgrade().ok_or(Error::Stopped)?;
+        match listing {
+            _ if store.has_just_gone() => Ok(IndexSet::EMPTY),
+            Ok(Ok((_, chunks))) => Ok(chunks),
+            _ if store.may_have_more(root) => Err(Error::Unreadable),
+            // The protocol cannot say whether the block has expired, so all that the disk has is listed.
+            _ => Ok(store.indexes(root)),
         }
     }
 

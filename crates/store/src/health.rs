@@ -12,6 +12,8 @@ pub(crate) struct Health {
     pub refusal: Option<OpenError>,
     /// Why the last reservation was not written.
     pub unreserved: Option<Fault>,
+    /// Why a file of pins is unread.
+    pub unread_pins: Option<String>,
     pub is_listed: bool,
     /// True if a directory in which a node had run has been locked again, until that is taken.
     pub is_renewed: bool,
@@ -45,6 +47,9 @@ impl Store {
         if self.witness.trouble().is_some() {
             self.witness.read(&*self.disk, &self.seal);
         }
+        if locked(&self.health).unread_pins.is_some() {
+ self.read_pins();
+ }
         self.log_unread();
     }
 
@@ -65,7 +70,8 @@ impl Store {
 
     fn unread(&self) -> Option<Fault> {
         let unopened = locked(&self.health).unopened.clone();
-        let trouble = self.custody.index().trouble();
+        let pins = locked(&self.health).unread_pins.clone();
+let trouble = self.custody.index().trouble().or(pins);
         unopened.or_else(|| trouble.or_else(|| self.witness.trouble()).map(Fault::Unread))
     }
 

@@ -122,8 +122,12 @@ impl Index {
 
     /// An earlier process has deleted these roots. Chunks of theirs that no claim has come back with are garbage.
     pub fn on_tombstones(&mut self, roots: &[Root]) {
+        let is_garbage = |it: &&mut Entry| {
+            let is_known = it.reported_in > 0 || it.parts.iter().any(|it| it.origin == Origin::Saved);
+            it.claims.is_empty() && !is_known
+        };
         for &root in roots {
-            if let Some(entry) = self.entries.get_mut(&root).filter(|it| it.claims.is_empty()) {
+            if let Some(entry) = self.entries.get_mut(&root).filter(is_garbage) {
                 entry.is_deleted = true;
                 self.recount(root);
             }

@@ -70,11 +70,15 @@ impl Store {
         let tombstones = locked(&self.tombstones).read(disk).unwrap_or_default();
         self.custody.index().on_tombstones(&tombstones);
         self.announce(DiskNews::Tombstones(tombstones));
-        let mut pins = locked(&self.pins);
-        pins.forget_files();
-        self.announce(DiskNews::Pins(pins.read(disk, seal)));
-        drop(pins);
+        locked(&self.pins).forget_files();
+        self.read_pins();
         self.witness.read(disk, seal);
+    }
+
+    pub(crate) fn read_pins(&self) {
+        let (records, trouble) = locked(&self.pins).read(&*self.disk, &self.seal);
+        locked(&self.health).unread_pins = trouble;
+        self.announce(DiskNews::Pins(records));
     }
 
     /// Writes what has changed. The ages and the pins are written only when the clock `has_ticked`.
