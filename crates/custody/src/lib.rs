@@ -5,21 +5,27 @@
 //! | part | job |
 //! |---|---|
 //! | `view` | what peers say of their slots, validator sets and settings |
-//! | `keeper` | the ledger, repair, pins and the drain |
+//! | `keeper` | joins `ledger`, `buffer`, `writes`, `repair`, `pins` and `drain` |
 //! | `search` | finds the holders of a root, and hears what peers want |
 //! | `answer` | the one rule for *missing*, *expired* and "ask again" |
 //! | `fetches` | merges the fetches that clients, relays and repair want |
 
 mod answer;
+mod buffer;
 mod custody;
 mod cx;
 mod disk;
+mod drain;
 mod fetches;
 mod io;
 mod keeper;
+mod ledger;
 mod links;
+mod pins;
+mod repair;
 mod search;
 mod view;
+mod writes;
 
 pub use custody::Custody;
 pub use disk::{DiskJob, DiskNews};

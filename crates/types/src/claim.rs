@@ -23,9 +23,9 @@ wire_enum! {
         /// Repair has copied the block because enough peers list it: its slot had expired, or its proposer
         /// was unknown. Those peers owed it for `left_ms` more, so this node lists it for that long.
         4 => Copied { header: Header, left_ms: u64 },
-        /// The node has taken over a promise that lasts for `term`. The peer `from` has handed it over
+        /// The node has taken over a promise that had `left_ms` left. The peer `from` has handed it over
         /// in a drain, or has returned the record of one of this node's own pins.
-        5 => Adopted { from: PublicKey, term: Term, slot: Option<Slot> },
+        5 => Adopted { from: PublicKey, slot: Option<Slot>, left_ms: u64 },
     }
 }
 

@@ -1,162 +1,210 @@
-//! The ledger, and all that changes it.
+//! The keeper joins the ledger to everything that changes it.
+//!
+//! Each change to a root ends in [`Keeper::review`], which works out afresh what must be saved, what can be
+//! served and what must be fetched. So no event needs a recovery path of its own.
+//!
+//! | file | job |
+//! |---|---|
+//! | `headers` | which headers become claims, and the verdict events for them |
+//! | `saving` | saves, reads and receipts |
+//! | `expiry` | the slot, deletion, and which validator sets stay |
+//! | `repairing` | the repair loop, and when readiness may stop waiting for it |
+//! | `lists` | answering and reading lists |
+//! | `supplies` | pins and their records |
+//! | `handover` | both sides of a drain |
+//! | `queries` | what others may ask |
 
-use std::sync::Arc;
+mod expiry;
+mod handover;
+mod headers;
+mod lists;
+mod queries;
+mod repairing;
+mod saving;
+mod supplies;
 
-use swell_codec::{Commitment, Encoded, Root};
-use swell_types::seam::{Fetch, Report};
-use swell_types::*;
+use std::collections::{BTreeMap, BTreeSet};
 
+use swell_codec::Root;
+use swell_types::seam::Report;
+use swell_types::wire::Control;
+use swell_types::wire::repair::Repair;
+use swell_types::{Config, FollowerId, Membership, PeerId, PublicKey, Slot, Time};
+
+use self::expiry::Expiry;
+use self::handover::Draining;
+pub use self::queries::{Facts, Listing};
+use self::repairing::Repairing;
+use self::saving::Saving;
+pub use self::supplies::SupplyError;
 use crate::DiskNews;
 use crate::cx::Cx;
+use crate::ledger::{Ledger, Retention};
+use crate::pins::{Outbox, Records};
+use crate::repair::{Candidates, Jobs, Pacer};
 use crate::view::View;
 
-pub struct Keeper {}
-
-/// What the ledger knows of one root.
-#[derive(Clone, Debug, Default)]
-pub struct Facts {
-    pub commitment: Option<Commitment>,
-    /// The latest header whose signer has its slot.
-    pub header: Option<Header>,
-    /// A certificate, if one is on record.
-    pub certificate: Option<Arc<Certificate>>,
-    /// The latest slot of any accepted header, superseded or not.
-    pub latest_slot: Option<Slot>,
-    /// The chunks that can be served: from the disk, or from memory while they wait for it.
-    pub readable: u32,
-    /// The verdict that this process has reached: true for available.
-    pub is_valid: Option<bool>,
-    /// True if every claim on the root has ended, as a tombstone shows.
-    pub is_deleted: bool,
+/// A root for which a client waits.
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    since: Time,
+    /// The latest slot that a client has given for it.
+    slot: Option<Slot>,
 }
 
-/// A root's acknowledged chunks.
-#[derive(Clone, Debug, Default)]
-pub struct Listing {
-    /// The latest slot for which a proposer's header is saved with them, or else is known.
-    pub slot: Option<Slot>,
-    pub chunks: IndexSet,
-    /// True if the node can have acknowledged no others, even on a part of the disk that is unread.
-    pub is_complete: bool,
+/// The ledger, and all that changes it.
+#[derive(Clone, Debug)]
+pub struct Keeper {
+    ledger: Ledger,
+    expiry: Expiry,
+    saving: Saving,
+    requests: BTreeMap<Root, Request>,
+    candidates: Candidates,
+    jobs: Jobs,
+    repairing: Repairing,
+    pacer: Pacer,
+    /// The pins that take room: all but those of blocks that had just been published.
+    supplied: BTreeSet<Root>,
+    /// The roots that are kept only on a peer's word, by that peer's key.
+    on_trust: BTreeMap<PublicKey, BTreeSet<Root>>,
+    outbox: Outbox,
+    records: Records,
+    draining: Draining,
 }
 
-/// Why a supplied block is not kept. Peers that wanted it are served from memory all the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SupplyError {
-    NoRoom,
-    NotSaved,
-    Draining,
+fn is_follower(cx: &Cx) -> bool {
+    !cx.config.upstreams.is_empty()
 }
 
-#[allow(unused_variables)]
+/// The validators, or a follower's upstreams, whose links answer.
+fn live_peers<'a>(cx: &Cx<'a>) -> impl Iterator<Item = PeerId> + use<'a> {
+    let live = cx.links.all.iter().filter(|link| link.is_live);
+    live.map(|link| link.peer).filter(|&peer| FollowerId::of(peer).is_none())
+}
+
+fn is_live(cx: &Cx, peer: PeerId) -> bool {
+    let links = &cx.links.all;
+    links.binary_search_by_key(&peer, |link| link.peer).is_ok_and(|found| links[found].is_live)
+}
+
+/// A peer's key, if both ends of its link are validators.
+fn validator_key(cx: &Cx, peer: PeerId) -> Option<PublicKey> {
+    cx.members.key_of(peer).filter(|_| !is_follower(cx))
+}
+
 impl Keeper {
-    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
-        todo!()
-    }
-    /// Takes every report of the live path. It raises every event but `Missing`, `Wanted`, `Dispersed` and `Banned`, and gives `Output::Answer` with each verdict.
-    pub fn on_report(&mut self, cx: &mut Cx, view: &View, report: &Report) {
-        todo!()
-    }
-    pub fn on_disk(&mut self, cx: &mut Cx, view: &View, news: DiskNews) {
-        todo!()
-    }
-    /// The slot, a proposer or a set has changed.
-    pub fn on_chain(&mut self, cx: &mut Cx, view: &View) {
-        todo!()
-    }
-    /// Pins a block. `askers` have wanted it; if there are any, it counts against the peers' room, and is lent to them if it is not kept.
-    pub fn supply(&mut self, cx: &mut Cx, view: &View, block: Arc<Encoded>, askers: Vec<PeerId>) {
-        todo!()
-    }
-    pub fn set_draining(&mut self, cx: &mut Cx, is_draining: bool) {
-        todo!()
-    }
-    /// A peer's reply has brought a header.
-    pub fn on_header(&mut self, cx: &mut Cx, header: Checked<Header>) {
-        todo!()
-    }
-    /// A client waits for this root and may have named its slot, so it is owed once it has its verdict. Gives the answer if memory has it.
-    pub fn on_request(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        root: Root,
-        slot: Option<Slot>,
-    ) -> Option<Answer> {
-        todo!()
-    }
-    pub fn on_request_ended(&mut self, root: Root) {
-        todo!()
-    }
-    /// The fetches that repair wants now, a few hundred at most, in order. With `true`, no link has the root, and it must be sought beyond them.
-    /// The facade alone sends `Command::Fetch` and `Command::Cancel`: it merges these with clients' and relays' after each tick, verdict and save.
-    pub fn wants(&self) -> Vec<(Fetch, bool)> {
-        todo!()
+    pub(crate) fn new(config: &Config, members: &Membership, now: Time) -> Self {
+        let session = blake3::derive_key("swell 1 pin session", &config.seed);
+        Self {
+            ledger: Ledger::new(Retention::new(config, members)),
+            expiry: Expiry::new(config, members, now),
+            saving: Saving::new(config),
+            requests: BTreeMap::new(),
+            candidates: Candidates::default(),
+            jobs: Jobs::default(),
+            repairing: Repairing::new(config, members, now),
+            pacer: Pacer::default(),
+            supplied: BTreeSet::new(),
+            on_trust: BTreeMap::new(),
+            outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
+            records: Records::default(),
+            draining: Draining::default(),
+        }
     }
 
-    pub fn facts(&self, root: Root, members: &Membership) -> Facts {
-        todo!()
+    /// Takes every report of the live path. It raises every event but `Missing`, `Wanted`, `Dispersed` and
+    /// `Banned`, and gives `Output::Answer` with each verdict.
+    pub(crate) fn on_report(&mut self, cx: &mut Cx, view: &View, report: &Report) {
+        match report {
+            Report::LinkUp(peer) => self.on_link_up(cx, *peer),
+            Report::LinkDown(peer) => {
+                self.repairing.on_link_down(*peer);
+                self.saving.buffer.on_link_down(*peer);
+                self.draining.on_link_down(*peer);
+            }
+            Report::Tick(_) => {
+                self.pacer.on_tick(cx);
+                self.tick_expiry(cx, view);
+                self.tick_saving(cx);
+                self.tick_repair(cx, view);
+                self.tick_pins(cx);
+                self.tick_drain(cx);
+            }
+            Report::Message(peer, message) => {
+                if let Control::Repair { message } = &**message {
+                    self.on_message(cx, view, *peer, message);
+                }
+            }
+            Report::Header(header) => self.on_seen(cx, **header),
+            Report::Chunks(commitment, pieces) => self.on_chunks(cx, *commitment, pieces),
+            Report::Verdict(commitment, verdict, timing) => {
+                self.on_verdict(cx, view, *commitment, verdict, *timing);
+            }
+            Report::Progress(root, progress) => self.jobs.on_progress(*root, *progress),
+            Report::Read(root, chunks) => self.on_read(cx, *root, chunks),
+            Report::ReceiptWanted { block, is_overdue } => {
+                self.on_receipt_wanted(cx, *block, *is_overdue);
+            }
+            Report::Certified(certificate) => self.on_certificate(cx, certificate.clone()),
+            // A late block has had a job since its header was accepted.
+            Report::Late(_) => {}
+        }
     }
-    /// The highest slot that this disk has ever reached.
-    pub fn reached(&self) -> Slot {
-        todo!()
+
+    fn on_message(&mut self, cx: &mut Cx, view: &View, peer: PeerId, message: &Repair) {
+        match message {
+            Repair::Compare { id, topic, ranges, pages } => {
+                self.on_compare(cx, peer, (*id, *topic), ranges, *pages);
+            }
+            Repair::Page { id, number, items, sequel } => {
+                self.on_page(cx, view, peer, (*id, *number), items, *sequel);
+            }
+            Repair::Pins { session, after, upto, records } => {
+                self.on_pins(cx, view, peer, *session, (*after, *upto), &records.0);
+            }
+            Repair::PinsKept { session, upto } => {
+                self.outbox.on_kept(cx.now, peer, *session, *upto);
+            }
+            Repair::Check { root } => self.on_check(cx, peer, *root),
+            Repair::Holds { root } => self.on_holds(cx, peer, *root),
+            Repair::Offer { nonce, blocks } => self.on_offer(cx, view, peer, *nonce, &blocks.0),
+            Repair::Confirm { nonce, blocks, signature } => {
+                self.on_confirm(cx, peer, *nonce, &blocks.0, signature);
+            }
+        }
     }
-    /// Slots before this one have had the promised time, by this node's own running time.
-    pub fn aged_slot(&self, now: Time) -> Slot {
-        todo!()
+
+    pub(crate) fn on_disk(&mut self, cx: &mut Cx, view: &View, news: DiskNews) {
+        match news {
+            DiskNews::Restored(restored) => self.on_restored(cx, *restored),
+            DiskNews::Tombstones(roots) => {
+                for root in roots {
+                    let known = self.ledger.tombstones.get(root);
+                    self.ledger.tombstones.insert(root, known.unwrap_or_default());
+                }
+            }
+            DiskNews::Reached(slot) => self.expiry.on_reached(slot),
+            DiskNews::Pins(records) => self.keep_records(cx, view, &records),
+            DiskNews::Draining(state) => self.on_draining_synced(cx, state),
+            DiskNews::Saved(id, result) => self.on_saved(cx, view, id, result.is_ok()),
+            DiskNews::Loaded(root, result) => self.on_loaded(cx, root, result),
+            DiskNews::Lost(root, chunks, claims) => self.on_lost(cx, root, &chunks, &claims),
+            DiskNews::Unread(is_unread) => self.expiry.on_unread(cx.now, is_unread),
+            DiskNews::Looked => self.on_looked(cx, view),
+        }
     }
-    pub fn is_unread(&self) -> bool {
-        todo!()
+
+    /// Brings a root's saves, its offer to the live path and its job up to date.
+    fn review(&mut self, cx: &mut Cx, root: Root) {
+        self.save(cx, root);
+        self.offer_chunks(cx, root);
+        self.plan(cx, root);
     }
-    /// True if repair has compared its headers with its peers' since the start, and since the last pause, partition or leap.
-    pub fn knows_headers(&self, now: Time, members: &Membership) -> bool {
-        todo!()
-    }
-    /// `None` means "ask again".
-    pub fn listing(
-        &self,
-        now: Time,
-        root: Root,
-        view: &View,
-        members: &Membership,
-    ) -> Option<Listing> {
-        todo!()
-    }
-    /// The retained blocks, newest first: all, or those of one root or slot. `sent_bytes` is left at zero.
-    pub fn blocks(
-        &self,
-        root: Option<Root>,
-        slot: Option<Slot>,
-        most: usize,
-        members: &Membership,
-    ) -> Vec<(Option<Header>, BlockStatus)> {
-        todo!()
-    }
-    pub fn status(&self) -> CustodyStatus {
-        todo!()
-    }
-    pub fn is_safe_to_wipe(&self) -> bool {
-        todo!()
-    }
-    /// The roots that a drain still waits for.
-    pub fn to_hand_over(&self) -> Vec<Root> {
-        todo!()
-    }
-    /// The roots that readiness has stopped waiting for.
-    pub fn unobtainable(&self) -> Vec<Root> {
-        todo!()
-    }
-    pub fn is_disk_slow(&self, now: Time) -> bool {
-        todo!()
-    }
-    pub fn is_disk_failing(&self, now: Time) -> bool {
-        todo!()
-    }
-    /// The memory that unsaved blocks hold.
-    pub fn saving_bytes(&self) -> u64 {
-        todo!()
-    }
+
+    /// Panics if the parts disagree.
     pub fn check_invariants(&self) {
-        todo!()
+        self.ledger.check_invariants();
+        self.saving.buffer.check_invariants();
+        self.jobs.check_invariants();
     }
 }

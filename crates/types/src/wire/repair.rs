@@ -1,19 +1,114 @@
-//! Repair messages.
+//! The messages with which ledgers are compared, pins are recorded, and a drain hands blocks over.
 
-use super::{Control, wire_enum};
+use swell_codec::{Commitment, Root};
+
+use super::{Control, List, wire_enum, wire_struct};
+use crate::{BlockId, ChainId, Header, PinRecord, PublicKey, Signature, Slot, Term};
+
+/// The most ranges in one comparison.
+pub const MAX_RANGES: usize = 32;
+/// The most pages in answer to one comparison.
+pub const MAX_PAGES: u8 = 4;
+/// The most headers on one page, which then fits one packet.
+pub const HEADERS_PER_PAGE: usize = 7;
+/// The most pin records, offers or confirmed roots in one message.
+pub const ROOTS_PER_MESSAGE: usize = 14;
 
 wire_enum! {
-    /// Placeholder.
-    pub enum Repair {
-        /// Placeholder.
-        0 => Placeholder,
+    /// A list that a peer can be asked for. Each is sorted by slot and root.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum Topic {
+        /// The headers of the blocks that the peer owes and has chunks of.
+        0 => Blocks,
+        /// The records that the peer keeps of the asker's pins.
+        1 => Pins,
     }
+}
+
+wire_struct! {
+    /// The asker's own list, as a digest for each range of slots.
+    pub struct Ranges {
+        /// The first range begins after this item, or at the start of the list.
+        pub after: Option<BlockId>,
+        /// Each range's number of slots, and its digest. The last range has no end.
+        pub digests: List<(u64, [u8; 8]), MAX_RANGES>,
+    }
+}
+
+wire_enum! {
+    /// The items on one page.
+    pub enum Items {
+        /// Headers, each with the milliseconds for which the sender still owes its block.
+        0 => Blocks { headers: List<(Header, u64), HEADERS_PER_PAGE> },
+        /// Records of the receiver's pins.
+        1 => Pins { records: List<PinRecord, ROOTS_PER_MESSAGE> },
+    }
+}
+
+wire_enum! {
+    /// What follows a page.
+    #[derive(Copy)]
+    pub enum Sequel {
+        /// Another page of this answer.
+        0 => Page,
+        /// More items, which the asker must ask for.
+        1 => More,
+        /// Nothing: the list has ended.
+        2 => End,
+        /// Nothing for now, but a part of the sender's disk is unread.
+        3 => Unread,
+    }
+}
+
+wire_enum! {
+    /// A message between two ledgers.
+    pub enum Repair {
+        /// Asks for up to `pages` pages of the items in the ranges whose digests differ. `id` salts the digests.
+        0 => Compare { id: u32, topic: Topic, ranges: Ranges, pages: u8 },
+        /// One page of the answer to `Compare`. Pages are numbered from 0.
+        1 => Page { id: u32, number: u8, items: Items, sequel: Sequel },
+        /// Asks the receiver to keep these records. The sender numbers its records within a `session`,
+        /// and this message covers the numbers above `after`, as far as `upto`.
+        2 => Pins { session: u32, after: u64, upto: u64, records: List<PinRecord, ROOTS_PER_MESSAGE> },
+        /// The answer to `Pins`: the sender has every record of the session as far as `upto`.
+        3 => PinsKept { session: u32, upto: u64 },
+        /// Asks if the receiver has synced k chunks of a root. The sender's own disk has not taken it.
+        4 => Check { root: Root },
+        /// The answer to `Check`, if it is yes.
+        5 => Holds { root: Root },
+        /// The sender is draining, and asks the receiver to keep these blocks for these terms.
+        6 => Offer { nonce: [u8; 16], blocks: List<(Commitment, Term), ROOTS_PER_MESSAGE> },
+        /// The sender has synced k chunks of each root, and a claim that covers the offered term.
+        /// It signs the chain, the receiver's key, the nonce, and these roots and terms.
+        7 => Confirm { nonce: [u8; 16], blocks: List<(Root, Term), ROOTS_PER_MESSAGE>, signature: Signature },
+    }
+}
+
+/// What [`Repair::Confirm`] signs. `to` is the key of the node that drains.
+pub fn confirmation(
+    chain: &ChainId,
+    to: PublicKey,
+    nonce: [u8; 16],
+    blocks: &[(Root, Term)],
+) -> Vec<u8> {
+    let mut statement = [&b"swell confirmation\x00\x01"[..], &chain.0, &to.0, &nonce].concat();
+    for (root, term) in blocks {
+        statement.extend(root.as_bytes());
+        statement.extend(term.slot.unwrap_or(Slot::MAX).to_be_bytes());
+        statement.extend(term.left_ms.to_be_bytes());
+    }
+    statement
 }
 
 impl Repair {
     /// Roughly the packets or signature checks that the message can cost its receiver.
+    /// An answer is cheap, since the receiver drops it unless it has asked.
     pub fn price(&self) -> usize {
-        1
+        match self {
+            Self::Compare { pages, .. } => usize::from(*pages).clamp(1, MAX_PAGES.into()),
+            Self::Offer { .. } => 4,
+            _ => 1,
+        }
     }
 }
 

@@ -1,0 +1,102 @@
+//! The progress of a drain: which roots this node must hand over, and who has confirmed each.
+//!
+//! A confirmation counts only if it signs this drain's nonce. An earlier receipt would not do, since its
+//! signer may have been wiped since.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_codec::Root;
+use swell_types::{IndexSet, PeerId, Time};
+
+/// After a pass through the open roots, a peer gets the next offer this much later.
+const OFFER_AGAIN: Duration = Duration::from_millis(500);
+
+pub type Nonce = [u8; 16];
+
+#[derive(Clone, Debug)]
+enum Handover {
+    /// These peers have confirmed the root, and they are too few.
+    Open(IndexSet),
+    Done,
+}
+
+#[derive(Clone, Debug)]
+pub struct Drain {
+    pub nonce: Nonce,
+    pub began_at: Time,
+    /// With each root, the time up to which its claims count. The node confirms no later one.
+    roots: BTreeMap<Root, (Time, Handover)>,
+    /// The last root that was offered to each peer, and when the next offer is due.
+    offered: BTreeMap<PeerId, (Option<Root>, Time)>,
+}
+
+impl Drain {
+    pub fn new(now: Time, nonce: Nonce) -> Self {
+        Self { nonce, began_at: now, roots: BTreeMap::new(), offered: BTreeMap::new() }
+    }
+
+    /// Adds a root with all the claims that it has now. Its earlier confirmations no longer count.
+    pub fn add(&mut self, now: Time, root: Root) {
+        self.roots.insert(root, (now, Handover::Open(IndexSet::EMPTY)));
+    }
+
+    pub fn added_at(&self, root: Root) -> Option<Time> {
+        self.roots.get(&root).map(|(at, _)| *at)
+    }
+
+    /// Forgets the roots that are no longer owed.
+    pub fn retain(&mut self, is_owed: impl Fn(Root, Time) -> bool) {
+        self.roots.retain(|&root, (at, _)| is_owed(root, *at));
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = Root> {
+        let open = self.roots.iter().filter(|(_, (_, state))| matches!(state, Handover::Open(_)));
+        open.map(|(&root, _)| root)
+    }
+
+    /// The next roots to offer to a peer, `most` at most.
+    pub fn next_offer(&mut self, now: Time, peer: PeerId, most: usize) -> Vec<Root> {
+        let (after, due_at) = self.offered.entry(peer).or_default();
+        if now < *due_at {
+            return Vec::new();
+        }
+        let later = self.roots.range(after.unwrap_or(Root::from_bytes([0; 32]))..);
+        let lacking = later.filter_map(|(&root, (_, state))| {
+            let is_lacking = matches!(state, Handover::Open(peers) if !peers.contains(peer.0));
+            (is_lacking && Some(root) != *after).then_some(root)
+        });
+        let roots = Vec::from_iter(lacking.take(most));
+        match roots.get(most - 1) {
+            Some(&last) => *after = Some(last),
+            None => (*after, *due_at) = (None, now + OFFER_AGAIN),
+        }
+        roots
+    }
+
+    /// Counts a peer's checked confirmation of a root.
+    pub fn on_confirmed(
+        &mut self,
+        root: Root,
+        peer: PeerId,
+        is_enough: impl Fn(&IndexSet) -> bool,
+    ) {
+        if let Some((_, state)) = self.roots.get_mut(&root)
+            && let Handover::Open(peers) = state
+            && peers.insert(peer.0)
+            && is_enough(peers)
+        {
+            *state = Handover::Done;
+        }
+    }
+
+    /// A peer may come back with an empty disk, so it must confirm the open roots again.
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.offered.remove(&peer);
+        for (_, state) in self.roots.values_mut() {
+            if let Handover::Open(peers) = state {
+                peers.remove(peer.0);
+            }
+        }
+    }
+}

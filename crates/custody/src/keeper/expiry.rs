@@ -1,0 +1,258 @@
+//! Follows the slot: gives pins their slots, deletes what has ended, and says which validator sets stay.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use swell_types::{Config, Membership, Slot, Time};
+
+use super::Keeper;
+use crate::cx::Cx;
+use crate::ledger::OnDisk;
+use crate::view::View;
+use crate::{DiskJob, Output};
+
+/// Ages are written, and claims are checked against their running time, this often.
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// An unread file may hide custody for two retentions, and for this long at least.
+const UNREAD_MATTERS: Duration = Duration::from_secs(1200);
+/// A client that has waited this long may need a block that only former validators have.
+const LONG_WAIT: Duration = Duration::from_secs(2);
+
+/// Where jumps must be looked for before anything is deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Scan {
+    /// The disk has brought claims, whose gaps may be an earlier process's jumps.
+    AllClaims,
+    NewSteps,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Unread {
+    No,
+    /// The slot is the first that was no guess.
+    Since(Time, Option<Slot>),
+    /// Whatever the unread files have has expired.
+    Outlived,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Expiry {
+    /// The highest slot that this disk has ever reached.
+    pub reached: Slot,
+    pub started: (Time, Slot),
+    /// True if the clock's slots have run ahead of this process's running time.
+    pub has_leapt: bool,
+    /// The number of live heights that have had a block while a much later slot was on record, and the last of them.
+    live_heights: u64,
+    last_live_height: u64,
+    scan: Scan,
+    unread: Unread,
+    swept_at: Time,
+    /// The last `Output::Sets`, with the number of epochs then.
+    sets: Option<(Slot, Option<Slot>, usize)>,
+}
+
+impl Expiry {
+    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
+        Self {
+            reached: 0,
+            started: (now, config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot())),
+            has_leapt: false,
+            live_heights: 0,
+            last_live_height: 0,
+            scan: Scan::AllClaims,
+            unread: Unread::No,
+            swept_at: now,
+            sets: None,
+        }
+    }
+
+    pub fn on_reached(&mut self, slot: Slot) {
+        self.reached = self.reached.max(slot);
+    }
+
+    pub fn on_live_block(&mut self, height: u64) {
+        self.live_heights +=
+            u64::from(std::mem::replace(&mut self.last_live_height, height) != height);
+    }
+
+    pub fn on_restored(&mut self) {
+        self.scan = Scan::AllClaims;
+    }
+
+    pub fn on_unread(&mut self, now: Time, is_unread: bool) {
+        self.unread = match self.unread {
+            _ if !is_unread => Unread::No,
+            Unread::No => Unread::Since(now, None),
+            unchanged => unchanged,
+        };
+    }
+
+    pub fn is_unread(&self) -> bool {
+        matches!(self.unread, Unread::Since(..))
+    }
+}
+
+/// True until the chain has told this process a slot, unless a clock or the caller gave the first.
+pub(super) fn is_slot_guessed(cx: &Cx) -> bool {
+    cx.config.earliest_slot.is_some() && cx.members.time_into_slot(cx.now).is_none()
+}
+
+impl Keeper {
+    /// The slot, a proposer or a set has changed.
+    pub(crate) fn on_chain(&mut self, cx: &mut Cx, view: &View) {
+        self.follow_slot(cx);
+        self.on_chain_for_repair(cx, view);
+        self.keep_sets(cx);
+    }
+
+    fn follow_slot(&mut self, cx: &mut Cx) {
+        if is_slot_guessed(cx) {
+            return;
+        }
+        let (slot, retention) = (cx.members.slot(), &mut self.ledger.retention);
+        let (previous, mut first_to_sweep) = (retention.slot(), retention.oldest());
+        retention.on_slot(cx.now, slot);
+        if std::mem::replace(&mut self.expiry.scan, Scan::NewSteps) == Scan::AllClaims {
+            self.ledger.find_jumps(cx.now, None);
+            first_to_sweep = 0;
+        } else if retention.is_jump(previous, slot) {
+            self.ledger.find_jumps(cx.now, Some(previous));
+        }
+        let (calendar, (started_at, first_slot)) = (cx.members.calendar(), self.expiry.started);
+        let slots_run = (cx.now - started_at).div_duration_f64(cx.config.slot_duration) as u64;
+        self.expiry.has_leapt = slot > calendar.after(first_slot, slots_run + calendar.leeway);
+        if slot > self.expiry.reached {
+            self.set_reached(cx, slot);
+        }
+        self.delete_ended(cx, first_to_sweep..self.ledger.retention.oldest());
+    }
+
+    fn set_reached(&mut self, cx: &mut Cx, slot: Slot) {
+        self.expiry.reached = slot;
+        cx.outputs.push_back(Output::Disk(DiskJob::Reached(slot)));
+    }
+
+    pub(super) fn tick_expiry(&mut self, cx: &mut Cx, view: &View) {
+        self.follow_slot(cx);
+        self.give_slots(cx, view);
+        let elapsed = cx.now - self.expiry.swept_at;
+        if elapsed >= SWEEP_EVERY {
+            self.expiry.swept_at = cx.now;
+            cx.outputs.push_back(Output::Disk(DiskJob::Age(elapsed)));
+            self.candidates.forget_old(cx.now);
+            if !is_slot_guessed(cx) {
+                self.delete_ended(cx, 0..self.ledger.retention.oldest());
+                match self.ledger.retention.first_false_slot() {
+                    Some(first) => self.delete_ended(cx, first..Slot::MAX),
+                    None => self.forget_false_slot(cx),
+                }
+                self.outlive_unread(cx);
+            }
+        }
+        self.keep_sets(cx);
+    }
+
+    fn delete_ended(&mut self, cx: &mut Cx, slots: Range<Slot>) {
+        for deleted in self.ledger.delete_ended(cx.now, slots, |root| self.saving.writes.has(root))
+        {
+            let root = deleted.commitment.root();
+            if !deleted.on_disk.is_empty() {
+                cx.outputs.push_back(Output::Disk(DiskJob::Delete(root, deleted.on_disk)));
+            }
+            self.free_rooms(root);
+            self.review(cx, root);
+        }
+    }
+
+    /// The slot of a new claim that has none from a signature. By the clock it needs no poll, since its
+    /// running time alone covers the retention.
+    pub(super) fn slot_by_clock(cx: &Cx, view: &View) -> Option<Slot> {
+        cx.config.slots_follow_clock.then(|| view.frontier(cx.members))
+    }
+
+    /// While some claim has no slot, the time at or after which a poll must be asked to give it one.
+    pub fn awaits_poll(&self) -> Option<Time> {
+        self.ledger.undated().map(|(_, lease)| lease.since).min()
+    }
+
+    /// Gives a slot to each claim that peers have answered after. It is the highest that is known to have
+    /// been reached, since this node and all its peers may be replaying.
+    fn give_slots(&mut self, cx: &mut Cx, view: &View) {
+        let known = self.expiry.reached.max(view.frontier(cx.members));
+        // A node that drains may never be told a slot again.
+        let polled = view.last_poll().filter(|_| !is_slot_guessed(cx) || self.draining.is_on());
+        let polled = polled.map(|poll| (poll.asked_at, poll.reached.max(known)));
+        let by_clock = Self::slot_by_clock(cx, view).map(|slot| (cx.now, slot));
+        let Some((asked_at, slot)) = by_clock.or(polled) else { return };
+        let due = self.ledger.undated().filter(|(_, lease)| lease.since <= asked_at);
+        for (root, key) in Vec::from_iter(due.map(|it| (it.0.commitment.root(), it.1.claim.key())))
+        {
+            self.ledger.set_slot(cx.now, root, key, Some(slot));
+            self.record_pin(root);
+            self.review(cx, root);
+        }
+    }
+
+    /// A slot that was told in error would keep every later pin for ever. It is known to be false once a
+    /// whole retention of earlier heights has had new blocks in this process, since a replay publishes none.
+    fn forget_false_slot(&mut self, cx: &mut Cx) {
+        let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
+        let beyond = calendar.after(slot, calendar.retained());
+        let later = self.ledger.in_slots(beyond..Slot::MAX).filter(|it| it.1.signed().is_none());
+        let later = Vec::from_iter(later.map(|it| (it.0.commitment.root(), it.1.claim.key())));
+        if later.is_empty() && self.expiry.reached < beyond {
+            self.expiry.live_heights = 0;
+        } else if self.expiry.live_heights >= calendar.retained() {
+            self.expiry.live_heights = 0;
+            self.set_reached(cx, slot);
+            for (root, key) in later {
+                self.ledger.set_slot(cx.now, root, key, None);
+                self.record_pin(root);
+                self.review(cx, root);
+            }
+        }
+    }
+
+    fn outlive_unread(&mut self, cx: &Cx) {
+        let Unread::Since(since, first) = &mut self.expiry.unread else { return };
+        let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
+        let first = *first.get_or_insert(slot.max(self.expiry.reached));
+        if cx.now - *since >= UNREAD_MATTERS.max(2 * self.ledger.retention.kept())
+            && (cx.config.slots_follow_clock || slot >= calendar.after(first, 2 * calendar.kept()))
+        {
+            self.expiry.unread = Unread::Outlived;
+        }
+    }
+
+    fn keep_sets(&mut self, cx: &mut Cx) {
+        let (now, calendar, retention) = (cx.now, cx.members.calendar(), &self.ledger.retention);
+        let expired = || self.ledger.in_slots(0..retention.oldest()).map(|(_, lease)| lease);
+        let saved = || expired().filter(|it| it.signed().is_some() && it.on_disk != OnDisk::Absent);
+        let first_owed = saved().find(|lease| lease.is_owed(now, retention));
+        let is_needed =
+            || self.is_refilling() || self.requests.values().any(|it| now - it.since >= LONG_WAIT);
+        let mut held = saved().next().and_then(|it| it.claim.slot()).unwrap_or(retention.oldest());
+        let mut outrun = None;
+        if cx.config.slots_follow_clock {
+            // A clock that has leapt may be put right, so its slots count only once they have stood.
+            held = held.min(retention.slot_before(now, retention.kept()).unwrap_or(0));
+            let heights = retention.promised().div_duration_f64(cx.config.slot_duration) as u64;
+            outrun =
+                (heights > calendar.kept()).then(|| calendar.before(retention.slot(), heights));
+        } else if let Some(promised) = cx.config.retained_for() {
+            // A young process cannot know when earlier sets ended. It deals with those only when in need.
+            let aged = retention.slot_before(now, promised);
+            held = held.min(aged.unwrap_or(0));
+            let first = aged.unwrap_or_else(|| if is_needed() { 0 } else { self.expiry.started.1 });
+            outrun = Some(first_owed.and_then(|it| it.claim.slot()).unwrap_or(first).min(first));
+        }
+        let held = held.min(outrun.unwrap_or(held));
+        let sets = Some((held, outrun, cx.members.epochs().len()));
+        if std::mem::replace(&mut self.expiry.sets, sets) != sets
+            || cx.members.has_epoch_before(held)
+        {
+            cx.outputs.push_back(Output::Sets { held, outrun });
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Decides which headers become claims, and raises a verdict event for each of those.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::{Commitment, Root, Verdict};
+use swell_types::seam::Command;
+use swell_types::{
+    Answer, BlockId, Certificate, Checked, Claim, ClaimKey, Dropped, Event, Header, Incident, Slot,
+    Timing,
+};
+
+use super::{Keeper, Request, is_follower};
+use crate::Output;
+use crate::cx::Cx;
+use crate::view::View;
+
+/// A proposer may put so many roots on every disk for one slot. The second proves that it equivocates.
+const ROOTS_PER_SLOT: usize = 2;
+/// With so many claims, the ledger takes only the headers of live slots.
+const MAX_CLAIMS: usize = 1 << 18;
+
+impl Keeper {
+    /// A peer's reply to a search has brought a header.
+    pub(crate) fn on_header(&mut self, cx: &mut Cx, header: Checked<Header>) {
+        let was_accepted = self.is_accepted(&header);
+        self.on_seen(cx, header);
+        if !was_accepted && self.is_accepted(&header) {
+            cx.command(Command::Header { header: Box::new(header), age: None });
+        }
+    }
+
+    /// Takes a verified certificate. It vouches for its header, whatever this node knows of the slot's proposer.
+    pub(crate) fn on_certificate(&mut self, cx: &mut Cx, certificate: Arc<Certificate>) {
+        let header = certificate.header;
+        if !self.is_accepted(&header) && header.slot >= cx.members.oldest_slot() {
+            self.accept(cx, header);
+        }
+        let Some(entry) = self.ledger.get(header.commitment.root()) else { return };
+        let latest = entry.lease(ClaimKey::Certified).and_then(|lease| lease.claim.slot());
+        if self.is_accepted(&header) && latest < Some(header.slot) {
+            self.ledger.claim(cx.now, header.commitment, Claim::Certified { certificate });
+            self.review(cx, header.commitment.root());
+        }
+    }
+
+    pub(super) fn on_seen(&mut self, cx: &mut Cx, header: Checked<Header>) {
+        if self.is_accepted(&header) {
+            return;
+        }
+        match self.objection(cx, &header) {
+            None => self.accept(cx, *header),
+            Some(_) => self.candidates.add(cx.now, header, None),
+        }
+    }
+
+    pub(super) fn is_accepted(&self, header: &Header) -> bool {
+        let key = ClaimKey::Published(header.slot, header.proposer);
+        self.ledger.get(header.commitment.root()).is_some_and(|entry| entry.lease(key).is_some())
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.ledger.claim_count() >= MAX_CLAIMS
+    }
+
+    /// The accepted headers that the same key has signed for the same slot.
+    fn rivals(&self, header: &Header) -> Vec<Header> {
+        let key = ClaimKey::Published(header.slot, header.proposer);
+        let in_slot = self.ledger.in_slots(header.slot..header.slot.saturating_add(1));
+        let claims = in_slot.map(|(_, lease)| &lease.claim).filter(|claim| claim.key() == key);
+        claims.filter_map(Claim::header).copied().collect()
+    }
+
+    /// The reason why a header cannot be accepted on its signature alone.
+    pub(super) fn objection(&self, cx: &Cx, header: &Header) -> Option<Dropped> {
+        let live = cx.members.live_slots();
+        let is_asked_for = self.requests.contains_key(&header.commitment.root());
+        if header.commitment.layout().block_bytes() > cx.config.max_block_bytes {
+            Some(Dropped::OversizedHeader)
+        } else if header.slot < cx.members.oldest_slot() {
+            Some(Dropped::StaleHeader)
+        } else if header.slot > *live.end()
+            || cx.members.proposer(header.slot) != Some(header.proposer)
+        {
+            Some(Dropped::FutureHeader)
+        } else if self.is_full() && !live.contains(&header.slot) {
+            Some(Dropped::BareHeader)
+        } else if !is_asked_for && self.rivals(header).len() >= ROOTS_PER_SLOT {
+            Some(Dropped::ExtraRoot)
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn accept(&mut self, cx: &mut Cx, header: Header) {
+        let (root, rivals) = (header.commitment.root(), self.rivals(&header));
+        self.candidates.remove(&header);
+        cx.report(Event::Announced(Box::new(header), header.proposer));
+        if let [first] = rivals[..] {
+            cx.command(Command::Incident(Incident::Equivocation));
+            cx.report(Event::Equivocation(Box::new([first, header])));
+        }
+        let lease = self.ledger.claim(cx.now, header.commitment, Claim::Published { header });
+        if cx.config.slots_follow_clock {
+            // Nothing is promised before the first save, and a clock's slots already stand for the time.
+            lease.owed_until = cx.now;
+        }
+        let epoch = cx.members.epoch_of(header.slot);
+        let takes_part =
+            is_follower(cx) || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
+        let entry = self.ledger.get_mut(root).expect("it has just been claimed");
+        entry.unreported.retain(|&slot| slot >= cx.members.oldest_slot());
+        entry.unreported.insert(header.slot);
+        entry.is_verdict_due |= takes_part && header.slot >= self.repairing.first_attended_slot;
+        self.repairing.on_ledger_changed();
+        if header.proposer == cx.members.key() {
+            self.draining.add(cx.now, root);
+        }
+        // Only a block that was published here takes no time.
+        let elapsed = Duration::from_micros((header.proposer != cx.members.key()).into());
+        self.report_known_verdict(cx, root, Timing { verdict: elapsed, ..Timing::default() });
+        self.review(cx, root);
+    }
+
+    /// Raises the events that a root's headers lack, if it has a verdict that this node can still give.
+    fn report_known_verdict(&mut self, cx: &mut Cx, root: Root, timing: Timing) {
+        let is_buffered = self.saving.given_verdict(root).is_some();
+        let Some(entry) = self.ledger.get(root) else { return };
+        if entry.is_valid == Some(false) || is_buffered || entry.readable().len() >= entry.k() {
+            self.report_verdict(cx, root, timing);
+        }
+    }
+
+    fn report_verdict(&mut self, cx: &mut Cx, root: Root, timing: Timing) {
+        let Some(entry) = self.ledger.get_mut(root) else { return };
+        let Some(is_valid) = entry.is_valid else { return };
+        entry.is_verdict_due = false;
+        for slot in std::mem::take(&mut entry.unreported) {
+            let block = BlockId { slot, root };
+            cx.report(if is_valid {
+                Event::Available(block, timing)
+            } else {
+                Event::Invalid(block)
+            });
+        }
+    }
+
+    /// The live path has reached a verdict. It is given once the block is safe from eviction.
+    pub(super) fn on_verdict(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        commitment: Commitment,
+        verdict: &Verdict,
+        timing: Timing,
+    ) {
+        let root = commitment.root();
+        self.claim_for_client(cx, view, commitment);
+        // With no claim, the block was fetched for a relay, or is no longer owed.
+        let Some(entry) = self.ledger.get(root) else { return };
+        let is_on_disk = entry.readable().len() >= entry.k();
+        let is_safe = is_on_disk || self.saving.given_verdict(root).is_some();
+        self.jobs.on_gain(root);
+        if is_safe || matches!(verdict, Verdict::Invalid(_)) {
+            self.give_verdict(cx, root, verdict, timing);
+        }
+        self.buffer_verdict(cx, commitment, verdict, timing);
+    }
+
+    pub(super) fn give_verdict(
+        &mut self,
+        cx: &mut Cx,
+        root: Root,
+        verdict: &Verdict,
+        timing: Timing,
+    ) {
+        let Some(entry) = self.ledger.get_mut(root) else { return };
+        let is_valid = matches!(verdict, Verdict::Available(_));
+        if entry.is_valid.replace(is_valid).is_none() {
+            entry.timing = timing;
+            if entry.unreported.range(cx.members.live_slots()).next().is_some() {
+                self.expiry.on_live_block(cx.members.calendar().height(cx.members.slot()));
+            }
+            if entry.unreported.is_empty()
+                && (self.requests.contains_key(&root) || entry.lease(ClaimKey::Fetched).is_some())
+            {
+                cx.report(Event::Verdict(root, is_valid));
+            }
+        }
+        self.report_verdict(cx, root, timing);
+        cx.outputs.push_back(Output::Answer(root, verdict.into()));
+    }
+
+    /// A client waits for this root and may have named its slot, so it is owed once it has its verdict.
+    /// Gives the answer if memory has it.
+    pub(crate) fn on_request(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        root: Root,
+        slot: Option<Slot>,
+    ) -> Option<Answer> {
+        let request = self.requests.entry(root).or_insert(Request { since: cx.now, slot });
+        request.slot = request.slot.max(slot);
+        if let Some(header) = self.candidates.latest(root)
+            && self.objection(cx, &header).is_none()
+        {
+            self.accept(cx, header);
+        }
+        let answer = self.saving.given_verdict(root)?.into();
+        self.claim_for_client(cx, view, self.ledger.get(root)?.commitment);
+        self.review(cx, root);
+        Some(answer)
+    }
+
+    pub(crate) fn on_request_ended(&mut self, root: Root) {
+        self.requests.remove(&root);
+    }
+
+    /// A client is about to get a verdict. Adds a claim, unless another covers what that promises.
+    /// A get of a block that is still on disk does not renew it, or polling would keep it for ever.
+    fn claim_for_client(&mut self, cx: &mut Cx, view: &View, commitment: Commitment) {
+        let Some(request) = self.requests.get(&commitment.root()) else { return };
+        let (frontier, header) =
+            (view.frontier(cx.members), self.candidates.latest(commitment.root()));
+        let unnamed = view.is_behind(cx.members).then_some(frontier).or(header.map(|it| it.slot));
+        let slot = request.slot.or(unnamed).map(|slot| slot.min(frontier));
+        let slot = slot.filter(|&slot| slot >= self.ledger.retention.oldest());
+        let is_covered = self.ledger.get(commitment.root()).is_some_and(|entry| {
+            let is_kept = entry.is_owed(cx.now, &self.ledger.retention)
+                || (entry.readable().len() >= entry.k() && !self.ledger.is_hidden(entry));
+            is_kept && entry.latest().any(|it| it.claim.slot().is_none_or(|own| Some(own) >= slot))
+        });
+        if !is_covered {
+            let claim = Claim::Fetched { header, slot: Self::slot_by_clock(cx, view) };
+            self.ledger.claim(cx.now, commitment, claim);
+        }
+    }
+}

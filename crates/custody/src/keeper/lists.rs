@@ -1,0 +1,298 @@
+//! Answers peers' comparisons, and takes the blocks that their lists show.
+//!
+//! Unasked, a node keeps only a block that its scheduled proposer has signed, or that over a third of the stake
+//! lists. A block of an expired slot always needs that third, and its copy is listed only for as long as those
+//! peers still owed it. Otherwise nodes would renew each other's copies for ever.
+
+use std::time::Duration;
+
+use swell_types::quorum::Weight;
+use swell_types::seam::Command;
+use swell_types::wire::List;
+use swell_types::wire::repair::{
+    HEADERS_PER_PAGE, Items, MAX_PAGES, ROOTS_PER_MESSAGE, Ranges, Repair, Sequel, Topic,
+};
+use swell_types::{
+    BlockId, Checked, Claim, ClaimKey, Dropped, Header, Offence, PeerId, Slot, Time,
+};
+
+use super::repairing::Round;
+use super::{Keeper, is_follower, validator_key};
+use crate::cx::Cx;
+use crate::ledger::Lease;
+use crate::pins;
+use crate::repair::{Candidate, Digests};
+use crate::view::View;
+
+/// A block of an expired slot is not worth a fetch with less than this left.
+const LEAST_LEFT: Duration = Duration::from_secs(1);
+
+/// How much the listers of a candidate can be trusted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Support {
+    TooLittle,
+    /// They may all lie, but this node can hear no more: it is a follower, or its own stake completes the third.
+    Likely,
+    IncludesHonest,
+}
+
+impl Keeper {
+    /// The blocks that this node owes under a header, and that pass a test.
+    fn list(&self, now: Time, counts: impl Fn(BlockId) -> bool) -> Digests {
+        let leases = self.ledger.in_slots(0..Slot::MAX).map(|(_, lease)| lease);
+        let owed = leases.filter(|lease| lease.is_owed(now, &self.ledger.retention));
+        let blocks = owed.filter_map(Lease::signed).map(Header::id);
+        Digests::new(blocks.filter(|&block| counts(block)).collect())
+    }
+
+    /// Sends the questions of the passes that are due.
+    pub(super) fn ask_for_lists(&mut self, cx: &mut Cx) {
+        if self.repairing.blocks.has_due(cx.now) {
+            // A block is left out if this node wants to hear again who holds it.
+            let is_listing = self.repairing.round == Round::Listing;
+            let is_settled = |block: BlockId| match is_listing {
+                true => !self.jobs.is_unawaited(block.root),
+                false => !self.jobs.lacks_holders(block.root),
+            };
+            let known =
+                self.repairing.known.take().unwrap_or_else(|| self.list(cx.now, is_settled));
+            self.repairing.blocks.ask(cx, &mut self.pacer, &known);
+            self.repairing.known = Some(known);
+        }
+        if self.repairing.pins.has_due(cx.now) {
+            let records = self.ledger.entries().filter_map(|entry| {
+                let slot = self.pin_term(cx.now, entry)?.slot.unwrap_or(Slot::MAX);
+                Some(BlockId { slot, root: entry.commitment.root() })
+            });
+            let known = Digests::new(records.collect());
+            self.repairing.pins.ask(cx, &mut self.pacer, &known);
+        }
+    }
+
+    pub(super) fn on_compare(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (id, topic): (u32, Topic),
+        ranges: &Ranges,
+        pages: u8,
+    ) {
+        if self.pacer.is_clogged(peer) {
+            return;
+        }
+        let (now, owner) = (cx.now, validator_key(cx, peer));
+        let pages = usize::from(if cx.links.is_capped { 1 } else { pages.clamp(1, MAX_PAGES) });
+        let per_page = if topic == Topic::Blocks { HEADERS_PER_PAGE } else { ROOTS_PER_MESSAGE };
+        let list = match topic {
+            Topic::Blocks => {
+                let cached = self.repairing.served.take();
+                cached.unwrap_or_else(|| self.list(now, |it| !self.servable(it.root).is_empty()))
+            }
+            Topic::Pins => {
+                let list = owner.map(|owner| self.records.list(now, owner, &self.ledger.retention));
+                Digests::new(list.unwrap_or_default())
+            }
+        };
+        let found = Vec::from_iter(list.differing(id, ranges).take(pages * per_page + 1));
+        if topic == Topic::Blocks {
+            self.repairing.served = Some(list);
+        }
+        let count = found.len().div_ceil(per_page).clamp(1, pages);
+        for number in 0..count {
+            let places = found.iter().skip(number * per_page).take(per_page);
+            let items = match topic {
+                Topic::Blocks => Items::Blocks {
+                    headers: List(places.filter_map(|&it| self.item(cx, it)).collect()),
+                },
+                Topic::Pins => {
+                    let records = places.filter_map(|it| self.records.get(now, owner?, it.root));
+                    Items::Pins { records: List(records.collect()) }
+                }
+            };
+            let sequel = match () {
+                _ if number + 1 < count => Sequel::Page,
+                _ if found.len() > pages * per_page => Sequel::More,
+                _ if self.is_unread() && topic == Topic::Blocks => Sequel::Unread,
+                _ => Sequel::End,
+            };
+            cx.send(peer, Repair::Page { id, number: number as u8, items, sequel });
+        }
+    }
+
+    /// A block's header, and the milliseconds for which it is still owed.
+    fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
+        let in_slot = self.ledger.in_slots(block.slot..block.slot.saturating_add(1));
+        let items = in_slot.filter_map(|(_, it)| Some((*it.signed()?, it.term(cx.now).left_ms)));
+        let proposer = cx.members.proposer(block.slot);
+        let items = items.filter(|(header, _)| header.id() == block);
+        items.max_by_key(|&(header, left_ms)| (Some(header.proposer) == proposer, left_ms))
+    }
+
+    pub(super) fn on_page(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        peer: PeerId,
+        page: (u32, u8),
+        items: &Items,
+        sequel: Sequel,
+    ) {
+        let state = &mut self.repairing;
+        let (passes, places): (_, Vec<_>) = match items {
+            Items::Blocks { headers } => {
+                (&mut state.blocks, headers.0.iter().map(|(header, _)| header.id()).collect())
+            }
+            Items::Pins { records } => {
+                (&mut state.pins, records.0.iter().map(pins::place).collect())
+            }
+        };
+        if !passes.expects(peer, page, &places) {
+            return;
+        }
+        let is_awaited = state.round != Round::Complete && !passes.completed().contains_key(&peer);
+        passes.on_page(cx.now, peer, &places, sequel);
+        state.answered_at = Some(cx.now);
+        match items {
+            Items::Blocks { headers } => {
+                for &item in &headers.0 {
+                    self.on_listed(cx, view, peer, item, is_awaited);
+                }
+            }
+            Items::Pins { records } => {
+                records.0.iter().for_each(|record| self.on_own_record(cx, view, peer, record));
+            }
+        }
+        self.ask_for_lists(cx);
+        if sequel == Sequel::End {
+            self.end_round(cx, view);
+        }
+    }
+
+    fn on_listed(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        peer: PeerId,
+        (header, left_ms): (Header, u64),
+        is_awaited: bool,
+    ) {
+        let root = header.commitment.root();
+        if !self.is_accepted(&header) {
+            let known = self.candidates.get(&header).map(|candidate| candidate.header);
+            let Some(checked) = known.or_else(|| Checked::header(header, &cx.config.chain)) else {
+                return cx.command(Command::Ban(peer, Offence::BadHeader));
+            };
+            let left = Duration::from_millis(left_ms).min(self.ledger.retention.promised());
+            self.candidates.add(cx.now, checked, Some((peer, cx.now + left)));
+            if known.is_none() {
+                // The signer's record needs every header, whatever becomes of its block.
+                cx.command(Command::Header { header: Box::new(checked), age: None });
+            }
+            if self.judge(cx, view, &header) {
+                self.repairing.blocks.on_learnt(cx.now);
+            }
+        }
+        if self.jobs.is_unawaited(root) {
+            self.repairing.known = None;
+        }
+        let is_awaited = is_awaited || (view.is_behind(cx.members) && !is_follower(cx));
+        self.jobs.on_listed(cx.now, root, peer, is_awaited);
+        if is_awaited && self.servable(root).is_empty() {
+            // An earlier disk may have confirmed this block.
+            self.draining.add(cx.now, root);
+        }
+    }
+
+    /// Judges the candidates again, since the slot, a proposer or a set has changed.
+    pub(super) fn judge_candidates(&mut self, cx: &mut Cx, view: &View) {
+        let slots = cx.members.oldest_slot()..=*cx.members.live_slots().end();
+        let is_due = |it: &&Candidate| {
+            slots.contains(&it.header.slot)
+                && cx.members.proposer(it.header.slot) == Some(it.header.proposer)
+        };
+        for candidate in Vec::from_iter(self.candidates.iter().filter(is_due).cloned()) {
+            let header = candidate.header;
+            if self.judge(cx, view, &header) {
+                cx.command(Command::Header { header: Box::new(header), age: None });
+                let is_awaited =
+                    header.slot < self.repairing.first_attended_slot && !is_follower(cx);
+                for peer in candidate.listers() {
+                    self.jobs.on_listed(cx.now, header.commitment.root(), peer, is_awaited);
+                }
+            }
+        }
+    }
+
+    /// Makes a claim of a candidate if that is justified, and says whether it did.
+    fn judge(&mut self, cx: &mut Cx, view: &View, header: &Header) -> bool {
+        let Some(candidate) = self.candidates.get(header) else { return false };
+        let (header, root) = (*candidate.header, header.commitment.root());
+        if self.is_accepted(&header) {
+            self.candidates.remove(&header);
+            return false;
+        }
+        let frontier = view.frontier(cx.members);
+        let is_expired = header.slot < cx.members.calendar().oldest_for_clients(frontier);
+        let objection = self.objection(cx, &header);
+        let (left, support) = (candidate.owed_until - cx.now, self.support(cx, candidate));
+        let is_vouched =
+            objection == Some(Dropped::ExtraRoot) && support == Support::IncludesHonest;
+        if !is_expired && (objection.is_none() || is_vouched) {
+            self.accept(cx, header);
+            return true;
+        }
+        let key = ClaimKey::Copied(header.slot, header.proposer);
+        let is_copied = self.ledger.get(root).is_some_and(|entry| entry.lease(key).is_some());
+        let was_deleted = self.ledger.tombstones.get(root).is_some_and(|tombstone| {
+            tombstone.latest_slot.is_none_or(|latest| latest >= header.slot)
+        });
+        let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
+        let epoch = cx.members.epoch_of(header.slot);
+        let is_for_others = !is_follower(cx)
+            && epoch.is_some_and(|epoch| {
+                epoch.find(&cx.members.key()).is_none()
+                    && epoch.may_propose(header.slot, &header.proposer)
+            });
+        if is_copied || is_over || is_for_others || self.is_full() {
+            return false;
+        }
+        let is_justified = match support {
+            Support::IncludesHonest => true,
+            Support::Likely if objection != Some(Dropped::OversizedHeader) => {
+                cx.members.held_keys().any(|&key| key == header.proposer)
+                    && self.take_on_trust(cx, header.proposer, root)
+            }
+            _ => false,
+        };
+        if is_justified {
+            let claim = Claim::Copied { header, left_ms: left.as_millis() as u64 };
+            self.ledger.claim(cx.now, header.commitment, claim);
+            self.repairing.on_ledger_changed();
+            self.review(cx, root);
+        }
+        is_justified
+    }
+
+    fn support(&self, cx: &Cx, candidate: &Candidate) -> Support {
+        if candidate.listers.is_empty() {
+            return Support::TooLittle;
+        }
+        if is_follower(cx) {
+            return Support::Likely;
+        }
+        let quorum = &self.repairing.quorum;
+        let epochs =
+            || std::iter::once(quorum.epoch()).chain(cx.members.epoch_of(candidate.header.slot));
+        let includes_honest = |me: Option<PeerId>| {
+            epochs().any(|epoch| Weight::of(epoch, candidate.listers().chain(me)).includes_honest())
+        };
+        if includes_honest(None) || quorum.is_sample_carried(|it| candidate.listers.contains(it.0))
+        {
+            Support::IncludesHonest
+        } else if includes_honest(cx.members.me()) {
+            Support::Likely
+        } else {
+            Support::TooLittle
+        }
+    }
+}

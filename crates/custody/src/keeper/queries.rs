@@ -1,0 +1,218 @@
+//! What the rest of custody, and clients, may ask of the ledger.
+
+use std::sync::Arc;
+
+use swell_codec::{Commitment, Root};
+use swell_types::seam::Fetch;
+use swell_types::{
+    BlockState, BlockStatus, Certificate, Claim, ClaimKey, CustodyStatus, Header, IndexSet,
+    Membership, Slot, Time,
+};
+
+use super::Keeper;
+use crate::ledger::{Entry, Lease, OnDisk};
+use crate::view::View;
+
+/// What the ledger knows of one root.
+#[derive(Clone, Debug, Default)]
+pub struct Facts {
+    /// Its commitment, while it has a claim.
+    pub commitment: Option<Commitment>,
+    /// The latest header whose signer has its slot.
+    pub header: Option<Header>,
+    /// A certificate, if one is on record.
+    pub certificate: Option<Arc<Certificate>>,
+    /// The latest slot of any accepted header, superseded or not.
+    pub latest_slot: Option<Slot>,
+    /// The chunks that can be served: from the disk, or from memory while they wait for it.
+    pub readable: u32,
+    /// The verdict that this process has reached: true for available.
+    pub is_valid: Option<bool>,
+    /// True if every claim on the root has ended, as a tombstone shows.
+    pub is_deleted: bool,
+}
+
+/// A root's acknowledged chunks.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// The latest slot for which a proposer's header is saved with them, or else is known.
+    pub slot: Option<Slot>,
+    /// Their indexes.
+    pub chunks: IndexSet,
+    /// True if the node can have acknowledged no others, even on a part of the disk that is unread.
+    pub is_complete: bool,
+}
+
+impl Keeper {
+    /// The fetches that repair wants now, in order. With `true`, no link offers the root, and it must be
+    /// sought beyond them.
+    pub fn wants(&self) -> Vec<(Fetch, bool)> {
+        self.jobs.fetches().collect()
+    }
+
+    /// What the ledger knows of a root.
+    pub fn facts(&self, root: Root, members: &Membership) -> Facts {
+        let Some(entry) = self.ledger.get(root) else {
+            return self.ledger.tombstones.get(root).map_or_else(Facts::default, |it| Facts {
+                latest_slot: it.latest_slot,
+                is_valid: it.is_valid,
+                is_deleted: true,
+                ..Facts::default()
+            });
+        };
+        let (latest_slot, is_valid) = (entry.latest_slot(), entry.is_valid);
+        if self.ledger.is_hidden(entry) {
+            return Facts { latest_slot, is_valid, is_deleted: true, ..Facts::default() };
+        }
+        let certificate = entry.lease(ClaimKey::Certified).and_then(|lease| match &lease.claim {
+            Claim::Certified { certificate } => Some(certificate.clone()),
+            _ => None,
+        });
+        Facts {
+            commitment: Some(entry.commitment),
+            header: entry.header(members),
+            certificate,
+            latest_slot,
+            readable: self.servable(root).len(),
+            is_valid,
+            is_deleted: false,
+        }
+    }
+
+    /// The highest slot that this disk has ever reached.
+    pub fn reached(&self) -> Slot {
+        self.expiry.reached
+    }
+
+    /// Slots before this one have had the promised time, by this node's own running time.
+    pub fn aged_slot(&self, now: Time) -> Slot {
+        let retention = &self.ledger.retention;
+        match retention.promised().is_zero() {
+            true => Slot::MAX,
+            false => retention.slot_before(now, retention.promised()).unwrap_or(0),
+        }
+    }
+
+    /// True if the disk may have custody that could not be read.
+    pub fn is_unread(&self) -> bool {
+        self.expiry.is_unread()
+    }
+
+    /// `None` means "ask again".
+    pub fn listing(
+        &self,
+        now: Time,
+        root: Root,
+        view: &View,
+        members: &Membership,
+    ) -> Option<Listing> {
+        let nothing = Listing { is_complete: !self.is_unread(), ..Listing::default() };
+        let entry = self.ledger.get(root).filter(|entry| !self.ledger.is_hidden(entry));
+        let Some(entry) = entry.filter(|_| !self.draining.is_unconfirmed(root)) else {
+            return Some(nothing);
+        };
+        if entry.has_unsynced() {
+            return None;
+        }
+        let first_listed = members.calendar().oldest_listed(view.least_slot(members));
+        let is_expired = |lease: &Lease| lease.signed().is_some_and(|it| it.slot < first_listed);
+        if !entry.is_owed(now, &self.ledger.retention) {
+            return Some(nothing);
+        } else if members.follows_clock()
+            && !self.expiry.has_leapt
+            && entry.latest().all(is_expired)
+        {
+            // The clock may have been wrong since the start, which only a block of this process rules out.
+            let is_new = entry.saves() > 0;
+            return is_new.then_some(nothing);
+        }
+        let synced = entry.latest().filter(|lease| lease.on_disk == OnDisk::Synced);
+        let slot = synced.filter_map(|lease| Some(lease.claim.header()?.slot)).max();
+        let mut most = IndexSet::from(0..entry.k());
+        for epoch in members.epochs().iter().filter(|_| self.is_unread()) {
+            most.add_all(&members.duty(epoch.first_slot(), entry.commitment.layout()));
+        }
+        Some(Listing {
+            slot: slot.or(entry.header(members).map(|header| header.slot)),
+            chunks: entry.held().clone(),
+            is_complete: !self.is_unread() || most.is_subset(entry.held()),
+        })
+    }
+
+    /// The retained blocks, newest first: all, or those of one root or slot. `sent_bytes` is left at zero.
+    pub fn blocks(
+        &self,
+        root: Option<Root>,
+        slot: Option<Slot>,
+        most: usize,
+        members: &Membership,
+    ) -> Vec<(Option<Header>, BlockStatus)> {
+        let first = if root.is_some() { 0 } else { members.oldest_slot() };
+        let slots = slot.map_or(first..Slot::MAX, |slot| slot..slot.saturating_add(1));
+        let claims = self.ledger.undated().chain(self.ledger.in_slots(slots).rev());
+        let claims = claims.filter(|(it, _)| root.is_none_or(|root| it.commitment.root() == root));
+        let rows = claims.filter_map(|(entry, lease)| {
+            // A root with no accepted header has one row, at the claim that comes first.
+            let is_first = || entry.latest().next().is_some_and(|it| it.claim == lease.claim);
+            match lease.claim {
+                _ if self.ledger.is_hidden(entry) => None,
+                Claim::Published { header } => Some((Some(header), row(entry, Some(header.slot)))),
+                _ => (slot.is_none() && is_first()).then(|| (None, row(entry, None))),
+            }
+        });
+        rows.take(most).collect()
+    }
+
+    /// What is owed and not held, and how far a drain has come.
+    pub fn status(&self) -> CustodyStatus {
+        CustodyStatus {
+            refilling: self.is_refilling(),
+            to_fetch: self.jobs.to_fetch(),
+            unobtainable: self.jobs.unobtainable().count(),
+            draining: self.draining.is_on(),
+            to_hand_over: self.draining.open().count(),
+        }
+    }
+
+    /// The roots that a drain still waits for.
+    pub fn to_hand_over(&self) -> Vec<Root> {
+        self.draining.open().collect()
+    }
+
+    /// The roots that readiness has stopped waiting for.
+    pub fn unobtainable(&self) -> Vec<Root> {
+        self.jobs.unobtainable().collect()
+    }
+
+    /// True if the disk has had no pause for 5 s.
+    pub fn is_disk_slow(&self, now: Time) -> bool {
+        self.saving.writes.is_slow(now)
+    }
+
+    /// True if the disk has refused every save for a second.
+    pub fn is_disk_failing(&self, now: Time) -> bool {
+        self.saving.writes.is_failing(now)
+    }
+
+    /// The memory that the saves under way hold.
+    pub fn saving_bytes(&self) -> u64 {
+        self.saving.writes.bytes()
+    }
+}
+
+fn row(entry: &Entry, slot: Option<Slot>) -> BlockStatus {
+    BlockStatus {
+        slot,
+        root: entry.commitment.root(),
+        block_bytes: entry.commitment.layout().block_bytes(),
+        state: match entry.is_valid {
+            Some(true) => BlockState::Available,
+            Some(false) => BlockState::Invalid,
+            None if entry.held().len() >= entry.k() => BlockState::Archived,
+            None => BlockState::Announced,
+        },
+        verdict_ms: entry.is_valid.map(|_| entry.timing.verdict.as_secs_f64() * 1e3),
+        custody_chunks: entry.held().len(),
+        sent_bytes: 0,
+    }
+}

@@ -1,0 +1,464 @@
+//! The repair loop, which every start runs and which never ends.
+//!
+//! It compares lists with a contact every 1.5 s, and with other validators more slowly, and it fetches what is
+//! owed and not held. A *round* begins at each start, and when the slot goes back: the node then reads
+//! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
+//! waiting for a peer or a block, but the loop goes on asking.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, IteratorRandom};
+use swell_codec::Root;
+use swell_types::quorum::{self, Quorum};
+use swell_types::seam::{Command, Goal};
+use swell_types::wire::repair::Topic;
+use swell_types::{BlockId, Config, Epoch, FollowerId, Membership, PeerId, Slot, Time};
+
+use super::expiry::is_slot_guessed;
+use super::{Keeper, is_follower, is_live, live_peers};
+use crate::cx::Cx;
+use crate::ledger::Entry;
+use crate::pins;
+use crate::repair::{Digests, Need, Passes};
+use crate::view::View;
+
+/// The pause between routine comparisons.
+const COMPARE_EVERY: Duration = Duration::from_millis(1500);
+/// One routine comparison in so many is with any link, and one in so many dials any validator.
+const ANY_LINK_EVERY: u32 = 4;
+const ANY_VALIDATOR_EVERY: u32 = 40;
+/// So many peers must have answered before their lists are relied on, since one may lie.
+const FEW_PEERS: usize = 3;
+/// So many former validators are dialled in a round, and the keepers of so many sets.
+const MAX_FORMER_VALIDATORS: usize = 128;
+const SETS_WITH_KEEPERS: usize = 3;
+/// So many of a large set's sample are asked at first. Each that stays silent is replaced by two.
+const FIRST_SAMPLE: usize = 24;
+const DIALS_PER_TICK: usize = 4;
+/// A link that is dialled for a list or a block is kept for this long after the last need.
+pub(super) const LINGER: Duration = Duration::from_secs(2);
+/// Readiness waits this long for a dialled peer to link: briefly if a quorum has answered and nothing is in doubt.
+const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(750);
+const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+/// Readiness waits this long for a linked peer's list, and longer for each item, up to a limit.
+const LIST_PATIENCE: Duration = Duration::from_secs(5);
+const LIST_PATIENCE_WITHOUT_QUORUM: Duration = Duration::from_secs(20);
+const PATIENCE_PER_ITEM: Duration = Duration::from_millis(20);
+const MAX_LIST_PATIENCE: Duration = Duration::from_secs(120);
+/// A longer gap between ticks is a pause of the process. A node that has had no answer for twice this long is cut off.
+const PAUSE: Duration = Duration::from_secs(2);
+/// A live block has this long to begin arriving before it is fetched.
+const LIVE_GRACE: Duration = Duration::from_millis(500);
+/// So many roots are reviewed in each tick, in turn, whether or not anything has happened to them.
+const REVIEWS_PER_TICK: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Round {
+    Listing,
+    /// Readiness has stopped waiting with no quorum, so it waits again for what a late peer lists.
+    Partial,
+    Complete,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Repairing {
+    pub round: Round,
+    pub blocks: Passes,
+    pub pins: Passes,
+    pub quorum: Quorum,
+    /// From this slot on the node has been running and in step, so it owes each block a verdict event.
+    pub first_attended_slot: Slot,
+    /// The list of blocks as peers get it, and as this node describes it when it asks.
+    pub served: Option<Digests>,
+    pub known: Option<Digests>,
+    /// When a peer last answered a comparison.
+    pub answered_at: Option<Time>,
+    /// The keepers of the latest sets, and every other peer that a round asks.
+    keepers: Vec<PeerId>,
+    others: Vec<PeerId>,
+    /// When this round first dialled each peer.
+    dialled: BTreeMap<PeerId, Time>,
+    /// The fingerprints of the sets for which those peers were chosen, the current one first.
+    epochs: Vec<u64>,
+    /// Comparisons that began before this time may have missed headers.
+    stale_before: Time,
+    /// The slot at the last look, if it was no guess.
+    slot: Option<Slot>,
+    live_links: usize,
+    is_partitioned: bool,
+    /// The validator that was last dialled for a routine comparison.
+    visiting: Option<PeerId>,
+    ticked_at: Time,
+    compare_at: Time,
+    comparisons: u32,
+    last_reviewed: Root,
+}
+
+impl Repairing {
+    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
+        let is_follower = !config.upstreams.is_empty();
+        Self {
+            round: if is_follower { Round::Complete } else { Round::Listing },
+            blocks: Passes::new(Topic::Blocks),
+            pins: Passes::new(Topic::Pins),
+            quorum: Quorum::new(&config.seed, members.current_epoch(), members.me()),
+            first_attended_slot: members.slot(),
+            served: None,
+            known: None,
+            answered_at: None,
+            keepers: Vec::new(),
+            others: Vec::new(),
+            dialled: BTreeMap::new(),
+            epochs: Vec::new(),
+            stale_before: now,
+            slot: config.earliest_slot.is_none().then_some(members.slot()),
+            live_links: 0,
+            is_partitioned: false,
+            visiting: None,
+            ticked_at: now,
+            compare_at: now + COMPARE_EVERY,
+            comparisons: 0,
+            last_reviewed: Root::from_bytes([0; 32]),
+        }
+    }
+
+    pub fn on_ledger_changed(&mut self) {
+        (self.served, self.known) = (None, None);
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.blocks.on_link_down(peer);
+        self.pins.on_link_down(peer);
+        self.dialled.remove(&peer);
+    }
+
+    /// True if this round has read all that it needs from a peer.
+    fn has_read(&self, peer: PeerId) -> bool {
+        self.blocks.completed().contains_key(&peer)
+            && (self.pins.completed().contains_key(&peer) || !self.keepers.contains(&peer))
+    }
+
+    fn begin_reading(&mut self, now: Time, peer: PeerId) {
+        if !self.blocks.completed().contains_key(&peer) {
+            self.blocks.begin(now, peer, None);
+        }
+        if !self.pins.completed().contains_key(&peer) && self.keepers.contains(&peer) {
+            self.pins.begin(now, peer, None);
+        }
+    }
+
+    fn has_quorum(&self, members: &Membership) -> bool {
+        let answers = self.blocks.completed();
+        answers.len() >= self.quorum.candidates().len().min(1)
+            && self.quorum.is_met(|peer| Some(peer) == members.me() || answers.contains_key(&peer))
+            && (self.keepers.is_empty() || !self.pins.completed().is_empty())
+    }
+
+    /// The peers that this round has yet to read.
+    fn unread(&self, cx: &Cx) -> Vec<PeerId> {
+        let mut peers = [&self.keepers[..], &self.others].concat();
+        if quorum::is_large(self.quorum.epoch()) && !self.has_quorum(cx.members) {
+            let mut wanted = FIRST_SAMPLE;
+            for (nth, &peer) in self.quorum.candidates().iter().enumerate() {
+                let is_overdue =
+                    self.dialled.get(&peer).is_some_and(|&at| cx.now - at > BRIEF_DIAL_PATIENCE);
+                wanted += 2 * usize::from(nth < wanted && is_overdue && !self.has_read(peer));
+                peers.extend((nth < wanted.min(quorum::SMALL_SET)).then_some(peer));
+            }
+        }
+        peers.retain(|&peer| !self.has_read(peer) && cx.members.admits(peer));
+        peers
+    }
+}
+
+impl Keeper {
+    pub(super) fn is_refilling(&self) -> bool {
+        self.repairing.round == Round::Listing || self.jobs.awaited().next().is_some()
+    }
+
+    /// True if repair has compared its headers with its peers' since the start, and since the last pause,
+    /// partition or leap.
+    pub fn knows_headers(&self, now: Time, members: &Membership) -> bool {
+        let state = &self.repairing;
+        let is_alone = members.me().is_some() && state.quorum.candidates().is_empty();
+        let needed = state.live_links.div_ceil(2).clamp(usize::from(!is_alone), FEW_PEERS);
+        let fresh = state.blocks.completed().values().filter(|&&at| at >= state.stale_before);
+        now - state.ticked_at < PAUSE && fresh.count() >= needed || (is_alone && needed == 0)
+    }
+
+    /// Works out what is missing of a root.
+    pub(super) fn plan(&mut self, cx: &Cx, root: Root) {
+        let need = self.ledger.get(root).and_then(|entry| {
+            let (goal, retention) = (self.missing(cx, entry)?, &self.ledger.retention);
+            let owed = entry.latest().filter(|lease| lease.is_owed(cx.now, retention));
+            let header = owed.filter_map(|lease| lease.signed()).max_by_key(|it| it.slot).copied();
+            Some(Need { commitment: entry.commitment, header, goal })
+        });
+        let slot = need.as_ref().and_then(|need| Some(need.header?.slot));
+        let is_live = slot.is_some_and(|slot| slot >= *cx.members.live_slots().start());
+        self.jobs.set(root, need, if is_live { cx.now + LIVE_GRACE } else { cx.now });
+    }
+
+    /// What is owed of a root, minus what is held.
+    fn missing(&self, cx: &Cx, entry: &Entry) -> Option<Goal> {
+        let root = entry.commitment.root();
+        if self.saving.buffer.verdict(root).is_some()
+            || !entry.is_owed(cx.now, &self.ledger.retention)
+        {
+            return None;
+        }
+        let servable = self.servable(root);
+        let is_short = servable.len() < entry.k();
+        if entry.is_verdict_due || (is_short && (entry.is_owed_whole() || is_follower(cx))) {
+            return Some(Goal::Block);
+        }
+        let chunks = entry.owed_chunks(cx.config, cx.members).difference(servable);
+        // The other lanes of an earlier set may have left, so its blocks are kept whole.
+        let is_past = entry.latest_slot() < Some(cx.members.current_epoch().first_slot());
+        match () {
+            _ if chunks.is_empty() || entry.is_valid == Some(false) => None,
+            _ if is_past || !is_short || chunks.len() >= entry.k() => Some(Goal::Block),
+            _ => Some(Goal::Chunks(chunks)),
+        }
+    }
+
+    pub(super) fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
+        if FollowerId::of(peer).is_some() {
+            return;
+        }
+        self.follow_sets(cx);
+        self.outbox.doubt(cx.now, peer);
+        self.jobs.on_link_up(cx.now, peer);
+        let state = &mut self.repairing;
+        if is_follower(cx) || state.visiting.take_if(|it| *it == peer).is_some() {
+            state.blocks.begin(cx.now, peer, None);
+        }
+        if state.live_links == 0 {
+            // A dial that has failed during this node's own outage says nothing of the peer.
+            state.dialled.values_mut().for_each(|at| *at = cx.now);
+        }
+        if state.keepers.contains(&peer)
+            || state.others.contains(&peer)
+            || state.dialled.contains_key(&peer)
+        {
+            state.begin_reading(cx.now, peer);
+        }
+        self.ask_for_lists(cx);
+    }
+
+    /// Chooses the peers to ask afresh, and reviews every root, if the validator sets have changed.
+    pub(super) fn follow_sets(&mut self, cx: &mut Cx) {
+        let (current, epochs) = (cx.members.current_epoch(), cx.members.epochs());
+        let prints = || std::iter::once(current).chain(epochs).map(|epoch| epoch.fingerprint());
+        let state = &mut self.repairing;
+        if prints().eq(state.epochs.iter().copied()) || is_follower(cx) {
+            return;
+        }
+        let is_late = |epoch: &Epoch| {
+            epoch.first_slot() <= cx.members.slot() && !state.epochs.contains(&epoch.fingerprint())
+        };
+        let has_late_set = epochs.iter().any(|epoch| is_late(epoch));
+        state.epochs = prints().collect();
+        if state.quorum.epoch().fingerprint() != current.fingerprint() {
+            state.quorum = Quorum::new(&cx.config.seed, current, cx.members.me());
+        }
+        let begun = || epochs.iter().rev().filter(|it| it.first_slot() <= current.first_slot());
+        let next = epochs.iter().find(|epoch| epoch.first_slot() > current.first_slot());
+        state.keepers.clear();
+        for epoch in begun().take(SETS_WITH_KEEPERS).chain(next) {
+            let mut drawn = pins::keepers(epoch, cx.members.key());
+            drawn.retain(|peer| !state.keepers.contains(peer));
+            state.keepers.extend(drawn);
+        }
+        self.outbox.set_keepers(&state.keepers);
+        let small = begun().filter(|epoch| !quorum::is_large(epoch));
+        let mut seen = BTreeSet::from_iter(state.keepers.iter().copied().chain(cx.members.me()));
+        let others =
+            small.flat_map(|epoch| quorum::validators(epoch)).filter(|&it| seen.insert(it));
+        state.others = others.take(quorum::SMALL_SET + MAX_FORMER_VALIDATORS).collect();
+        if has_late_set {
+            for root in Vec::from_iter(self.ledger.entries().map(|it| it.commitment.root())) {
+                self.plan(cx, root);
+            }
+        }
+    }
+
+    /// Begins a round: earlier lists were read with a slot or a ledger that no longer holds.
+    fn begin_round(&mut self, cx: &Cx) {
+        let state = &mut self.repairing;
+        state.blocks.reset();
+        state.dialled.clear();
+        state.stale_before = cx.now;
+        if !is_follower(cx) {
+            state.round = Round::Listing;
+        }
+    }
+
+    pub(super) fn on_chain_for_repair(&mut self, cx: &mut Cx, view: &View) {
+        self.follow_sets(cx);
+        let (calendar, slot, state) =
+            (cx.members.calendar(), cx.members.slot(), &mut self.repairing);
+        if !is_slot_guessed(cx) {
+            let previous = state.slot.replace(slot);
+            let is_leap =
+                !calendar.live(previous.unwrap_or(state.first_attended_slot)).contains(&slot);
+            if is_leap {
+                state.stale_before = cx.now;
+            }
+            if previous.is_none_or(|previous| slot < previous) {
+                state.first_attended_slot = slot;
+            }
+            if is_leap && previous.is_some_and(|previous| slot < previous) {
+                self.begin_round(cx);
+            }
+        }
+        self.judge_candidates(cx, view);
+        self.compare_if_stale(cx);
+        self.end_round(cx, view);
+    }
+
+    fn compare_if_stale(&mut self, cx: &mut Cx) {
+        if !self.knows_headers(cx.now, cx.members) {
+            let state = &mut self.repairing;
+            let is_stale =
+                |peer: &PeerId| state.blocks.completed().get(peer) < Some(&state.stale_before);
+            for peer in live_peers(cx).filter(is_stale).choose_multiple(cx.rng, FEW_PEERS) {
+                state.blocks.begin(cx.now, peer, None);
+            }
+        }
+        self.ask_for_lists(cx);
+    }
+
+    pub(super) fn tick_repair(&mut self, cx: &mut Cx, view: &View) {
+        self.follow_sets(cx);
+        let (now, live_links, state) = (cx.now, live_peers(cx).count(), &mut self.repairing);
+        let elapsed = now - std::mem::replace(&mut state.ticked_at, now);
+        let was_partitioned = std::mem::replace(&mut state.is_partitioned, view.is_partitioned());
+        let has_new_links = live_links > std::mem::replace(&mut state.live_links, live_links);
+        if elapsed >= PAUSE || (was_partitioned && (has_new_links || !state.is_partitioned)) {
+            state.stale_before = now;
+        }
+        if view.is_behind(cx.members) {
+            state.first_attended_slot = view.frontier(cx.members);
+        }
+        state.on_ledger_changed();
+        let roots = self.ledger.roots_after(state.last_reviewed).take(REVIEWS_PER_TICK);
+        for root in Vec::from_iter(roots) {
+            self.repairing.last_reviewed = root;
+            self.plan(cx, root);
+        }
+        self.read_round(cx);
+        self.compare_routinely(cx);
+        self.compare_if_stale(cx);
+        self.run_jobs(cx, elapsed.min(PAUSE));
+        self.end_round(cx, view);
+    }
+
+    /// Reads the lists that this round lacks, and dials the peers that have no link.
+    fn read_round(&mut self, cx: &mut Cx) {
+        let state = &mut self.repairing;
+        let is_large = quorum::is_large(state.quorum.epoch());
+        let mut budget =
+            cx.links.dial_budget.min(if is_large { DIALS_PER_TICK } else { usize::MAX });
+        for peer in state.unread(cx) {
+            if is_live(cx, peer) {
+                state.begin_reading(cx.now, peer);
+            } else if state.round == Round::Complete {
+                continue;
+            } else if let btree_map::Entry::Vacant(first_dial) = state.dialled.entry(peer) {
+                let Some(left) = budget.checked_sub(1) else { continue };
+                budget = left;
+                first_dial.insert(cx.now);
+            }
+            if state.round != Round::Complete {
+                cx.command(Command::Dial(peer, LINGER));
+            }
+        }
+    }
+
+    fn compare_routinely(&mut self, cx: &mut Cx) {
+        let state = &mut self.repairing;
+        if cx.now < state.compare_at {
+            return;
+        }
+        state.compare_at = cx.now + COMPARE_EVERY;
+        state.comparisons = state.comparisons.wrapping_add(1);
+        let contacts = cx.links.all.iter().filter(|link| link.is_live && link.is_contact);
+        let contacts = contacts.map(|link| link.peer).filter(|&it| FollowerId::of(it).is_none());
+        let contact =
+            contacts.choose(cx.rng).filter(|_| !state.comparisons.is_multiple_of(ANY_LINK_EVERY));
+        if let Some(peer) = contact.or_else(|| live_peers(cx).choose(cx.rng)) {
+            // By the clock, only a peer that has been stopped still owes expired slots. A round has seen those.
+            let last_expired = cx.members.oldest_with_epoch().checked_sub(1);
+            let skips =
+                cx.config.slots_follow_clock && state.blocks.completed().contains_key(&peer);
+            let after = last_expired.filter(|_| skips);
+            let after = after.map(|slot| BlockId { slot, root: Root::from_bytes([u8::MAX; 32]) });
+            state.blocks.begin(cx.now, peer, after);
+        }
+        if !is_follower(cx) && cx.links.dial_budget > 0 {
+            let is_any = state.comparisons.is_multiple_of(ANY_VALIDATOR_EVERY);
+            let peers = if is_any { state.quorum.candidates().into() } else { state.unread(cx) };
+            if let Some(&peer) = peers.choose(cx.rng).filter(|&&peer| !is_live(cx, peer)) {
+                cx.command(Command::Dial(peer, LINGER));
+                state.visiting = Some(peer);
+            }
+        }
+    }
+
+    fn run_jobs(&mut self, cx: &mut Cx, elapsed: Duration) {
+        let (state, saving) = (&self.repairing, &self.saving);
+        // A node that is cut off learns nothing about who holds a block.
+        let is_connected = state.answered_at.is_some_and(|at| cx.now - at < 2 * PAUSE)
+            || (state.live_links == 0 && state.quorum.is_met(|peer| Some(peer) == cx.members.me()));
+        let is_saving = |root| saving.buffer.get(root).is_some();
+        if is_connected && self.jobs.charge(cx, elapsed, is_saving) {
+            // Digests have hidden who else lists that peer's blocks.
+            self.begin_round(cx);
+        }
+        let writes = &self.saving.writes;
+        let is_disk_ready = !writes.has_failed(cx.now) && !writes.is_busy(cx.now);
+        let is_due = |root| self.ledger.get(root).is_some_and(|entry| entry.is_verdict_due);
+        let has_room = !self.saving.buffer.is_half_full();
+        self.jobs.start_fetches(cx, |root| has_room && (is_disk_ready || is_due(root)));
+        if !is_follower(cx) {
+            let (linked, gone): (Vec<_>, Vec<_>) =
+                self.jobs.holders().into_iter().partition(|&peer| is_live(cx, peer));
+            let gone = gone.choose_multiple(cx.rng, cx.links.dial_budget.min(DIALS_PER_TICK));
+            for &peer in linked.iter().chain(gone) {
+                cx.command(Command::Dial(peer, LINGER));
+            }
+        }
+    }
+
+    /// Ends the wait for lists once no peer is worth waiting for.
+    pub(super) fn end_round(&mut self, cx: &mut Cx, view: &View) {
+        let state = &self.repairing;
+        if state.round == Round::Complete || !view.is_caught_up(cx.members) {
+            return;
+        }
+        let has_quorum = state.has_quorum(cx.members);
+        let is_in_doubt = self.candidates.iter().any(|candidate| !candidate.listers.is_empty());
+        let (for_dial, for_list) = match has_quorum {
+            true if !is_in_doubt => (BRIEF_DIAL_PATIENCE, LIST_PATIENCE),
+            true => (DIAL_PATIENCE, LIST_PATIENCE),
+            false => (DIAL_PATIENCE, LIST_PATIENCE_WITHOUT_QUORUM),
+        };
+        let is_coming = |(began_at, items): (Time, u32)| {
+            cx.now - began_at < MAX_LIST_PATIENCE.min(for_list + PATIENCE_PER_ITEM * items)
+        };
+        let is_awaited =
+            |&peer: &PeerId| match [&state.blocks, &state.pins].map(|it| it.progress(peer)) {
+                [None, None] => state.dialled.get(&peer).is_none_or(|&at| cx.now - at < for_dial),
+                running => running.into_iter().flatten().any(is_coming),
+            };
+        if !state.unread(cx).iter().any(is_awaited) {
+            let was_listing = state.round == Round::Listing;
+            self.repairing.round = if has_quorum { Round::Complete } else { Round::Partial };
+            if was_listing {
+                self.record_restored_pins();
+            }
+        }
+    }
+}

@@ -1,0 +1,474 @@
+//! Saves what is owed, reads it back for the live path, and signs receipts for what is synced.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use rand::seq::IteratorRandom;
+use swell_codec::{Chunk, Commitment, Encoded, Pieces, Root, Verdict};
+use swell_types::seam::Command;
+use swell_types::wire::repair::Repair;
+use swell_types::{
+    BlockId, Checked, Claim, ClaimKey, Config, DiskError, Dropped, Event, FollowerId, Incident,
+    IndexSet, PeerId, Restored, Save, Term, Timing,
+};
+
+use super::{Keeper, is_follower, live_peers};
+use crate::buffer::{Buffer, Source};
+use crate::cx::Cx;
+use crate::drain::Nonce;
+use crate::ledger::{Entry, OnDisk};
+use crate::view::View;
+use crate::writes::{Write, Writes};
+use crate::{DiskJob, Output};
+
+/// No save begins while those under way hold this many times the largest block. A block in memory takes
+/// twice its length, so two of the largest can be queued. As much again may wait in the buffer.
+const BLOCKS_SAVING: u64 = 3;
+/// A chain of small blocks still gets this much.
+const MIN_SAVING_BYTES: u64 = 4 << 20;
+/// When room runs short, so many peers are asked in each tick about so many blocks.
+const PEERS_CHECKED: usize = 8;
+const BLOCKS_CHECKED: usize = 8;
+/// So many answers may wait for the disk to look at its files. A peer asks again for the others.
+const MAX_AFTER_LOOK: usize = 1024;
+
+/// A signature that is given only after the disk has seen that its files are still there.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum AfterLook {
+    Receipt(BlockId),
+    Confirmation(PeerId, Nonce, Vec<(Root, Term)>),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Saving {
+    pub buffer: Buffer,
+    pub writes: Writes,
+    /// The roots that wait for room among the writes.
+    queued: VecDeque<Root>,
+    /// The roots whose last save has failed.
+    failed: VecDeque<Root>,
+    /// What the live path has been told that it can read.
+    offered: BTreeMap<Root, (Commitment, IndexSet)>,
+    /// For each read under way: the chunks asked of the disk, and those that came from the buffer.
+    reads: BTreeMap<Root, VecDeque<(IndexSet, Vec<Chunk>)>>,
+    /// What waits for the look that is under way, and for the next.
+    looking: Vec<AfterLook>,
+    next_look: Vec<AfterLook>,
+}
+
+impl Saving {
+    pub fn new(config: &Config) -> Self {
+        let room = config.max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES);
+        Self {
+            buffer: Buffer::new(2 * room),
+            writes: Writes::new(room),
+            queued: VecDeque::new(),
+            failed: VecDeque::new(),
+            offered: BTreeMap::new(),
+            reads: BTreeMap::new(),
+            looking: Vec::new(),
+            next_look: Vec::new(),
+        }
+    }
+
+    /// The root's verdict, if its block is in the buffer and is not withheld.
+    pub fn given_verdict(&self, root: Root) -> Option<&Verdict> {
+        self.buffer.verdict(root).filter(|_| !self.buffer.is_withheld(root))
+    }
+}
+
+/// The chunks of a source that are owed and not held.
+fn unsaved(cx: &Cx, entry: &Entry, source: &Source) -> IndexSet {
+    let mut owed = entry.owed_chunks(cx.config, cx.members);
+    match source {
+        Source::Verdict(Verdict::Invalid(_)) if entry.held().len() >= entry.k() => {}
+        Source::Verdict(Verdict::Invalid(_)) => owed = source.indexes(),
+        Source::Pieces(_) if !entry.is_owed_whole() => {}
+        _ => owed.insert_run(0..entry.k()),
+    }
+    owed.intersection(&source.indexes()).difference(entry.held())
+}
+
+impl Keeper {
+    pub(super) fn on_chunks(&mut self, cx: &mut Cx, commitment: Commitment, pieces: &Pieces) {
+        /// A proposer that drips its block cannot cause more saves than this before the lane is complete.
+        const MAX_PARTIAL_SAVES: u32 = 8;
+        let Some(entry) = self.ledger.get(commitment.root()) else { return };
+        let source = Source::Pieces(pieces.clone());
+        let new = unsaved(cx, entry, &source);
+        let missing = entry.owed_chunks(cx.config, cx.members).difference(entry.held());
+        let is_last = !missing.is_empty() && missing.is_subset(&new);
+        if !new.is_empty() && (is_last || entry.saves() < MAX_PARTIAL_SAVES) {
+            self.saving.buffer.add_pieces(commitment, source.take(&new));
+            self.jobs.on_gain(commitment.root());
+            self.review(cx, commitment.root());
+        }
+    }
+
+    pub(super) fn buffer_verdict(
+        &mut self,
+        cx: &mut Cx,
+        commitment: Commitment,
+        verdict: &Verdict,
+        timing: Timing,
+    ) {
+        let (root, source) = (commitment.root(), Source::Verdict(verdict.clone()));
+        if self.ledger.get(root).is_some_and(|entry| !unsaved(cx, entry, &source).is_empty()) {
+            self.saving.buffer.add_verdict(commitment, verdict.clone(), timing);
+            self.release_verdicts(cx);
+        }
+        if self.saving.buffer.is_withheld(root) {
+            self.seek_holders(cx);
+        }
+        self.review(cx, root);
+    }
+
+    fn release_verdicts(&mut self, cx: &mut Cx) {
+        let (released, dropped) = self.saving.buffer.release(|root| self.saving.writes.has(root));
+        for (root, verdict, timing) in released {
+            self.give_verdict(cx, root, &verdict, timing);
+            self.review(cx, root);
+        }
+        for root in dropped {
+            cx.command(Command::Dropped(Dropped::Unsaved));
+            self.review(cx, root);
+        }
+    }
+
+    fn seek_holders(&mut self, cx: &mut Cx) {
+        let roots = self.saving.buffer.without_holder();
+        let (newest, older) = roots.split_at(roots.len().min(BLOCKS_CHECKED / 2));
+        let older = older.iter().choose_multiple(cx.rng, BLOCKS_CHECKED / 2);
+        for &root in newest.iter().chain(older) {
+            for peer in live_peers(cx).choose_multiple(cx.rng, PEERS_CHECKED) {
+                self.pacer.send(cx, peer, Repair::Check { root });
+            }
+        }
+    }
+
+    pub(super) fn on_check(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
+        let is_kept = self.ledger.get(root).is_some_and(|entry| {
+            entry.held().len() >= entry.k() && entry.is_owed(cx.now, &self.ledger.retention)
+        });
+        if is_kept && !self.draining.is_on() && !self.pacer.is_clogged(peer) {
+            cx.send(peer, Repair::Holds { root });
+        }
+    }
+
+    pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
+        if FollowerId::of(peer).is_none() {
+            self.saving.buffer.on_holder(root, peer);
+            self.release_verdicts(cx);
+        }
+    }
+
+    /// Begins a save of the root's unsaved chunks and claims, if it has any and the disk has room.
+    pub(super) fn save(&mut self, cx: &mut Cx, root: Root) {
+        let Saving { buffer, writes, queued, failed, .. } = &mut self.saving;
+        let Some(entry) = self.ledger.get(root) else { return buffer.remove(root) };
+        if writes.has(root) || buffer.is_withheld(root) {
+            return;
+        }
+        let chunks = buffer.get(root).map(|it| unsaved(cx, entry, it)).unwrap_or_default();
+        if chunks.is_empty() {
+            buffer.remove(root);
+        }
+        let has_claims = entry.has_unsaved_claims() && !entry.held().is_empty();
+        if (chunks.is_empty() && !has_claims) || failed.contains(&root) {
+            return;
+        }
+        if writes.has_room() {
+            let source = buffer.get(root).cloned().unwrap_or(Source::Pieces(Pieces::default()));
+            self.write(cx, entry.commitment, (&source, chunks), None);
+        } else if !queued.contains(&root) {
+            queued.push_back(root);
+        }
+    }
+
+    /// Saves a supplied block under a pin, whatever the disk has of it already.
+    pub(super) fn save_supply(
+        &mut self,
+        cx: &mut Cx,
+        block: Arc<Encoded>,
+        pin: Claim,
+        askers: Vec<PeerId>,
+    ) {
+        let commitment = block.commitment();
+        let source = Source::Verdict(Verdict::Available(block.clone()));
+        let entry = self.ledger.get(commitment.root());
+        let mut chunks = entry.map(|entry| unsaved(cx, entry, &source)).unwrap_or_default();
+        chunks.insert_run(0..commitment.layout().k());
+        self.write(cx, commitment, (&source, chunks), Some((pin, block, askers)));
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Cx,
+        commitment: Commitment,
+        (source, chunks): (&Source, IndexSet),
+        supply: Option<(Claim, Arc<Encoded>, Vec<PeerId>)>,
+    ) {
+        let root = commitment.root();
+        let mut claims = self.ledger.claims_to_save(cx.now, root);
+        let supply = supply.map(|(pin, block, askers)| {
+            claims.retain(|claim| claim.key() != pin.key());
+            claims.push(pin);
+            (block, askers)
+        });
+        let (to_save, bytes) = (source.to_save(chunks.clone()), source.bytes(commitment));
+        let write = Write { root, began_at: cx.now, claims: claims.clone(), chunks, bytes, supply };
+        let id = self.saving.writes.begin(cx.now, write);
+        let save = Save { id, commitment, claims, chunks: to_save };
+        cx.outputs.push_back(Output::Disk(DiskJob::Save(Box::new(save))));
+    }
+
+    pub(super) fn on_saved(&mut self, cx: &mut Cx, view: &View, id: u64, is_synced: bool) {
+        let Some(write) = self.saving.writes.end(cx.now, id, is_synced) else { return };
+        let root = write.root;
+        if is_synced {
+            // A pin enters the ledger only now, so that a failed supply promises nothing.
+            if let Some(((block, _), pin)) = write.supply.as_ref().zip(write.claims.last()) {
+                self.ledger.claim(cx.now, block.commitment(), pin.clone());
+            }
+            let has_gained =
+                self.ledger.get(root).is_some_and(|it| !write.chunks.is_subset(it.held()));
+            self.ledger.on_saved(cx.now, root, &write.claims, &write.chunks);
+            self.acknowledge(cx, root, &write.claims, has_gained);
+            self.saving.queued.append(&mut self.saving.failed);
+        } else {
+            cx.command(Command::Incident(Incident::SaveFailed));
+            if self.ledger.get(root).is_some() && !self.saving.failed.contains(&root) {
+                self.saving.failed.push_back(root);
+            }
+        }
+        self.review(cx, root);
+        if let Some((block, askers)) = write.supply {
+            self.end_supply(cx, view, block, askers, is_synced);
+        }
+        while self.saving.writes.has_room()
+            && let Some(next) = self.saving.queued.pop_front()
+        {
+            self.review(cx, next);
+        }
+        self.release_verdicts(cx);
+    }
+
+    /// Gives the receipts that a save has made possible.
+    fn acknowledge(&self, cx: &mut Cx, root: Root, saved: &[Claim], has_gained: bool) {
+        let Some(entry) = self.ledger.get(root).filter(|_| self.may_confirm(cx)) else { return };
+        let latest = entry.latest().filter(|_| has_gained).map(|lease| lease.claim.key());
+        let mut keys = Vec::from_iter(saved.iter().map(Claim::key).chain(latest));
+        keys.sort_unstable();
+        keys.dedup();
+        let synced = keys.into_iter().filter_map(|key| entry.synced(key));
+        let (published, others): (Vec<_>, Vec<_>) =
+            synced.partition(|synced| matches!(synced.lease.claim, Claim::Published { .. }));
+        for (nth, synced) in published.iter().enumerate() {
+            if let Some(slot) = synced.lease.claim.slot()
+                && (saved.contains(&synced.lease.claim) || nth + 1 == published.len())
+            {
+                let (block, receipt) = synced.receipt(cx.config, slot);
+                cx.report(Event::Custody { block, has_header: true, receipt: Box::new(receipt) });
+            }
+            if let Some(receipt) = synced.whole_receipt(cx.config) {
+                cx.command(Command::Receipt(Box::new(receipt)));
+            }
+        }
+        if let Some(synced) = others.first().filter(|_| has_gained && published.is_empty()) {
+            let slot = synced.lease.claim.slot().unwrap_or(u64::MAX).min(cx.members.slot());
+            let (block, receipt) = synced.receipt(cx.config, slot);
+            cx.report(Event::Custody { block, has_header: false, receipt: Box::new(receipt) });
+        }
+    }
+
+    pub(super) fn may_confirm(&self, cx: &Cx) -> bool {
+        !is_follower(cx) && !self.draining.is_on()
+    }
+
+    pub(super) fn on_receipt_wanted(&mut self, cx: &mut Cx, block: BlockId, is_overdue: bool) {
+        let may_confirm = self.may_confirm(cx);
+        let Some(entry) = self.ledger.get_mut(block.root).filter(|_| may_confirm) else { return };
+        if IndexSet::from(0..entry.k()).is_subset(entry.held()) {
+            self.after_look(cx, AfterLook::Receipt(block));
+        } else if is_overdue && entry.published_in(block.slot).next().is_some() {
+            entry.is_verdict_due = entry.is_valid != Some(false);
+            self.review(cx, block.root);
+        }
+    }
+
+    pub(super) fn after_look(&mut self, cx: &mut Cx, action: AfterLook) {
+        let Saving { looking, next_look, .. } = &mut self.saving;
+        if looking.is_empty() {
+            looking.push(action);
+            cx.outputs.push_back(Output::Disk(DiskJob::Look));
+        } else if next_look.len() < MAX_AFTER_LOOK && !next_look.contains(&action) {
+            next_look.push(action);
+        }
+    }
+
+    pub(super) fn on_looked(&mut self, cx: &mut Cx, view: &View) {
+        let next = std::mem::take(&mut self.saving.next_look);
+        if !next.is_empty() {
+            cx.outputs.push_back(Output::Disk(DiskJob::Look));
+        }
+        for action in std::mem::replace(&mut self.saving.looking, next) {
+            match action {
+                _ if !self.may_confirm(cx) => {}
+                AfterLook::Receipt(block) => {
+                    let Some(entry) = self.ledger.get(block.root) else { continue };
+                    let synced = entry
+                        .published_in(block.slot)
+                        .filter_map(|it| entry.synced(it.claim.key()));
+                    for receipt in synced.filter_map(|synced| synced.whole_receipt(cx.config)) {
+                        cx.command(Command::Receipt(Box::new(receipt)));
+                    }
+                }
+                AfterLook::Confirmation(peer, nonce, blocks) => {
+                    self.confirm(cx, view, peer, nonce, blocks);
+                }
+            }
+        }
+    }
+
+    pub(super) fn tick_saving(&mut self, cx: &mut Cx) {
+        let Saving { buffer, writes, .. } = &self.saving;
+        if buffer.is_half_full() && (writes.has_failed(cx.now) || writes.is_lagging(cx.now)) {
+            self.seek_holders(cx);
+        }
+        self.release_verdicts(cx);
+        self.saving.failed.retain(|&root| self.ledger.get(root).is_some());
+        self.saving.queued.retain(|&root| self.ledger.get(root).is_some());
+        while self.saving.writes.is_retry_due(cx.now)
+            && let Some(root) = self.saving.failed.pop_front()
+        {
+            self.review(cx, root);
+        }
+        if self.saving.writes.is_retry_due(cx.now) {
+            self.probe_disk(cx);
+        }
+    }
+
+    /// Saves the newest claim once more, since nothing else would show that the disk works again.
+    fn probe_disk(&mut self, cx: &mut Cx) {
+        let mut claims = self.ledger.in_slots(0..u64::MAX).rev().chain(self.ledger.undated());
+        let newest =
+            claims.find(|(it, lease)| lease.on_disk == OnDisk::Synced && !it.held().is_empty());
+        let newest = newest.map(|(entry, lease)| (entry.commitment.root(), lease.claim.key()));
+        drop(claims);
+        if let Some((root, key)) = newest {
+            self.ledger.save_again(root, key);
+            self.review(cx, root);
+        }
+    }
+
+    /// Tells the live path what it can read of a root, if that has changed.
+    pub(super) fn offer_chunks(&mut self, cx: &mut Cx, root: Root) {
+        let known = self.saving.offered.get(&root);
+        let entry = self.ledger.get(root);
+        let Some(commitment) = entry.map(|it| it.commitment).or(known.map(|it| it.0)) else {
+            return;
+        };
+        let mut chunks = entry.map(Entry::readable).unwrap_or_default();
+        if let Some((entry, source)) = entry.zip(self.saving.buffer.get(root)) {
+            chunks.add_all(&unsaved(cx, entry, source));
+        }
+        if known.map_or(&IndexSet::EMPTY, |known| &known.1) != &chunks {
+            match chunks.is_empty() {
+                true => self.saving.offered.remove(&root),
+                false => self.saving.offered.insert(root, (commitment, chunks.clone())),
+            };
+            self.repairing.on_ledger_changed();
+            cx.command(Command::Stored(commitment, chunks));
+        }
+    }
+
+    /// The chunks that can be served, from the disk or from the buffer.
+    pub(super) fn servable(&self, root: Root) -> &IndexSet {
+        static NONE: IndexSet = IndexSet::EMPTY;
+        self.saving.offered.get(&root).map_or(&NONE, |(_, chunks)| chunks)
+    }
+
+    pub(super) fn on_read(&mut self, cx: &mut Cx, root: Root, wanted: &IndexSet) {
+        let buffered = self.saving.buffer.get(root).map(|it| it.take(wanted)).unwrap_or_default();
+        let readable = self.ledger.get(root).map(Entry::readable).unwrap_or_default();
+        let rest = wanted.difference(&buffered.iter().map(Chunk::index).collect());
+        let rest = rest.intersection(&readable);
+        if rest.is_empty() {
+            return cx.command(Command::Read(root, Ok(Pieces::from_iter(buffered))));
+        }
+        let reads = self.saving.reads.entry(root).or_default();
+        reads.push_back((rest.clone(), buffered));
+        // An answer names only its root, so a second read waits for the first.
+        if reads.len() == 1 {
+            cx.outputs.push_back(Output::Disk(DiskJob::Load(root, rest)));
+        }
+    }
+
+    pub(super) fn on_loaded(&mut self, cx: &mut Cx, root: Root, result: Result<Pieces, DiskError>) {
+        let mut reads = self.saving.reads.remove(&root).unwrap_or_default();
+        let Some((asked, buffered)) = reads.pop_front() else { return };
+        if let Some((next, _)) = reads.front() {
+            cx.outputs.push_back(Output::Disk(DiskJob::Load(root, next.clone())));
+            self.saving.reads.insert(root, reads);
+        }
+        match &result {
+            Ok(pieces) => {
+                let damaged = asked.difference(&pieces.chunks.iter().map(Chunk::index).collect());
+                self.on_lost(cx, root, &damaged, &[]);
+            }
+            Err(_) => cx.command(Command::Incident(Incident::LoadFailed)),
+        }
+        let result = result.map(|pieces| pieces.chunks.into_iter().chain(buffered).collect());
+        cx.command(Command::Read(root, result));
+    }
+
+    pub(super) fn on_restored(&mut self, cx: &mut Cx, restored: Restored) {
+        let root = restored.commitment.root();
+        let is_unknown = |header: &&_| !self.is_accepted(header);
+        let headers = restored.claims.iter().filter_map(|(claim, age)| match claim {
+            Claim::Published { header } => Some((*Some(header).filter(is_unknown)?, *age)),
+            _ => None,
+        });
+        let headers = Vec::from_iter(headers);
+        self.ledger.on_restored(cx.now, restored);
+        let Some(entry) = self.ledger.get_mut(root) else { return };
+        let latest = headers.iter().map(|(header, _)| header.slot).max();
+        entry.unreported.extend(latest);
+        self.expiry.on_restored();
+        self.on_pin_restored(root);
+        self.draining.add(cx.now, root);
+        self.repairing.on_ledger_changed();
+        self.review(cx, root);
+        // Checking a signature takes 50 microseconds, and the live path has no use for others' old headers.
+        let first_live = *cx.members.live_slots().start();
+        for (header, age) in headers {
+            if (header.proposer == cx.members.key() || header.slot >= first_live)
+                && let Some(header) = Checked::header(header, &cx.config.chain)
+            {
+                cx.command(Command::Header { header: Box::new(header), age: Some(age) });
+            }
+        }
+    }
+
+    pub(super) fn on_lost(
+        &mut self,
+        cx: &mut Cx,
+        root: Root,
+        chunks: &IndexSet,
+        keys: &[ClaimKey],
+    ) {
+        if chunks.is_empty() && keys.is_empty() {
+            return;
+        }
+        self.ledger.on_lost(root, chunks, keys);
+        self.review(cx, root);
+        if !keys.is_empty() {
+            // The whole directory may have gone, and the log of records with it.
+            self.records.rewrite_by(cx.now);
+        }
+        let is_gone = self.ledger.get(root).is_some_and(|entry| entry.held().is_empty());
+        if (is_gone || !keys.is_empty()) && !is_follower(cx) {
+            self.jobs.wait_for(root);
+        }
+    }
+}

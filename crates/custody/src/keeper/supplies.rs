@@ -1,0 +1,354 @@
+//! Pins the blocks that the chain supplies, has keepers record the pins, and takes lost pins back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use swell_codec::{Commitment, Encoded, Root, Verdict};
+use swell_types::seam::Command;
+use swell_types::wire::repair::Repair;
+use swell_types::{
+    Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Time, Timing,
+};
+
+use super::repairing::{LINGER, Round};
+use super::{Keeper, is_follower, is_live, validator_key};
+use crate::cx::Cx;
+use crate::ledger::{Entry, Lease, Retention, longer};
+use crate::pins::{self, Reach};
+use crate::view::View;
+use crate::{DiskJob, Output};
+
+/// The room for supplied blocks: so many for each retained slot, and so many at most.
+const SUPPLIED_PER_SLOT: u64 = 4;
+const MAX_SUPPLIED: u64 = 4096;
+/// So many keepers stay linked at all times, so that a new pin is recorded before its supply returns.
+const STANDING_KEEPERS: usize = 3;
+const KEEPER_DIALS_PER_TICK: usize = 4;
+/// A keeper that lags gets so many messages in a tick.
+const MESSAGES_PER_TICK: usize = 8;
+/// A keeper's link stays for this long after a record, since more tend to follow.
+const KEEPER_LINGER: Duration = Duration::from_secs(10);
+
+/// Why a supplied block is not kept. Peers that wanted it are served from memory all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SupplyError {
+    /// The room for supplied blocks is full.
+    NoRoom,
+    /// The disk has refused the block.
+    NotSaved,
+    /// The node is draining, and confirms nothing.
+    Draining,
+}
+
+/// What is left of the pins of a root: its own, and any that it has taken over.
+fn pin_term(now: Time, entry: &Entry, retention: &Retention) -> Option<Term> {
+    let is_pin = |it: &Lease| matches!(it.claim, Claim::Pinned { .. } | Claim::Adopted { .. });
+    entry.term(now, retention, is_pin)
+}
+
+fn supplied_room(cx: &Cx) -> u64 {
+    (SUPPLIED_PER_SLOT * cx.members.calendar().retained()).min(MAX_SUPPLIED)
+}
+
+impl Keeper {
+    /// Pins a block. `askers` have wanted it; if there are any, it counts against the peers' room, and is
+    /// lent to them if it is not kept.
+    pub(crate) fn supply(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        block: Arc<Encoded>,
+        askers: Vec<PeerId>,
+    ) {
+        let root = block.commitment().root();
+        let slot =
+            self.ledger.get(root).and_then(|entry| entry.header(cx.members)).map(|it| it.slot);
+        let takes_room = slot.is_none_or(|slot| !cx.members.live_slots().contains(&slot));
+        if self.draining.is_on() {
+            self.refuse_supply(cx, view, block, askers, SupplyError::Draining);
+        } else if takes_room && !self.supplied.contains(&root) && !self.has_room(cx, &askers) {
+            self.refuse_supply(cx, view, block, askers, SupplyError::NoRoom);
+        } else {
+            self.supplied.extend(takes_room.then_some(root));
+            let pin = Claim::Pinned { slot: Self::slot_by_clock(cx, view) };
+            self.save_supply(cx, block, pin, askers);
+        }
+    }
+
+    /// Blocks that peers want may take half of the room, and those that only followers want a quarter.
+    /// Pins whose slots have expired before their time have as much room again, or more if they are small.
+    fn has_room(&self, cx: &Cx, askers: &[PeerId]) -> bool {
+        let divisor = match askers {
+            [] => 1,
+            _ if askers.iter().all(|&peer| FollowerId::of(peer).is_some()) => 4,
+            _ => 2,
+        };
+        let (room, count) = (supplied_room(cx) / divisor, self.supplied.len() as u64);
+        if count < room {
+            return true;
+        }
+        let retention = &self.ledger.retention;
+        let retained = retention.oldest()..retention.first_false_slot().unwrap_or(Slot::MAX);
+        let (mut expired, mut bytes) = (0, 0);
+        for entry in self.supplied.iter().filter_map(|&root| self.ledger.get(root)) {
+            let slot = entry.lease(ClaimKey::Pinned).and_then(|lease| lease.claim.slot());
+            expired += u64::from(slot.is_some_and(|slot| !retained.contains(&slot)));
+            bytes += entry.commitment.layout().block_bytes();
+        }
+        let are_small = bytes < room.saturating_mul(cx.config.max_block_bytes);
+        count - expired < room
+            && (count < 2 * room || (are_small && count < MAX_SUPPLIED / divisor))
+    }
+
+    fn refuse_supply(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        block: Arc<Encoded>,
+        askers: Vec<PeerId>,
+        error: SupplyError,
+    ) {
+        let commitment = block.commitment();
+        // A block that has a header, or that a client waits for, is kept as if it had been fetched.
+        self.on_verdict(
+            cx,
+            view,
+            commitment,
+            &Verdict::Available(block.clone()),
+            Timing::default(),
+        );
+        if !askers.is_empty() {
+            cx.command(Command::Lend(block, askers));
+        }
+        cx.outputs.push_back(Output::Supplied(commitment.root(), Err(error)));
+    }
+
+    pub(super) fn end_supply(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        block: Arc<Encoded>,
+        askers: Vec<PeerId>,
+        is_synced: bool,
+    ) {
+        let root = block.commitment().root();
+        if !is_synced {
+            self.free_rooms(root);
+            return self.refuse_supply(cx, view, block, askers, SupplyError::NotSaved);
+        }
+        // Only a block that was published here takes no time.
+        let timing = Timing { verdict: Duration::from_micros(1), ..Timing::default() };
+        self.give_verdict(cx, root, &Verdict::Available(block), timing);
+        self.review(cx, root);
+        self.record_pin(root);
+        self.follow_sets(cx);
+        // The record leaves before the answer does. In a burst of supplies the keepers take turns.
+        let linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| is_live(cx, peer)));
+        let freest = linked.iter().copied().max_by_key(|&peer| self.pacer.left(peer));
+        for peer in linked {
+            if Some(peer) == freest || !self.pacer.is_half_spent(peer) {
+                self.send_records(cx, peer);
+            }
+        }
+        let result = if self.draining.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
+        cx.outputs.push_back(Output::Supplied(root, result));
+    }
+
+    pub(super) fn pin_term(&self, now: Time, entry: &Entry) -> Option<Term> {
+        pin_term(now, entry, &self.ledger.retention)
+    }
+
+    /// True if a root was pinned while a header of it was live.
+    fn is_pinned_live(&self, entry: &Entry) -> bool {
+        let retention = &self.ledger.retention;
+        let pinned =
+            entry.lease(ClaimKey::Pinned).map(|it| it.claim.slot().unwrap_or(retention.slot()));
+        let both = pinned.zip(entry.latest_slot());
+        both.is_some_and(|(pinned, published)| {
+            retention.calendar().live(pinned).contains(&published)
+        })
+    }
+
+    /// Has the keepers told of a root's pin, if it has one.
+    pub(super) fn record_pin(&mut self, root: Root) {
+        let Some(entry) = self.ledger.get(root) else { return };
+        match [ClaimKey::Pinned, ClaimKey::Adopted].map(|key| entry.lease(key).is_some()) {
+            [false, false] => {}
+            [true, false] if self.is_pinned_live(entry) => self.outbox.push(root, Reach::Few),
+            _ => self.outbox.push(root, Reach::All),
+        }
+    }
+
+    pub(super) fn on_pin_restored(&mut self, root: Root) {
+        let pinned = self.ledger.get(root).filter(|entry| entry.lease(ClaimKey::Pinned).is_some());
+        if pinned.is_some_and(|entry| !self.is_pinned_live(entry)) {
+            self.supplied.insert(root);
+        }
+        for lease in self.ledger.get(root).into_iter().flat_map(Entry::latest) {
+            if let Claim::Adopted { from, .. } = lease.claim {
+                self.on_trust.entry(from).or_default().insert(root);
+            }
+        }
+        if self.repairing.round != Round::Listing {
+            self.record_pin(root);
+        }
+    }
+
+    /// Records the pins that were on the disk. That waits for the keepers' lists, since the disk may be old.
+    pub(super) fn record_restored_pins(&mut self) {
+        let roots = self.ledger.entries().map(|entry| entry.commitment.root());
+        for root in Vec::from_iter(roots.filter(|&root| !self.outbox.contains(root))) {
+            self.record_pin(root);
+        }
+    }
+
+    /// Gives back the room of a root's claims that have gone.
+    pub(super) fn free_rooms(&mut self, root: Root) {
+        let entry = self.ledger.get(root);
+        let has = |key| entry.is_some_and(|entry| entry.lease(key).is_some());
+        if !has(ClaimKey::Pinned) && !self.saving.writes.has(root) {
+            self.supplied.remove(&root);
+        }
+        if !has(ClaimKey::Pinned) && !has(ClaimKey::Adopted) {
+            self.outbox.remove(root);
+        }
+        if entry.is_none() {
+            self.on_trust.retain(|_, roots| !(roots.remove(&root) && roots.is_empty()));
+        }
+    }
+
+    /// Takes room for a root that is kept on one key's word, and says whether there was any. A key's room
+    /// holds all that an honest node can owe. Once all keys have two such rooms, each has only a sixteenth.
+    pub(super) fn take_on_trust(&mut self, cx: &Cx, key: PublicKey, root: Root) -> bool {
+        let room = (2 * supplied_room(cx) + 2 * cx.members.calendar().kept()) as usize;
+        let total: usize = self.on_trust.values().map(|roots| roots.len()).sum();
+        let roots = self.on_trust.entry(key).or_default();
+        let limit = if total < 2 * room { room } else { room / 16 };
+        roots.contains(&root) || (roots.len() < limit && roots.insert(root))
+    }
+
+    fn send_records(&mut self, cx: &mut Cx, peer: PeerId) {
+        let (now, config, ledger) = (cx.now, cx.config, &self.ledger);
+        let record_of = |root| {
+            let entry = ledger.get(root)?;
+            Some(pins::record(config, entry.commitment, pin_term(now, entry, &ledger.retention)?))
+        };
+        let messages = if cx.links.is_capped { 1 } else { MESSAGES_PER_TICK };
+        self.outbox.flush(cx, &mut self.pacer, (peer, messages), record_of);
+    }
+
+    pub(super) fn tick_pins(&mut self, cx: &mut Cx) {
+        if is_follower(cx) {
+            return;
+        }
+        cx.outputs.extend(self.records.compact(cx.now, &self.ledger.retention).map(Output::Disk));
+        let linked = self.outbox.keepers().filter(|&peer| is_live(cx, peer));
+        let standing = Vec::from_iter(linked.take(STANDING_KEEPERS));
+        standing.iter().for_each(|&peer| cx.command(Command::Keep(peer, LINGER)));
+        let (linked, mut to_dial): (Vec<_>, Vec<_>) =
+            self.outbox.lagging().partition(|&peer| is_live(cx, peer));
+        for peer in linked {
+            self.send_records(cx, peer);
+            cx.command(Command::Keep(peer, KEEPER_LINGER));
+        }
+        if standing.len() < STANDING_KEEPERS {
+            let unlinked = Vec::from_iter(self.outbox.keepers().filter(|&it| !is_live(cx, it)));
+            to_dial.extend(unlinked.choose(cx.rng));
+        }
+        for &peer in
+            to_dial.choose_multiple(cx.rng, cx.links.dial_budget.min(KEEPER_DIALS_PER_TICK))
+        {
+            cx.command(Command::Dial(peer, LINGER));
+        }
+    }
+
+    /// An owner has sent records for this node to keep.
+    pub(super) fn on_pins(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        peer: PeerId,
+        session: u32,
+        (after, upto): (u64, u64),
+        records: &[PinRecord],
+    ) {
+        let Some(owner) = validator_key(cx, peer) else { return };
+        let records = Vec::from_iter(records.iter().map(|&record| (owner, record)));
+        self.keep_records(cx, view, &records);
+        if !records.is_empty() {
+            cx.outputs.push_back(Output::Disk(DiskJob::Pins { records, is_all: false }));
+        }
+        let upto = self.records.on_numbers(owner, session, after, upto);
+        if !self.pacer.is_clogged(peer) {
+            cx.send(peer, Repair::PinsKept { session, upto });
+        }
+    }
+
+    pub(super) fn keep_records(
+        &mut self,
+        cx: &Cx,
+        view: &View,
+        records: &[(PublicKey, PinRecord)],
+    ) {
+        let reached = self.expiry.reached.max(view.frontier(cx.members));
+        for &record in records {
+            self.records.insert(cx.now, record, reached, &self.ledger.retention);
+        }
+    }
+
+    /// A keeper has returned the record of one of this key's pins. The pin is restored if the ledger lacks it.
+    pub(super) fn on_own_record(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        peer: PeerId,
+        record: &PinRecord,
+    ) {
+        let Some(keeper) = validator_key(cx, peer) else { return };
+        let (root, term) = (record.commitment.root(), record.term);
+        let own_slots = self.ledger.get(root).into_iter().flat_map(|entry| {
+            let pins = [ClaimKey::Pinned, ClaimKey::Adopted].into_iter();
+            pins.filter_map(|key| Some(entry.lease(key)?.claim.slot()))
+        });
+        let end = |slot: Option<Slot>| slot.unwrap_or(Slot::MAX);
+        let is_covered = own_slots.map(end).max() >= Some(end(term.slot));
+        let oldest = cx.members.calendar().oldest_for_clients(view.frontier(cx.members));
+        let is_expired = end(term.slot) < oldest;
+        let is_over =
+            is_expired && (term.left_ms == 0 || self.ledger.tombstones.get(root).is_some());
+        if is_covered || is_over || !pins::is_own(cx.config, record) {
+            return;
+        }
+        // Only a slot that is still retained proves that the keeper is not replaying an old record.
+        let is_proven = term.slot.is_some() && !is_expired;
+        if is_proven || self.take_on_trust(cx, keeper, root) {
+            let slot = term.slot.or(Self::slot_by_clock(cx, view));
+            self.adopt(cx, record.commitment, keeper, Term { slot, ..term });
+            self.repairing.pins.on_learnt(cx.now);
+            self.jobs.wait_for(root);
+            self.draining.add(cx.now, root);
+        }
+    }
+
+    /// Takes over a promise, without shortening one that was taken over before.
+    pub(super) fn adopt(
+        &mut self,
+        cx: &mut Cx,
+        commitment: Commitment,
+        from: PublicKey,
+        mut term: Term,
+    ) {
+        let root = commitment.root();
+        if let Some(earlier) = self.ledger.get(root).and_then(|it| it.lease(ClaimKey::Adopted)) {
+            term = longer(term, earlier.term(cx.now));
+        }
+        self.ledger.claim(
+            cx.now,
+            commitment,
+            Claim::Adopted { from, slot: term.slot, left_ms: term.left_ms },
+        );
+        self.record_pin(root);
+        self.review(cx, root);
+    }
+}

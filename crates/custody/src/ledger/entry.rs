@@ -1,0 +1,254 @@
+//! The ledger's entry for one root: its chunks and its claims.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swell_codec::Commitment;
+use swell_types::{
+    BlockId, Claim, ClaimKey, Config, Header, IndexSet, Membership, PublicKey, Receipt, Slot, Term,
+    Time, Timing,
+};
+
+use super::Retention;
+
+/// An idle chain publishes one root in thousands of slots. Only so many of the latest decide what is owed.
+const LATEST_HEADERS: usize = 8;
+
+/// How much of a claim the disk has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnDisk {
+    Absent,
+    /// The disk has a claim with this key, but it is older or not synced.
+    Stale,
+    Synced,
+}
+
+/// A claim, with its times.
+#[derive(Clone, Debug)]
+pub struct Lease {
+    pub claim: Claim,
+    pub on_disk: OnDisk,
+    /// When this process made the claim, or read it from the disk.
+    pub since: Time,
+    /// The end of the running time that is promised to others.
+    pub owed_until: Time,
+    /// The end of the running time for which the claim is really kept.
+    pub kept_until: Time,
+}
+
+impl Lease {
+    pub fn new(now: Time, claim: Claim, age: Duration, retention: &Retention) -> Self {
+        let owed = match claim {
+            Claim::Copied { left_ms, .. } | Claim::Adopted { left_ms, .. } => {
+                Duration::from_millis(left_ms).min(retention.promised())
+            }
+            _ => retention.promised(),
+        };
+        Self {
+            claim,
+            on_disk: OnDisk::Absent,
+            since: now,
+            owed_until: now + owed.saturating_sub(age),
+            kept_until: now + retention.kept().saturating_sub(age),
+        }
+    }
+
+    /// The header whose signature gives the claim its slot.
+    pub fn signed(&self) -> Option<&Header> {
+        match &self.claim {
+            Claim::Copied { header, .. } => Some(header),
+            claim => claim.header(),
+        }
+    }
+
+    /// What is left of the promise.
+    pub fn term(&self, now: Time) -> Term {
+        Term { slot: self.claim.slot(), left_ms: (self.owed_until - now).as_millis() as u64 }
+    }
+
+    pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
+        retention.is_owed(now, self.term(now).slot, self.owed_until)
+    }
+}
+
+/// Proof that a claim and these chunks are synced. Only the ledger makes one, and a receipt needs one.
+pub struct Synced<'a> {
+    entry: &'a Entry,
+    pub lease: &'a Lease,
+}
+
+impl Synced<'_> {
+    /// A receipt for all the synced chunks.
+    pub fn receipt(&self, config: &Config, slot: Slot) -> (BlockId, Receipt) {
+        let block = BlockId { slot, root: self.entry.commitment.root() };
+        (block, Receipt::sign(&config.chain, &config.key, block, self.entry.held.clone()))
+    }
+
+    /// The receipt that counts for a certificate. It needs an accepted header and the first k chunks.
+    pub fn whole_receipt(&self, config: &Config) -> Option<(Header, Receipt)> {
+        let (header, chunks) = (*self.lease.claim.header()?, IndexSet::from(0..self.entry.k()));
+        let is_whole = chunks.is_subset(&self.entry.held);
+        is_whole.then(|| (header, Receipt::sign(&config.chain, &config.key, header.id(), chunks)))
+    }
+
+    pub fn can_rebuild(&self) -> bool {
+        self.entry.held.len() >= self.entry.k()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub commitment: Commitment,
+    pub(super) leases: BTreeMap<ClaimKey, Lease>,
+    /// The claims that are not synced.
+    pub(super) unsaved: BTreeSet<ClaimKey>,
+    /// The synced chunks.
+    pub(super) held: IndexSet,
+    /// Chunks that can be read, and must not be acknowledged.
+    pub(super) unsynced: IndexSet,
+    /// Chunks that were held, and are owed until they are held again.
+    pub(super) lost: IndexSet,
+    /// The saves that have added chunks in this process.
+    pub(super) saves: u32,
+    /// This process's verdict: true for available.
+    pub is_valid: Option<bool>,
+    pub timing: Timing,
+    /// The slots of accepted headers that have had no verdict event.
+    pub unreported: BTreeSet<Slot>,
+    /// True if the node must reach a verdict even if nobody asks.
+    pub is_verdict_due: bool,
+}
+
+impl Entry {
+    pub(super) fn new(commitment: Commitment, is_valid: Option<bool>) -> Self {
+        Self {
+            commitment,
+            leases: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            held: IndexSet::EMPTY,
+            unsynced: IndexSet::EMPTY,
+            lost: IndexSet::EMPTY,
+            saves: 0,
+            is_valid,
+            timing: Timing::default(),
+            unreported: BTreeSet::new(),
+            is_verdict_due: false,
+        }
+    }
+
+    pub fn k(&self) -> u32 {
+        self.commitment.layout().k()
+    }
+
+    pub fn held(&self) -> &IndexSet {
+        &self.held
+    }
+
+    pub fn has_unsynced(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    pub fn has_unsaved_claims(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
+    pub fn saves(&self) -> u32 {
+        self.saves
+    }
+
+    /// The chunks that the disk can give.
+    pub fn readable(&self) -> IndexSet {
+        let mut chunks = self.held.clone();
+        chunks.add_all(&self.unsynced);
+        chunks
+    }
+
+    /// True if this node has never had a chunk of the root.
+    pub fn is_bare(&self) -> bool {
+        let chunks = [&self.held, &self.unsynced, &self.lost];
+        self.is_valid.is_none() && chunks.iter().all(|chunks| chunks.is_empty())
+    }
+
+    pub fn lease(&self, key: ClaimKey) -> Option<&Lease> {
+        self.leases.get(&key)
+    }
+
+    pub fn synced(&self, key: ClaimKey) -> Option<Synced<'_>> {
+        let lease = self.lease(key).filter(|lease| lease.on_disk == OnDisk::Synced)?;
+        (!self.held.is_empty()).then_some(Synced { entry: self, lease })
+    }
+
+    fn of_kind(
+        &self,
+        kind: fn(Slot, PublicKey) -> ClaimKey,
+        (first, last): (Slot, Slot),
+    ) -> impl Iterator<Item = &Lease> {
+        let keys = kind(first, PublicKey([0; 32]))..=kind(last, PublicKey([u8::MAX; 32]));
+        self.leases.range(keys).rev().take(LATEST_HEADERS).map(|(_, lease)| lease)
+    }
+
+    /// The claims of accepted headers for one slot.
+    pub fn published_in(&self, slot: Slot) -> impl Iterator<Item = &Lease> {
+        self.of_kind(ClaimKey::Published, (slot, slot))
+    }
+
+    /// The latest claims of each kind.
+    pub fn latest(&self) -> impl Iterator<Item = &Lease> {
+        let single = [ClaimKey::Certified, ClaimKey::Pinned, ClaimKey::Adopted, ClaimKey::Fetched];
+        self.of_kind(ClaimKey::Published, (0, Slot::MAX))
+            .chain(self.of_kind(ClaimKey::Copied, (0, Slot::MAX)))
+            .chain(single.into_iter().filter_map(|key| self.lease(key)))
+    }
+
+    /// The latest header whose signer has its slot. A restart forgets named proposers, so an accepted
+    /// header counts until its slot is known to be another's.
+    pub fn header(&self, members: &Membership) -> Option<Header> {
+        let counts = |lease: &Lease, header: &Header| match members.proposer(header.slot) {
+            Some(proposer) => proposer == header.proposer,
+            None => lease.claim.header().is_some(),
+        };
+        let headers =
+            self.latest().filter_map(|it| it.signed().filter(|header| counts(it, header)));
+        headers.max_by_key(|header| header.slot).copied()
+    }
+
+    pub fn latest_slot(&self) -> Option<Slot> {
+        self.latest().filter_map(|lease| Some(lease.signed()?.slot)).max()
+    }
+
+    pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
+        self.latest().any(|lease| lease.is_owed(now, retention))
+    }
+
+    /// The longest promise among the claims that pass a test and are in force.
+    pub fn term(
+        &self,
+        now: Time,
+        retention: &Retention,
+        counts: impl Fn(&Lease) -> bool,
+    ) -> Option<Term> {
+        let owed = self.latest().filter(|lease| counts(lease) && lease.is_owed(now, retention));
+        owed.map(|lease| lease.term(now)).reduce(longer)
+    }
+
+    /// True if k chunks are owed, and not only a lane.
+    pub fn is_owed_whole(&self) -> bool {
+        let is_whole = |lease: &Lease| !matches!(lease.claim, Claim::Published { .. });
+        self.is_valid.is_some() || self.latest().any(is_whole)
+    }
+
+    /// The particular chunks that are owed: this node's lane, and what it has lost.
+    pub fn owed_chunks(&self, config: &Config, members: &Membership) -> IndexSet {
+        let mut chunks = self.lost.clone();
+        if let Some(header) = self.header(members).filter(|_| config.upstreams.is_empty()) {
+            chunks.add_all(&members.duty(header.slot, self.commitment.layout()));
+        }
+        chunks
+    }
+}
+
+/// The shortest term that covers both.
+pub fn longer(one: Term, other: Term) -> Term {
+    let slot = one.slot.zip(other.slot).map(|(one, other)| one.max(other));
+    Term { slot, left_ms: one.left_ms.max(other.left_ms) }
+}

@@ -1,0 +1,303 @@
+//! The ledger: one entry for each root, with the chunks that are held and the claims that keep them.
+//!
+//! A claim begins in memory, and is saved with the root's first chunks. The ledger changes its record of the
+//! disk only on the disk's news. [`Ledger::delete_ended`] is the only function that deletes.
+
+mod entry;
+mod retention;
+mod tombstones;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use swell_codec::{Commitment, Root};
+use swell_types::{Claim, ClaimKey, IndexSet, PublicKey, Restored, Slot, Time};
+
+pub use self::entry::{Entry, Lease, OnDisk, longer};
+pub use self::retention::Retention;
+pub use self::tombstones::{Tombstone, Tombstones};
+
+/// The store takes 1,000 claims in one save, and a supply adds its pin.
+const MAX_CLAIMS_PER_SAVE: usize = 999;
+
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    pub retention: Retention,
+    pub tombstones: Tombstones,
+    entries: BTreeMap<Root, Entry>,
+    /// Every claim by its slot. Those with no slot come first.
+    by_slot: BTreeSet<(Option<Slot>, Root, ClaimKey)>,
+}
+
+/// What [`Ledger::delete_ended`] has done to one root.
+pub struct Deleted {
+    pub commitment: Commitment,
+    /// The ended claims that the disk has.
+    pub on_disk: Vec<ClaimKey>,
+}
+
+fn first_in(slot: Option<Slot>) -> (Option<Slot>, Root, ClaimKey) {
+    (slot, Root::from_bytes([0; 32]), ClaimKey::Published(0, PublicKey([0; 32])))
+}
+
+impl Ledger {
+    pub fn new(retention: Retention) -> Self {
+        let tombstones = Tombstones::default();
+        Self { retention, tombstones, entries: BTreeMap::new(), by_slot: BTreeSet::new() }
+    }
+
+    pub fn get(&self, root: Root) -> Option<&Entry> {
+        self.entries.get(&root)
+    }
+
+    pub fn get_mut(&mut self, root: Root) -> Option<&mut Entry> {
+        self.entries.get_mut(&root)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    /// The roots after `root`, and then the others.
+    pub fn roots_after(&self, root: Root) -> impl Iterator<Item = Root> {
+        let later = self.entries.range(root..).skip_while(move |(first, _)| **first == root);
+        later.chain(self.entries.range(..=root)).map(|(&root, _)| root)
+    }
+
+    pub fn claim_count(&self) -> usize {
+        self.by_slot.len()
+    }
+
+    fn between(
+        &self,
+        slots: Range<Option<Slot>>,
+    ) -> impl DoubleEndedIterator<Item = (&Entry, &Lease)> {
+        let keys = self.by_slot.range(first_in(slots.start)..first_in(slots.end.max(slots.start)));
+        keys.map(|(_, root, key)| (&self.entries[root], key)).map(|(it, key)| (it, &it.leases[key]))
+    }
+
+    /// The claims of these slots, sorted by slot and root.
+    pub fn in_slots(
+        &self,
+        slots: Range<Slot>,
+    ) -> impl DoubleEndedIterator<Item = (&Entry, &Lease)> {
+        self.between(Some(slots.start)..Some(slots.end))
+    }
+
+    /// The claims that have no slot yet.
+    pub fn undated(&self) -> impl Iterator<Item = (&Entry, &Lease)> {
+        self.between(None..Some(0))
+    }
+
+    /// True if only slots count and a jump has expired the root. Its files stay, in case the jump is undone.
+    pub fn is_hidden(&self, entry: &Entry) -> bool {
+        let oldest = self.retention.oldest();
+        let has_expired = |lease: &Lease| lease.signed().is_some_and(|it| it.slot < oldest);
+        self.retention.promised().is_zero() && entry.latest().all(has_expired)
+    }
+
+    /// Adds a claim, in place of the one with the same key. It has yet to be saved.
+    pub fn claim(&mut self, now: Time, commitment: Commitment, claim: Claim) -> &mut Lease {
+        self.insert(commitment, Lease::new(now, claim, Duration::ZERO, &self.retention))
+    }
+
+    fn insert(&mut self, commitment: Commitment, mut lease: Lease) -> &mut Lease {
+        let (root, key) = (commitment.root(), lease.claim.key());
+        let entry = self.entries.entry(root).or_insert_with(|| {
+            Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
+        });
+        if let Some(old) = entry.leases.remove(&key) {
+            self.by_slot.remove(&(old.claim.slot(), root, key));
+            if old.on_disk != OnDisk::Absent && lease.on_disk == OnDisk::Absent {
+                lease.on_disk = OnDisk::Stale;
+            }
+        }
+        match lease.on_disk {
+            OnDisk::Synced => entry.unsaved.remove(&key),
+            _ => entry.unsaved.insert(key),
+        };
+        self.by_slot.insert((lease.claim.slot(), root, key));
+        entry.leases.entry(key).or_insert(lease)
+    }
+
+    /// Sets the slot of a claim that has none from a signature.
+    pub fn set_slot(&mut self, now: Time, root: Root, key: ClaimKey, to: Option<Slot>) {
+        let Some(entry) = self.entries.get(&root) else { return };
+        let Some(mut lease) = entry.lease(key).cloned() else { return };
+        if let Claim::Pinned { slot } | Claim::Fetched { slot, .. } | Claim::Adopted { slot, .. } =
+            &mut lease.claim
+        {
+            *slot = to;
+            let since = if to.is_none() { now } else { lease.since };
+            self.insert(entry.commitment, Lease { on_disk: OnDisk::Absent, since, ..lease });
+        }
+    }
+
+    /// Has a synced claim written once more.
+    pub fn save_again(&mut self, root: Root, key: ClaimKey) {
+        if let Some(entry) = self.entries.get(&root)
+            && let Some(lease) = entry.lease(key).cloned()
+        {
+            self.insert(entry.commitment, Lease { on_disk: OnDisk::Absent, ..lease });
+        }
+    }
+
+    /// The claims that the next save of a root must write.
+    pub fn claims_to_save(&mut self, now: Time, root: Root) -> Vec<Claim> {
+        let Some(entry) = self.entries.get_mut(&root) else { return Vec::new() };
+        let mut claims = Vec::new();
+        for key in entry.unsaved.iter().rev().take(MAX_CLAIMS_PER_SAVE) {
+            let lease = entry.leases.get_mut(key).expect("an unsaved claim has a lease");
+            // A save sets the stored age to zero, so an inherited term must lose the time that has passed.
+            let left = lease.term(now).left_ms;
+            if let Claim::Copied { left_ms, .. } | Claim::Adopted { left_ms, .. } = &mut lease.claim
+            {
+                *left_ms = left;
+            }
+            claims.push(lease.claim.clone());
+        }
+        claims
+    }
+
+    /// The disk has synced these claims and chunks.
+    pub fn on_saved(&mut self, now: Time, root: Root, claims: &[Claim], chunks: &IndexSet) {
+        let Some(entry) = self.entries.get_mut(&root) else { return };
+        entry.saves += u32::from(!chunks.is_subset(&entry.held));
+        entry.held.add_all(chunks);
+        entry.unsynced = entry.unsynced.difference(chunks);
+        entry.lost = entry.lost.difference(chunks);
+        for claim in claims {
+            let Some(lease) = entry.leases.get_mut(&claim.key()) else { continue };
+            if lease.claim == *claim {
+                let fresh = Lease::new(now, claim.clone(), Duration::ZERO, &self.retention);
+                *lease = Lease { on_disk: OnDisk::Synced, since: lease.since, ..fresh };
+                entry.unsaved.remove(&claim.key());
+            } else {
+                lease.on_disk = OnDisk::Stale;
+                entry.unsaved.insert(claim.key());
+            }
+        }
+    }
+
+    /// Adds what the disk has of a root. An older copy of a directory shortens no claim.
+    pub fn on_restored(&mut self, now: Time, restored: Restored) {
+        let Restored { commitment, claims, chunks, unsynced } = restored;
+        let on_disk = if unsynced.is_empty() { OnDisk::Synced } else { OnDisk::Stale };
+        let end = |lease: &Lease| lease.claim.slot().unwrap_or(Slot::MAX);
+        for (claim, age) in claims {
+            let read = Lease { on_disk, ..Lease::new(now, claim, age, &self.retention) };
+            let known = self.get(commitment.root()).and_then(|it| it.lease(read.claim.key()));
+            let lease = match known.cloned() {
+                Some(known) if known.claim == read.claim => Lease { on_disk, ..known },
+                Some(known) if end(&known) >= end(&read) => {
+                    Lease { on_disk: OnDisk::Stale, ..known }
+                }
+                _ => read,
+            };
+            self.insert(commitment, lease);
+        }
+        let Some(entry) = self.entries.get_mut(&commitment.root()) else { return };
+        entry.held.add_all(&chunks.difference(&unsynced));
+        entry.unsynced.add_all(&unsynced);
+        entry.unsynced = entry.unsynced.difference(&entry.held);
+        entry.lost = entry.lost.difference(&entry.held);
+    }
+
+    /// The disk has lost these chunks and claims. They are still owed.
+    pub fn on_lost(&mut self, root: Root, chunks: &IndexSet, keys: &[ClaimKey]) {
+        let Some(entry) = self.entries.get_mut(&root) else { return };
+        entry.lost.add_all(&entry.readable().intersection(chunks));
+        entry.held = entry.held.difference(chunks);
+        entry.unsynced = entry.unsynced.difference(chunks);
+        for key in keys {
+            if let Some(lease) = entry.leases.get_mut(key) {
+                lease.on_disk = OnDisk::Absent;
+                entry.unsaved.insert(*key);
+            }
+        }
+    }
+
+    /// Finds the jumps from slot `from`, or from the first claim, to the current slot. A slot that has a
+    /// claim was once current, so the jumps are the long gaps between claims, and are as old as those claims.
+    pub fn find_jumps(&mut self, now: Time, from: Option<Slot>) {
+        let (to, fresh) = (self.retention.slot(), now + self.retention.kept());
+        let claims = self.in_slots(from.unwrap_or(0)..to.saturating_add(1));
+        let stored = claims.filter(|(_, lease)| lease.on_disk != OnDisk::Absent);
+        let points = stored.filter_map(|(_, it)| Some((it.claim.slot()?, it.kept_until)));
+        let first = from.map(|from| (from, Time::ZERO));
+        let points = Vec::from_iter(first.into_iter().chain(points).chain([(to, fresh)]));
+        for pair in points.windows(2) {
+            if self.retention.is_jump(pair[0].0, pair[1].0) {
+                self.retention.add_jump(now, pair[0].0, pair[1].0, pair[0].1.max(pair[1].1));
+            }
+        }
+    }
+
+    fn has_ended(&self, now: Time, entry: &Entry, lease: &Lease) -> bool {
+        let Some(slot) = lease.claim.slot() else { return false };
+        let is_signed = lease.signed().is_some();
+        let until = if entry.is_bare() || (is_signed && self.retention.promised().is_zero()) {
+            lease.owed_until
+        } else {
+            lease.kept_until
+        };
+        // A pin that took its slot from a clock that was ahead does not wait for that slot.
+        let is_false = self.retention.first_false_slot().is_some_and(|first| slot >= first);
+        self.retention.has_ended(now, slot, until) || (!is_signed && is_false && now >= until)
+    }
+
+    /// Deletes the claims of these slots that have ended, and each entry that has no claim left.
+    /// `is_saving` is true of a root that has a save under way.
+    pub fn delete_ended(
+        &mut self,
+        now: Time,
+        slots: Range<Slot>,
+        is_saving: impl Fn(Root) -> bool,
+    ) -> Vec<Deleted> {
+        let mut ended = BTreeMap::<Root, Vec<ClaimKey>>::new();
+        for (entry, lease) in self.in_slots(slots).filter(|it| self.has_ended(now, it.0, it.1)) {
+            ended.entry(entry.commitment.root()).or_default().push(lease.claim.key());
+        }
+        let mut deleted = Vec::new();
+        for (root, mut keys) in ended.into_iter().filter(|(root, _)| !is_saving(*root)) {
+            let entry = self.entries.get_mut(&root).expect("its claims have just been listed");
+            let is_on_disk = |key: &ClaimKey| entry.leases[key].on_disk != OnDisk::Absent;
+            let mut on_disk = Vec::from_iter(keys.iter().copied().filter(is_on_disk));
+            // The store deletes the chunks with their last claim, so one stays until its successor is saved.
+            let absent = entry.unsaved.iter().filter(|key| !is_on_disk(key)).count();
+            if keys.len() < entry.leases.len() && on_disk.len() + absent == entry.leases.len() {
+                let last = on_disk.pop();
+                keys.retain(|&key| Some(key) != last);
+            }
+            let tombstone =
+                Tombstone { is_valid: entry.is_valid, latest_slot: entry.latest_slot() };
+            for key in keys {
+                let lease = entry.leases.remove(&key).expect("it has just been listed");
+                entry.unsaved.remove(&key);
+                self.by_slot.remove(&(lease.claim.slot(), root, key));
+            }
+            deleted.push(Deleted { commitment: entry.commitment, on_disk });
+            if entry.leases.is_empty() {
+                if !entry.is_bare() {
+                    self.tombstones.insert(root, tombstone);
+                }
+                self.entries.remove(&root);
+            }
+        }
+        deleted
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.by_slot.len(), self.entries().map(|it| it.leases.len()).sum::<usize>());
+        for (&root, entry) in &self.entries {
+            assert!(!entry.leases.is_empty(), "an entry has no claim");
+            assert!(entry.held.end() <= entry.commitment.layout().n());
+            assert!(entry.held.first_common(&entry.lost).is_none());
+            for (&key, lease) in &entry.leases {
+                assert!(self.by_slot.contains(&(lease.claim.slot(), root, key)));
+                assert_eq!(entry.unsaved.contains(&key), lease.on_disk != OnDisk::Synced);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The records of pins, which let a node that has lost its disk find out what it was supplied with.
+//!
+//! A pin has no header, so it is in no peer's list of blocks. Its *owner* therefore sends a small record of it
+//! to up to 32 *keepers*. The [`Outbox`] is the owner's side, and [`Records`] is a keeper's.
+
+mod outbox;
+mod records;
+
+pub use outbox::{Outbox, Reach};
+pub use records::Records;
+use swell_codec::Commitment;
+use swell_types::{BlockId, Config, Epoch, PeerId, PinRecord, PublicKey, Slot, Term};
+
+const MAX_KEEPERS: usize = 32;
+
+/// Draws an owner's keepers by stake, without replacement (Efraimidis and Spirakis, 2006). Validators with
+/// no address come last, since the owner cannot dial them.
+pub fn keepers(epoch: &Epoch, owner: PublicKey) -> Vec<PeerId> {
+    let mut seeded = blake3::Hasher::new_derive_key("swell 1 keepers");
+    seeded.update(&epoch.fingerprint().to_be_bytes()).update(&owner.0);
+    let others = epoch.roster().validators().iter().filter(|validator| validator.key != owner);
+    let mut draws = Vec::from_iter(others.map(|validator| {
+        let hash = seeded.clone().update(&validator.key.0).finalize();
+        let lot = u32::from_be_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
+        let uniform = (f64::from(lot) + 0.5) / 2f64.powi(32);
+        let score = -uniform.ln() / (validator.stake as f64).max(f64::EPSILON);
+        // The bits of positive floats sort as the floats do.
+        (validator.address.is_none(), score.to_bits(), validator.key)
+    }));
+    draws.sort_unstable();
+    draws.iter().take(MAX_KEEPERS).filter_map(|(.., key)| epoch.find(key)).collect()
+}
+
+/// The record of one of this node's own pins.
+pub fn record(config: &Config, commitment: Commitment, term: Term) -> PinRecord {
+    let mut record = PinRecord { commitment, tag: [0; 16], term };
+    let secret = blake3::derive_key("swell 1 pin records", &config.key.to_bytes());
+    let mac = blake3::keyed_hash(&secret, &config.chain.statement(b"swell pin", place(&record)));
+    record.tag = *mac.as_bytes().first_chunk().expect("32 bytes");
+    record
+}
+
+/// True if this node's key has made the record, for this root and this slot.
+pub fn is_own(config: &Config, given: &PinRecord) -> bool {
+    let expected = record(config, given.commitment, given.term);
+    u128::from_le_bytes(expected.tag) == u128::from_le_bytes(given.tag)
+}
+
+/// A record's place in a list. Records with no slot come last.
+pub fn place(record: &PinRecord) -> BlockId {
+    BlockId { slot: record.term.slot.unwrap_or(Slot::MAX), root: record.commitment.root() }
+}

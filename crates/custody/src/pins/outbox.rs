@@ -1,0 +1,137 @@
+//! Sends the records of this node's pins to its keepers, by go-back-N.
+//!
+//! Each change to a pin gets the next number. A keeper acknowledges the number up to which it has all
+//! records. One that has restarted acknowledges 0, and so gets them all again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swell_codec::Root;
+use swell_types::wire::List;
+use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair};
+use swell_types::{PeerId, PinRecord, Time};
+
+use crate::cx::Cx;
+use crate::repair::Pacer;
+
+const SEND_AGAIN: Duration = Duration::from_secs(2);
+/// The number of keepers that get a record whose reach is [`Reach::Few`].
+const FEW_KEEPERS: usize = 4;
+
+/// How many keepers get a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    All,
+    /// The block has just been published, so every peer lists it anyway. A chain that supplies each block
+    /// before it votes would otherwise use up a proposer's allowance for control messages.
+    Few,
+}
+
+#[derive(Clone, Debug)]
+struct Cursor {
+    peer: PeerId,
+    sent: u64,
+    acknowledged: u64,
+    /// When to go back to the acknowledged number, and ask where the keeper stands.
+    retry_at: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Outbox {
+    session: u32,
+    last: u64,
+    log: BTreeMap<u64, (Root, Reach)>,
+    numbers: BTreeMap<Root, u64>,
+    /// In the order of the draw.
+    keepers: Vec<Cursor>,
+}
+
+impl Outbox {
+    /// `session` must differ from that of this key's last process.
+    pub fn new(session: u32) -> Self {
+        Self { session, last: 0, log: BTreeMap::new(), numbers: BTreeMap::new(), keepers: vec![] }
+    }
+
+    pub fn set_keepers(&mut self, keepers: &[PeerId]) {
+        let cursor = |&peer: &PeerId| {
+            let known = self.keepers.iter().find(|cursor| cursor.peer == peer).cloned();
+            known.unwrap_or(Cursor { peer, sent: 0, acknowledged: 0, retry_at: None })
+        };
+        self.keepers = keepers.iter().map(cursor).collect();
+    }
+
+    pub fn keepers(&self) -> impl Iterator<Item = PeerId> {
+        self.keepers.iter().map(|cursor| cursor.peer)
+    }
+
+    /// The keepers that may lack a record.
+    pub fn lagging(&self) -> impl Iterator<Item = PeerId> {
+        let last_for_all = self.log.iter().rev().find(|(_, (_, reach))| *reach == Reach::All);
+        let lasts = [self.log.last_key_value(), last_for_all].map(|last| last.map(|it| *it.0));
+        self.keepers.iter().enumerate().filter_map(move |(rank, cursor)| {
+            let last = lasts[usize::from(rank >= FEW_KEEPERS)]?;
+            (cursor.acknowledged < last || cursor.retry_at.is_some()).then_some(cursor.peer)
+        })
+    }
+
+    /// A root's pin is new, or has changed.
+    pub fn push(&mut self, root: Root, reach: Reach) {
+        self.remove(root);
+        self.last += 1;
+        self.numbers.insert(root, self.last);
+        self.log.insert(self.last, (root, reach));
+    }
+
+    pub fn contains(&self, root: Root) -> bool {
+        self.numbers.contains_key(&root)
+    }
+
+    pub fn remove(&mut self, root: Root) {
+        self.numbers.remove(&root).and_then(|number| self.log.remove(&number));
+    }
+
+    /// The keeper may have lost its records, so it is asked where it stands.
+    pub fn doubt(&mut self, now: Time, peer: PeerId) {
+        let cursor = self.keepers.iter_mut().find(|it| it.peer == peer && it.sent > 0);
+        cursor.into_iter().for_each(|cursor| cursor.retry_at = Some(now));
+    }
+
+    pub fn on_kept(&mut self, now: Time, peer: PeerId, session: u32, upto: u64) {
+        let cursor = self.keepers.iter_mut().find(|cursor| cursor.peer == peer);
+        let Some(cursor) = cursor.filter(|_| session == self.session) else { return };
+        let upto = upto.min(self.last);
+        if upto < cursor.acknowledged || upto >= cursor.sent {
+            (cursor.sent, cursor.retry_at) = (upto, None);
+        } else if upto > cursor.acknowledged {
+            cursor.retry_at = Some(now + SEND_AGAIN);
+        }
+        cursor.acknowledged = upto;
+    }
+
+    /// Sends a keeper what it lacks, in up to `messages` messages.
+    pub fn flush(
+        &mut self,
+        cx: &mut Cx,
+        pacer: &mut Pacer,
+        (peer, messages): (PeerId, usize),
+        record_of: impl Fn(Root) -> Option<PinRecord>,
+    ) {
+        let Some(rank) = self.keepers().position(|keeper| keeper == peer) else { return };
+        let cursor = &mut self.keepers[rank];
+        for _ in 0..messages {
+            let is_retry = cursor.retry_at.is_some_and(|at| cx.now >= at);
+            let after = if is_retry { cursor.acknowledged } else { cursor.sent };
+            let due = self.log.range(after + 1..);
+            let due = due.filter(|(_, (_, reach))| *reach == Reach::All || rank < FEW_KEEPERS);
+            let due = Vec::from_iter(due.take(ROOTS_PER_MESSAGE));
+            let upto = due.last().map_or(after, |(number, _)| **number);
+            let records = List(due.iter().filter_map(|(_, (root, _))| record_of(*root)).collect());
+            let message = Repair::Pins { session: self.session, after, upto, records };
+            if (due.is_empty() && !is_retry) || !pacer.send(cx, peer, message) {
+                return;
+            }
+            cursor.sent = upto;
+            cursor.retry_at = cursor.retry_at.filter(|_| !is_retry).or(Some(cx.now + SEND_AGAIN));
+        }
+    }
+}

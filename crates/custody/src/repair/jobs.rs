@@ -1,0 +1,287 @@
+//! The work of repair: one job for each root of which something is owed and not held.
+//!
+//! A job ends only when nothing is missing or owed. Jobs that gain nothing take turns, so that blocks which
+//! nobody has cannot starve the others. Readiness waits for a job only as long as there is reason to hope.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swell_codec::{Commitment, Root};
+use swell_types::seam::{Fetch, Goal, Priority, Progress};
+use swell_types::{Header, PeerId, Slot, Time};
+
+use crate::cx::Cx;
+
+const MAX_FETCHES: usize = 128;
+const MAX_LISTERS: usize = 8;
+/// A fetch that gains nothing for this long makes way for others, and then rests twice as long each time.
+const TURN: Duration = Duration::from_secs(12);
+const FIRST_REST: Duration = Duration::from_millis(500);
+const MAX_REST_DOUBLINGS: u32 = 6;
+/// Readiness waits this long for a block that no peer offers.
+const PATIENCE: Duration = Duration::from_secs(12);
+/// A search beyond the links takes this much longer for each validator.
+const PATIENCE_PER_VALIDATOR: Duration = Duration::from_millis(100);
+/// Readiness waits this long for a holder that is slow or out of reach. It is also each lister's budget:
+/// the time for which none of the blocks that it has listed may gain a chunk.
+const LONG_PATIENCE: Duration = Duration::from_secs(60);
+
+/// What is missing of one root.
+#[derive(Clone, Debug)]
+pub struct Need {
+    pub commitment: Commitment,
+    /// With no header, the block is in no peer's list, and its holders must be sought.
+    pub header: Option<Header>,
+    pub goal: Goal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Resting { until: Time },
+    Fetching { idle: Duration },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Wait {
+    /// Readiness does not depend on the job.
+    Background,
+    Awaited,
+    /// The job has gained nothing within its patience.
+    Unobtainable,
+}
+
+#[derive(Clone, Debug)]
+struct Job {
+    need: Need,
+    phase: Phase,
+    wait: Wait,
+    listers: Vec<PeerId>,
+    progress: Progress,
+    /// The most checked chunks that any fetch has reached.
+    best: u32,
+    /// The time spent on fetching since the last gain.
+    stalled: Duration,
+    turns: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Jobs {
+    all: BTreeMap<Root, Job>,
+    /// The roots that are being fetched, in the order in which they began.
+    fetching: Vec<Root>,
+    /// How much of its budget each lister has used.
+    wasted: BTreeMap<PeerId, Duration>,
+}
+
+impl Jobs {
+    /// Records what is missing of a root. A new job begins no earlier than `from`.
+    pub fn set(&mut self, root: Root, need: Option<Need>, from: Time) {
+        match (need, self.all.get_mut(&root)) {
+            (Some(need), Some(job)) => job.need = need,
+            (Some(need), None) => {
+                let job = Job {
+                    need,
+                    phase: Phase::Resting { until: from },
+                    wait: Wait::Background,
+                    listers: Vec::new(),
+                    progress: Progress::default(),
+                    best: 0,
+                    stalled: Duration::ZERO,
+                    turns: 0,
+                };
+                self.all.insert(root, job);
+            }
+            (None, Some(_)) => {
+                self.all.remove(&root);
+                self.fetching.retain(|&other| other != root);
+            }
+            (None, None) => {}
+        }
+    }
+
+    /// Makes readiness wait for a root, unless it has proved unobtainable.
+    pub fn wait_for(&mut self, root: Root) {
+        if let Some(job) = self.all.get_mut(&root).filter(|job| job.wait == Wait::Background) {
+            job.wait = Wait::Awaited;
+        }
+    }
+
+    /// A peer has listed a root. With `is_awaited`, readiness waits for it within that peer's budget.
+    pub fn on_listed(&mut self, now: Time, root: Root, peer: PeerId, is_awaited: bool) {
+        let has_budget = |peer: &PeerId| self.wasted.get(peer).is_none_or(|&it| it < LONG_PATIENCE);
+        let Some(job) = self.all.get_mut(&root).filter(|_| has_budget(&peer)) else { return };
+        job.listers.retain(has_budget);
+        let is_new = !job.listers.contains(&peer) && job.listers.len() < MAX_LISTERS;
+        if is_new {
+            job.listers.push(peer);
+            if job.turns > 0 && matches!(job.phase, Phase::Resting { .. }) {
+                job.phase = Phase::Resting { until: now };
+            }
+        }
+        if is_awaited && (is_new || job.wait == Wait::Background) {
+            (job.wait, job.stalled) = (Wait::Awaited, Duration::ZERO);
+        }
+    }
+
+    /// A peer is back, so the jobs that have waited for it rest no longer.
+    pub fn on_link_up(&mut self, now: Time, peer: PeerId) {
+        for job in self.all.values_mut().filter(|job| job.turns > 0) {
+            let may_hold = job.need.header.is_none() || job.listers.contains(&peer);
+            if may_hold && matches!(job.phase, Phase::Resting { .. }) {
+                job.phase = Phase::Resting { until: now };
+            }
+        }
+    }
+
+    pub fn on_progress(&mut self, root: Root, progress: Progress) {
+        let Some(job) = self.all.get_mut(&root) else { return };
+        job.progress = progress;
+        if progress.checked > job.best {
+            job.best = progress.checked;
+            self.on_gain(root);
+        }
+    }
+
+    /// A root has gained checked chunks.
+    pub fn on_gain(&mut self, root: Root) {
+        let Some(job) = self.all.get_mut(&root) else { return };
+        job.stalled = Duration::ZERO;
+        if let Phase::Fetching { idle } = &mut job.phase {
+            *idle = Duration::ZERO;
+        }
+        if job.wait == Wait::Awaited {
+            let is_credited = |peer: &PeerId| job.listers.contains(peer);
+            self.wasted.retain(|peer, wasted| *wasted >= LONG_PATIENCE || !is_credited(peer));
+        }
+    }
+
+    /// Charges `elapsed` to the fetches that wait for peers. Returns true if a lister has just used up its budget.
+    pub fn charge(&mut self, cx: &Cx, elapsed: Duration, is_saving: impl Fn(Root) -> bool) -> bool {
+        let validators = cx.members.current_epoch().roster().validators().len() as u32;
+        let is_live = |peer: &PeerId| cx.links.all.iter().any(|it| it.peer == *peer && it.is_live);
+        let mut blamed = BTreeSet::new();
+        self.fetching.retain(|&root| {
+            let job = self.all.get_mut(&root).expect("a fetch has a job");
+            let Phase::Fetching { idle } = &mut job.phase else { return false };
+            if job.progress.is_queued || is_saving(root) {
+                return true;
+            }
+            *idle += elapsed;
+            job.stalled += elapsed;
+            let is_offered = job.progress.offered >= job.need.commitment.layout().k();
+            let (turn, patience) = match job.need.header {
+                _ if is_offered => (TURN, LONG_PATIENCE),
+                None => [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into(),
+                Some(_) if job.listers.iter().all(is_live) => (TURN, PATIENCE),
+                Some(_) => (TURN, LONG_PATIENCE),
+            };
+            if job.wait == Wait::Awaited {
+                blamed.extend(&job.listers);
+            }
+            if job.stalled >= patience {
+                job.wait = Wait::Unobtainable;
+            }
+            // A holder's disk may be slow, so each turn is longer than the last.
+            if *idle < turn.max(LONG_PATIENCE.min(TURN * (job.turns + 1))) {
+                return true;
+            }
+            let rest = FIRST_REST * (1 << job.turns.min(MAX_REST_DOUBLINGS));
+            (job.phase, job.turns) = (Phase::Resting { until: cx.now + rest }, job.turns + 1);
+            false
+        });
+        let mut has_run_out = false;
+        for peer in blamed {
+            let wasted = self.wasted.entry(peer).or_default();
+            has_run_out |= *wasted < LONG_PATIENCE && *wasted + elapsed >= LONG_PATIENCE;
+            *wasted += elapsed;
+        }
+        if has_run_out {
+            let is_spent = |peer| self.wasted.get(peer).is_some_and(|&it| it >= LONG_PATIENCE);
+            for job in self.all.values_mut().filter(|job| !job.listers.is_empty()) {
+                if job.listers.iter().all(is_spent) {
+                    job.wait = Wait::Unobtainable;
+                }
+            }
+        }
+        has_run_out
+    }
+
+    /// Begins the fetches that are due: those with the fewest turns first, and then the newest.
+    pub fn start_fetches(&mut self, cx: &Cx, may_start: impl Fn(Root) -> bool) {
+        let room = MAX_FETCHES - self.fetching.len();
+        if room == 0 {
+            return;
+        }
+        let is_due = |(root, job): &(&Root, &mut Job)| {
+            matches!(job.phase, Phase::Resting { until } if cx.now >= until)
+                && !cx.links.arriving.contains(root)
+                && may_start(**root)
+        };
+        let mut due = Vec::from_iter(self.all.iter_mut().filter(is_due));
+        let slot = |job: &Job| job.need.header.map_or(Slot::MAX, |header| header.slot);
+        due.sort_by_key(|(_, job)| (job.turns, Reverse(slot(job))));
+        for (&root, job) in due.into_iter().take(room) {
+            job.phase = Phase::Fetching { idle: Duration::ZERO };
+            job.progress = Progress::default();
+            self.fetching.push(root);
+        }
+    }
+
+    /// The fetches that should run, each with `true` if its holders must be sought beyond the links.
+    pub fn fetches(&self) -> impl Iterator<Item = (Fetch, bool)> {
+        self.fetching.iter().map(|root| {
+            let job = &self.all[root];
+            let Need { commitment, header, goal } = job.need.clone();
+            let is_short = job.progress.offered < commitment.layout().k();
+            let is_beyond = is_short
+                && ((header.is_none() && job.listers.is_empty()) || job.stalled >= PATIENCE / 4);
+            let holders = job.listers.clone();
+            (Fetch { commitment, header, goal, holders, priority: Priority::Repair }, is_beyond)
+        })
+    }
+
+    /// The peers that have listed the roots that are being fetched.
+    pub fn holders(&self) -> BTreeSet<PeerId> {
+        let jobs = self.fetching.iter().map(|root| &self.all[root]);
+        jobs.flat_map(|job| job.listers.clone()).collect()
+    }
+
+    /// True if a root's job would gain by hearing who holds it.
+    pub fn lacks_holders(&self, root: Root) -> bool {
+        self.all.get(&root).is_some_and(|job| job.listers.is_empty() || job.turns > 0)
+    }
+
+    /// True if a root has a job that readiness does not wait for.
+    pub fn is_unawaited(&self, root: Root) -> bool {
+        self.all.get(&root).is_some_and(|job| job.wait != Wait::Awaited)
+    }
+
+    fn with(&self, wait: Wait) -> impl Iterator<Item = Root> {
+        self.all.iter().filter(move |(_, job)| job.wait == wait).map(|(&root, _)| root)
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = Root> {
+        self.with(Wait::Awaited)
+    }
+
+    pub fn unobtainable(&self) -> impl Iterator<Item = Root> {
+        self.with(Wait::Unobtainable)
+    }
+
+    /// The number of roots that are to be fetched. It leaves out live blocks that are still arriving.
+    pub fn to_fetch(&self) -> usize {
+        let has_begun = |job: &Job| !job.listers.is_empty() || !job.stalled.is_zero();
+        let counts = |job: &&Job| match job.wait {
+            Wait::Background => has_begun(job),
+            wait => wait == Wait::Awaited,
+        };
+        self.all.values().filter(counts).count()
+    }
+
+    pub fn check_invariants(&self) {
+        let is_fetching = |job: &&Job| matches!(job.phase, Phase::Fetching { .. });
+        assert_eq!(self.all.values().filter(is_fetching).count(), self.fetching.len());
+        assert!(self.fetching.len() <= MAX_FETCHES);
+    }
+}

@@ -1,0 +1,147 @@
+//! The passes that this node makes through its peers' lists of one topic.
+//!
+//! A *pass* is a series of comparisons that covers one peer's whole list. A question that gets no answer is
+//! asked again, for as long as the link lasts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use swell_types::wire::repair::{MAX_PAGES, Repair, Sequel, Topic};
+use swell_types::{BlockId, PeerId, Time};
+
+use super::{Digests, Pacer};
+use crate::cx::Cx;
+
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// While lists bring news, only so many peers are read at once, since all would send the same items.
+const READERS_WHILE_LEARNING: usize = 4;
+const READERS: usize = 32;
+/// A peer that is slower than this no longer counts among those, and news is recent for this long.
+const PROMPT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// The next question goes out at this time or later.
+    Due(Time),
+    Asked {
+        id: u32,
+        page: u8,
+        at: Time,
+    },
+}
+
+#[derive(Clone, Debug)]
+struct Pass {
+    began_at: Time,
+    after: Option<BlockId>,
+    items: u32,
+    step: Step,
+}
+
+#[derive(Clone, Debug)]
+pub struct Passes {
+    topic: Topic,
+    running: BTreeMap<PeerId, Pass>,
+    /// When each peer's last complete pass began.
+    completed: BTreeMap<PeerId, Time>,
+    learnt_at: Option<Time>,
+}
+
+impl Passes {
+    pub fn new(topic: Topic) -> Self {
+        Self { topic, running: BTreeMap::new(), completed: BTreeMap::new(), learnt_at: None }
+    }
+
+    /// Forgets all passes, since the ledger has changed in a way that they did not see.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.topic);
+    }
+
+    pub fn completed(&self) -> &BTreeMap<PeerId, Time> {
+        &self.completed
+    }
+
+    /// When the peer's running pass began, and how many items it has brought.
+    pub fn progress(&self, peer: PeerId) -> Option<(Time, u32)> {
+        self.running.get(&peer).map(|pass| (pass.began_at, pass.items))
+    }
+
+    /// Begins a pass, unless the peer has one.
+    pub fn begin(&mut self, now: Time, peer: PeerId, after: Option<BlockId>) {
+        let pass = Pass { began_at: now, after, items: 0, step: Step::Due(now) };
+        self.running.entry(peer).or_insert(pass);
+    }
+
+    pub fn on_link_down(&mut self, peer: PeerId) {
+        self.running.remove(&peer);
+    }
+
+    /// A list has brought an item that this node has taken.
+    pub fn on_learnt(&mut self, now: Time) {
+        self.learnt_at = Some(now);
+    }
+
+    fn is_due(now: Time, pass: &Pass) -> bool {
+        match pass.step {
+            Step::Due(at) => now >= at,
+            Step::Asked { at, .. } => now - at >= ASK_AGAIN,
+        }
+    }
+
+    pub fn has_due(&self, now: Time) -> bool {
+        self.running.values().any(|pass| Self::is_due(now, pass))
+    }
+
+    /// Sends the questions that are due. `own` is this node's list.
+    pub fn ask(&mut self, cx: &mut Cx, pacer: &mut Pacer, own: &Digests) {
+        let now = cx.now;
+        let is_learning = self.learnt_at.is_some_and(|at| now - at < PROMPT);
+        let is_reading = |pass: &&Pass| {
+            pass.items > 0 && matches!(pass.step, Step::Asked { at, .. } if now - at < PROMPT)
+        };
+        let readers = if is_learning { READERS_WHILE_LEARNING } else { READERS };
+        let mut free = readers.saturating_sub(self.running.values().filter(is_reading).count());
+        let mut due = Vec::from_iter(self.running.iter_mut().filter(|it| Self::is_due(now, it.1)));
+        due.sort_by_key(|(_, pass)| match pass.step {
+            Step::Due(at) | Step::Asked { at, .. } => at,
+        });
+        for (&peer, pass) in due {
+            let is_first = pass.items == 0;
+            if !is_first && free == 0 {
+                continue;
+            }
+            let (id, pages) = (cx.rng.random(), if is_first { 1 } else { MAX_PAGES });
+            let ranges = own.ranges(id, pass.after);
+            if pacer.send(cx, peer, Repair::Compare { id, topic: self.topic, ranges, pages }) {
+                pass.step = Step::Asked { id, page: 0, at: now };
+                free -= usize::from(!is_first);
+            }
+        }
+    }
+
+    /// True if this is the page that the peer owes next.
+    pub fn expects(&self, peer: PeerId, (answered, number): (u32, u8), items: &[BlockId]) -> bool {
+        self.running.get(&peer).is_some_and(|pass| {
+            matches!(pass.step, Step::Asked { id, page, .. } if (id, page) == (answered, number))
+                && number < MAX_PAGES
+                && items.iter().all(|&item| Some(item) > pass.after)
+        })
+    }
+
+    /// Takes a page that is [expected](Self::expects).
+    pub fn on_page(&mut self, now: Time, peer: PeerId, items: &[BlockId], sequel: Sequel) {
+        let Some(pass) = self.running.get_mut(&peer) else { return };
+        pass.after = items.iter().copied().max().or(pass.after);
+        pass.items = pass.items.saturating_add(items.len() as u32);
+        match (sequel, &mut pass.step) {
+            (Sequel::Page, Step::Asked { page, .. }) => *page += 1,
+            (Sequel::End, _) => {
+                self.completed.insert(peer, pass.began_at);
+                self.running.remove(&peer);
+            }
+            (Sequel::More, _) if !items.is_empty() => pass.step = Step::Due(now),
+            _ => (pass.after, pass.step) = (None, Step::Due(now + ASK_AGAIN)),
+        }
+    }
+}
