@@ -76,6 +76,7 @@ impl Chain {
         seed[0] ^= plan.epochs[1..=epoch].iter().filter(|epoch| !epoch.same_seed).count() as u8;
         EpochFile {
             first_slot: *first_slot,
+            last_slot: None,
             seed,
             schedule: Some((0..plan.schedule.len() as Slot).map(position).collect()),
             told_proposers: false,
@@ -134,7 +135,7 @@ impl Chain {
         let key = SecretKey::from_bytes(plan.validators[validator].key_seed);
         let defaults = Config::new(self.id, key, seed);
         Config {
-            tuning: plan.node.protocol_tuning().expect("a plan's scenario has been validated"),
+            upstreams: Self::keys(plan, plan.validators[validator].upstreams.iter().copied()),
             max_block_bytes: defaults.max_block_bytes.max(plan.max_block_bytes() as u64),
             slot_duration: plan.height_length(),
             rounds_per_height: plan.node.rounds_per_height.unwrap_or(defaults.rounds_per_height),

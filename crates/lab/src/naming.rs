@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use swell_protocol::wire::Packet;
-use swell_protocol::{Engine, Event, FollowerId, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{Engine, Event, FollowerId, Input, Output, PeerId, Swarm, Time, live};
 
 use crate::plan::Plan;
 
@@ -56,11 +56,13 @@ impl Renamed {
 
 impl Engine for Renamed {
     fn handle(&mut self, now: Time, mut input: Input) {
-        if let Input::Connected { peer, .. }
-        | Input::Disconnected(peer)
-        | Input::Packet(peer, _)
-        | Input::Malformed(peer)
-        | Input::Overhead { peer: Some(peer), .. } = &mut input
+        if let Input::Live(
+            live::Input::Connected { peer, .. }
+            | live::Input::Disconnected(peer)
+            | live::Input::Packet(peer, _)
+            | live::Input::Malformed(peer)
+            | live::Input::Overhead { peer: Some(peer), .. },
+        ) = &mut input
         {
             match self.inwards.get(peer) {
                 Some(inner) => *peer = *inner,
@@ -77,8 +79,8 @@ impl Engine for Renamed {
 
     fn poll_output(&mut self) -> Option<Output> {
         let mut output = self.inner.poll_output()?;
-        if let Output::Dial(peer) | Output::Close(peer) | Output::Event(Event::Banned(peer, _)) =
-            &mut output
+        if let Output::Live(live::Output::Dial(peer) | live::Output::Close(peer))
+        | Output::Event(Event::Banned(peer, _)) = &mut output
         {
             *peer = self.outer(*peer);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use swell_protocol::{Input, Output, PeerId};
+use swell_protocol::{Input, Output, PeerId, live};
 
 /// The links of one process.
 #[derive(Debug, Default)]
@@ -12,8 +12,10 @@ impl Census {
     /// Takes an input into account. If it brings a link, this gives how many there are now.
     pub fn input(&mut self, input: &Input) -> Option<usize> {
         match input {
-            Input::Connected { peer, .. } => self.0.insert(*peer).then_some(self.0.len()),
-            Input::Disconnected(peer) => {
+            Input::Live(live::Input::Connected { peer, .. }) => {
+                self.0.insert(*peer).then_some(self.0.len())
+            }
+            Input::Live(live::Input::Disconnected(peer)) => {
                 self.0.remove(peer);
                 None
             }
@@ -23,7 +25,7 @@ impl Census {
 
     /// Takes an output into account.
     pub fn output(&mut self, output: &Output) {
-        if let Output::Close(peer) = output {
+        if let Output::Live(live::Output::Close(peer)) = output {
             self.0.remove(peer);
         }
     }

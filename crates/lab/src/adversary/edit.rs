@@ -11,7 +11,9 @@ use swell_codec::Commitment;
 use swell_protocol::wire::{Hop, Message, Packet, PieceId, Stamp, Stripe};
 use swell_protocol::{BlobHeader, BlockId, Header, IndexSet, Swarm};
 
+use super::control;
 use super::crooked::spoil;
+use super::role::Role;
 use crate::plan::Behaviour;
 use crate::scenario::{Field, Part, Topic};
 
@@ -32,6 +34,7 @@ pub(super) fn incoming(behaviour: Behaviour, packet: &mut Packet) {
 pub(super) fn outgoing(
     behaviour: Behaviour,
     packet: &mut Packet,
+    role: &Role,
     swarm: &Swarm,
     rng: &mut impl Rng,
 ) {
@@ -40,11 +43,12 @@ pub(super) fn outgoing(
             (Behaviour::CorruptHeader, Message::Announce(_, header)) => forge(header, rng),
             (Behaviour::CorruptHeader, Message::AnnounceBlob(_, header)) => forge_blob(header),
             (Behaviour::FalseHoldings, Message::Holding(block, chunks)) => {
-                if let Some(header) = swarm.header(block.root) {
-                    chunks.insert_run(0..header.commitment.layout().n());
+                if let Some(commitment) = swarm.commitment(block.root) {
+                    chunks.insert_run(0..commitment.layout().n());
                 }
             }
             (Behaviour::Subscribe, message @ Message::Unsubscribe(_)) => *message = HARMLESS,
+            (_, Message::Control(message)) => control::edit(behaviour, message, role, rng),
             _ => {}
         }
     }
@@ -112,14 +116,16 @@ fn mute(packet: &mut Packet, is_muted: impl Fn(&Message) -> bool) {
 
 fn topic_of(message: &Message) -> Option<Topic> {
     match message {
-        Message::Announce(..) | Message::AnnounceBlob(..) | Message::Headers(_) => {
-            Some(Topic::Headers)
-        }
+        Message::Announce(..)
+        | Message::AnnounceBlob(..)
+        | Message::AnnounceRoot(..)
+        | Message::Headers(_) => Some(Topic::Headers),
         Message::Holding(..) => Some(Topic::Holdings),
         Message::Receipts(..) => Some(Topic::Receipts),
         Message::Stop(_) | Message::Refuse(_) => Some(Topic::Stops),
         Message::Load(_) => Some(Topic::Loads),
-        Message::Subscribed { .. } | Message::Synced { .. } => Some(Topic::Answers),
+        Message::Subscribed { .. } => Some(Topic::Answers),
+        Message::Control(message) => control::topic_of(message),
         _ => None,
     }
 }
@@ -171,7 +177,12 @@ fn lie(packet: &mut Packet, field: Field, told: impl Fn(f64) -> f64) {
                 set(chunks);
             }
             (Field::SetEnd, Message::Follow(_, stripe)) => *stripe = Stripe { index: 0, count: 1 },
-            (Field::SetEnd, Message::Sync { known, .. }) => set(known),
+            (Field::SetEnd, Message::Whom(reach) | Message::Reached(reach)) => {
+                set(&mut reach.positions)
+            }
+            (Field::Slot, Message::Control(message)) => {
+                control::slots_in(message).into_iter().for_each(slot)
+            }
             (Field::Slot, message) => slot_in(message).into_iter().for_each(slot),
             _ => {}
         }
@@ -186,7 +197,6 @@ fn slot_in(message: &mut Message) -> Option<&mut u64> {
         Message::Subscribe { epoch: slot, .. }
         | Message::Subscribed { epoch: slot, .. }
         | Message::Unsubscribe(slot)
-        | Message::Sync { first: slot, .. }
         | Message::Stop(BlockId { slot, .. })
         | Message::More(BlockId { slot, .. })
         | Message::Reserve(BlockId { slot, .. }, _)
@@ -194,7 +204,6 @@ fn slot_in(message: &mut Message) -> Option<&mut u64> {
         | Message::Want { block: BlockId { slot, .. }, .. }
         | Message::NeedProof(BlockId { slot, .. }, _)
         | Message::Holding(BlockId { slot, .. }, _)
-        | Message::Synced { slot, .. }
         | Message::Refuse(BlockId { slot, .. })
         | Message::Query(BlockId { slot, .. })
         | Message::WantReceipts { block: BlockId { slot, .. }, .. }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use swell_protocol::custody::{DiskJob, DiskNews};
 use swell_protocol::wire::{Message, Packet, Piece};
-use swell_protocol::{Engine, Event, Header, Input, Output, PeerId, Slot, Swarm, Time};
+use swell_protocol::{Engine, Event, Header, Input, Output, PeerId, Slot, Swarm, Time, live};
 
 use super::crooked::encoding;
 use super::edit;
@@ -114,7 +115,7 @@ impl Liar {
             self.supply.keep_aliases(peer, packet);
         }
         for behaviour in self.role.towards(peer) {
-            edit::outgoing(behaviour, packet, self.inner.swarm(), &mut self.rng);
+            edit::outgoing(behaviour, packet, &self.role, self.inner.swarm(), &mut self.rng);
             if let Behaviour::Repeat(share) = behaviour {
                 self.pest.repeat(peer, packet, self.rng.random_bool(share));
             }
@@ -174,8 +175,8 @@ impl Liar {
         };
         for peer in Vec::from_iter(self.taps.keys().copied().filter(is_due)) {
             self.forget(peer);
-            self.inner.handle(self.now, Input::Disconnected(peer));
-            self.outputs.push_back(Output::Close(peer));
+            self.inner.handle(self.now, live::Input::Disconnected(peer).into());
+            self.outputs.push_back(Output::Live(live::Output::Close(peer)));
         }
     }
 
@@ -203,7 +204,7 @@ impl Liar {
                 && self.dialling.insert(peer)
             {
                 self.last_dialled = peer;
-                self.outputs.push_back(Output::Dial(peer));
+                self.outputs.push_back(Output::Live(live::Output::Dial(peer)));
             }
         }
     }
@@ -213,10 +214,10 @@ impl Liar {
     }
 
     /// Changes what the driver gives for a crooked block, and says whether the swarm is to get it.
-    fn corrupt(&mut self, slot: Slot, input: &mut Input) -> bool {
+    fn corrupt(&mut self, slot: Slot, input: &mut live::Input) -> bool {
         let Self { now, role, supply, taps, rng, .. } = self;
         let Some(block) = role.crooked(slot) else { return true };
-        if let Input::Publish(_, encoded) = input {
+        if let live::Input::Publish(_, encoded) = input {
             *encoded = Arc::new(encoding(block, 0));
             if let Conduct::Equivocate(_) = block.conduct {
                 supply.equivocate(*now, block, role);
@@ -234,27 +235,27 @@ impl Liar {
 }
 
 impl Engine for Liar {
-    fn handle(&mut self, now: Time, mut input: Input) {
+    fn handle(&mut self, now: Time, input: Input) {
+        use live::Input::*;
         self.advance(now);
+        let Input::Live(mut input) = input else { return self.inner.handle(now, input) };
         match &mut input {
-            Input::Connected { peer, .. } => {
+            Connected { peer, .. } => {
                 self.forget(*peer);
                 self.supply.greet(*peer, self.taps.entry(*peer).or_default());
             }
-            Input::Disconnected(peer) => self.forget(*peer),
-            Input::Packet(peer, _) if self.role.does(Behaviour::PlayDead, *peer) => return,
-            Input::Packet(peer, packet) => self.hear(*peer, packet),
-            &mut (Input::Publish(slot, _)
-            | Input::Hint { slot, .. }
-            | Input::Ahead { slot, .. }) => {
+            Disconnected(peer) => self.forget(*peer),
+            Packet(peer, _) if self.role.does(Behaviour::PlayDead, *peer) => return,
+            Packet(peer, packet) => self.hear(*peer, packet),
+            &mut (Publish(slot, _) | Hint { slot, .. } | Ahead { slot, .. }) => {
                 let is_passed_on = self.corrupt(slot, &mut input);
                 return if is_passed_on {
-                    self.inner.handle(now, input)
+                    self.inner.handle(now, input.into())
                 };
             }
             _ => {}
         }
-        self.inner.handle(now, input);
+        self.inner.handle(now, input.into());
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
@@ -274,14 +275,14 @@ impl Engine for Liar {
         loop {
             let output = self.outputs.pop_front().or_else(|| self.inner.poll_output())?;
             match &output {
-                Output::Save(header, _)
+                Output::Disk(DiskJob::Save(save))
                     if self.role.in_force().any(|lie| lie == Behaviour::FalseReceipts) =>
                 {
-                    self.inner.handle(self.now, Input::Saved(header.id(), Ok(())));
+                    self.inner.handle(self.now, DiskNews::Saved(save.id, Ok(())).into());
                     continue;
                 }
                 Output::Event(Event::Announced(header, _)) => self.learn(**header),
-                Output::Close(peer) => self.forget(*peer),
+                Output::Live(live::Output::Close(peer)) => self.forget(*peer),
                 _ => {}
             }
             return Some(output);

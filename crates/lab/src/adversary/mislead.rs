@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use rand::{Rng, RngCore};
 use swell_codec::Encoded;
+use swell_protocol::live::Input;
 use swell_protocol::wire::{Hop, Message, Packet};
-use swell_protocol::{Content, Header, Input, PeerId, Recipe, Slot, Time};
+use swell_protocol::{Content, Header, PeerId, Recipe, Slot, Time};
 
 use super::crooked::{encoded, encoding};
 use super::role::{FIRST_OWN_ALIAS, Role};

@@ -10,6 +10,7 @@
 //! | `liar` | the wrapper, which applies them |
 //! | `edit` | what they do to the swarm's own packets |
 //! | `pester` | the control traffic that they add, and what attackers tell each other |
+//! | `control` | lies in the messages of custody and signing |
 //! | `supply` | the pieces that they add: rival roots, dripped seeds and gifts |
 //! | `stock` | a block or a blob that it has whole |
 //! | `mislead` | false recipes, floods of blobs, and blobs for a chosen few |
@@ -23,6 +24,7 @@
 //! Junk datagrams and strangers' handshakes attack the transport, so each runner makes those.
 
 mod census;
+mod control;
 mod crooked;
 mod edit;
 mod liar;

@@ -10,11 +10,13 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use swell_codec::{Commitment, Root};
-use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
+use swell_protocol::wire::repair::{MAX_PAGES, Ranges, Repair, Topic};
+use swell_protocol::wire::{Hop, List, Message, Packet, Piece, PieceId, SignedReceipt};
 use swell_protocol::{
     BlobHeader, BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
 };
 
+use super::control;
 use super::edit::{HARMLESS, forge, forge_blob};
 use super::role::{FIRST_OWN_ALIAS, Role};
 use super::stock::Signed;
@@ -36,8 +38,6 @@ const GOSSIP_GAP: Duration = Duration::from_millis(50);
 /// Decoys belong to a block of a slot so far ahead that it is ignored without blame.
 const DECOY_ALIAS: u16 = u16::MAX - 1;
 const DECOY_SLOT: Slot = 1 << 40;
-/// The tag of the message that compares rosters.
-const ROSTERS: u8 = 128;
 
 #[derive(Default)]
 pub(super) struct Pest {
@@ -219,8 +219,20 @@ impl Pest {
                 {
                     tap.say(vec![blob.hold_all()]);
                 }
-                Message::Query(block) if role.does(Behaviour::FalseHoldings, peer) => {
-                    tap.say(swarm.header(block.root).iter().map(hold_all).collect());
+                Message::Query(_) | Message::WatchRoot(_)
+                    if role.does(Behaviour::FalseHoldings, peer) =>
+                {
+                    if let Some(block) = message.block()
+                        && let Some(commitment) = swarm.commitment(block.root)
+                    {
+                        tap.say(vec![Message::Holding(block, (0..commitment.layout().n()).into())]);
+                    }
+                }
+                Message::Control(request) => {
+                    if let Some(answer) = control::answer(request, peer, role) {
+                        tap.say(vec![answer]);
+                        *message = HARMLESS;
+                    }
                 }
                 Message::Subscribed { accepted: false, .. } => self.notes(peer).wanted = None,
                 Message::Watch(header) if role.does(Behaviour::FalseHoldings, peer) => {
@@ -229,9 +241,8 @@ impl Pest {
                 Message::WantReceipts { block, .. }
                     if role.does(Behaviour::FalseReceipts, peer) =>
                 {
-                    tap.say(
-                        swarm.header(block.root).iter().map(|h| false_receipt(h, role)).collect(),
-                    );
+                    let header = self.headers().find(|header| header.id() == *block);
+                    tap.say(header.map(|header| false_receipt(header, role)).into_iter().collect());
                 }
                 _ => {}
             }
@@ -315,12 +326,6 @@ impl Pest {
                 }
                 Behaviour::RefuseAfterMs(ms) => self.refuse(now, peer, ms, tap),
                 Behaviour::Junk => tap.fill_grant(now),
-                Behaviour::FalseRoster => {
-                    // Its settings, and then a first slot and a fingerprint for many epochs.
-                    let words = (0..41).map(|at| if at % 2 == 1 { at / 2 } else { rng.random() });
-                    let bytes = Vec::from_iter(words.flat_map(u64::to_be_bytes));
-                    tap.say(vec![Message::Optional(ROSTERS, bytes.into())]);
-                }
                 Behaviour::Replay => self.replay(peer, tap, rng),
                 Behaviour::StaleSlots => {
                     let age = rng.random_range(2..2 * RETAINED_SLOTS);
@@ -353,7 +358,9 @@ impl Pest {
                         tap.say(vec![Message::Announce(DECOY_ALIAS, Box::new(header))]);
                     }
                 }
-                _ => {}
+                _ => control::unasked(behaviour, role, rng)
+                    .into_iter()
+                    .for_each(|it| tap.say(vec![it])),
             }
         }
     }
@@ -436,12 +443,9 @@ impl Pest {
             (Request::Holdings, Some(header)) => Message::Watch(Box::new(*header)),
             (Request::Proof, Some(header)) => Message::NeedProof(header.id(), 0),
             (Request::Subscription, _) => subscribe(role.epoch().first_slot()),
-            (Request::Headers, _) => {
-                let first = role.slot().saturating_sub(RETAINED_SLOTS);
-                Message::Sync { first, known: IndexSet::default(), own: true }
-            }
+            (Request::Headers, _) => control::ask_for_list(rng),
             (Request::Ack, _) => HARMLESS,
-            _ => Message::Find(Root::from_bytes(rng.random())),
+            _ => control::find(Root::from_bytes(rng.random())),
         }
     }
 
@@ -483,7 +487,11 @@ fn false_blob(blob: &Arc<BlobHeader>, role: &Role, rng: &mut impl Rng) -> Messag
 fn false_receipt(header: &Header, role: &Role) -> Message {
     let first_k = (0..header.commitment.layout().k()).into();
     let receipt = Receipt::sign(&role.chain.id, &role.key, header.id(), first_k);
-    Message::Receipts(header.id(), vec![(receipt.signer, receipt.signature)])
+    let (Receipt { signer, signature, .. }, epoch) = (receipt, role.chain.epoch(header.slot));
+    let set = (epoch.first_slot(), epoch.fingerprint());
+    let mut receipt = SignedReceipt { signer, signature, set, set_signature: None };
+    receipt.sign_set(&role.chain.id, &role.key, header.id());
+    Message::Receipts(header.id(), List(vec![receipt]))
 }
 
 /// Every kind of message that names a slot. The header is signed by the liar, for a nearby slot of
@@ -491,13 +499,14 @@ fn false_receipt(header: &Header, role: &Role) -> Message {
 fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
     let block = BlockId { slot: near, root: Root::from_bytes(rng.random()) };
     let some: IndexSet = (0..64).collect();
+    let ranges = Ranges { after: Some(block), digests: List(vec![(near, [0; 8]); 2]) };
     let mut messages = vec![
         Message::Want { block, proofs: some.clone(), chunks: some.clone() },
-        Message::Holding(block, some.clone()),
+        Message::Holding(block, some),
         Message::Stop(block),
         Message::More(block),
         Message::Reserve(block, true),
-        Message::Sync { first: near, known: some, own: false },
+        control::message(Repair::Compare { id: 0, topic: Topic::Blocks, ranges, pages: MAX_PAGES }),
         subscribe(near),
     ];
     let is_own = |slot: &Slot| role.proposer(*slot) == Some(role.me);

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Proof, Root};
 use swell_protocol::wire::{Message, Packet, Piece, PieceId};
 use swell_protocol::{
-    BlockId, Engine, Input, MAX_ITEM_BLOBS, Output, PeerId, Recipe, Slot, Swarm, Time,
+    BlockId, Engine, Input, MAX_ITEM_BLOBS, Output, PeerId, Recipe, Slot, Swarm, Time, live,
 };
 
 use super::Census;
@@ -44,6 +44,7 @@ pub struct Probe {
     /// For each slot, the wire bytes of the pieces that it has sent of that slot's blobs.
     blob_bytes: Arc<Mutex<BTreeMap<Slot, u64>>>,
     most_links: Arc<AtomicUsize>,
+    most_peers: Arc<AtomicUsize>,
     all_bytes: Arc<AtomicU64>,
     /// For each root that is watched, the chunks that have come.
     reached: Arc<Mutex<BTreeMap<Root, BTreeSet<u32>>>>,
@@ -52,8 +53,9 @@ pub struct Probe {
 impl Probe {
     /// A probe that checks every proof, and one chunk in `one_in`.
     pub fn new(one_in: u32) -> Self {
-        let (findings, sent, blob_bytes, most_links, all_bytes, reached) = Default::default();
-        Self { one_in, findings, sent, blob_bytes, most_links, all_bytes, reached }
+        let (findings, sent, blob_bytes, most_links, most_peers, all_bytes, reached) =
+            Default::default();
+        Self { one_in, findings, sent, blob_bytes, most_links, most_peers, all_bytes, reached }
     }
 
     /// Watches what arrives at this engine, and changes nothing.
@@ -70,6 +72,7 @@ impl Probe {
             own_blobs,
             given,
             census,
+            peers: BTreeSet::new(),
         })
     }
 
@@ -101,6 +104,11 @@ impl Probe {
         self.most_links.load(Relaxed)
     }
 
+    /// The most peers that one of the validator's processes has had links to, over its whole life.
+    pub fn most_peers(&self) -> usize {
+        self.most_peers.load(Relaxed)
+    }
+
     /// What has been found since the last call, by sender.
     pub fn take(&self) -> BTreeMap<usize, Checked> {
         std::mem::take(&mut locked(&self.findings))
@@ -126,6 +134,8 @@ struct Probed {
     /// Their slots, by alias.
     own_blobs: FxHashMap<u16, Slot>,
     census: Census,
+    /// Every peer that this process has had a link to.
+    peers: BTreeSet<PeerId>,
 }
 
 impl Probed {
@@ -246,17 +256,23 @@ impl Engine for Probed {
         if let Some(links) = self.census.input(&input) {
             self.probe.most_links.fetch_max(links, Relaxed);
         }
+        if let Input::Live(live::Input::Connected { peer, .. }) = input {
+            self.peers.insert(peer);
+            self.probe.most_peers.fetch_max(self.peers.len(), Relaxed);
+        }
         match &input {
-            Input::Packet(peer, packet) => self.inspect(*peer, packet),
-            Input::Connected { peer, .. } | Input::Disconnected(peer) => {
+            Input::Live(live::Input::Packet(peer, packet)) => self.inspect(*peer, packet),
+            Input::Live(live::Input::Connected { peer, .. })
+            | Input::Live(live::Input::Disconnected(peer)) => {
                 self.aliases.remove(peer);
                 self.early.remove(peer);
             }
-            Input::Ahead { blob, .. } | Input::Hint { recipe: Some(Recipe { blob, .. }), .. } => {
+            Input::Live(live::Input::Ahead { blob, .. })
+            | Input::Live(live::Input::Hint { recipe: Some(Recipe { blob, .. }), .. }) => {
                 self.given.truncate(RECENT * MAX_ITEM_BLOBS - 1);
                 self.given.push_front(blob.commitment());
             }
-            Input::Publish(slot, block) => {
+            Input::Live(live::Input::Publish(slot, block)) => {
                 let id = BlockId { slot: *slot, root: block.commitment().root() };
                 // A block that is published again must not be counted twice.
                 if self.own.iter().all(|(own, _)| *own != id) {

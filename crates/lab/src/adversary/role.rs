@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use swell_protocol::{Epoch, PeerId, SecretKey, Slot, Time};
+use rand::Rng;
+use swell_protocol::{Epoch, PeerId, PublicKey, SecretKey, Slot, Time};
 
 use crate::chain::Chain;
 use crate::plan::{Behaviour, Block, Plan};
@@ -29,6 +30,7 @@ pub(super) struct Role {
     /// For each validator, whether it colludes with this one.
     fellows: Vec<bool>,
     honest: Vec<bool>,
+    key_seeds: Vec<[u8; 32]>,
     orders: Vec<Order>,
     first_slot: Slot,
     slot_s: f64,
@@ -81,6 +83,7 @@ impl Role {
             team: team.map(|v| PeerId(v as u32)).collect(),
             fellows,
             honest: plan.honest(),
+            key_seeds: plan.validators.iter().map(|it| it.key_seed).collect(),
             orders,
             first_slot: plan.first_slot,
             slot_s: plan.node.slot_s,
@@ -121,6 +124,16 @@ impl Role {
 
     pub fn proposer(&self, slot: Slot) -> Option<PeerId> {
         self.chain.epoch(slot).proposer(slot)
+    }
+
+    pub fn key_of(&self, peer: PeerId) -> PublicKey {
+        SecretKey::from_bytes(self.key_seeds[peer.index()]).public()
+    }
+
+    /// The key of a validator, drawn at random.
+    pub fn any_key(&self, rng: &mut impl Rng) -> PublicKey {
+        let validators = self.epoch().roster().validators();
+        validators[rng.random_range(0..validators.len())].key
     }
 
     /// Whether it has tactics, and not just one behaviour or a crooked block.
@@ -234,6 +247,7 @@ fn period(behaviour: Behaviour) -> Option<Duration> {
         | DripSeeds { every_ms, .. } => Some(Duration::from_secs_f64(every_ms / 1e3)),
         Dial | Subscribe | Leech | Replay | StaleSlots | FutureSlots | DelayMs(_) => Some(PERIOD),
         CorruptHeader | FalseHoldings | FalseReceipts | FalseRoster | AskMore => Some(PERIOD),
+        FalseDigests | FalseSlots | FalsePins | FalseDrain | FalseEvidence => Some(PERIOD),
         _ => None,
     }
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use swell_codec::{Encoded, Layout};
-use swell_protocol::wire::{Hop, Message, Piece, PieceId};
+use swell_protocol::wire::lookup::{Find, Found, Lookup, Reply};
+use swell_protocol::wire::{Control, Hop, Message, Piece, PieceId};
 use swell_protocol::{BlobHeader, BlockId, Content, Header, Slot};
 
+use super::control;
 use super::role::Role;
 use super::tap::Tap;
 
@@ -96,10 +98,27 @@ impl Stock {
     pub fn answer(&self, request: &Message, tap: &mut Tap) {
         let (id, layout) = (self.header.id(), self.layout());
         match request {
-            Message::Find(root) if *root == id.root => tap.say(vec![self.announcement()]),
+            Message::Control(control)
+                if let Control::Lookup { message: Lookup::Find { find } } = **control
+                    && let Signed::Block(header) = self.header
+                    && find.root == id.root =>
+            {
+                let Find { root, stamp, .. } = find;
+                let (reply, header) = (Reply::Have, Some(header));
+                let found =
+                    Found { root, stamp, reply, commitment: None, header, has_certificate: false };
+                tap.say(vec![
+                    self.announcement(),
+                    control::message(Lookup::Found { found: Box::new(found) }),
+                ]);
+            }
             Message::Query(block) if *block == id => tap.say(self.offer()),
+            Message::Query(BlockId { root, .. }) | Message::WatchRoot(root) if *root == id.root => {
+                let holding = Message::Holding(BlockId::of_root(id.root), (0..layout.n()).into());
+                tap.say(vec![self.announcement(), holding]);
+            }
             Message::Watch(header) if header.id() == id => tap.say(self.offer()),
-            Message::Want { block, proofs, chunks } if *block == id => {
+            Message::Want { block, proofs, chunks } if block.root == id.root => {
                 let groups = proofs.iter().filter(|&group| group < layout.groups());
                 self.give(Hop::Relay, groups, chunks.iter().filter(|&i| i < layout.n()), tap);
             }

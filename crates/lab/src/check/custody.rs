@@ -43,6 +43,8 @@ pub(super) fn reads(facts: &Facts) -> [Verdict; 3] {
             let droppable = !origin.consistent || facts.plan.blocks[origin.block].variants() > 2;
             !droppable && record.t_s <= facts.expiry_s(origin.block)
         });
+        let kept =
+            kept || said.and_then(|it| it.supplied).is_some_and(|it| record.t_s <= it.expiry_s);
         // Custody is owed by a node that lags, too.
         let steady =
             life.during(started_s - LIVE_BEFORE_S, record.t_s).all(Condition::is_connected);
@@ -75,8 +77,10 @@ pub(super) fn acknowledged_in_time(facts: &Facts) -> Verdict {
         let due_s = start_s + ACKNOWLEDGE_S;
         let members = facts.plan.members(facts.plan.blocks[index].slot);
         let lives = members.iter().map(|&member| &facts.lives[member]);
-        let unable =
-            lives.filter(|life| life.during(start_s, due_s).any(|state| !can_acknowledge(state)));
+        let unable = lives.filter(|life| {
+            life.drains(start_s, due_s)
+                || life.during(start_s, due_s).any(|state| !can_acknowledge(state))
+        });
         let possible = !delivery.pairs.is_empty()
             && due_s <= facts.end_s
             && floor_deadline_s(delivery.floor_s()) <= ACKNOWLEDGE_S

@@ -7,6 +7,8 @@
 //! leave room.
 
 mod custody;
+mod disks;
+mod expiry;
 mod followers;
 mod promises;
 mod repair;
@@ -59,6 +61,18 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
         signing::only_in_turn(facts),
         no_crash(facts),
     ];
+    let disks = disks::Disks::new(facts);
+    let durability = [
+        repair.supplies_are_served(&disks),
+        disks.ready_nodes_have_custody(),
+        disks.wipes_lose_nothing(),
+        expiry::never_early(facts),
+    ];
+    // Most scenarios have nothing to do with these, and do not list them.
+    let is_listed = facts.plan.tests_durability();
+    predicates.extend(durability.into_iter().filter(|verdict| is_listed || verdict.cases > 0));
+    predicates.extend(disks::replacements_end(facts));
+    predicates.extend(disks::empty_in_the_end(facts));
     predicates.extend(few_links(facts));
     predicates.extend(timing::catches_up(facts));
     predicates.extend(followers::all(facts));
@@ -234,7 +248,32 @@ fn few_links(facts: &Facts) -> Option<Verdict> {
             verdict.case(most <= bound, || format!("validator {node} had {most} links"));
         }
     }
-    (expect.max_links.is_some() || expect.mean_links.is_some()).then_some(verdict)
+    if let Some(factor) = expect.emptied_links {
+        emptied_nodes_have_few_links(facts, factor, &mut verdict);
+    }
+    (expect.max_links.is_some() || expect.mean_links.or(expect.emptied_links).is_some())
+        .then_some(verdict)
+}
+
+/// Compares each validator that lost its disk with the 90th percentile of those that did not.
+fn emptied_nodes_have_few_links(facts: &Facts, factor: f64, verdict: &mut Verdict) {
+    let counts = facts.history.records.iter().filter_map(|record| match record.event {
+        Event::Links { most, peers } => Some((record.node, [most, peers])),
+        _ => None,
+    });
+    let (others, emptied): (Vec<_>, Vec<_>) = counts
+        .filter(|&(node, _)| facts.honest[node] && !facts.plan.is_follower(node))
+        .partition(|&(node, _)| facts.lives[node].damage.is_empty());
+    for (nth, what) in ["links at once", "different peers"].into_iter().enumerate() {
+        let mut usual = Vec::from_iter(others.iter().map(|(_, counts)| counts[nth]));
+        usual.sort_unstable();
+        let Some(&usual) = usual.get(usual.len() * 9 / 10) else { return };
+        for (node, counts) in &emptied {
+            verdict.case(counts[nth] as f64 <= factor * usual as f64, || {
+                format!("validator {node} had {} {what}, where others had {usual}", counts[nth])
+            });
+        }
+    }
 }
 
 fn no_crash(facts: &Facts) -> Verdict {

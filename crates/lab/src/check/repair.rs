@@ -1,5 +1,5 @@
 //! The predicates of the form "a client that keeps asking has its answer within 12 s" (P2c, P2d,
-//! P3c and P3d).
+//! P3c, P3d and P5d).
 //!
 //! They differ only in when the answer is owed. Each works out those spans of time, and a client
 //! is starved if it waited at a live node for the whole limit inside one of them.
@@ -8,6 +8,7 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use super::Verdict;
+use super::disks::Disks;
 use crate::facts::{
     Facts, LIVE_AFTER_S, LIVE_BEFORE_S, Origin, PAUSE_S, RootFacts, floor_deadline_s,
 };
@@ -29,8 +30,11 @@ pub(super) struct Repair<'a> {
 impl<'a> Repair<'a> {
     pub(super) fn new(facts: &'a Facts<'a>) -> Self {
         let mut backlogs = vec![Vec::new(); facts.lives.len()];
-        for (_, origin, said) in facts.published() {
-            let size_bytes = facts.plan.blocks[origin.block].size_bytes;
+        for said in facts.roots.values() {
+            let published = said.origin.map(|origin| facts.plan.blocks[origin.block].size_bytes);
+            let Some(size_bytes) = published.or(said.supplied.map(|it| it.bytes.1)) else {
+                continue;
+            };
             for (&node, dialogue) in &said.dialogues {
                 let waits = dialogue.waits(facts.end_s).into_iter();
                 backlogs[node].extend(waits.map(|wait| (wait.span, size_bytes)));
@@ -128,6 +132,47 @@ impl<'a> Repair<'a> {
         verdict
     }
 
+    pub(super) fn supplies_are_served(&self, disks: &Disks) -> Verdict {
+        let facts = self.facts;
+        let mut verdict = Verdict::new("P5d", "a confirmed supply is served for its term");
+        for (&root, said) in &facts.roots {
+            let Some(supplied) = said.supplied else { continue };
+            let Some(confirmed_s) = supplied.confirmed_s else { continue };
+            let owner = &facts.lives[supplied.node];
+            let on_disk = confirmed_s..owner.next_damage_s(confirmed_s).min(supplied.expiry_s);
+            for (t_s, chunks) in disks.surveys(root).filter(|(t_s, _)| on_disk.contains(t_s)) {
+                verdict.case(chunks >= supplied.k, || {
+                    format!("no disk had {} at {t_s:.1} s", facts.name(root))
+                });
+            }
+
+            // After a drain the checker does not know who has the block, so everybody must be live.
+            let handed_over = confirmed_s..disks.next_undrained_damage_s(confirmed_s);
+            let mut owed = within(&owner.spans(Condition::is_live), &on_disk);
+            owed.extend(within(disks.all_live(), &handed_over));
+            for (node, holds) in disks.holders(said, supplied.k) {
+                owed.extend(within(&facts.lives[node].spans(Condition::is_live), &holds));
+            }
+            let owed = owed.into_iter().map(|span| (span, 0..1)).collect();
+            let owed = covered(owed, 1, supplied.expiry_s);
+            for (&node, dialogue) in said.dialogues.range(..facts.plan.validator_count()) {
+                let live = facts.lives[node].spans(Condition::is_live);
+                for wait in dialogue.waits(facts.end_s) {
+                    match self.starved(node, &live, &wait.span, &owed) {
+                        Some(Span { start, end }) => verdict.case(false, || {
+                            let name = facts.name(root);
+                            format!(
+                                "validator {node} asked for {name} from {start:.1} s to {end:.1} s"
+                            )
+                        }),
+                        None => verdict.cases += u64::from(wait.answered),
+                    }
+                }
+            }
+        }
+        verdict
+    }
+
     /// Counts a case for each of the chosen waits for a root that was answered or starved.
     /// `owed` is costly, and is called only if some client waited too long.
     fn judge(
@@ -145,7 +190,10 @@ impl<'a> Repair<'a> {
             for wait in waits.iter().filter(|wait| chosen(node, &wait.span)) {
                 let long = wait.span.end - wait.span.start > LIMIT_S;
                 let due = || wait.span.start.max(facts.owed_from_s(node, block))..wait.span.end;
-                match long.then(|| self.starved(node, block, &due(), &owed)).flatten() {
+                match long
+                    .then(|| self.starved(node, &facts.in_touch(node, block), &due(), &owed))
+                    .flatten()
+                {
                     Some(Span { start, end }) => verdict.case(false, || {
                         let name = facts.name(root);
                         format!("validator {node} asked for {name} from {start:.1} s to {end:.1} s")
@@ -157,9 +205,8 @@ impl<'a> Repair<'a> {
     }
 
     /// A part of a wait, longer than the limit, in which the node was live and owed an answer.
-    fn starved(&self, node: usize, block: usize, wait: &Span, owed: &[Span]) -> Option<Span> {
+    fn starved(&self, node: usize, live: &[Span], wait: &Span, owed: &[Span]) -> Option<Span> {
         let life = &self.facts.lives[node];
-        let live = self.facts.in_touch(node, block);
         let parts = live.iter().filter_map(|live| overlap(live, wait));
         let mut parts = parts.flat_map(|part| owed.iter().filter_map(move |o| overlap(o, &part)));
         parts.find(|part| {
@@ -214,13 +261,17 @@ impl<'a> Repair<'a> {
     }
 }
 
+fn within(spans: &[Span], bounds: &Span) -> Vec<Span> {
+    spans.iter().filter_map(|span| overlap(span, bounds)).collect()
+}
+
 fn overlap(a: &Span, b: &Span) -> Option<Span> {
     let both = a.start.max(b.start)..a.end.min(b.end);
     (!both.is_empty()).then_some(both)
 }
 
 /// The spans before `until_s` in which the holdings add up to at least `k` distinct indexes.
-fn covered(holdings: Vec<(Span, Range<u32>)>, k: u32, until_s: f64) -> Vec<Span> {
+pub(super) fn covered(holdings: Vec<(Span, Range<u32>)>, k: u32, until_s: f64) -> Vec<Span> {
     let size = holdings.iter().map(|(_, indexes)| indexes.end).max().unwrap_or(0);
     let mut edges: Vec<_> = holdings
         .into_iter()

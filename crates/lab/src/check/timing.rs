@@ -86,6 +86,7 @@ fn certificate_limit_s(facts: &Facts, block: usize) -> Option<f64> {
         let mut conditions =
             facts.lives[validator].during(publish.start_s - LIVE_BEFORE_S, until_s);
         conditions.all(|condition| condition.is_live() && condition.disk_fault.is_none())
+            && !facts.lives[validator].drains(publish.start_s, until_s)
     };
     // A block that misses its deadline breaks P2a, and earns its certificate no time. In virtual
     // time nothing else can hold up receipts, so a block that is early must be certified early.

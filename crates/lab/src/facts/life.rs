@@ -20,6 +20,8 @@ pub(crate) struct Life {
     pub crashes: Vec<f64>,
     /// When its client abandoned every call.
     pub give_ups: Vec<f64>,
+    /// When it may have been draining. Only a cancel or an empty disk is sure to end a drain.
+    drains: Vec<Range<f64>>,
 }
 
 impl Life {
@@ -35,6 +37,7 @@ impl Life {
             damage: Vec::new(),
             crashes: Vec::new(),
             give_ups: Vec::new(),
+            drains: Vec::new(),
         }
     }
 
@@ -47,6 +50,15 @@ impl Life {
                 self.damage.extend((disk != DiskState::Kept).then_some(t_s));
             }
             Action::GiveUp => self.give_ups.push(t_s),
+            _ => {}
+        }
+        let open = self.drains.last_mut().filter(|drain| drain.end.is_infinite());
+        match (action, open) {
+            (Action::Drain(true), None) => self.drains.push(t_s..f64::INFINITY),
+            (Action::Drain(false), Some(drain)) if before.is_up() => drain.end = t_s,
+            (Action::Restart(DiskState::Emptied), Some(drain)) if !before.running => {
+                drain.end = t_s
+            }
             _ => {}
         }
         let mut after = before;
@@ -66,6 +78,11 @@ impl Life {
     /// Whether it was up, connected and in step with the others throughout.
     pub fn live(&self, from_s: f64, to_s: f64) -> bool {
         self.during(from_s, to_s).all(Condition::is_live)
+    }
+
+    /// True if it may have been draining at some instant of that time. It then confirms nothing.
+    pub fn drains(&self, from_s: f64, to_s: f64) -> bool {
+        self.drains.iter().any(|drain| drain.start <= to_s && from_s <= drain.end)
     }
 
     /// The least of each of its true rates over that time, or its ceiling if that is lower.

@@ -9,6 +9,7 @@ mod floor;
 mod followers;
 mod life;
 mod pairs;
+mod supplies;
 mod traffic;
 mod upload;
 
@@ -21,6 +22,7 @@ use crate::history::{Answer, Digest, Event, History, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, Plan};
 pub(crate) use life::Life;
 pub(crate) use pairs::{Delivery, LIVE_AFTER_S, LIVE_BEFORE_S, Pair, floor_deadline_s};
+pub(crate) use supplies::Supplied;
 pub(crate) use upload::Attribution;
 
 /// How long after its timeout a `get` may return.
@@ -86,6 +88,8 @@ pub(crate) struct Origin {
 pub(crate) struct RootFacts<'a> {
     /// `None` if nobody published it.
     pub origin: Option<Origin>,
+    /// `None` unless the plan has a client supply it.
+    pub supplied: Option<Supplied>,
     /// By honest validator.
     pub dialogues: BTreeMap<usize, Dialogue<'a>>,
 }
@@ -96,6 +100,8 @@ pub(crate) struct Dialogue<'a> {
     pub gets: Vec<Get>,
     pub reports: Vec<Report>,
     pub acks: Vec<(f64, &'a [Range<u32>])>,
+    /// The calls that ended in "expired". Among `gets` and `reports` they count as "missing".
+    pub expired: Vec<Range<f64>>,
     /// See [`Event::Reached`].
     pub reached: Vec<(f64, &'a [Range<u32>])>,
 }
@@ -174,7 +180,8 @@ impl<'a> Facts<'a> {
             deliveries: Vec::new(),
             roots: BTreeMap::new(),
         };
-        history.records.iter().for_each(|record| facts.add(record));
+        let supplied = facts.add_supplies();
+        history.records.iter().for_each(|record| facts.add(record, &supplied));
         for publish in &mut facts.publishes {
             let opens_s = publish.ahead_s.unwrap_or(publish.start_s).min(publish.start_s);
             publish.window = opens_s..publish.start_s + TRAFFIC_WINDOW_S;
@@ -183,7 +190,7 @@ impl<'a> Facts<'a> {
         facts
     }
 
-    fn add(&mut self, record: &'a Record) {
+    fn add(&mut self, record: &'a Record, supplied: &[Digest]) {
         let &Record { t_s, node, .. } = record;
         match record.event {
             Event::Ahead { block, unused_bytes, error: None, .. } => {
@@ -218,16 +225,17 @@ impl<'a> Facts<'a> {
                 self.dialogue(root, node).gets.push(get);
             }
             Event::GetEnd { root, answer } if self.honest[node] => {
-                // An answer belongs to the oldest open call, but calls do not outlive a process.
-                let born_s = self.lives[node].last_start_s(t_s);
-                let dialogue = self.dialogue(root, node);
-                let mut gets = dialogue.gets.iter_mut();
-                let open = gets.find(|get| get.end.is_none() && get.start_s >= born_s);
-                let asked_s = open.map_or(t_s, |get| {
-                    get.end = Some((t_s, answer));
-                    get.start_s
-                });
-                dialogue.reports.push(Report { asked_s, t_s, answer });
+                self.end_get(t_s, node, root, answer);
+            }
+            Event::GetExpired { root } if self.honest[node] => {
+                let asked_s = self.end_get(t_s, node, root, Answer::Missing);
+                self.dialogue(root, node).expired.push(asked_s..t_s);
+            }
+            Event::Supplied { supply, error: None } if self.honest[node] => {
+                let root = self.roots.get_mut(&supplied[supply]);
+                if let Some(supplied) = root.and_then(|root| root.supplied.as_mut()) {
+                    supplied.confirmed_s = Some(t_s);
+                }
             }
             Event::GetRefused { root, is_catching_up } if self.honest[node] => {
                 let open = self.dialogue(root, node).gets.iter_mut().rfind(|get| get.end.is_none());
@@ -259,6 +267,21 @@ impl<'a> Facts<'a> {
         }
     }
 
+    /// Ends a call with this answer, and says when the call began.
+    fn end_get(&mut self, t_s: f64, node: usize, root: Digest, answer: Answer) -> f64 {
+        // An answer belongs to the oldest open call, but calls do not outlive a process.
+        let born_s = self.lives[node].last_start_s(t_s);
+        let dialogue = self.dialogue(root, node);
+        let mut gets = dialogue.gets.iter_mut();
+        let open = gets.find(|get| get.end.is_none() && get.start_s >= born_s);
+        let asked_s = open.map_or(t_s, |get| {
+            get.end = Some((t_s, answer));
+            get.start_s
+        });
+        dialogue.reports.push(Report { asked_s, t_s, answer });
+        asked_s
+    }
+
     fn dialogue(&mut self, root: Digest, node: usize) -> &mut Dialogue<'a> {
         self.roots.entry(root).or_default().dialogues.entry(node).or_default()
     }
@@ -288,7 +311,7 @@ impl<'a> Facts<'a> {
     /// Each honest validator, with the most links that it had at one time.
     pub fn most_links(&self) -> impl Iterator<Item = (usize, usize)> {
         self.history.records.iter().filter_map(|record| match record.event {
-            Event::Links { most }
+            Event::Links { most, .. }
                 if self.honest[record.node] && !self.plan.is_follower(record.node) =>
             {
                 Some((record.node, most))
@@ -327,9 +350,10 @@ impl<'a> Facts<'a> {
 
     /// How a counter-example names a root.
     pub fn name(&self, root: Digest) -> String {
-        match self.roots.get(&root).and_then(|facts| facts.origin) {
-            Some(origin) => format!("block {} (root {root:?})", origin.block),
-            None => format!("the unpublished root {root:?}"),
+        match self.roots.get(&root).map(|facts| (facts.origin, facts.supplied)) {
+            Some((Some(origin), _)) => format!("block {} (root {root:?})", origin.block),
+            Some((_, Some(supplied))) => format!("supply {} (root {root:?})", supplied.supply),
+            _ => format!("the unpublished root {root:?}"),
         }
     }
 }

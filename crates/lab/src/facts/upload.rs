@@ -47,6 +47,9 @@ impl Facts<'_> {
             self.plan.steps.iter().filter(|step| recent.contains(&step.at.as_secs_f64()));
         let has_odd_clients =
             steps.any(|step| matches!(step.action, Action::GiveUp | Action::Publish { .. }));
+        // A draining node hands its blocks over.
+        let restoring =
+            restoring || self.lives.iter().any(|life| life.drains(recent.start, recent.end));
         Some(match (publish.counters, shares_window(self, block)) {
             (Some((own, other)), shared) if shared || has_liars || restoring || has_odd_clients => {
                 let agree =

@@ -146,6 +146,23 @@ pub enum Event {
         #[serde(default)]
         is_catching_up: bool,
     },
+    /// A node ended a get by saying that the block is past retention.
+    GetExpired { root: Digest },
+    /// The call for one of [`Plan::supplies`] ended: the node confirmed the block, or failed with `error`.
+    Supplied { supply: usize, error: Option<String> },
+    /// A node that restarted on an emptied, old or damaged disk said for the first time that it is
+    /// ready. `stored` has the chunks that were then on its disk, by root.
+    Ready { stored: BTreeMap<Digest, Vec<Range<u32>>> },
+    /// A draining node said that its disk is safe to wipe.
+    SafeToWipe,
+    /// The node's disk has been replaced, and the node is ready. The procedure began at `started_s`.
+    Replaced { started_s: f64 },
+    /// A survey of all honest validators' disks found so many distinct `chunks` of each root.
+    /// Only the simulator records it.
+    Survey { chunks: BTreeMap<Digest, u32> },
+    /// At the end of the run, the node stored so many `roots`, and its files had `disk_bytes`.
+    /// Only the simulator records it.
+    Stored { roots: usize, disk_bytes: u64 },
     /// A node gave a verdict other than in answer to a `get`, as in its stream of events.
     Report { root: Digest, answer: Answer },
     /// A node acknowledged custody of these chunks. Acknowledgements add up, and may repeat.
@@ -171,8 +188,13 @@ pub enum Event {
     /// Since its last such record, probes at the node's peers verified `checked` chunks that it
     /// sent, of which `bad` failed their proofs.
     Probe { checked: u64, bad: u64 },
-    /// The `most` links that the node had at one time, in the whole run.
-    Links { most: usize },
+    /// The `most` links that the node had at one time, in the whole run, and how many different
+    /// `peers` one of its processes had a link to at most. Only the simulator counts those.
+    Links {
+        most: usize,
+        #[serde(default)]
+        peers: usize,
+    },
     /// The node dropped validator `peer` for a time, for this `offence`.
     Banned { peer: usize, offence: String },
     /// When the node had its first chunk of a root, its k-th, and the verdict, where known.

@@ -110,6 +110,31 @@ pub enum Action {
         /// How many of each root's to read.
         chunks_per_root: usize,
     },
+    /// Have the client supply a block, once.
+    Supply {
+        /// An index into [`Plan::supplies`](super::Plan::supplies).
+        supply: usize,
+    },
+    /// Have the client ask for a supplied block, until it has the block or the block's term is over.
+    FetchSupply {
+        /// An index into [`Plan::supplies`](super::Plan::supplies).
+        supply: usize,
+    },
+    /// Have the client ask once for every block that has been published or supplied.
+    AskOnce,
+    /// Begin a drain, or with `false` cancel it.
+    Drain(bool),
+    /// Queue the node for a new disk. The runner then applies and records each action of the procedure.
+    ReplaceDisk(Replacement),
+}
+
+/// How an operator replaces a disk: drain, stop, wipe, start, and wait until the node is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub struct Replacement {
+    /// False if the drain is left out.
+    pub drain: bool,
+    /// For this long after the start, all of the node's packets are lost.
+    pub offline: Duration,
 }
 
 /// A way for a disk to misbehave.
@@ -189,6 +214,11 @@ impl Condition {
             | Action::Publish { .. }
             | Action::AnnounceEpoch
             | Action::Fetch { .. }
+            | Action::Supply { .. }
+            | Action::FetchSupply { .. }
+            | Action::AskOnce
+            | Action::Drain(_)
+            | Action::ReplaceDisk(_)
             | Action::Audit { .. } => {}
         }
     }

@@ -13,7 +13,7 @@ use crate::scenario::{self, Error, Scenario};
 
 const DEFAULT_COUNT: usize = 20;
 /// A proposer is chosen from those live for this long on either side of the publish.
-const STEADY: Duration = Duration::from_secs(6);
+pub(super) const STEADY: Duration = Duration::from_secs(6);
 /// A proposer must have been told of an epoch, or stay untold, for this long around its publish call.
 const TOLD_MARGIN: Duration = Duration::from_millis(100);
 

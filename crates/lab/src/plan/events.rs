@@ -11,8 +11,8 @@ use rand_chacha::ChaCha8Rng;
 use swell_protocol::RETAINED_SLOTS;
 
 use super::{
-    Action, Adversary, Conduct, Direction, DiskFault, DiskState, Epoch, Link, Plan, Step, millis,
-    stream, zipf,
+    Action, Adversary, Conduct, Direction, DiskFault, DiskState, Epoch, Link, Plan, Replacement,
+    Step, Supply, millis, stream, zipf,
 };
 use crate::scenario::{Effect, Error, Event, Group, Pick, Scenario};
 
@@ -233,7 +233,7 @@ impl<'a> Resolver<'a> {
         Ok(())
     }
 
-    fn actions(&mut self, event: &Event, link: Link, at: Duration, plan: &Plan) -> Vec<Action> {
+    fn actions(&mut self, event: &Event, link: Link, at: Duration, plan: &mut Plan) -> Vec<Action> {
         let side = self.partitions;
         let action = match event.effect {
             Effect::Stop => Action::Stop,
@@ -267,6 +267,28 @@ impl<'a> Resolver<'a> {
             Effect::FailedSync => Action::SetDiskFault(Some(DiskFault::FailedSync)),
             Effect::MendDisk => Action::SetDiskFault(None),
             Effect::Audit => AUDIT,
+            Effect::AskOnce => Action::AskOnce,
+            Effect::Drain => Action::Drain(true),
+            Effect::CancelDrain => Action::Drain(false),
+            Effect::ReplaceDisk { drain, offline_s } => Action::ReplaceDisk(Replacement {
+                drain,
+                offline: Duration::from_secs_f64(offline_s),
+            }),
+            Effect::Supply { blocks, size_mb } => {
+                let (first, size_bytes) = (plan.supplies.len(), (size_mb * 1e6).round() as usize);
+                plan.supplies.extend((0..blocks).map(|_| Supply {
+                    at,
+                    size_bytes,
+                    seed: self.rng.random(),
+                }));
+                return (first..first + blocks).map(|supply| Action::Supply { supply }).collect();
+            }
+            Effect::FetchSupplies => {
+                return plan
+                    .supplies_before(at)
+                    .map(|supply| Action::FetchSupply { supply })
+                    .collect();
+            }
             Effect::Lag => Action::Lag,
             Effect::CatchUp => Action::CatchUp,
             Effect::GiveUp => Action::GiveUp,
@@ -319,7 +341,18 @@ impl<'a> Resolver<'a> {
             plan.blocks.iter().filter(|block| block.conduct != Conduct::Honest || block.superseded);
         let repairs = plan.steps.iter().filter(|step| {
             use Action::*;
-            matches!(step.action, Restart(_) | Resume | Heal | CatchUp | Fetch { .. })
+            matches!(
+                step.action,
+                Restart(_)
+                    | Resume
+                    | Heal
+                    | CatchUp
+                    | Fetch { .. }
+                    | FetchSupply { .. }
+                    | AskOnce
+                    | Drain(_)
+                    | ReplaceDisk(_)
+            )
         });
         let starts = troubled.map(|block| block.at).chain(repairs.map(|step| step.at));
         let ends = starts.map(|at| at + REPAIR_WINDOW).chain(plan.steps.iter().map(|s| s.at));
@@ -368,6 +401,8 @@ fn undo(event: &Event, link: Link) -> Option<Action> {
         ClockSkewS(_) => Some(Action::SetClockSkew { ahead_ms: 0 }),
         SlowDiskMs(_) | FullDisk | FailedSync => Some(Action::SetDiskFault(None)),
         Lag => Some(Action::CatchUp),
+        Drain => Some(Action::Drain(false)),
+        Effect::Supply { .. } | FetchSupplies | AskOnce | CancelDrain | ReplaceDisk { .. } => None,
         Restart | Resume | Heal | MendDisk | CatchUp | Fetch { .. } | Audit => None,
         FetchSlots { .. } | FetchAbsent(_) | GiveUp | Publish { .. } => None,
         FalsifyUplink(_) | FalsifyDownlink(_) => None,

@@ -20,6 +20,7 @@ mod events;
 mod followers;
 mod links;
 mod slots;
+mod supplies;
 #[cfg(test)]
 mod tests;
 mod validators;
@@ -38,9 +39,10 @@ pub use crate::scenario::{
     LossPlace, Misleading, NodeSettings, Slots,
 };
 use crate::scenario::{Error, Scenario, Tactic};
-pub use action::{Action, Condition, DiskFault, Step};
+pub use action::{Action, Condition, DiskFault, Replacement, Step};
 pub use epochs::Epoch;
 pub use links::{Bottleneck, Carries, Queue, Queues};
+pub use supplies::Supply;
 pub use workload::{Batch, Item, Workload};
 
 /// Everything that a run will do.
@@ -71,6 +73,9 @@ pub struct Plan {
     pub schedule: Vec<usize>,
     /// The blocks, in order of time.
     pub blocks: Vec<Block>,
+    /// The blocks that steps supply.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub supplies: Vec<Supply>,
     /// Everything else that happens, in order of time.
     pub steps: Vec<Step>,
     /// When the run stops.
@@ -294,6 +299,7 @@ impl Plan {
             epochs: Vec::new(),
             schedule: Vec::new(),
             blocks: Vec::new(),
+            supplies: Vec::new(),
             steps: Vec::new(),
             end: Duration::ZERO,
         };
@@ -332,6 +338,17 @@ impl Plan {
     pub fn absent_roots(&self, count: u32) -> impl Iterator<Item = Root> + use<> {
         let mut rng = stream(self.seed, "absent roots");
         (0..count).map(move |_| Root::from_bytes(rng.random()))
+    }
+
+    /// True if replacing a validator's disk now could cost it one of the plan's blocks.
+    pub fn is_near_turn(&self, validator: usize, now: Duration, how: Replacement) -> bool {
+        let near = now.saturating_sub(blocks::STEADY)..now + how.offline + blocks::STEADY;
+        self.blocks.iter().any(|block| block.proposer == validator && near.contains(&block.at))
+    }
+
+    /// The slot that a client names when it asks for this block.
+    pub fn slot_to_name(&self, block: &Block) -> Option<u64> {
+        self.node.gets_name_slots.then_some(block.slot)
     }
 
     /// The timeout of each `get`.

@@ -165,6 +165,31 @@ pub enum Effect {
     CatchUp,
     /// Reads back chunks that the node has acknowledged.
     Audit,
+    /// Has the client supply new blocks, which nobody publishes. Each validator supplies different ones.
+    Supply {
+        /// How many.
+        blocks: usize,
+        /// The size of each.
+        size_mb: f64,
+    },
+    /// Has the client fetch every block that any client has supplied so far.
+    FetchSupplies,
+    /// Has the client ask once for every block that was published or supplied so far, however old.
+    AskOnce,
+    /// Begins a drain.
+    Drain,
+    /// Cancels a drain.
+    CancelDrain,
+    /// Replaces the node's disk with an empty one. Only one disk in the network is replaced at a
+    /// time: the next replacement waits until this node is ready again.
+    ReplaceDisk {
+        /// If true, the node is first drained until it says that its disk is safe to wipe.
+        #[serde(default)]
+        drain: bool,
+        /// The node's network comes up this long after the node.
+        #[serde(default)]
+        offline_s: f64,
+    },
 }
 
 /// Which of a group's traffic is meant, such as that which a partition loses.
@@ -298,6 +323,24 @@ pub enum Behaviour {
     Junk,
     /// Says that it goes by another validator set, and by a new one each time.
     FalseRoster,
+    /// Gives digests of its custody that never match, so that victims keep asking for its lists.
+    FalseDigests,
+    /// Leaves real blocks out of its lists of custody, and adds blocks that do not exist.
+    FalseLists,
+    /// Gives random replies to searches for a root, and forges certificates.
+    FalseReplies,
+    /// Says that the chain is far ahead, or at its start.
+    FalseSlots,
+    /// Returns forged records of its victims' pins, and gives them records of pins that do not exist.
+    FalsePins,
+    /// Confirms every block of a draining victim, and keeps none.
+    FalseConfirmations,
+    /// Pretends to drain, and offers blocks that do not exist.
+    FalseDrain,
+    /// Hides, forges and mixes up the evidence of what its victims have signed.
+    FalseEvidence,
+    /// Pretends that each victim has a twin, with replayed and forged beacons. Only the simulator plays this.
+    FalseTwins,
     /// Sends requests of one kind, as long as the victim acknowledges them.
     Flood {
         /// What it asks for.

@@ -324,6 +324,9 @@ pub struct NodeSettings {
     pub compress: bool,
     /// The timeout of each `get`. A client that is told "missing" asks again.
     pub get_timeout_s: f64,
+    /// If true, a client that asks for a published block also names the block's slot.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub gets_name_slots: bool,
     /// Changes to the protocol's tuning values, by name, for experiments.
     pub tuning: BTreeMap<String, f64>,
 }
@@ -356,6 +359,7 @@ impl Default for NodeSettings {
             cache_mb: None,
             compress: true,
             get_timeout_s: 4.0,
+            gets_name_slots: false,
             tuning: BTreeMap::new(),
         }
     }
@@ -404,6 +408,15 @@ pub struct Expect {
     /// A validator is timed once it has been live for this long, in place of 6 s.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub live_before_s: Option<f64>,
+    /// A validator whose disk is emptied may open this many times as many links as the others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub emptied_links: Option<f64>,
+    /// Each replacement of a disk must end within this time, counting its drain.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replace_s: Option<f64>,
+    /// At the end, no honest node may store a block, or have more than this on its disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub empty_disk_kb: Option<u64>,
 }
 
 /// The deadline of the blocks from some slot on.
@@ -449,6 +462,9 @@ impl Default for Expect {
             mean_links: None,
             catch_up_floors: None,
             live_before_s: None,
+            emptied_links: None,
+            replace_s: None,
+            empty_disk_kb: None,
         }
     }
 }

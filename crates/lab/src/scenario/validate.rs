@@ -20,7 +20,10 @@ const QUEUE_MS: Range = 1.0..=60_000.0;
 /// A week: longer than any run, and far from overflowing a `Duration`.
 const SECONDS: Range = 0.0..=604_800.0;
 const SIGNED_SECONDS: Range = -604_800.0..=604_800.0;
-const SIZE_MB: Range = 0.0..=1_000.0;
+/// The codec encodes no longer block.
+const SIZE_MB: Range = 0.0..=swell_codec::MAX_BLOCK_BYTES as f64 / 1e6;
+/// Supplied blocks of 16 random bytes or more all have different roots.
+const MIN_SUPPLY_MB: f64 = 16e-6;
 const EXPONENT: Range = 0.0..=10.0;
 const FACTOR: Range = 0.001..=1_000.0;
 const SLOTS: Range = 0.0..=100_000.0;
@@ -94,6 +97,8 @@ impl Scenario {
         within("expect.max_offline", self.expect.max_offline, SHARE)?;
         within("expect.catch_up_floors", self.expect.catch_up_floors, 0.0..=1000.0)?;
         within("expect.mean_links", self.expect.mean_links, 0.0..=65_535.0)?;
+        within("expect.emptied_links", self.expect.emptied_links, FACTOR)?;
+        within("expect.replace_s", self.expect.replace_s, SECONDS)?;
         for (name, group) in &self.groups {
             let field = format!("groups.{name}");
             self.validate_group(&field, group, &regions)?;
@@ -205,7 +210,7 @@ impl Scenario {
             require(&path, nodes <= 65_535, "makes over 65,535 nodes in all; give fewer")?;
             let field = format!("{path}.upstreams");
             let count: f64 = set.upstreams.iter().map(|it| it.count.unwrap_or(1) as f64).sum();
-            within(&field, count, 1.0..=swell_protocol::Follower::MAX_UPSTREAMS as f64)?;
+            within(&field, count, 1.0..=swell_protocol::live::Live::MAX_UPSTREAMS as f64)?;
             for group in &set.upstreams {
                 self.validate_group(&field, group, regions)?;
                 let is_dealt = group.share.is_none() && group.pick == super::Pick::Random;
@@ -483,9 +488,16 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
         require(&field("disk_from_s"), is_old, "needs `disk = \"rolled-back\"`")?;
         within(&field("disk_from_s"), from_s, *SIGNED_SECONDS.start()..=event.at_s)?;
     }
-    let asks = matches!(event.effect, Fetch { .. } | FetchSlots { .. } | FetchAbsent(_));
-    let calls = asks || matches!(event.effect, GiveUp | Publish { .. } | Audit);
-    let ends = matches!(event.effect, Restart | Resume | Heal | MendDisk | CatchUp);
+    let asks = matches!(
+        event.effect,
+        Fetch { .. } | FetchSlots { .. } | FetchAbsent(_) | FetchSupplies | AskOnce
+    );
+    let calls = asks
+        || matches!(
+            event.effect,
+            GiveUp | Publish { .. } | Audit | Supply { .. } | ReplaceDisk { .. }
+        );
+    let ends = matches!(event.effect, Restart | Resume | Heal | MendDisk | CatchUp | CancelDrain);
     let lasts = !calls && !ends && !matches!(event.effect, FalsifyUplink(_) | FalsifyDownlink(_));
     require(&field("for_s"), lasts || event.for_s.is_none(), "has nothing to undo; remove it")?;
     match event.effect {
@@ -503,6 +515,13 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
         }
         FetchAbsent(roots) => within(&field("do.fetch-absent"), f64::from(roots), 1.0..=100_000.0),
         Publish { slot, .. } => within(&field("do.publish.slot"), slot as f64, SLOTS),
+        Supply { blocks, size_mb } => {
+            within(&field("do.supply.blocks"), blocks as f64, 1.0..=10_000.0)?;
+            within(&field("do.supply.size_mb"), size_mb, MIN_SUPPLY_MB..=*SIZE_MB.end())
+        }
+        ReplaceDisk { offline_s, .. } => {
+            within(&field("do.replace-disk.offline_s"), offline_s, SECONDS)
+        }
         Fetch { skew, .. } => within(&field("do.fetch.skew"), skew, EXPONENT),
         _ => Ok(()),
     }

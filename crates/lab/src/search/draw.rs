@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::parts::{SLOT_S, event, some};
-use super::{chain, followers, items, links, scarce};
+use super::{chain, custody, followers, items, links, scarce};
 use crate::plan::{Epoch, Overrides, Plan};
 use crate::scenario::{
     Adversary, Amount, Behaviour, Block, Class, Conduct, Declared, Direction, DiskState, Effect,
@@ -42,6 +42,8 @@ const FIRST_WRONG_RATES_SEED: u64 = 6_000_000;
 const FIRST_FOLLOWERS_SEED: u64 = 7_000_000;
 /// These seeds, instead, leave one of many validators with a block, which is then [`scarce`].
 const SCARCE_SEEDS: std::ops::Range<u64> = 8_000_000..9_000_000;
+/// These seeds, instead, put [`custody`] to the test with supplies, drains and replaced disks.
+const DURABILITY_SEEDS: std::ops::Range<u64> = 10_000_000..11_000_000;
 /// How often the roles of one scenario are dealt before it does without liars.
 const DEALS: u64 = 16;
 
@@ -49,6 +51,9 @@ const DEALS: u64 = 16;
 pub fn scenario(seed: u64) -> Scenario {
     if SCARCE_SEEDS.contains(&seed) {
         return scarce::scenario(seed);
+    }
+    if DURABILITY_SEEDS.contains(&seed) {
+        return custody::scenario(seed);
     }
     let is_wide = (FIRST_WIDE_SEED..FIRST_REAL_LINKS_SEED).contains(&seed) || seed % 1000 >= 500;
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);

@@ -6,6 +6,7 @@
 
 pub mod attack;
 mod chain;
+mod custody;
 mod draw;
 mod followers;
 mod items;
@@ -40,7 +41,8 @@ pub struct Args {
     /// 2000000 on they are small again, and all have epochs, lagging members or odd clients. From
     /// 4000000 on, their links are of every kind instead. From 5000000 on, blocks are made of items.
     /// From 6000000 on, rates are misjudged. From 7000000 on, there are followers. The million
-    /// from 8000000 on have 70 to 160 validators, and a block that only one is left with
+    /// from 8000000 on have 70 to 160 validators, and a block that only one is left with. The
+    /// million from 10000000 on have supplies, drains and replaced disks
     #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
     seeds: Range<u64>,
     /// How many to run at once [default: one for each core]

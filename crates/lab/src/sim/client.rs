@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_protocol::{BlockId, IndexSet};
+use swell_protocol::{Absence, IndexSet, Slot, Swarm};
 
 use super::arrivals::Arrivals;
+use super::clock::Clock;
 use crate::history::{self, Answer, Event, Record};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -23,6 +24,8 @@ enum Call {
 
 struct Wish {
     call: Call,
+    /// The slot that each call names.
+    slot: Option<Slot>,
     /// When the block leaves custody, after which asking is pointless.
     expires: Duration,
 }
@@ -31,7 +34,7 @@ pub(super) struct Client {
     me: usize,
     wishes: BTreeMap<Root, Wish>,
     /// Everything that the node has ever acknowledged, for audits.
-    pub acknowledged: BTreeMap<BlockId, IndexSet>,
+    pub acknowledged: BTreeMap<Root, IndexSet>,
     pub records: Vec<Record>,
     /// Present while the first block spreads.
     pub arrivals: Option<Arrivals>,
@@ -52,24 +55,39 @@ impl Client {
         self.records.push(Record { t_s: now.as_secs_f64(), node: self.me, event });
     }
 
-    pub fn wish(&mut self, root: Root, expires: Duration) {
-        self.wishes.entry(root).or_insert(Wish { call: Call::Idle, expires }).expires = expires;
+    pub fn wish(&mut self, root: Root, slot: Option<Slot>, expires: Duration) {
+        self.wishes.entry(root).or_insert(Wish { call: Call::Idle, slot, expires }).expires =
+            expires;
+    }
+
+    pub fn is_asking_for(&self, root: Root) -> bool {
+        self.wishes.contains_key(&root)
     }
 
     /// Ends the calls that have timed out, and gives the roots that are asked for afresh.
-    /// A node says that a block is missing only if it `is_caught_up`, and was when the call began.
-    pub fn ask(&mut self, now: Duration, timeout: Duration, is_caught_up: bool) -> Vec<Root> {
+    /// A node says that a block is missing only if it had caught up when the call began.
+    pub fn ask(
+        &mut self,
+        now: Duration,
+        timeout: Duration,
+        swarm: &Swarm,
+        clock: Clock,
+    ) -> Vec<(Root, Option<Slot>)> {
         if self.deadline().is_none_or(|deadline| deadline > now) {
             return Vec::new();
         }
-        let mut asked = Vec::new();
+        let (mut asked, is_caught_up) = (Vec::new(), swarm.is_caught_up());
         for (root, mut wish) in std::mem::take(&mut self.wishes) {
             if let Call::Waiting { until, was_caught_up } = wish.call
                 && until <= now
             {
-                let ending = match was_caught_up && is_caught_up {
-                    true => Event::GetEnd { root: root.into(), answer: Answer::Missing },
-                    false => Event::GetRefused { root: root.into(), is_catching_up: true },
+                let wait = clock.read(until - timeout)..clock.read(now);
+                let ending = match swarm.absence(root, wish.slot, wait) {
+                    Absence::Expired => Event::GetExpired { root: root.into() },
+                    Absence::Missing | Absence::Held if was_caught_up && is_caught_up => {
+                        Event::GetEnd { root: root.into(), answer: Answer::Missing }
+                    }
+                    _ => Event::GetRefused { root: root.into(), is_catching_up: true },
                 };
                 self.record(now, ending);
                 wish.call = Call::Idle;
@@ -81,7 +99,7 @@ impl Client {
                 let timeout_s = timeout.as_secs_f64();
                 self.record(now, Event::GetStart { root: root.into(), timeout_s });
                 wish.call = Call::Waiting { until: now + timeout, was_caught_up: is_caught_up };
-                asked.push(root);
+                asked.push((root, wish.slot));
             }
             self.wishes.insert(root, wish);
         }
@@ -108,10 +126,10 @@ impl Client {
         self.record(now, Event::GetEnd { root: root.into(), answer });
     }
 
-    pub fn acknowledge(&mut self, now: Duration, block: BlockId, chunks: &IndexSet) {
-        self.acknowledged.entry(block).or_default().add_all(chunks);
+    pub fn acknowledge(&mut self, now: Duration, root: Root, chunks: &IndexSet) {
+        self.acknowledged.entry(root).or_default().add_all(chunks);
         let indexes = history::ranges(chunks.iter());
-        self.record(now, Event::CustodyAck { root: block.root.into(), indexes });
+        self.record(now, Event::CustodyAck { root: root.into(), indexes });
     }
 
     /// Abandons every call. The node is not told, and may go on looking until they time out.

@@ -1,14 +1,14 @@
 //! One machine's disk, which outlives its process: the real store on a disk in memory, or in a
 //! large run a [`Sketch`] of it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
-use swell_codec::{Chunk, Pieces, Root};
-use swell_protocol::{
-    Age, BlockId, Config, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave,
-};
-use swell_store::{GuardError, Held, Options, Store};
+use swell_codec::{Chunk, Root};
+use swell_protocol::custody::DiskJob;
+use swell_protocol::{Config, IndexSet, Input, LinkRates, Slot, Span, Time};
+use swell_store::{Disk as _, GuardError, Options, Queue, Store};
 
 use super::Stage;
 use super::sketch::Sketch;
@@ -21,7 +21,7 @@ const IN_MEMORY: &str = "a disk in memory does not fail unless it is told to";
 
 pub(super) enum Disk {
     Real(Box<Real>),
-    Sketched(Sketch),
+    Sketched(Box<Sketch>),
 }
 
 pub(super) struct Real {
@@ -30,15 +30,17 @@ pub(super) struct Real {
     fault: Option<DiskFault>,
     /// The page cache and the store of the process that is running.
     booted: Option<(FaultyDisk, Store)>,
+    /// Every root that was ever saved, with the chunks that the store had when a process last ended.
+    stored: BTreeMap<Root, IndexSet>,
 }
 
 impl Disk {
     pub fn new(stage: &Stage) -> Self {
         if !stage.is_exact {
-            return Self::Sketched(Sketch::default());
+            return Self::Sketched(Box::default());
         }
-        let (medium, snapshot) = Default::default();
-        Self::Real(Box::new(Real { medium, snapshot, fault: None, booted: None }))
+        let (medium, snapshot, stored) = Default::default();
+        Self::Real(Box::new(Real { medium, snapshot, fault: None, booted: None, stored }))
     }
 
     /// Leaves the disk in this state, opens it, and says what the node finds. Unsynced writes
@@ -48,6 +50,7 @@ impl Disk {
         state: DiskState,
         loses_power: bool,
         config: &Config,
+        now: Time,
         rng: &mut impl Rng,
     ) -> Vec<Input> {
         let seed = rng.random();
@@ -64,11 +67,15 @@ impl Disk {
         damaged.expect(IN_MEMORY);
         let unsynced = if loses_power { Unsynced::Torn(seed) } else { Unsynced::Kept };
         let cache = FaultyDisk::new(Arc::new(real.medium.clone()), unsynced);
-        let store =
-            Store::open(Arc::new(cache.clone()), &config.chain, &config.key, Options::default())
-                .expect("no damage stops a store from opening");
-        let restored =
-            store.inventory().into_iter().flat_map(Held::into_inputs).chain(store.ages()).collect();
+        let store = Store::open(
+            Arc::new(cache.clone()),
+            &config.chain,
+            &config.key,
+            Options { run: seed, ..Options::default() },
+        )
+        .expect("no damage stops a store from opening");
+        store.tick(now);
+        let restored = store.take_news();
         real.booted = Some((cache, store));
         real.set_fault(real.fault);
         restored
@@ -76,6 +83,7 @@ impl Disk {
 
     pub fn halt(&mut self) {
         if let Self::Real(real) = self {
+            real.stored = real.stored();
             real.booted = None;
         }
     }
@@ -101,18 +109,50 @@ impl Disk {
         guard.reserve(slot).and_then(|()| guard.record(slot, root))
     }
 
-    pub fn save(&mut self, header: Header, chunks: ToSave) -> Result<(), DiskError> {
-        match self {
-            Self::Real(real) => real.store().keep(&header, chunks).or(Err(DiskError)),
-            Self::Sketched(sketch) => sketch.save(header, chunks),
+    /// Carries out these jobs, whose writes share one sync, and gives what the engine must be told.
+    pub fn perform(&mut self, now: Time, jobs: Vec<DiskJob>) -> Vec<Input> {
+        let real = match self {
+            Self::Real(real) => real,
+            Self::Sketched(sketch) => {
+                return jobs
+                    .into_iter()
+                    .filter_map(|job| sketch.perform(job))
+                    .map(Input::from)
+                    .collect();
+            }
+        };
+        let mut has_writes = false;
+        for job in jobs {
+            if let DiskJob::Save(save) = &job {
+                real.stored.entry(save.commitment.root()).or_default();
+            }
+            match real.store().submit(now, job) {
+                Some(Queue::Write) => has_writes = true,
+                Some(queue) => real.store().run(queue),
+                None => {}
+            }
         }
+        if has_writes {
+            real.store().run(Queue::Write);
+        }
+        real.store().take_news()
     }
 
-    pub fn load(&self, block: BlockId, chunks: &IndexSet) -> Result<Pieces, DiskError> {
-        match self {
-            Self::Real(real) => real.store().load(block, chunks).or(Err(DiskError)),
-            Self::Sketched(sketch) => Ok(sketch.load(block, chunks)),
-        }
+    /// The chunks of each root that has any on this disk, whether its process is running or not.
+    pub fn stored(&self) -> BTreeMap<Root, IndexSet> {
+        let mut stored = match self {
+            Self::Real(real) => real.stored(),
+            Self::Sketched(sketch) => sketch.stored(),
+        };
+        stored.retain(|_, chunks| !chunks.is_empty());
+        stored
+    }
+
+    /// The length of all files. A sketch has none.
+    pub fn bytes(&self) -> u64 {
+        let Self::Real(real) = self else { return 0 };
+        let length = |name: String| real.medium.open(&name).and_then(|file| file.bytes());
+        real.medium.list().and_then(|names| names.into_iter().map(length).sum()).expect(IN_MEMORY)
     }
 
     pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
@@ -125,38 +165,37 @@ impl Disk {
     pub fn remember(&mut self, rates: LinkRates) {
         match self {
             Self::Real(real) => real.store().remember(rates),
-            Self::Sketched(sketch) => sketch.rates = Some(rates),
+            Self::Sketched(sketch) => sketch.files.rates = Some(rates),
         }
     }
 
-    /// A sketch keeps none.
-    pub fn set_aside(&mut self, headers: Option<swell_protocol::Aside>) {
-        if let Self::Real(real) = self {
-            real.store().set_aside(headers);
-            real.store().sync_aside();
+    pub fn witness(&mut self, spans: Vec<Span>) {
+        match self {
+            Self::Real(real) => real.store().witness(spans),
+            Self::Sketched(sketch) => sketch.files.witnessed = spans,
         }
     }
 
-    pub fn aside(&self) -> Option<swell_protocol::Aside> {
-        let Self::Real(real) = self else { return None };
-        real.store().aside()
-    }
-
-    /// Nor any of these.
-    pub fn keep_traces(&mut self, spans: Vec<swell_protocol::Span>) {
-        if let Self::Real(real) = self {
-            real.store().set_traces(spans);
-            real.store().write_traces();
+    pub fn note_told(&mut self, slot: Slot) {
+        match self {
+            Self::Real(real) => real.store().note_told(slot),
+            Self::Sketched(sketch) => sketch.files.told = Some(slot),
         }
     }
 
-    pub fn traces(&self) -> Vec<swell_protocol::Span> {
-        let Self::Real(real) = self else { return Vec::new() };
-        real.store().traces()
+    /// The last slot that the chain told an earlier process.
+    pub fn told(&self) -> Option<Slot> {
+        match self {
+            Self::Real(real) => real.store().told(),
+            Self::Sketched(sketch) => sketch.files.told,
+        }
     }
 
     pub fn was_used(&self) -> bool {
-        matches!(self, Self::Real(real) if real.store().was_used())
+        match self {
+            Self::Real(real) => real.store().was_used(),
+            Self::Sketched(sketch) => sketch.was_used(),
+        }
     }
 
     pub fn last_signed(&self) -> Option<Slot> {
@@ -167,40 +206,17 @@ impl Disk {
     pub fn remembered(&self) -> Option<LinkRates> {
         match self {
             Self::Real(real) => real.store().remembered(),
-            Self::Sketched(sketch) => sketch.rates,
-        }
-    }
-
-    pub fn grow_older(&mut self, more: Age) {
-        match self {
-            Self::Real(real) => real.store().grow_older(more),
-            Self::Sketched(sketch) => sketch.grow_older(more),
-        }
-    }
-
-    pub fn expire(&mut self, before: Slot, spared: Vec<BlockId>) {
-        match self {
-            Self::Real(real) => real.store().expire_except(before, spared),
-            Self::Sketched(sketch) => (sketch.oldest, sketch.spared) = (before, spared),
-        }
-    }
-
-    pub fn discard(&mut self, blocks: Vec<BlockId>) {
-        match self {
-            Self::Real(real) => real.store().discard(blocks),
-            Self::Sketched(sketch) => sketch.discard(&blocks),
-        }
-    }
-
-    pub fn prune(&mut self) {
-        match self {
-            Self::Real(real) => real.store().prune_expired(),
-            Self::Sketched(sketch) => sketch.prune(),
+            Self::Sketched(sketch) => sketch.files.rates,
         }
     }
 }
 
 impl Real {
+    fn stored(&self) -> BTreeMap<Root, IndexSet> {
+        let Some((_, store)) = &self.booted else { return self.stored.clone() };
+        self.stored.keys().map(|&root| (root, store.indexes(root))).collect()
+    }
+
     fn store(&self) -> &Store {
         &self.booted.as_ref().expect("only a running process uses its disk").1
     }

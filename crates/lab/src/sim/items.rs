@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use swell_codec::Root;
 use swell_node::items::{self, Batch, Done, Hint, Planner, Stock, Work};
-use swell_protocol::{BlockId, Config, Header, Input, Slot};
+use swell_protocol::{BlockId, Config, Header, Input, Slot, live};
 
 use super::recipes::Holdings;
 use super::{Stage, cost};
@@ -78,7 +78,9 @@ impl Items {
         let hint = stock.hint(slot, block, salt, link_bytes_per_s);
         let any = BlockId { slot, root: Root::from_bytes([0; 32]) };
         let recipe_bytes = match hint.clone().into_input(any) {
-            Some(Input::Hint { recipe: Some(recipe), .. }) => Some(recipe.blob.block().len()),
+            Some(Input::Live(live::Input::Hint { recipe: Some(recipe), .. })) => {
+                Some(recipe.blob.block().len())
+            }
             _ => None,
         };
         let write =

@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swell_codec::Root;
-use swell_protocol::{Counters, Engine, Follower, Input, Slot, Swarm, Time};
+use swell_protocol::{Counters, Engine, Input, Slot, Swarm, Time, custody, live};
 
 use super::client::Client;
 use super::clock::Clock;
@@ -20,7 +20,6 @@ use super::transport::Transport;
 use super::wire::{Wire, tick_at, time_of};
 use super::{Stage, trace};
 use crate::adversary::{self, Probe};
-use crate::chain::Chain;
 use crate::history::{Event, Found};
 use crate::naming;
 use crate::plan::{Action, DiskState, Slots};
@@ -38,12 +37,14 @@ pub(super) struct Machine {
     me: usize,
     rng: ChaCha8Rng,
     pub wire: Wire,
-    disk: Disk,
+    pub disk: Disk,
     pub client: Client,
     pub process: Option<Process>,
     pub probe: Probe,
     /// A proposer that misleads has a second one, between its node and the lab's lies.
     inner_probe: Option<Probe>,
+    /// True if its last process ended before it was ready on a damaged disk.
+    was_repairing: bool,
     /// What its dead processes had counted.
     retired: Totals,
     retired_blocks: Spent,
@@ -67,6 +68,7 @@ impl Machine {
             process: None,
             probe: Probe::new(if stage.is_exact { 1 } else { PROBE_ONE_IN }),
             inner_probe: misleads.then(|| Probe::new(PROBE_ONE_IN)),
+            was_repairing: false,
             retired: Totals::new(),
             retired_blocks: BTreeMap::new(),
             wakes: u64::MAX,
@@ -135,24 +137,21 @@ impl Machine {
         let loses_power = stage.plan.steps.iter().any(|step| {
             step.validator == self.me && step.at >= now && step.action == Action::PowerLoss
         });
-        let restored = self.disk.boot(disk, loses_power, &config, &mut self.rng);
+        let time = clock.read(now);
+        let restored = self.disk.boot(disk, loses_power, &config, time, &mut self.rng);
         config.remembered = self.disk.remembered();
-        config.set_aside = self.disk.aside();
-        config.traces = self.disk.traces();
         config.has_run = self.disk.was_used();
         config.last_signed = self.disk.last_signed();
-        // A node whose chain drives the slots starts from its disk's last, until it is told better.
-        let slot = match stage.plan.node.slots {
-            Slots::Clock => stage.slot_at(self.me, now),
-            Slots::Chain | Slots::Rounds => restored.iter().filter_map(slot_of).max().unwrap_or(0),
-        };
+        // A node whose chain drives the slots guesses the slot from its disk, until it is told.
+        let follows_clock = stage.plan.node.slots == Slots::Clock;
+        let slot =
+            if follows_clock { stage.slot_at(self.me, now) } else { self.disk.told().unwrap_or(0) };
+        config.earliest_slot = (!follows_clock).then_some(0);
         let items = Items::new(stage, self.me, &config);
-        let (epoch, time) = (stage.chain.epochs[0].clone(), clock.read(now));
-        let upstreams = Chain::keys(&stage.plan, stage.plan.validators[self.me].upstreams.clone());
-        let mut engine: Box<dyn Engine> = match upstreams[..] {
-            [] => Box::new(Swarm::new(config, epoch, slot, time)),
-            _ => Box::new(Follower::new(config, &upstreams, epoch, slot, time)),
-        };
+        let tuning =
+            stage.plan.node.protocol_tuning().expect("a plan's scenario has been validated");
+        let mut engine: Box<dyn Engine> =
+            Box::new(Swarm::new(config, tuning, stage.chain.epochs[0].clone(), slot, time));
         engine = naming::to_lab(engine, &stage.plan, self.me);
         if let Some(wrapper) = &stage.wrapper {
             engine = wrapper(self.me, engine);
@@ -169,6 +168,8 @@ impl Machine {
         let mut process = Process::new(self.me, engine, transport, items, clock, slot);
         process.announce_epochs(now, stage);
         restored.into_iter().for_each(|input| process.tell(now, input));
+        process.is_repairing = disk != DiskState::Kept || self.was_repairing;
+        process.feign_twins(now, stage);
         process.make_noise(now, 0, stage);
         self.process = Some(process);
         self.wakes = tick_at(now);
@@ -195,12 +196,19 @@ impl Machine {
                 self.wire.set_link(stage.conditions[self.me].link);
             }
             Action::Falsify { up, down } => {
-                self.process.iter_mut().for_each(|it| it.tell(now, Input::Falsify { up, down }));
+                self.process
+                    .iter_mut()
+                    .for_each(|it| it.tell(now, live::Input::Falsify { up, down }.into()));
+            }
+            Action::Drain(is_on) => {
+                if let Some(node) = self.responsive(stage, now, post) {
+                    node.process.tell(now, Input::Custody(custody::Input::Drain(is_on)));
+                }
             }
             Action::GiveUp => self.client.give_up(),
             Action::FetchAbsent { roots } => {
                 let roots = stage.plan.absent_roots(roots);
-                roots.for_each(|root| self.client.wish(root, stage.plan.end));
+                roots.for_each(|root| self.client.wish(root, None, stage.plan.end));
             }
             Action::SetDiskFault(fault) => self.disk.set_fault(fault),
             Action::Audit { chunks_per_root } if stage.conditions[self.me].is_up() => {
@@ -212,15 +220,15 @@ impl Machine {
 
     fn die(&mut self) {
         (self.retired, self.retired_blocks) = (self.totals(), self.sent_by_block());
-        self.process = None;
+        self.was_repairing = self.process.take().map_or(self.was_repairing, |it| it.is_repairing);
         self.disk.halt();
         self.wire.close_socket();
         self.client.break_off();
     }
 
     /// Has the client ask for a root until it has a verdict.
-    pub fn wish(&mut self, now: Duration, root: Root, expires: Duration) {
-        self.client.wish(root, expires);
+    pub fn wish(&mut self, now: Duration, root: Root, slot: Option<Slot>, expires: Duration) {
+        self.client.wish(root, slot, expires);
         self.wakes = tick_at(now);
     }
 
@@ -236,14 +244,14 @@ impl Machine {
     }
 
     fn audit(&mut self, now: Duration, chunks_per_root: usize) {
-        for (block, acknowledged) in self.client.acknowledged.clone() {
+        for (root, acknowledged) in self.client.acknowledged.clone() {
             for index in acknowledged.iter().choose_multiple(&mut self.rng, chunks_per_root) {
-                let found = self.disk.chunk(block.root, index).map_or(Found::Nothing, |chunk| {
+                let found = self.disk.chunk(root, index).map_or(Found::Nothing, |chunk| {
                     let proof = chunk.proof();
                     let verifies = proof.check_chunk(index, chunk.bytes().clone()).is_ok();
-                    if verifies && proof.root() == block.root { Found::Valid } else { Found::Bad }
+                    if verifies && proof.root() == root { Found::Valid } else { Found::Bad }
                 });
-                let (root, started_s) = (block.root.into(), now.as_secs_f64());
+                let (root, started_s) = (root.into(), now.as_secs_f64());
                 self.client.record(now, Event::ChunkRead { root, index, started_s, found });
             }
         }
@@ -283,12 +291,5 @@ impl Machine {
             blocks.chain(items).for_each(|(key, bytes)| *sent.entry(key).or_default() += bytes);
         }
         sent
-    }
-}
-
-fn slot_of(restored: &Input) -> Option<Slot> {
-    match restored {
-        Input::Restored { header, .. } => Some(header.slot),
-        _ => None,
     }
 }

@@ -5,11 +5,12 @@
 //!
 //! | module | what it plays |
 //! |---|---|
-//! | `world` | the harness: the plan's steps and blocks |
+//! | `world`, `roll` | the harness: the plan's steps and blocks, and the operator who replaces disks |
 //! | `ticker`, `post` | time and the network: the machines that are due, and the datagrams between them |
 //! | `machine` | one validator: `wire`, `disk` and `client`, and a `process` while it is up |
 //! | `bottlenecks`, `bulk` | the caps that several machines share, and TCP on one machine's link |
 //! | `process` | the node around the engine, with `transport` for QUIC and `cost` for CPU time |
+//! | `impostor` | the one liar that works on the transport's own frames |
 //! | `items` | that node's cache and drafts |
 //! | `library`, `recipes`, `sketch` | what stands in for rebuilds, for caches and for the store in a large run |
 //! | `diagnose`, `trace`, `arrivals` | nothing: they show what a block, or a validator, is doing |
@@ -22,12 +23,14 @@ mod clock;
 mod cost;
 mod diagnose;
 mod disk;
+mod impostor;
 mod items;
 mod library;
 mod machine;
 mod post;
 mod process;
 mod recipes;
+mod roll;
 mod sketch;
 mod ticker;
 mod trace;

@@ -12,15 +12,18 @@ use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root};
 use swell_node::items::{Done, Hint, Work};
 use swell_node::turn::{self, Host};
+use swell_protocol::custody::{self, DiskJob, DiskNews};
+use swell_protocol::signing::BEACON_GAP;
 use swell_protocol::wire::Packet;
+use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::{
-    Answer, BlockId, Certificate, Engine, Event, Header, IndexSet, Input, Output, PeerId, Slot,
-    Time, ToSave,
+    Answer, BlockId, Certificate, Engine, Event, Input, Output, PeerId, Slot, Time, live,
 };
 
 use super::client::Client;
 use super::clock::Clock;
 use super::disk::Disk;
+use super::impostor::Impostor;
 use super::items::{self, Draft, Items};
 use super::post::Post;
 use super::transport::{NOISE_BYTES, Transport};
@@ -47,9 +50,9 @@ pub(super) struct Parts<'a> {
 
 enum Job {
     Rebuild(BlockId, Commitment, Pieces),
-    Save(Box<Header>, ToSave),
-    Load(BlockId, IndexSet),
-    Prune,
+    /// Writes that share one sync.
+    Write(Vec<DiskJob>),
+    Load(DiskJob),
     /// Some work on items or on a draft, of which the planner has yet to hear.
     Report(Done<Draft>),
     /// An answer that the disk has read, and that takes time to check.
@@ -58,6 +61,8 @@ enum Job {
     GiveUpPublishing(Slot, &'static str),
     /// A liar's next datagram of noise, and how many it has sent.
     MakeNoise(usize),
+    /// An impostor's next requests for beacons.
+    Prompt,
 }
 
 pub(super) struct Process {
@@ -65,9 +70,10 @@ pub(super) struct Process {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
     pub items: Items,
+    impostor: Option<Impostor>,
     clock: Clock,
     slot: Slot,
-    /// The last slot whose proposer it has been told, if proposers are told.
+    /// The last slot that its chain has told it, if the chain tells the slots.
     told: Option<Slot>,
     jobs: BTreeMap<(Duration, u64), Job>,
     jobs_begun: u64,
@@ -77,6 +83,15 @@ pub(super) struct Process {
     network_free: Duration,
     coder_free: Duration,
     disk_free: Duration,
+    /// The writes that wait for the next sync.
+    writes: Vec<DiskJob>,
+    is_writing: bool,
+    /// The plan's supplies whose calls are open.
+    supplying: BTreeMap<Root, usize>,
+    /// True from a start on a damaged disk until the node says that it is ready.
+    pub is_repairing: bool,
+    /// What the node said of its disk at the end of the last turn.
+    pub is_safe_to_wipe: bool,
     /// The plan's blocks whose publish calls are open.
     publishing: BTreeMap<Slot, usize>,
     /// When each block's header was first seen, since its timing counts from then.
@@ -102,6 +117,7 @@ impl Process {
             clock,
             slot,
             told: None,
+            impostor: None,
             jobs: BTreeMap::new(),
             jobs_begun: 0,
             turns: 0,
@@ -109,6 +125,11 @@ impl Process {
             network_free: Duration::ZERO,
             coder_free: Duration::ZERO,
             disk_free: Duration::ZERO,
+            writes: Vec::new(),
+            is_writing: false,
+            supplying: BTreeMap::new(),
+            is_repairing: false,
+            is_safe_to_wipe: false,
             publishing: BTreeMap::new(),
             announced: BTreeMap::new(),
             is_doomed: false,
@@ -154,34 +175,33 @@ impl Process {
 
     fn obey(&mut self, now: Duration, output: Output, parts: &mut Parts) {
         match output {
-            Output::Dial(peer) => self.transport.dial(now, peer),
-            Output::Close(peer) => self.transport.close(peer),
-            Output::Rebuild(block, commitment, pieces) => {
+            Output::Live(live::Output::Dial(peer)) => self.transport.dial(now, peer),
+            Output::Live(live::Output::Close(peer)) => self.transport.close(peer),
+            Output::Live(live::Output::Rebuild(block, commitment, pieces)) => {
                 let takes = cost::REBUILD.of(commitment.layout().block_bytes() as usize);
                 self.code(now, takes, Job::Rebuild(block, commitment, pieces));
             }
-            Output::Save(header, chunks) => {
-                let chunk_bytes = header.commitment.layout().chunk_bytes();
-                let bytes = chunks.indexes().len() as usize * chunk_bytes;
-                let takes = cost::save(bytes, &parts.stage.conditions[self.me]);
-                self.use_disk(now, takes, Job::Save(header, chunks));
+            Output::Live(live::Output::Remember(rates)) => parts.disk.remember(rates),
+            // The planner takes the work on items.
+            Output::Live(_) | Output::Expire(_) | Output::Prune(_) => {}
+            Output::Disk(job @ DiskJob::Load(..)) => {
+                self.use_disk(now, Duration::ZERO, Job::Load(job))
             }
-            Output::Load(block, chunks) => {
-                self.use_disk(now, Duration::ZERO, Job::Load(block, chunks));
+            Output::Disk(DiskJob::Look) => {
+                let news = parts.disk.perform(self.clock.read(now), vec![DiskJob::Look]);
+                news.into_iter().for_each(|input| self.tell(now, input));
             }
-            Output::Pack(..) | Output::Items(..) | Output::Recipe(..) | Output::Mend(..) => {}
-            Output::Expire(_) | Output::Prune(_) => {}
-            Output::Delete { before, spared } => {
-                parts.disk.expire(before, spared);
-                self.use_disk(now, Duration::ZERO, Job::Prune);
+            Output::Disk(job) => self.writes.push(job),
+            Output::Beacon(peer, beacon) => {
+                self.transport.send_twin(peer, TwinFrame::Own { beacon: *beacon })
             }
-            Output::Discard(blocks) => parts.disk.discard(blocks),
-            // Simulated clients do not tell expired from missing.
-            Output::Deleted(_) | Output::Refilled | Output::Depleted | Output::Look => {}
-            Output::Age(more) => parts.disk.grow_older(more),
-            Output::SetAside(headers) => parts.disk.set_aside(headers),
-            Output::Traces(spans) => parts.disk.keep_traces(spans),
-            Output::Remember(rates) => parts.disk.remember(rates),
+            Output::Witnessed(spans) => parts.disk.witness(spans),
+            Output::Supplied(root, outcome) => {
+                if let Some(supply) = self.supplying.remove(&root) {
+                    let error = outcome.err().map(|error| format!("{error:?}"));
+                    parts.client.record(now, history::Event::Supplied { supply, error });
+                }
+            }
             Output::Answer(root, answer) => self.answer(now, root, answer, parts),
             Output::Event(event) => self.note(now, event, parts),
         }
@@ -217,7 +237,9 @@ impl Process {
                 };
                 parts.client.record(now, timing);
             }
-            Event::Custody(block, receipt) => parts.client.acknowledge(now, block, &receipt.chunks),
+            Event::Custody { block, receipt, .. } => {
+                parts.client.acknowledge(now, block.root, &receipt.chunks)
+            }
             Event::Dispersed(certificate) => {
                 let Some(block) = self.publishing.remove(&certificate.header.slot) else { return };
                 let Stage { plan, chain, .. } = parts.stage;
@@ -243,25 +265,30 @@ impl Process {
     }
 
     /// Gives what the engine must be told of it.
-    fn finish(&mut self, now: Duration, job: Job, parts: &mut Parts) -> Option<Input> {
+    fn finish(&mut self, now: Duration, job: Job, parts: &mut Parts) -> Vec<Input> {
         match job {
             Job::Rebuild(block, commitment, pieces) => {
                 let verdict = parts.stage.library.rebuild(&commitment, pieces);
-                return Some(Input::Rebuilt(block, verdict));
+                return vec![live::Input::Rebuilt(block, verdict).into()];
             }
-            Job::Save(header, chunks) => {
-                let saved = parts.disk.save(*header, chunks);
-                return Some(Input::Saved(header.id(), saved));
+            Job::Write(jobs) => {
+                self.is_writing = false;
+                return parts.disk.perform(self.clock.read(now), jobs);
             }
-            Job::Load(block, chunks) => {
-                let read = parts.disk.load(block, &chunks);
-                let takes = cost::LOAD.of(read.as_ref().map_or(0, bytes_of));
-                self.begin(now + takes, Job::Tell(Input::Loaded(block, read)));
+            Job::Load(job) => {
+                let mut news = parts.disk.perform(self.clock.read(now), vec![job]);
+                for loaded in news.extract_if(.., |input| loaded_bytes(input).is_some()) {
+                    let takes = cost::LOAD.of(loaded_bytes(&loaded).unwrap_or(0));
+                    self.begin(now + takes, Job::Tell(loaded));
+                }
+                return news;
             }
-            Job::Report(done) => return self.items.planner.on_done(self.engine.swarm(), done),
-            Job::Prune => parts.disk.prune(),
+            Job::Report(done) => {
+                return Vec::from_iter(self.items.planner.on_done(self.engine.swarm(), done));
+            }
             Job::MakeNoise(sent) => self.make_noise(now, sent, parts.stage),
-            Job::Tell(input) => return Some(input),
+            Job::Prompt => self.feign_twins(now, parts.stage),
+            Job::Tell(input) => return vec![input],
             Job::HandOver(root, answer) => parts.client.received(now, root, answer),
             Job::GiveUpPublishing(slot, reason) => {
                 if let Some(block) = self.publishing.remove(&slot) {
@@ -270,7 +297,34 @@ impl Process {
                 }
             }
         }
-        None
+        Vec::new()
+    }
+
+    /// Starts all the writes that wait, unless the disk is still busy with earlier ones.
+    fn start_writes(&mut self, now: Duration, stage: &Stage) {
+        if self.is_writing || self.writes.is_empty() {
+            return;
+        }
+        let jobs = std::mem::take(&mut self.writes);
+        let bytes = jobs.iter().filter_map(synced_bytes).reduce(|a, b| a + b);
+        let takes = bytes.map(|bytes| cost::save(bytes, &stage.conditions[self.me]));
+        self.is_writing = true;
+        self.use_disk(now, takes.unwrap_or_default(), Job::Write(jobs));
+    }
+
+    /// Records what an operator waits for: that the node is ready, or that its disk may go.
+    fn record_state(&mut self, now: Duration, parts: &mut Parts) {
+        let swarm = self.engine.swarm();
+        if self.is_repairing && swarm.is_ready() {
+            self.is_repairing = false;
+            let stored = parts.disk.stored().into_iter();
+            let stored = stored.map(|(root, chunks)| (root.into(), chunks.runs())).collect();
+            parts.client.record(now, history::Event::Ready { stored });
+        }
+        let was_safe = std::mem::replace(&mut self.is_safe_to_wipe, swarm.is_safe_to_wipe());
+        if self.is_safe_to_wipe && !was_safe {
+            parts.client.record(now, history::Event::SafeToWipe);
+        }
     }
 
     /// Attacks the transport, if that is how this validator lies, with a quarter of its uplink.
@@ -295,6 +349,32 @@ impl Process {
         }
         let pause = Duration::from_secs_f64(gap_s * burst as f64);
         self.begin(now + pause, Job::MakeNoise(sent + burst));
+    }
+
+    /// Asks victims for their beacons, if that is how this validator lies.
+    pub fn feign_twins(&mut self, now: Duration, stage: &Stage) {
+        self.impostor = self.impostor.take().or_else(|| Impostor::of(&stage.plan, self.me));
+        if let Some(impostor) = &self.impostor {
+            impostor.prompt(now, &stage.plan, self.me, &mut self.transport);
+            self.begin(now + BEACON_GAP, Job::Prompt);
+        }
+    }
+
+    fn take_twin_frames(&mut self, now: Duration, stage: &Stage) {
+        for (peer, frame) in std::mem::take(&mut self.transport.twin_frames) {
+            match (frame, &mut self.impostor) {
+                (TwinFrame::Prompt, _) => self.tell(now, Input::Beacon(peer, None)),
+                (TwinFrame::Relayed { beacon }, _) => {
+                    self.tell(now, Input::Beacon(peer, Some(Box::new(beacon))))
+                }
+                (TwinFrame::Own { beacon }, Some(impostor)) => {
+                    for answer in impostor.answer(peer, beacon, stage, self.me) {
+                        self.transport.send_twin(peer, answer);
+                    }
+                }
+                (TwinFrame::Own { .. }, None) => {}
+            }
+        }
     }
 
     /// Starts the work that the planner has. Drafts borrow the coder, and the rest has a thread.
@@ -340,31 +420,41 @@ impl Running<'_> {
         let stage = self.parts.stage;
         let slot = stage.slot_at(self.process.me, now);
         let was = self.process.slot;
-        if slot > was || (slot < was && stage.plan.node.slots == Slots::Clock) {
+        let is_told =
+            stage.plan.node.slots != Slots::Clock && self.process.told.replace(slot) != Some(slot);
+        if slot != was || is_told {
             self.process.slot = slot;
             turn::handle(self, Input::Slot(slot));
         }
-        if self.process.told.replace(slot) != Some(slot)
-            && let Some(key) = Chain::told_proposer(&stage.plan, slot)
-        {
-            turn::handle(self, Input::Proposer(slot, key));
+        if is_told {
+            self.parts.disk.note_told(slot);
+            if let Some(key) = Chain::told_proposer(&stage.plan, slot) {
+                turn::handle(self, Input::Proposer(slot, key));
+            }
         }
         while let Some(job) = self.process.jobs.first_entry().filter(|job| job.key().0 <= now) {
             let job = job.remove();
-            if let Some(input) = self.process.finish(now, job, &mut self.parts) {
+            for input in self.process.finish(now, job, &mut self.parts) {
                 turn::handle(self, input);
             }
         }
         let timeout = stage.plan.get_timeout();
         let until = self.process.clock.read(now + timeout);
-        let is_caught_up = self.process.engine.swarm().is_caught_up();
-        for root in self.parts.client.ask(now, timeout, is_caught_up) {
-            turn::handle(self, Input::Fetch(root, until));
+        let (swarm, clock) = (self.process.engine.swarm(), self.process.clock);
+        for (root, slot) in self.parts.client.ask(now, timeout, swarm, clock) {
+            turn::handle(self, custody::Input::Fetch(root, until).into());
+            turn::handle(self, custody::Input::Asked(root, slot).into());
         }
         turn::exchange(self);
+        if !self.process.transport.twin_frames.is_empty() {
+            self.process.take_twin_frames(now, stage);
+            turn::exchange(self);
+        }
 
         let process = &mut *self.process;
         process.start_work(now, stage);
+        process.start_writes(now, stage);
+        process.record_state(now, &mut self.parts);
         process.network_free = now + cost::CHECK.of(std::mem::take(&mut process.checked_bytes));
         process.turns += 1;
         if process.turns.is_multiple_of(if stage.is_exact { CHECK_TURNS } else { 16 * CHECK_TURNS })
@@ -382,6 +472,12 @@ impl Running<'_> {
         }
     }
 
+    /// Takes a client's call for one of the plan's supplies.
+    pub fn supply(&mut self, supply: usize, block: Arc<Encoded>) {
+        self.process.supplying.insert(block.commitment().root(), supply);
+        turn::handle(self, custody::Input::Supply(block).into());
+    }
+
     /// Takes a client's call of `ahead`.
     pub fn send_ahead(&mut self, slot: Slot, items: &[Bytes]) -> anyhow::Result<()> {
         let Process { items: own, engine, .. } = &mut *self.process;
@@ -397,7 +493,7 @@ impl Running<'_> {
         if turn::may_publish(self, slot, block.len() as u64, None).is_ok() {
             self.process.items.planner.on_publishing(slot);
         }
-        let rate = self.process.engine.swarm().slow_downlink();
+        let rate = self.process.engine.swarm().live().slow_downlink();
         self.process.items.hint(self.parts.stage, slot, block, rate)
     }
 
@@ -408,7 +504,7 @@ impl Running<'_> {
         self.process.items.planner.on_publishing(slot);
         self.parts.disk.guard(slot, commitment.root())?;
         if let Some(mut hint) = hint.into_input(BlockId { slot, root: commitment.root() }) {
-            if let Input::Hint { recipe: Some(recipe), .. } = &mut hint
+            if let Input::Live(live::Input::Hint { recipe: Some(recipe), .. }) = &mut hint
                 && !stage.is_exact
             {
                 recipe.blob = stage.library.add_blob(recipe.blob.clone());
@@ -416,7 +512,7 @@ impl Running<'_> {
             }
             turn::handle(self, hint);
         }
-        turn::handle(self, Input::Publish(slot, encoded));
+        turn::handle(self, live::Input::Publish(slot, encoded).into());
         Ok(())
     }
 }
@@ -446,13 +542,13 @@ impl Host for Running<'_> {
             transport.receive(self.now, flight.from.into(), flight.frame);
         }
         let input = transport.inputs.pop_front();
-        if let Some(Input::Packet(from, Packet { piece: Some(piece), .. })) = &input {
+        if let Some(live::Input::Packet(from, Packet { piece: Some(piece), .. })) = &input {
             if let Some(arrivals) = &mut self.parts.client.arrivals {
                 arrivals.note(self.now, *from, piece.hop);
             }
             self.process.checked_bytes += piece.bytes.len();
         }
-        input
+        input.map(Input::Live)
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {
@@ -467,17 +563,31 @@ impl Host for Running<'_> {
 
     fn poll_overhead(&mut self) -> Option<Input> {
         let (peer, wire_bytes) = self.process.transport.overhead_bytes.pop_first()?;
-        Some(Input::Overhead { peer, wire_bytes })
+        Some(live::Input::Overhead { peer, wire_bytes }.into())
     }
 
     fn obey(&mut self, output: Output) -> Option<Input> {
         let answer = self.process.items.planner.on_output(self.process.engine.swarm(), &output);
-        let looked = matches!(output, Output::Look).then_some(Input::Looked);
         self.process.obey(self.now, output, &mut self.parts);
-        answer.or(looked)
+        answer
     }
 }
 
-fn bytes_of(pieces: &Pieces) -> usize {
-    pieces.chunks.iter().map(|chunk| chunk.bytes().len()).sum()
+/// The length of the chunks that a read has brought, if this is the outcome of a read.
+fn loaded_bytes(input: &Input) -> Option<usize> {
+    let Input::Custody(custody::Input::Disk(DiskNews::Loaded(_, read))) = input else {
+        return None;
+    };
+    Some(read.iter().flat_map(|pieces| &pieces.chunks).map(|chunk| chunk.bytes().len()).sum())
+}
+
+/// The bytes that a job writes, if its answer must wait for a sync.
+fn synced_bytes(job: &DiskJob) -> Option<usize> {
+    match job {
+        DiskJob::Save(save) => {
+            Some(save.chunks.indexes().len() as usize * save.commitment.layout().chunk_bytes())
+        }
+        DiskJob::Draining(_) => Some(0),
+        _ => None,
+    }
 }

@@ -1,11 +1,16 @@
-//! A stand-in for the store in large runs: it keeps references to blocks and chunks where the
-//! store writes bytes, so that a thousand disks fit in memory.
+//! A model of the store for large runs. It keeps references to blocks and chunks where the store
+//! writes bytes, so that a thousand disks fit in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use swell_codec::{Chunk, Encoded, Pieces, Root};
-use swell_protocol::{Age, BlockId, DiskError, Header, IndexSet, Input, LinkRates, Slot, ToSave};
+use swell_codec::{Chunk, Commitment, Encoded, Root};
+use swell_protocol::custody::{DiskJob, DiskNews};
+use swell_protocol::{
+    Claim, ClaimKey, DiskError, IndexSet, Input, LinkRates, PinRecord, PublicKey, Restored, Save,
+    Slot, Span, ToSave,
+};
 
 use crate::plan::{DiskFault, DiskState};
 
@@ -13,17 +18,18 @@ use crate::plan::{DiskFault, DiskState};
 const DAMAGED_ONE_IN: u32 = 7;
 
 #[derive(Clone)]
-struct Kept {
-    header: Header,
+struct Entry {
+    commitment: Commitment,
+    /// A claim has no age between its save and the next [`DiskJob::Age`].
+    claims: BTreeMap<ClaimKey, (Claim, Option<Duration>)>,
     held: IndexSet,
-    /// Absent from a save until ages are next added to.
-    age: Option<Age>,
-    /// Where the held chunks come from: the whole block once there is one, and these until then.
+    /// The source of the held chunks, once the whole block has been saved.
     whole: Option<Arc<Encoded>>,
+    /// The held chunks until then.
     loose: BTreeMap<u32, Chunk>,
 }
 
-impl Kept {
+impl Entry {
     fn chunk(&self, index: u32) -> Option<Chunk> {
         match &self.whole {
             _ if !self.held.contains(index) => None,
@@ -31,109 +37,143 @@ impl Kept {
             None => self.loose.get(&index).cloned(),
         }
     }
+
+    fn restored(&self) -> DiskNews {
+        let claims =
+            self.claims.values().map(|(claim, age)| (claim.clone(), age.unwrap_or_default()));
+        DiskNews::Restored(Box::new(Restored {
+            commitment: self.commitment,
+            claims: claims.collect(),
+            chunks: self.held.clone(),
+            unsynced: IndexSet::default(),
+        }))
+    }
+}
+
+/// Everything that the store would keep in files.
+#[derive(Clone, Default)]
+pub(super) struct Files {
+    entries: BTreeMap<Root, Entry>,
+    tombstones: Vec<Root>,
+    pins: Vec<(PublicKey, PinRecord)>,
+    reached: Option<Slot>,
+    is_draining: bool,
+    starts: u32,
+    pub witnessed: Vec<Span>,
+    pub rates: Option<LinkRates>,
+    pub told: Option<Slot>,
 }
 
 #[derive(Default)]
 pub(super) struct Sketch {
-    blocks: BTreeMap<BlockId, Kept>,
-    snapshot: BTreeMap<BlockId, Kept>,
-    pub rates: Option<LinkRates>,
-    snapshot_rates: Option<LinkRates>,
+    pub files: Files,
+    snapshot: Files,
     pub fault: Option<DiskFault>,
-    /// Earlier slots are not found by root, but for the spared blocks.
-    pub oldest: Slot,
-    pub spared: Vec<BlockId>,
 }
 
 impl Sketch {
     pub fn snapshot(&mut self) {
-        self.snapshot = self.blocks.clone();
-        self.snapshot_rates = self.rates;
+        self.snapshot = self.files.clone();
     }
 
     /// Leaves the disk in this state, and says what a starting node finds on it.
     pub fn restore(&mut self, state: DiskState) -> Vec<Input> {
-        self.oldest = 0;
-        self.rates = match state {
-            DiskState::Kept => self.rates,
-            DiskState::RolledBack => self.snapshot_rates,
-            DiskState::Emptied | DiskState::BitFlipped => None,
-        };
+        let files = &mut self.files;
         match state {
             DiskState::Kept => {}
-            DiskState::Emptied => self.blocks.clear(),
-            DiskState::RolledBack => self.blocks = self.snapshot.clone(),
+            DiskState::Emptied => *files = Files::default(),
+            DiskState::RolledBack => *files = self.snapshot.clone(),
             DiskState::BitFlipped => {
-                for kept in self.blocks.values_mut() {
-                    kept.held = kept.held.iter().filter(|i| i % DAMAGED_ONE_IN != 0).collect();
+                files.rates = None;
+                for entry in files.entries.values_mut() {
+                    entry.held = entry.held.iter().filter(|i| i % DAMAGED_ONE_IN != 0).collect();
                 }
             }
         }
-        let restored = |kept: &Kept| Input::Restored {
-            header: Box::new(kept.header),
-            chunks: kept.held.clone(),
-        };
-        let aged = |(&block, kept): (&BlockId, &Kept)| Input::Aged {
-            block,
-            age: kept.age.unwrap_or_default(),
-            has_other_header: false,
-        };
-        self.blocks.values().map(restored).chain(self.blocks.iter().map(aged)).collect()
+        files.starts += 1;
+        let first = files.reached.map(DiskNews::Reached).into_iter().chain([
+            DiskNews::Draining(Ok(files.is_draining)),
+            DiskNews::Tombstones(files.tombstones.clone()),
+            DiskNews::Pins(files.pins.clone()),
+        ]);
+        let witnessed = Input::Witnessed { spans: files.witnessed.clone(), is_unread: false };
+        let last = files.entries.values().map(Entry::restored).chain([DiskNews::Unread(false)]);
+        first.map(Input::from).chain([witnessed]).chain(last.map(Input::from)).collect()
     }
 
-    pub fn save(&mut self, header: Header, chunks: ToSave) -> Result<(), DiskError> {
-        if matches!(self.fault, Some(DiskFault::Full | DiskFault::FailedSync)) {
-            return Err(DiskError);
+    pub fn was_used(&self) -> bool {
+        self.files.starts > 1
+    }
+
+    pub fn perform(&mut self, job: DiskJob) -> Option<DiskNews> {
+        let is_failing = matches!(self.fault, Some(DiskFault::Full | DiskFault::FailedSync));
+        let files = &mut self.files;
+        match job {
+            DiskJob::Load(root, chunks) => {
+                let read = chunks.iter().filter_map(|index| self.chunk(root, index));
+                return Some(DiskNews::Loaded(root, Ok(read.collect())));
+            }
+            DiskJob::Look => return Some(DiskNews::Looked),
+            DiskJob::Delete(root, ended) => {
+                let entry = files.entries.get_mut(&root)?;
+                entry.claims.retain(|key, _| !ended.contains(key));
+                if entry.claims.is_empty() {
+                    files.entries.remove(&root);
+                    files.tombstones.push(root);
+                }
+            }
+            DiskJob::Age(more) => {
+                for (_, age) in files.entries.values_mut().flat_map(|it| it.claims.values_mut()) {
+                    *age = Some(age.map_or(Duration::ZERO, |age| age + more));
+                }
+            }
+            DiskJob::Save(save) if is_failing => {
+                return Some(DiskNews::Saved(save.id, Err(DiskError)));
+            }
+            DiskJob::Draining(_) if is_failing => return Some(DiskNews::Draining(Err(DiskError))),
+            DiskJob::Reached(_) | DiskJob::Pins { .. } if is_failing => {}
+            DiskJob::Save(save) => {
+                let saved = DiskNews::Saved(save.id, Ok(()));
+                self.save(*save);
+                return Some(saved);
+            }
+            DiskJob::Draining(is_draining) => {
+                files.is_draining = is_draining;
+                return Some(DiskNews::Draining(Ok(is_draining)));
+            }
+            DiskJob::Reached(slot) => files.reached = Some(slot),
+            DiskJob::Pins { records, is_all: true } => files.pins = records,
+            DiskJob::Pins { records, is_all: false } => files.pins.extend(records),
         }
-        let empty = Kept {
-            header,
+        None
+    }
+
+    fn save(&mut self, Save { commitment, claims, chunks, .. }: Save) {
+        let entry = self.files.entries.entry(commitment.root()).or_insert_with(|| Entry {
+            commitment,
+            claims: BTreeMap::new(),
             held: IndexSet::default(),
-            age: None,
             whole: None,
             loose: BTreeMap::new(),
-        };
-        let kept = self.blocks.entry(header.id()).or_insert(empty);
-        kept.held.add_all(&chunks.indexes());
-        kept.age = None;
+        });
+        entry.claims.extend(claims.into_iter().map(|claim| (claim.key(), (claim, None))));
+        entry.held.add_all(&chunks.indexes());
         match chunks {
             ToSave::Pieces(pieces) => {
-                kept.loose.extend(pieces.chunks.into_iter().map(|chunk| (chunk.index(), chunk)));
+                entry.loose.extend(pieces.chunks.into_iter().map(|chunk| (chunk.index(), chunk)));
             }
             ToSave::FromBlock(block, _) => {
-                kept.whole = Some(block);
-                kept.loose.clear();
+                entry.whole = Some(block);
+                entry.loose.clear();
             }
         }
-        Ok(())
-    }
-
-    pub fn load(&self, block: BlockId, chunks: &IndexSet) -> Pieces {
-        let kept = self.blocks.get(&block);
-        chunks.iter().filter_map(|index| kept?.chunk(index)).collect()
     }
 
     pub fn chunk(&self, root: Root, index: u32) -> Option<Chunk> {
-        let mut blocks = self
-            .blocks
-            .iter()
-            .filter(|(b, _)| b.root == root && (b.slot >= self.oldest || self.spared.contains(b)));
-        blocks.find_map(|(_, kept)| kept.chunk(index))
+        self.files.entries.get(&root)?.chunk(index)
     }
 
-    pub fn grow_older(&mut self, more: Age) {
-        for kept in self.blocks.values_mut() {
-            match &mut kept.age {
-                Some(age) => *age += more,
-                None => kept.age = Some(Age::default()),
-            }
-        }
-    }
-
-    pub fn discard(&mut self, blocks: &[BlockId]) {
-        self.blocks.retain(|block, _| !blocks.contains(block));
-    }
-
-    pub fn prune(&mut self) {
-        self.blocks.retain(|block, _| block.slot >= self.oldest || self.spared.contains(block));
+    pub fn stored(&self) -> BTreeMap<Root, IndexSet> {
+        self.files.entries.iter().map(|(&root, entry)| (root, entry.held.clone())).collect()
     }
 }

@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::fmt;
 use std::time::Duration;
 
+use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_protocol::wire::{Message, Packet};
-use swell_protocol::{Engine, Event, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{Engine, Event, Input, Output, PeerId, Swarm, Time, live};
 use tracing_subscriber::filter::dynamic_filter_fn;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
@@ -74,10 +75,10 @@ fn decisions<T>(now: Duration, call: impl FnOnce() -> T) -> T {
 
 fn input(now: Duration, input: &Input) {
     match input {
-        Input::Packet(peer, packet) => self::packet(now, "from", *peer, packet),
-        Input::Overhead { .. } => {}
-        Input::Loaded(block, Ok(pieces)) => {
-            line(now, format!("Loaded({block:?}, {} chunks)", pieces.chunks.len()));
+        Input::Live(live::Input::Packet(peer, packet)) => self::packet(now, "from", *peer, packet),
+        Input::Live(live::Input::Overhead { .. }) => {}
+        Input::Custody(custody::Input::Disk(DiskNews::Loaded(root, Ok(pieces)))) => {
+            line(now, format!("Loaded({root:?}, {} chunks)", pieces.chunks.len()));
         }
         other => line(now, format!("{other:?}")),
     }
@@ -85,12 +86,18 @@ fn input(now: Duration, input: &Input) {
 
 fn output(now: Duration, output: &Output) {
     let text = match output {
-        Output::Rebuild(block, ..) => format!("Rebuild({block:?})"),
-        Output::Save(header, kept) => format!("Save({:?}, {})", header.id(), kept.indexes().len()),
+        Output::Live(live::Output::Rebuild(block, ..)) => format!("Rebuild({block:?})"),
+        Output::Disk(DiskJob::Age(_)) => return,
+        Output::Disk(DiskJob::Save(save)) => {
+            let claims =
+                Vec::from_iter(save.claims.iter().map(|claim| (claim.key(), claim.slot())));
+            let (root, chunks) = (save.commitment.root(), save.chunks.indexes().len());
+            format!("Save({}, {root:?}, {claims:?}, {chunks} chunks)", save.id)
+        }
         Output::Answer(root, _) => format!("Answer({root:?})"),
         Output::Event(Event::Announced(header, _)) => format!("Announced({:?})", header.id()),
-        Output::Event(Event::Custody(block, kept)) => {
-            format!("Custody({block:?}, {:?})", kept.chunks)
+        Output::Event(Event::Custody { block, receipt, .. }) => {
+            format!("Custody({block:?}, {:?})", receipt.chunks)
         }
         Output::Event(Event::Dispersed(proof)) => format!("Dispersed({:?})", proof.header.id()),
         other => format!("{other:?}"),
@@ -104,11 +111,8 @@ fn packet(now: Duration, way: &str, PeerId(peer): PeerId, packet: &Packet) {
         let text = match message {
             Message::Announce(alias, header) => format!("Announce({alias}, {:?})", header.id()),
             Message::Watch(header) => format!("Watch({:?})", header.id()),
-            Message::Headers(headers) => {
-                format!("Headers({:?})", Vec::from_iter(headers.iter().map(|h| h.id())))
-            }
             Message::Receipts(block, receipts) => {
-                format!("Receipts({block:?}, {})", receipts.len())
+                format!("Receipts({block:?}, {})", receipts.0.len())
             }
             other => format!("{other:?}"),
         };

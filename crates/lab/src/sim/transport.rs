@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use swell_protocol::PeerId;
+use swell_protocol::live::Input;
+use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::wire::{FRAMING_BYTES, Packet, VERSIONS};
-use swell_protocol::{Input, PeerId};
 
 /// The longest packet that one datagram carries at an MTU of 1,500.
 pub(super) const PACKET_BYTES: usize = 1438;
@@ -75,6 +77,7 @@ enum Kind {
         count: u8,
         packet: Option<Box<Packet>>,
     },
+    Twin(Box<TwinFrame>),
     Ack,
     Close,
     /// A `Hello` from a key that is not in the roster, which shows only after the `Welcome`.
@@ -128,6 +131,8 @@ pub(super) struct Transport {
     pub outgoing: Vec<Datagram>,
     /// What the engine must be told, in order.
     pub inputs: VecDeque<Input>,
+    /// The frames about twins that have arrived.
+    pub twin_frames: Vec<(PeerId, TwinFrame)>,
     /// Wire bytes that the engine has not been told of, by the peer whose connection needed them.
     pub overhead_bytes: BTreeMap<Option<PeerId>, usize>,
     /// How many of others' handshakes may be under way. At zero, no stranger gets any answer.
@@ -145,6 +150,7 @@ impl Transport {
             next_sweep: now + SWEEP,
             outgoing: Vec::new(),
             inputs: VecDeque::new(),
+            twin_frames: Vec::new(),
             overhead_bytes: BTreeMap::new(),
             affordable_handshakes: None,
         }
@@ -198,6 +204,19 @@ impl Transport {
         }
     }
 
+    pub fn send_twin(&mut self, peer: PeerId, frame: TwinFrame) {
+        let Some(connection) = self.connections.get(&peer.0).map(|c| c.id) else { return };
+        if self.affordable_handshakes != Some(0) {
+            let wire_bytes = frame.encode().len() + FRAMING_BYTES;
+            *self.overhead_bytes.entry(Some(peer)).or_default() += wire_bytes;
+            self.emit(
+                peer.index(),
+                wire_bytes,
+                Frame { connection, kind: Kind::Twin(Box::new(frame)) },
+            );
+        }
+    }
+
     pub fn receive(&mut self, now: Duration, peer: u32, Frame { connection: id, kind }: Frame) {
         let Some(connection) = self.connections.get_mut(&peer).filter(|known| known.id == id)
         else {
@@ -218,6 +237,7 @@ impl Transport {
                     self.signal(peer, id, Kind::Ack);
                 }
             }
+            Kind::Twin(frame) => self.twin_frames.push((PeerId(peer), *frame)),
             Kind::Finish => self.signal(peer, id, Kind::Done),
             Kind::Done => _ = self.conclude(peer, Phase::Finish, id),
             Kind::Close => self.lose(peer),

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
 use swell_node::items::Hint;
-use swell_protocol::{BlockId, PublishError, Purpose, RETAINED_SLOTS};
+use swell_protocol::{BlockId, IndexSet, PublishError, Purpose, RETAINED_SLOTS};
 
 use super::arrivals::Arrivals;
 use super::machine::{Machine, Totals};
+use super::roll::Roll;
 use super::ticker::Ticker;
 use super::wire::{Traffic, tick_at, time_of};
 use super::{Stage, cost};
@@ -23,6 +24,10 @@ const PUBLISH_RETRY: Duration = Duration::from_millis(100);
 const KEEP_RECIPES: Duration = Duration::from_secs(18);
 /// How often chunks of an inconsistent block are recorded, once its proposer has ended.
 const REACH_GAP: Duration = Duration::from_millis(100);
+/// How often the operator looks at the node whose disk is being replaced.
+const ROLL_GAP: Duration = Duration::from_millis(100);
+/// How often all disks are surveyed, in a plan that tests durability.
+const SURVEY_GAP: Duration = Duration::from_secs(2);
 
 enum Task {
     Apply(Step),
@@ -36,6 +41,10 @@ enum Task {
     Close(usize, Vec<Reading>),
     /// Records the chunks of an inconsistent block that have come since its proposer ended.
     Reach(Root),
+    /// The operator looks at the node whose disk is being replaced.
+    Roll,
+    /// Records how many chunks of each root are on honest validators' disks.
+    Survey,
 }
 
 /// One machine's meters.
@@ -67,6 +76,9 @@ pub(super) struct World {
     roots: Vec<Vec<Root>>,
     /// For each block, whether its traffic window has begun.
     is_open: Vec<bool>,
+    /// The root of each supply, once its call has begun.
+    supplied: BTreeMap<usize, Root>,
+    roll: Roll,
     agenda: BTreeMap<(u64, usize), Task>,
     tasks_added: usize,
 }
@@ -89,6 +101,8 @@ impl World {
             live_since: vec![Some(Duration::ZERO); count],
             roots: vec![Vec::new(); plan.blocks.len()],
             is_open: vec![false; plan.blocks.len()],
+            supplied: BTreeMap::new(),
+            roll: Roll::default(),
             agenda: BTreeMap::new(),
             tasks_added: 0,
             stage,
@@ -101,6 +115,9 @@ impl World {
                 world.schedule(at, Task::Round(index, round));
             }
             world.schedule(block.at, Task::Begin(index));
+        }
+        if plan.tests_durability() {
+            world.schedule(Duration::ZERO, Task::Survey);
         }
         world
     }
@@ -137,7 +154,17 @@ impl World {
         }
         for (machine, Checked { checked, bad }) in self.machines.iter_mut().zip(probed) {
             machine.client.record(end, Event::Probe { checked, bad });
-            machine.client.record(end, Event::Links { most: machine.probe.most_links() });
+            machine.client.record(
+                end,
+                Event::Links {
+                    most: machine.probe.most_links(),
+                    peers: machine.probe.most_peers(),
+                },
+            );
+            if self.stage.plan.expect.empty_disk_kb.is_some() && machine.process.is_some() {
+                let (roots, disk_bytes) = (machine.disk.stored().len(), machine.disk.bytes());
+                machine.client.record(end, Event::Stored { roots, disk_bytes });
+            }
             let sent = machine.totals().into_iter().filter(|((family, _), _)| *family == "sent");
             let bytes = sent.map(|((_, name), bytes)| (name.to_owned(), bytes)).collect();
             machine.client.record(end, Event::Purposes { bytes });
@@ -161,6 +188,11 @@ impl World {
             Task::Begin(block) => self.begin(now, block),
             Task::Publish(block, variants, hint) => self.publish(now, block, variants, hint),
             Task::Reach(root) => self.record_reach(now, root, false),
+            Task::Roll => self.roll(now),
+            Task::Survey => {
+                self.survey(now);
+                self.schedule(now + SURVEY_GAP, Task::Survey);
+            }
             Task::Close(block, before) => {
                 self.close(now, block, &before);
                 let Self { stage, machines, live_since, .. } = &*self;
@@ -182,8 +214,70 @@ impl World {
                 self.publish_extra(now, validator, block, other_bytes);
             }
             Action::Stop | Action::Kill | Action::PowerLoss => self.on_exit(now, validator),
+            Action::Supply { supply } => self.supply(now, validator, supply),
+            Action::FetchSupply { supply } => {
+                let plan = &self.stage.plan;
+                if let Some(&root) = self.supplied.get(&supply).filter(|_| self.honest[validator]) {
+                    self.machines[validator].wish(now, root, None, plan.supply_expires(supply));
+                }
+            }
+            Action::AskOnce if self.honest[validator] => self.ask_once(now, validator),
+            Action::ReplaceDisk(how) => {
+                if self.roll.current().is_none() {
+                    self.schedule(now, Task::Roll);
+                }
+                self.roll.add(validator, how);
+            }
             _ => {}
         }
+    }
+
+    fn supply(&mut self, now: Duration, validator: usize, supply: usize) {
+        let block = self.stage.library.add_blob(self.stage.plan.supplies[supply].encoded().into());
+        self.supplied.insert(supply, block.commitment().root());
+        if let Ok(mut node) = self.machines[validator].call(&self.stage, now, self.ticker.post()) {
+            node.supply(supply, block);
+        }
+    }
+
+    fn ask_once(&mut self, now: Duration, validator: usize) {
+        let (plan, machine) = (&self.stage.plan, &mut self.machines[validator]);
+        let published = plan.blocks.iter().zip(&self.roots).filter_map(|(block, roots)| {
+            Some((*roots.get(block.variant_for(validator) as usize)?, plan.slot_to_name(block)))
+        });
+        for (root, slot) in published.chain(self.supplied.values().map(|&root| (root, None))) {
+            if !machine.client.is_asking_for(root) {
+                machine.wish(now, root, slot, now + plan.get_timeout());
+            }
+        }
+    }
+
+    fn roll(&mut self, now: Duration) {
+        let Some(validator) = self.roll.current() else { return };
+        let machine = &mut self.machines[validator];
+        let is_up = self.stage.conditions[validator].is_up();
+        let actions = is_up.then(|| self.roll.advance(now, &self.stage.plan, machine));
+        for action in actions.unwrap_or_default() {
+            self.apply(now, validator, action);
+            if let Action::Restart(_) = action {
+                self.survey(now);
+            }
+        }
+        if self.roll.current().is_some() {
+            self.schedule(now + ROLL_GAP, Task::Roll);
+        }
+    }
+
+    fn survey(&mut self, now: Duration) {
+        let mut found = BTreeMap::<Root, IndexSet>::new();
+        let validators = &self.machines[..self.stage.plan.validator_count()];
+        for machine in validators.iter().filter(|machine| self.honest[machine.index()]) {
+            for (root, chunks) in machine.disk.stored() {
+                found.entry(root).or_default().add_all(&chunks);
+            }
+        }
+        let chunks = found.into_iter().map(|(root, chunks)| (root.into(), chunks.len())).collect();
+        self.machines[0].client.record(now, Event::Survey { chunks });
     }
 
     /// Records how far the inconsistent blocks of a proposer had got when it ended.
@@ -331,7 +425,7 @@ impl World {
         let root = self.roots[index].get(block.variant_for(validator) as usize);
         if let Some(&root) = root.filter(|_| self.honest[validator]) {
             let expires = plan.slot_start(block.slot + RETAINED_SLOTS);
-            self.machines[validator].wish(now, root, expires);
+            self.machines[validator].wish(now, root, plan.slot_to_name(block), expires);
         }
     }
 

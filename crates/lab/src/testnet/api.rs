@@ -14,7 +14,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use serde::de::DeserializeOwned;
 use swell_codec::{Commitment, Root};
-use swell_node::http::model::{Proposer, ProvenChunk, Published};
+use swell_node::http::model::{Custody, Proposer, ProvenChunk, Published};
 use swell_node::{EpochFile, Event, Status};
 
 use crate::chain::Chain;
@@ -98,6 +98,22 @@ impl Api {
         Ok(json::<Published>(self.call(Method::POST, &path, bytes).await?).await?.root)
     }
 
+    /// Supplies a block, and returns once the node has confirmed it.
+    pub async fn supply(&self, bytes: Bytes) -> Result<()> {
+        self.post("/v1/blocks", bytes).await
+    }
+
+    /// Begins a drain, or cancels it.
+    pub async fn drain(&self, is_on: bool) -> Result<()> {
+        self.send(if is_on { Method::POST } else { Method::DELETE }, "/v1/drain", Bytes::new())
+            .await
+    }
+
+    /// The chunks of a root that the node has acknowledged.
+    pub async fn custody(&self, root: Root) -> Result<Vec<u32>> {
+        Ok(json::<Custody>(self.get(&format!("/v1/blocks/{root}/custody")).await?).await?.chunks)
+    }
+
     /// Tells the node of items that everybody probably has.
     pub async fn known(&self, items: &[Bytes]) -> Result<()> {
         self.post("/v1/known", framed(items)).await
@@ -109,7 +125,11 @@ impl Api {
     }
 
     async fn post(&self, path: &str, body: Bytes) -> Result<()> {
-        let response = self.call(Method::POST, path, body).await?;
+        self.send(Method::POST, path, body).await
+    }
+
+    async fn send(&self, method: Method, path: &str, body: Bytes) -> Result<()> {
+        let response = self.call(method, path, body).await?;
         if !response.status().is_success() {
             return refusal(response).await;
         }
@@ -130,8 +150,15 @@ impl Api {
     }
 
     /// Asks for a block, and reads all of it.
-    pub async fn block(&self, root: Root, timeout: Duration, hope: &Expected) -> Result<Answer> {
-        let path = format!("/v1/blocks/{root}?timeout_ms={}", timeout.as_millis());
+    pub async fn block(
+        &self,
+        root: Root,
+        slot: Option<u64>,
+        timeout: Duration,
+        hope: &Expected,
+    ) -> Result<Answer> {
+        let slot = slot.map(|slot| format!("&slot={slot}")).unwrap_or_default();
+        let path = format!("/v1/blocks/{root}?timeout_ms={}{slot}", timeout.as_millis());
         let response = self.get(&path).await?;
         let answer = match response.status() {
             StatusCode::OK => {
@@ -141,7 +168,15 @@ impl Api {
                 }
                 return Ok(comparison.finish());
             }
-            StatusCode::NOT_FOUND => Answer::Missing,
+            StatusCode::NOT_FOUND => {
+                let outcome = refusal(response).await;
+                let refusal = outcome.as_ref().err().and_then(|it| it.downcast_ref::<Refusal>());
+                return if refusal.is_some_and(|it| !it.is_expired()) {
+                    Ok(Answer::Missing)
+                } else {
+                    outcome
+                };
+            }
             StatusCode::UNPROCESSABLE_ENTITY => Answer::Invalid,
             _ => return refusal(response).await,
         };
@@ -210,8 +245,17 @@ impl Refusal {
 
     /// Whether it said the second of those.
     pub fn is_catching_up(&self) -> bool {
+        self.is("catching_up")
+    }
+
+    /// Whether the node said that the block is past retention.
+    pub fn is_expired(&self) -> bool {
+        self.is("expired")
+    }
+
+    fn is(&self, error: &str) -> bool {
         let problem = serde_json::from_str::<serde_json::Value>(&self.reason);
-        problem.is_ok_and(|problem| problem["error"] == "catching_up")
+        problem.is_ok_and(|problem| problem["error"] == error)
     }
 }
 

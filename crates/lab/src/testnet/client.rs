@@ -1,5 +1,6 @@
 //! The validators' clients: they ask for blocks and listen to events.
 
+use std::borrow::Borrow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,9 +21,41 @@ impl Harness {
     /// up when the block has left custody, or when the plan says so.
     pub async fn obtain(self: Arc<Self>, index: usize, block: usize) -> Option<Duration> {
         let node = self.node(index)?;
+        let plan = &self.setup.plan;
+        let (planned, publication) = (&plan.blocks[block], &self.publications[block]);
+        let asking = async {
+            let variant = planned.variant_for(index);
+            let root = publication.variants(planned).await[variant as usize].commitment.root();
+            let expires = plan.slot_start(planned.slot + RETAINED_SLOTS);
+            let expected = || publication.expected(planned, variant);
+            self.keep_asking(node, root, plan.slot_to_name(planned), expires, expected).await
+        };
         tokio::select! {
-            answered = self.keep_asking(node, block) => answered,
+            answered = asking => answered,
             () = node.give_up.notified() => None,
+        }
+    }
+
+    /// Asks a node for one of the plan's supplied blocks, as [`obtain`](Self::obtain) does.
+    pub async fn obtain_supply(self: Arc<Self>, index: usize, supply: usize) {
+        let Some(node) = self.node(index) else { return };
+        let plan = &self.setup.plan;
+        let encoded = plan.supplies[supply].encoded();
+        let (root, bytes) = (encoded.commitment().root(), encoded.block());
+        let expected = Expected { digest: Digest::of(&bytes), bytes };
+        let expected = || std::future::ready(expected.clone());
+        tokio::select! {
+            _ = self.keep_asking(node, root, None, plan.supply_expires(supply), expected) => {}
+            () = node.give_up.notified() => {}
+        }
+    }
+
+    /// Makes the call for one of the plan's supplies, if the node is up.
+    pub async fn supply(self: Arc<Self>, index: usize, supply: usize) {
+        if let Some(node) = self.node(index).filter(|node| node.condition.borrow().is_up()) {
+            let bytes = self.setup.plan.supplies[supply].encoded().block();
+            let error = node.api.supply(bytes).await.err().map(|error| error.to_string());
+            self.record(index, Event::Supplied { supply, error });
         }
     }
 
@@ -36,7 +69,7 @@ impl Harness {
             while self.clock.now() < plan.end {
                 node.up().await;
                 let asked = self.record(index, Event::GetStart { root: root.into(), timeout_s });
-                let ended = ending(root, node.api.block(root, timeout, &nothing).await);
+                let ended = ending(root, node.api.block(root, None, timeout, &nothing).await);
                 ended.into_iter().for_each(|event| _ = self.record(index, event));
                 self.clock.until(asked + plan.get_timeout()).await;
             }
@@ -47,20 +80,23 @@ impl Harness {
         }
     }
 
-    async fn keep_asking(&self, node: &Node, block: usize) -> Option<Duration> {
-        let plan = &self.setup.plan;
-        let index = node.index;
-        let planned = &plan.blocks[block];
-        let publication = &self.publications[block];
-        let variant = planned.variant_for(index);
-        let root = publication.variants(planned).await[variant as usize].commitment.root();
-        let expires = plan.slot_start(planned.slot + RETAINED_SLOTS);
+    async fn keep_asking<F: Future<Output: Borrow<Expected>>>(
+        &self,
+        node: &Node,
+        root: Root,
+        slot: Option<u64>,
+        expires: Duration,
+        expected: impl Fn() -> F,
+    ) -> Option<Duration> {
+        let (plan, index) = (&self.setup.plan, node.index);
         let (timeout_s, timeout) = (plan.node.get_timeout_s, self.clock.real(plan.get_timeout()));
         loop {
             node.up().await;
-            let expected = publication.expected(planned, variant).await;
+            let expected = expected().await;
             let asked = self.record(index, Event::GetStart { root: root.into(), timeout_s });
-            if let Some(ended) = ending(root, node.api.block(root, timeout, &expected).await) {
+            if let Some(ended) =
+                ending(root, node.api.block(root, slot, timeout, expected.borrow()).await)
+            {
                 let has_verdict =
                     matches!(ended, Event::GetEnd { answer, .. } if answer != Answer::Missing);
                 let now = self.record(index, ended);
@@ -125,8 +161,13 @@ fn ending(root: Root, outcome: anyhow::Result<Answer>) -> Option<Event> {
     match outcome {
         Ok(answer) => Some(Event::GetEnd { root, answer }),
         Err(error) => {
-            let refusal = error.downcast_ref::<Refusal>().filter(|it| it.is_overload())?;
-            Some(Event::GetRefused { root, is_catching_up: refusal.is_catching_up() })
+            let refusal = error.downcast_ref::<Refusal>()?;
+            if refusal.is_expired() {
+                return Some(Event::GetExpired { root });
+            }
+            refusal
+                .is_overload()
+                .then(|| Event::GetRefused { root, is_catching_up: refusal.is_catching_up() })
         }
     }
 }

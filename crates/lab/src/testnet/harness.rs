@@ -35,6 +35,8 @@ pub struct Harness {
     pub changed: Notify,
     /// Each audit holds this for reading, so that the run can wait for the last one's retries.
     pub audits: RwLock<()>,
+    /// The replacement of a disk holds this, so that the next one waits.
+    pub roll: tokio::sync::Mutex<()>,
     logs: PathBuf,
     /// The recorder; or its first error; or, once the history is closed, nothing.
     recorder: Mutex<Option<Result<Recorder, history::Error>>>,
@@ -79,6 +81,7 @@ impl Harness {
             fabric,
             changed: Notify::new(),
             audits: RwLock::default(),
+            roll: tokio::sync::Mutex::default(),
             logs,
             recorder: Mutex::new(Some(Ok(recorder))),
             setup,

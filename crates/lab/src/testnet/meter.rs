@@ -171,7 +171,7 @@ impl Harness {
         self.record_probes();
         for index in self.setup.local() {
             let most = self.board.count(index, Count::MostLinks) as usize;
-            self.record(index, Event::Links { most });
+            self.record(index, Event::Links { most, peers: 0 });
         }
         self.record_drops(overflows.values().sum());
         Ok(())

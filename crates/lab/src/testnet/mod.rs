@@ -32,6 +32,7 @@ mod operator;
 mod process;
 mod publication;
 mod publisher;
+mod roll;
 mod sequence;
 mod setup;
 pub mod validator;
@@ -49,7 +50,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::finish::{Shown, finish};
 use crate::history::History;
-use crate::plan::{Overrides, Plan};
+use crate::plan::{Action, Overrides, Plan};
 use crate::scenario::Scenario;
 use harness::Harness;
 use kernel::Fabric;
@@ -163,6 +164,15 @@ impl Args {
         ensure!(
             plan.node.turn_notice_s.is_none(),
             "only the simulator has `node.turn_notice_s`; remove it, or use `swell sim`"
+        );
+        ensure!(
+            plan.expect.empty_disk_kb.is_none(),
+            "only the simulator has `expect.empty_disk_kb`; remove it, or use `swell sim`"
+        );
+        ensure!(
+            self.hosts.len() <= 1
+                || !plan.steps.iter().any(|it| matches!(it.action, Action::ReplaceDisk(_))),
+            "disks cannot be replaced one at a time across machines; drop --hosts"
         );
         if self.keep {
             plan.schedule.extend((0..plan.validators.len()).cycle().take(KEPT_SLOTS));

@@ -64,6 +64,9 @@ impl Harness {
                 Some(node) => self.apply(node, step.action).await?,
                 None => self.post(index, step.action),
             }
+            if let Action::ReplaceDisk(how) = step.action {
+                tokio::spawn(self.clone().replace_disk(index, how));
+            }
         }
         Ok(())
     }
@@ -105,6 +108,26 @@ impl Harness {
                     tokio::spawn(self.clone().seek_absent(index, root));
                 }
             }
+            Action::Supply { supply } => drop(tokio::spawn(self.clone().supply(index, supply))),
+            Action::FetchSupply { supply } => {
+                tokio::spawn(self.clone().obtain_supply(index, supply));
+            }
+            Action::AskOnce => {
+                let (plan, now) = (&self.setup.plan, self.clock.now());
+                for block in (0..plan.blocks.len()).filter(|&block| plan.blocks[block].at < now) {
+                    tokio::spawn(self.clone().obtain(index, block));
+                }
+                for supply in plan.supplies_before(now) {
+                    tokio::spawn(self.clone().obtain_supply(index, supply));
+                }
+            }
+            Action::Drain(is_on) => {
+                if node.condition.borrow().is_up()
+                    && let Err(error) = node.api.drain(is_on).await
+                {
+                    eprintln!("Validator {index} did not take a call of drain: {error:#}");
+                }
+            }
             Action::GiveUp => node.give_up.notify_waiters(),
             Action::Publish { block, other_bytes } => {
                 tokio::spawn(self.clone().publish_extra(index, block, other_bytes));
@@ -118,6 +141,7 @@ impl Harness {
             Action::BlackHole
             | Action::Partition { .. }
             | Action::Heal
+            | Action::ReplaceDisk(_)
             | Action::Lag
             | Action::CatchUp
             | Action::SetLink(_)

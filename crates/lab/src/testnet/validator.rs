@@ -20,7 +20,7 @@ use swell_node::config::ConfigFile;
 use swell_node::{Clock, unix_ms};
 use swell_node::{Socket, UdpSocket};
 use swell_protocol::wire::Packet;
-use swell_protocol::{Engine, Input, Offence, Output, PeerId, Purpose, Swarm, Time};
+use swell_protocol::{Engine, Input, Offence, Output, PeerId, Purpose, Swarm, Time, live};
 use swell_store::Directory;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -88,7 +88,6 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         Tracker { board: board.clone(), index, stretch, clock, disk, probe: probe.clone() };
     tracker.follow();
     std::thread::Builder::new().name("board".into()).spawn(move || tracker.run())?;
-    let is_follower = setup.plan.is_follower(index);
     let wrap = move |engine: Box<dyn Engine>| {
         let plan = &setup.plan;
         let mut engine = naming::to_lab(engine, plan, index);
@@ -117,18 +116,16 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         };
         naming::from_lab(Box::new(metered), plan, index)
     };
-    let builder = match is_follower {
-        true => builder.wrap_follower(|follower| wrap(Box::new(follower))),
-        false => builder.wrap_engine(|swarm| wrap(Box::new(swarm))),
-    };
-    Ok((builder, config))
+    Ok((builder.wrap_engine(|swarm| wrap(Box::new(swarm))), config))
 }
 
 /// The inputs that are yet to falsify a validator's estimates, with their times, the next one last.
 fn falsifications(plan: &Plan, index: usize, now: Duration) -> Vec<(Duration, Input)> {
     let steps = plan.steps.iter().rev().filter(|step| step.validator == index && step.at >= now);
     let inputs = steps.filter_map(|step| match step.action {
-        Action::Falsify { up, down } => Some((step.at, Input::Falsify { up, down })),
+        Action::Falsify { up, down } => {
+            Some((step.at, Input::Live(live::Input::Falsify { up, down })))
+        }
         _ => None,
     });
     inputs.collect()

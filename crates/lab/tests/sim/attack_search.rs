@@ -10,7 +10,7 @@ use swell_lab::search::attack::{Arena, Outcome, Search};
 use swell_lab::sim::Simulation;
 use swell_lab::summary::Summary;
 use swell_protocol::wire::{Message, Packet};
-use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time, live};
 
 /// The first version's weakness: any peer could subscribe, report a queue that was not there, and
 /// make the node slow down for everybody.
@@ -22,7 +22,7 @@ struct BelievesAnySubscriber {
 
 impl Engine for BelievesAnySubscriber {
     fn handle(&mut self, now: Time, mut input: Input) {
-        if let Input::Packet(peer, packet) = &mut input {
+        if let Input::Live(live::Input::Packet(peer, packet)) = &mut input {
             if packet.messages.iter().any(|(_, said)| matches!(said, Message::Subscribe { .. })) {
                 self.subscribers.insert(*peer);
             }

@@ -10,7 +10,7 @@ use swell_lab::history::Event;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
 use swell_protocol::wire::{Hop, Message, Packet, PieceId};
-use swell_protocol::{Engine, Input, PeerId, Time};
+use swell_protocol::{Engine, Input, PeerId, Time, live};
 
 use crate::harness::{Meddler, Outcome, plan, run, run_meddled};
 
@@ -36,7 +36,7 @@ struct Listener {
 
 impl Meddler for Listener {
     fn input(&mut self, now: Time, input: Input, engine: &mut dyn Engine) {
-        if let Input::Packet(from, packet) = &input
+        if let Input::Live(live::Input::Packet(from, packet)) = &input
             && self.plan.validators[from.index()].adversary.is_some()
         {
             let slot = engine.swarm().slot() as i64 - self.plan.first_slot as i64;

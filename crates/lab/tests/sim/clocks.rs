@@ -1,11 +1,14 @@
 //! Wall clocks that leap, and absences that look the same.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use swell_codec::Root;
 use swell_lab::history::{Event, Found};
 use swell_lab::plan::{Action, DiskState, Overrides, Plan};
 use swell_lab::scenario::Scenario;
-use swell_protocol::{Engine, Output, Slot, Time};
+use swell_protocol::custody::{self, DiskJob, DiskNews};
+use swell_protocol::{Claim, ClaimKey, Engine, Input, Output, Slot, Time};
 
 use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
 
@@ -60,20 +63,60 @@ fn a_leap_past_the_next_epoch_does_not_end_this_one() {
     assert_eq!(outcome.summary.late, 0);
 }
 
-/// At each deletion: the current slot, how many slots back the disk is kept, and the earlier slots
-/// that are spared.
-type Seen = Vec<(Slot, Slot, Vec<Slot>)>;
+/// As each slot ends: that slot, and the slots of all claims on the disk.
+type Seen = Vec<(Slot, Vec<Slot>)>;
 
-struct Deletions(Option<Arc<Mutex<Seen>>>);
+/// A block is deleted once it is over this many slots old.
+const KEPT_SLOTS: Slot = 104;
+
+struct Deletions {
+    seen: Option<Arc<Mutex<Seen>>>,
+    claims: BTreeMap<(Root, ClaimKey), Slot>,
+}
+
+impl Deletions {
+    fn add<'a>(&mut self, root: Root, claims: impl Iterator<Item = &'a Claim>) {
+        self.claims.extend(claims.filter_map(|claim| Some(((root, claim.key()), claim.slot()?))));
+    }
+}
 
 impl Meddler for Deletions {
-    fn output(&mut self, _: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
-        if let (Output::Delete { before, spared }, Some(seen)) = (&output, &self.0) {
-            let (slot, spared) = (swarm.swarm().slot(), spared.iter().map(|block| block.slot));
-            seen.lock().unwrap().push((slot, slot - before, spared.collect()));
+    fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
+        match (&input, &self.seen) {
+            (Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))), _) => {
+                self.add(entry.commitment.root(), entry.claims.iter().map(|(claim, _)| claim));
+            }
+            (Input::Slot(_), Some(seen)) => {
+                seen.lock()
+                    .unwrap()
+                    .push((swarm.swarm().slot(), self.claims.values().copied().collect()));
+            }
+            _ => {}
+        }
+        swarm.handle(now, input);
+    }
+
+    fn output(&mut self, _: Time, output: Output, _: &mut dyn Engine) -> Option<Output> {
+        match &output {
+            Output::Disk(DiskJob::Save(save)) => {
+                self.add(save.commitment.root(), save.claims.iter())
+            }
+            Output::Disk(DiskJob::Delete(root, ended)) => {
+                ended.iter().for_each(|&key| _ = self.claims.remove(&(*root, key)));
+            }
+            _ => {}
         }
         Some(output)
     }
+}
+
+/// The expired slots that the disk still had at the end of `slot`. If the node has had time to fetch what
+/// it missed, the disk `is_complete`, and must have had every later one.
+fn spared_in(slot: Slot, seen: &Seen, is_complete: bool) -> Vec<Slot> {
+    let (_, stored) = seen.iter().find(|of| of.0 == slot).unwrap();
+    let lacks = Vec::from_iter((slot - KEPT_SLOTS..slot).filter(|it| !stored.contains(it)));
+    assert!(!is_complete || lacks.is_empty(), "in slot {slot} the disk lacks {lacks:?}");
+    stored.iter().copied().filter(|&it| it < slot - KEPT_SLOTS).collect()
 }
 
 const AWAY: [(f64, Action); 2] = [(20.0, Action::Kill), (150.0, RESTART)];
@@ -91,7 +134,10 @@ fn deletions(blocks: usize, steps: &[(f64, Action)]) -> (Slot, Seen) {
     steps.iter().for_each(|&(after_s, action)| add_step(&mut plan, after_s, 0, action));
     let (first, seen) = (plan.first_slot, Arc::new(Mutex::new(Vec::new())));
     let shared = seen.clone();
-    run_meddled(plan, move |validator| Deletions((validator == 0).then(|| shared.clone())));
+    run_meddled(plan, move |validator| Deletions {
+        seen: (validator == 0).then(|| shared.clone()),
+        claims: BTreeMap::new(),
+    });
     let seen = seen.lock().unwrap().clone();
     (first, seen)
 }
@@ -99,10 +145,10 @@ fn deletions(blocks: usize, steps: &[(f64, Action)]) -> (Slot, Seen) {
 /// From five slots after the last step, the disk has 104 slots and nothing older.
 fn spares_nothing(steps: &[(f64, Action)]) {
     let (first, seen) = deletions(170, steps);
-    let back = first + 155..first + 165;
-    let kept = Vec::from_iter(seen.iter().filter(|of| back.contains(&of.0)));
-    assert!(kept.iter().all(|of| of.2.is_empty()), "old blocks are spared: {kept:?}");
-    assert!(kept.len() == 10 && kept.iter().all(|of| of.1 == 104), "{kept:?}");
+    for slot in first + 155..first + 165 {
+        let spared = spared_in(slot, &seen, steps.is_empty());
+        assert!(spared.is_empty(), "old blocks are spared in slot {slot}: {spared:?}");
+    }
 }
 
 #[test]
@@ -143,9 +189,10 @@ fn deleting_is_prompt_after_an_absence_a_pause_or_many_restarts() {
         let (first, seen) = deletions(280, &steps);
         for (from, may_be_spared) in [(155, may_be_spared), (268, 0..0)] {
             for slot in first + from..first + from + 10 {
-                let (_, kept, spared) = seen.iter().find(|of| of.0 == slot).unwrap();
+                let spared =
+                    spared_in(slot, &seen, from > 155 || (steps != AWAY && steps != PAUSED));
                 let is_owed = |spared: &Slot| may_be_spared.contains(&(spared - first));
-                assert!(*kept == 104 && spared.iter().all(is_owed), "{steps:?} {slot}: {spared:?}");
+                assert!(spared.iter().all(is_owed), "{steps:?} {slot}: {spared:?}");
             }
         }
     }

@@ -3,6 +3,7 @@
 use swell_lab::history::Answer;
 use swell_lab::plan::Plan;
 use swell_lab::summary::Followers;
+use swell_protocol::custody::DiskJob;
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Event, IndexSet, Output, PeerId, Purpose, Receipt, Time};
 
@@ -189,13 +190,20 @@ struct Vouch;
 
 impl Meddler for Vouch {
     fn output(&mut self, _: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
-        let Output::Save(header, _) = &output else { return Some(output) };
+        let Output::Disk(DiskJob::Save(save)) = &output else { return Some(output) };
         if !swarm.swarm().is_follower() {
             return Some(output);
         }
-        let (id, key) = (header.id(), swell_protocol::SecretKey::from_bytes([1; 32]));
+        let (id, key) = (
+            swell_protocol::BlockId::of_root(save.commitment.root()),
+            swell_protocol::SecretKey::from_bytes([1; 32]),
+        );
         let receipt = Receipt::sign(&swell_protocol::ChainId([0; 32]), &key, id, IndexSet::EMPTY);
-        Some(Output::Event(Event::Custody(id, Box::new(receipt))))
+        Some(Output::Event(Event::Custody {
+            block: id,
+            has_header: false,
+            receipt: Box::new(receipt),
+        }))
     }
 }
 

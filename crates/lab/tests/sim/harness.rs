@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use swell_codec::Root;
 use swell_lab::chain::Chain;
 use swell_lab::check::{Status, Verdicts, check};
 use swell_lab::history::{Answer, Digest, Event, History};
@@ -11,9 +12,10 @@ use swell_lab::plan::{Action, Overrides, Plan, Step};
 use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
 use swell_lab::summary::Summary;
+use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_protocol::wire::Packet;
 use swell_protocol::{
-    BlockId, Counters, Engine, Epoch, Header, IndexSet, Input, Output, PeerId, Swarm, Time, ToSave,
+    Claim, Counters, Engine, Epoch, Header, IndexSet, Input, Output, PeerId, Swarm, Time, ToSave,
 };
 
 /// The plan of `count` validators on 10-40 Mbps links across the world. `rest` is the remainder of
@@ -51,6 +53,11 @@ pub trait Meddler: Send + 'static {
     fn output(&mut self, _now: Time, output: Output, _swarm: &mut dyn Engine) -> Option<Output> {
         Some(output)
     }
+
+    /// Gives an output that the swarm has not made.
+    fn added_output(&mut self) -> Option<Output> {
+        None
+    }
 }
 
 impl Meddler for () {}
@@ -61,7 +68,9 @@ impl Meddler for () {}
 pub struct LanesOnly {
     validator: usize,
     epochs: Vec<Arc<Epoch>>,
-    kept: BTreeMap<BlockId, IndexSet>,
+    kept: BTreeMap<Root, IndexSet>,
+    /// The latest header that each root was saved under.
+    headers: BTreeMap<Root, Header>,
 }
 
 impl LanesOnly {
@@ -75,22 +84,28 @@ impl LanesOnly {
 
 impl Meddler for LanesOnly {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        if let Input::Restored { header, chunks } = &input {
-            self.kept.insert(header.id(), chunks.clone());
+        if let Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))) = &input {
+            let (root, claims) = (entry.commitment.root(), entry.claims.iter());
+            self.headers.extend(claims.filter_map(|(claim, _)| Some((root, *claim.header()?))));
+            self.kept.insert(root, entry.chunks.clone());
         }
         swarm.handle(now, input);
     }
 
     fn output(&mut self, _: Time, mut output: Output, _: &mut dyn Engine) -> Option<Output> {
         match &mut output {
-            Output::Save(header, chunks) => {
-                if let ToSave::FromBlock(_, indexes) = chunks {
-                    *indexes = indexes.intersection(&self.lane(header));
+            Output::Disk(DiskJob::Save(save)) => {
+                let root = save.commitment.root();
+                self.headers
+                    .extend(save.claims.iter().filter_map(Claim::header).map(|it| (root, *it)));
+                if let ToSave::FromBlock(_, indexes) = &mut save.chunks {
+                    let lane = self.headers.get(&root).map(|header| self.lane(header));
+                    *indexes = indexes.intersection(&lane.unwrap_or_default());
                 }
-                self.kept.entry(header.id()).or_default().add_all(&chunks.indexes());
+                self.kept.entry(root).or_default().add_all(&save.chunks.indexes());
             }
-            Output::Event(swell_protocol::Event::Custody(block, receipt)) => {
-                receipt.chunks = receipt.chunks.intersection(&self.kept[block]);
+            Output::Event(swell_protocol::Event::Custody { block, receipt, .. }) => {
+                receipt.chunks = receipt.chunks.intersection(&self.kept[&block.root]);
             }
             _ => {}
         }
@@ -105,6 +120,7 @@ pub fn run_on_lanes_only(plan: Plan) -> Outcome {
         validator,
         epochs: epochs.clone(),
         kept: BTreeMap::new(),
+        headers: BTreeMap::new(),
     })
 }
 
@@ -146,7 +162,7 @@ impl<M: Meddler> Engine for Meddled<M> {
     fn poll_output(&mut self) -> Option<Output> {
         let inner = self.inner.as_deref_mut()?;
         loop {
-            let output = inner.poll_output()?;
+            let Some(output) = inner.poll_output() else { return self.meddler.added_output() };
             if let Some(output) = self.meddler.output(self.now, output, inner) {
                 return Some(output);
             }

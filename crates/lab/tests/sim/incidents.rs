@@ -9,7 +9,7 @@ use std::time::Duration;
 use swell_lab::history::{Answer, Event};
 use swell_lab::plan::{Action, DiskState, Plan};
 use swell_protocol::wire::{Hop, Packet, PieceId};
-use swell_protocol::{Dropped, Engine, Incident, Input, Offence, PeerId, Purpose, Time};
+use swell_protocol::{Dropped, Engine, Incident, Input, Offence, PeerId, Purpose, Time, live};
 
 use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
 
@@ -153,7 +153,9 @@ struct NoPush(bool);
 impl Meddler for NoPush {
     fn input(&mut self, now: Time, mut input: Input, swarm: &mut dyn Engine) {
         let is_repairing = swarm.swarm().counters().incidents.get(Incident::Repair) > 0;
-        if let (true, Input::Packet(_, Packet { piece, .. })) = (self.0, &mut input) {
+        if let (true, Input::Live(live::Input::Packet(_, Packet { piece, .. }))) =
+            (self.0, &mut input)
+        {
             piece.take_if(|piece| !is_repairing || piece.hop != Hop::Relay);
         }
         swarm.handle(now, input);

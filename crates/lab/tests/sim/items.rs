@@ -11,7 +11,7 @@ use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
 use swell_lab::summary::Summary;
 use swell_protocol::wire::{Message, Packet};
-use swell_protocol::{Engine, Incident, Input, Output, PeerId, Purpose, Time};
+use swell_protocol::{Engine, Incident, Input, Output, PeerId, Purpose, Time, live};
 
 use crate::harness::{Meddler, Outcome, add_step, plan, run, run_meddled};
 
@@ -83,9 +83,9 @@ struct HearsNoMore(Arc<AtomicUsize>);
 
 impl Meddler for HearsNoMore {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        if let Input::Packet(_, packet) = &input {
+        if let Input::Live(live::Input::Packet(_, packet)) = &input {
             for (_, message) in &packet.messages {
-                let is_block = |root| swarm.swarm().header(root).is_some();
+                let is_block = |root| swarm.swarm().header(now, root).is_ok_and(|it| it.is_some());
                 assert!(!matches!(message, Message::More(id) if is_block(id.root)), "{message:?}");
             }
         }
@@ -93,7 +93,10 @@ impl Meddler for HearsNoMore {
     }
 
     fn output(&mut self, _: Time, output: Output, _: &mut dyn Engine) -> Option<Output> {
-        self.0.fetch_add(matches!(output, Output::Recipe(..)).into(), Ordering::Relaxed);
+        self.0.fetch_add(
+            matches!(output, Output::Live(live::Output::Recipe(..))).into(),
+            Ordering::Relaxed,
+        );
         Some(output)
     }
 }
@@ -143,7 +146,8 @@ struct MissesItems(bool);
 
 impl Meddler for MissesItems {
     fn output(&mut self, _: Time, output: Output, _: &mut dyn Engine) -> Option<Output> {
-        Some(output).filter(|output| !(self.0 && matches!(output, Output::Items(..))))
+        Some(output)
+            .filter(|output| !(self.0 && matches!(output, Output::Live(live::Output::Items(..)))))
     }
 }
 
@@ -404,8 +408,8 @@ struct RepeatsItems {
 impl Meddler for RepeatsItems {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
         match input {
-            Input::Ahead { .. } => self.is_sending = true,
-            Input::Publishing { .. } => self.is_sending = false,
+            Input::Live(live::Input::Ahead { .. }) => self.is_sending = true,
+            Input::Live(live::Input::Publishing { .. }) => self.is_sending = false,
             _ => {}
         }
         swarm.handle(now, input);
@@ -430,7 +434,7 @@ struct TrustsTheDraft(Option<swell_protocol::BlockId>);
 
 impl Meddler for TrustsTheDraft {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        if let Input::Assembled(id, None) = input {
+        if let Input::Live(live::Input::Assembled(id, None)) = input {
             self.0 = Some(id);
         }
         swarm.handle(now, input);
@@ -476,8 +480,8 @@ struct LosesItems;
 
 impl Meddler for LosesItems {
     fn output(&mut self, now: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
-        let Output::Items(blob, _) = output else { return Some(output) };
-        swarm.handle(now, Input::Kept(blob));
+        let Output::Live(live::Output::Items(blob, _)) = output else { return Some(output) };
+        swarm.handle(now, Input::Live(live::Input::Kept(blob)));
         None
     }
 }

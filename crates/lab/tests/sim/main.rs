@@ -7,6 +7,7 @@ mod busy_links;
 mod certificates;
 mod chain;
 mod clocks;
+mod durability;
 mod first_hop;
 mod followers;
 mod harness;

@@ -8,31 +8,32 @@ use std::time::Duration;
 use bytes::Bytes;
 use swell_codec::{Encoded, Verdict};
 use swell_lab::plan::{Action, DiskFault, DiskState, Plan};
+use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId, Stamp};
-use swell_protocol::{Answer, Engine, Input, Output, PeerId, Time};
+use swell_protocol::{Answer, Engine, Input, Output, PeerId, Time, live};
 
 use crate::harness::{Meddler, add_step, plan, run, run_meddled};
 
 #[track_caller]
-fn is_caught<M: Meddler + Default>(plan: Plan, predicate: &str) {
+pub fn is_caught<M: Meddler + Default>(plan: Plan, predicate: &str) {
     run(plan.clone()).holds(&[predicate]);
     run_meddled(plan, |_| M::default()).breaks(predicate);
 }
 
 /// Tells the swarm that its chunks are synced as soon as it asks for that.
 #[derive(Default)]
-struct AcknowledgeBeforeSync;
+pub struct AcknowledgeBeforeSync;
 
 impl Meddler for AcknowledgeBeforeSync {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        if !matches!(input, Input::Saved(..)) {
+        if !matches!(input, Input::Custody(custody::Input::Disk(DiskNews::Saved(..)))) {
             swarm.handle(now, input);
         }
     }
 
     fn output(&mut self, now: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
-        if let Output::Save(header, _) = &output {
-            swarm.handle(now, Input::Saved(header.id(), Ok(())));
+        if let Output::Disk(DiskJob::Save(save)) = &output {
+            swarm.handle(now, DiskNews::Saved(save.id, Ok(())).into());
         }
         Some(output)
     }
@@ -60,7 +61,7 @@ struct ForwardBeforeCheck(BTreeMap<u16, Bytes>);
 
 impl Meddler for ForwardBeforeCheck {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        if let Input::Packet(_, Packet { piece: Some(piece), .. }) = &input
+        if let Input::Live(live::Input::Packet(_, Packet { piece: Some(piece), .. })) = &input
             && let PieceId::Chunk(index) = piece.id
         {
             self.0.entry(index).or_insert(piece.bytes.clone());
@@ -91,7 +92,7 @@ struct SkipTheReencode(Option<Bytes>);
 
 impl Meddler for SkipTheReencode {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
-        if let Input::Rebuilt(_, Verdict::Invalid(evidence)) = &input {
+        if let Input::Live(live::Input::Rebuilt(_, Verdict::Invalid(evidence))) = &input {
             self.0 =
                 Some(evidence.pieces().chunks.iter().flat_map(|c| c.bytes().clone()).collect());
         }
@@ -127,8 +128,8 @@ struct NoLedger {
 impl Meddler for NoLedger {
     fn input(&mut self, now: Time, input: Input, swarm: &mut dyn Engine) {
         match &input {
-            Input::Publish(_, encoded) => self.published = Some(encoded.clone()),
-            Input::Packet(peer, packet) => {
+            Input::Live(live::Input::Publish(_, encoded)) => self.published = Some(encoded.clone()),
+            Input::Live(live::Input::Packet(peer, packet)) => {
                 for (_, message) in &packet.messages {
                     if let Message::Want { chunks, .. } = message {
                         self.owed.insert(*peer, chunks.iter().collect());

@@ -6,7 +6,7 @@ use swell_lab::history::{Event, TRAFFIC_WINDOW_S};
 use swell_lab::plan::{Action, DiskState, Overrides, Plan};
 use swell_lab::scenario::Scenario;
 use swell_protocol::{
-    BYTES_PER_MBIT, Confidence, Engine, Input, LinkRates, Output, Purpose, Status, Time,
+    BYTES_PER_MBIT, Confidence, Engine, Input, LinkRates, Output, Purpose, Status, Time, live,
 };
 
 use crate::harness::{Meddler, Outcome, add_step, run, run_meddled};
@@ -95,7 +95,7 @@ impl Meddler for Diary {
     }
 
     fn output(&mut self, _: Time, output: Output, _: &mut dyn Engine) -> Option<Output> {
-        if let (Output::Remember(rates), Some(life)) = (&output, &self.0) {
+        if let (Output::Live(live::Output::Remember(rates)), Some(life)) = (&output, &self.0) {
             life.lock().unwrap().kept = Some(*rates);
         }
         Some(output)

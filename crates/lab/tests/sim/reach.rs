@@ -11,7 +11,7 @@ use swell_lab::plan::{Action, Overrides, Plan};
 use swell_lab::scenario::Scenario;
 use swell_lab::sim::Simulation;
 use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
-use swell_protocol::{Header, Input, PeerId, Swarm, Time};
+use swell_protocol::{Header, Input, PeerId, Swarm, Time, live};
 
 use crate::harness::{add_step, plan, run};
 
@@ -52,15 +52,27 @@ fn so_does_a_chunk_that_comes_before_its_header() {
         block.commitment().root(),
     );
     let probe = Probe::new(1);
-    let mut node = probe.wrap(Box::new(Swarm::new(config, chain.epochs[0].clone(), 0, Time::ZERO)));
+    let mut node = probe.wrap(Box::new(Swarm::new(
+        config,
+        Default::default(),
+        chain.epochs[0].clone(),
+        0,
+        Time::ZERO,
+    )));
     probe.watch(root);
     for (alias, index) in [(5, 3), (6, 4)] {
         let (id, bytes) = (PieceId::Chunk(index), block.chunk_bytes(index.into()));
         let piece = Some(Piece { alias, id, hop: Hop::Seed, bytes });
-        node.handle(Time::ZERO, Input::Packet(PeerId(1), Packet { piece, ..Packet::default() }));
+        node.handle(
+            Time::ZERO,
+            Input::Live(live::Input::Packet(PeerId(1), Packet { piece, ..Packet::default() })),
+        );
     }
     let messages = vec![(0, Message::Announce(5, header.into()))];
-    node.handle(Time::ZERO, Input::Packet(PeerId(1), Packet { messages, ..Packet::default() }));
+    node.handle(
+        Time::ZERO,
+        Input::Live(live::Input::Packet(PeerId(1), Packet { messages, ..Packet::default() })),
+    );
     assert_eq!(probe.take_reached(root), Some([3].into()));
 }
 

@@ -11,7 +11,7 @@ use swell_codec::{Encoded, Layout, encode};
 use swell_lab::chain::Chain;
 use swell_lab::plan::{Action, DiskState, Overrides, Plan};
 use swell_lab::scenario::Scenario;
-use swell_protocol::{Engine, Event, Input, Output, Slot, Time};
+use swell_protocol::{Engine, Event, Input, Output, Slot, Time, custody};
 
 use crate::harness::{Meddler, add_step, run_meddled, run_on_lanes_only};
 
@@ -115,7 +115,10 @@ impl Meddler for Archive {
             && self.asked_at.is_none()
         {
             self.asked_at = Some(now);
-            swarm.handle(now, Input::Fetch(block.commitment().root(), now + 2 * LIMIT));
+            swarm.handle(
+                now,
+                custody::Input::Fetch(block.commitment().root(), now + 2 * LIMIT).into(),
+            );
         }
     }
 
@@ -125,12 +128,13 @@ impl Meddler for Archive {
         };
         match output {
             Output::Event(Event::Wanted(root)) if is(&self.has, root) => {
-                swarm.handle(now, Input::Lent(self.has.clone()?));
+                swarm.handle(now, custody::Input::Supply(self.has.clone()?).into());
             }
             Output::Answer(root, _) if is(&self.wants, root) => {
                 self.waits.lock().unwrap().entry(self.validator).or_insert(now - self.asked_at?);
             }
-            Output::Event(Event::Custody(block, _)) if is(&self.wants, block.root) => {}
+            Output::Event(Event::Custody { block, .. })
+                if is(&self.wants, block.root) || is(&self.has, block.root) => {}
             output => return Some(output),
         }
         None

@@ -74,7 +74,16 @@ fn a_hundred_seeds_that_leave_nothing_but_custody_break_no_promise() {
     assert!(findings.exercised.iter().any(|(id, seeds)| *id == "P2c" && *seeds >= 90));
 }
 
-/// The same seeds, where no node has a whole block on its disk.
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn a_hundred_seeds_with_supplies_drains_and_new_disks_break_no_promise() {
+    let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
+    let findings = search(10_000_000..10_000_100, rayon::current_num_threads().min(8), report);
+    assert_eq!(findings.failed, [0; 0]);
+    assert!(["P5d", "P5e", "P5f", "P5g"].iter().all(|id| findings.exercised[id] >= 15));
+}
+
+/// The seeds from 500,000 on, where no node has a whole block on its disk.
 #[test]
 #[ignore = "long: .ci/run runs it"]
 fn a_hundred_seeds_that_leave_nothing_but_lanes_break_no_promise() {
@@ -125,6 +134,7 @@ fn a_dumped_seed_is_the_same_scenario() {
         .chain(6_000_000..6_000_100)
         .chain(7_000_000..7_000_100)
         .chain(8_000_000..8_000_100)
+        .chain(10_000_000..10_000_100)
     {
         let dumped = toml::to_string(&scenario(seed)).unwrap();
         assert_eq!(Scenario::parse(&dumped).unwrap(), scenario(seed), "seed {seed}");
