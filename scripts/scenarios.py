@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 SCENARIOS = ROOT / "scenarios"
-FOLDERS = ["faults", "few", "items", "followers", "links", "attacks", "known-issues"]
+FOLDERS = ["faults", "few", "items", "followers", "links", "attacks", "custody", "known-issues"]
 MAX_VALIDATORS = 999
 # An attack that moves more megabytes than this takes many minutes of a core.
 MAX_ATTACK_MB = 4000

@@ -138,7 +138,7 @@ pub(super) fn answer(control: &Control, peer: PeerId, role: &Role) -> Option<Mes
         Repair::Check { root } => Some(message(Repair::Holds { root: *root })),
         Repair::Offer { nonce, blocks } => {
             let blocks = List(blocks.0.iter().map(|(it, term)| (it.root(), *term)).collect());
-            let signed = repair::confirmation(&role.chain.id, &role.key_of(peer), nonce, &blocks);
+            let signed = repair::confirmation(&role.chain.id, role.key_of(peer), *nonce, &blocks.0);
             Some(message(Repair::Confirm {
                 nonce: *nonce,
                 blocks,
