@@ -286,6 +286,7 @@ impl Host for Driver {
                 self.store().witness(spans);
                 self.disk.write();
             }
+            Output::Beacon(..) => {}
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
             Output::Expire(before) => {
                 if self.addresses.expire(before) {
