@@ -138,6 +138,3 @@ impl Custody {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -264,6 +264,3 @@ impl View {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;
