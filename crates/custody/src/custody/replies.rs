@@ -19,9 +19,8 @@ impl Parts {
     pub fn general_evidence(&self, config: &Config, members: &Membership) -> Evidence {
         let is_caught_up = self.view.is_caught_up(members);
         // Nothing expires by the slot that a node has guessed at its start.
-        let is_guess =
-            config.earliest_slot.is_some() && members.time_into_slot(Time::ZERO).is_none();
-        let own = if is_caught_up && !is_guess { members.slot() } else { 0 };
+        let untold = config.earliest_slot.filter(|_| members.time_into_slot(Time::ZERO).is_none());
+        let own = if is_caught_up { untold.unwrap_or(members.slot()) } else { 0 };
         let slot = own.max(self.view.proven_slot());
         // Nothing expires by a slot for which this node has no validator set.
         let last = members.epoch_of(slot).and_then(|epoch| epoch.last_slot());

@@ -88,7 +88,7 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
+    pub(crate) fn new(config: &Config, members: &Membership, now: Time) -> Self {
         let setup = setup::of(config, members);
         let source = match config.upstreams.len() {
             0 => Source::Peers(Box::new(Peers::new(config, members, &setup, now))),
@@ -155,10 +155,12 @@ impl View {
         self.conclusions().poll
     }
 
+    /// How the peers' validator sets and settings compare with this node's.
     pub fn rosters(&self) -> RosterStatus {
         self.conclusions().rosters
     }
 
+    /// What the live path and the signer need to know of this view.
     pub fn standing(&self, members: &Membership) -> Standing {
         let (is_behind, is_outvoted) = (self.is_behind(members), self.rosters().outvoted);
         let confirmed_epoch =
@@ -175,7 +177,7 @@ impl View {
     }
 
     /// Takes a tick, a change of links, or a message.
-    pub fn on_report(&mut self, cx: &mut Cx, mut local: Local, report: &Report) {
+    pub(crate) fn on_report(&mut self, cx: &mut Cx, mut local: Local, report: &Report) {
         let answered = self.last_poll().map(|poll| poll.asked_at);
         self.follower_awaits_poll.take_if(|since| answered >= Some(*since));
         let waits = local.awaits_poll.filter(|&since| answered < Some(since));
@@ -202,14 +204,14 @@ impl View {
     }
 
     /// A header from beyond the live slots suggests that this node is behind.
-    pub fn on_future_header(&mut self) {
+    pub(crate) fn on_future_header(&mut self) {
         if let Source::Peers(peers) = &mut self.source {
             peers.poll_soon(1);
         }
     }
 
     /// The slot, a proposer or a validator set has changed.
-    pub fn on_chain(&mut self, cx: &mut Cx, local: Local) {
+    pub(crate) fn on_chain(&mut self, cx: &mut Cx, local: Local) {
         let setup = setup::of(cx.config, cx.members);
         let has_new_setup = setup != self.setup;
         if has_new_setup {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use swell_types::quorum::{self, Quorum, Weight};
 use swell_types::seam::{Command, Links, Report};
 use swell_types::wire::Control;
@@ -353,7 +354,7 @@ impl Peers {
         self.forget_setups(cx, setup, self.survey.stale_before());
     }
 
-    /// Polls the links that were polled longest ago.
+    /// Polls links at random, from the half that was polled longest ago.
     fn poll_links(&mut self, cx: &mut Cx, count: usize) {
         if count == 0 {
             return;
@@ -363,7 +364,10 @@ impl Peers {
         let mut due = Vec::from_iter(
             polled.filter(|(at, _)| at.is_none_or(|at| cx.now - at >= MIN_POLL_GAP)),
         );
-        due.sort_unstable();
+        due.shuffle(cx.rng);
+        due.sort_by_key(|&(at, _)| at);
+        due.truncate(count.max(due.len() / 2));
+        due.shuffle(cx.rng);
         due.into_iter().take(count).for_each(|(_, peer)| self.poll(cx, peer));
     }
 

@@ -97,6 +97,7 @@ fn neither_silence_nor_an_earlier_reply_counts_towards_expired() {
     let mut net = deleted_at(&[0, 1, 2, 3, 4]);
     assert_eq!([0, 4].map(|at| net.get(at, root(0), None, 0.25)), [Err(Absence::Expired); 2]);
     net.tamper = Box::new(|from, _, _| !(2..4).contains(&from));
+    net.run(0.25);
     for seconds in [0.25, 30.0] {
         assert_eq!([0, 4].map(|at| net.get(at, root(0), None, seconds)), [Err(Absence::CatchingUp); 2]);
     }
