@@ -54,10 +54,6 @@ pub fn sync(path: &Path) -> io::Result<()> {
     sync_folder_of(&fs::canonicalize(path)?)
 }
 
-/// Deletes a file, so that no power cut brings it back.
-pub fn remove(path: &Path) -> io::Result<()> {
-    fs::remove_file(path).and_then(|()| sync_folder_of(path))
-}
 
 fn write_beside(
     path: &Path,
