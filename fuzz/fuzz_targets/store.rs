@@ -69,7 +69,11 @@ fn reseal(name: &str, bytes: &mut Vec<u8>, at: usize, edits: &[Edit]) -> Option<
     let len = u32::from_le_bytes(*bytes.get(at + 4..)?.first_chunk()?) as usize;
     let payload = edited(bytes.get(at + 8..at + 8 + len)?, edits);
     // These two files are sealed under one name in format 3, and under another in format 4.
-    let name = if ["ages", "slots"].contains(&name) && edits.len() % 2 == 0 { &format!("{name}.4") } else { name };
+    let name = if ["ages", "slots"].contains(&name) && edits.len() % 2 == 0 {
+        &format!("{name}.4")
+    } else {
+        name
+    };
     let key = blake3::derive_key("swell 1 store", &[CHAIN.0, KEYS[0].to_bytes()].concat());
     let tag = blake3::keyed_hash(
         &key,

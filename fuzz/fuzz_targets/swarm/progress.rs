@@ -4,9 +4,8 @@
 
 use std::time::Duration;
 
-use swell_fuzz::{Block, CHAIN};
-use swell_protocol::wire::Message;
-use swell_protocol::{FollowerId, Header, Input, PeerId};
+use swell_fuzz::Block;
+use swell_protocol::{FollowerId, PeerId, custody};
 
 use crate::World;
 use crate::script::Step;
@@ -17,8 +16,6 @@ const PROMISE: Duration = Duration::from_secs(12);
 const RETRY: Duration = Duration::from_secs(1);
 /// A real transport sends only what it can afford. What this one has sent is paid off first, in bytes a second.
 const LEAST_OVERHEAD_RATE: f64 = 21_000.0;
-/// The alias under which a peer announces its stand-in to a follower. No subject has it.
-pub const STAND_IN_ALIAS: u16 = u16::MAX;
 
 impl World {
     /// The validators or upstreams that have links.
@@ -31,29 +28,6 @@ impl World {
         for peer in self.peers() {
             if self.links.get(&peer).is_none_or(|link| link.is_muddled) {
                 self.connect(peer, 1_440);
-            }
-        }
-    }
-
-    /// The run may have given the block's slot to another key. Then its holders have it as a supplied one.
-    fn offer_stand_ins(&mut self, block: &Block) {
-        let (root, slot) = (block.header.id().root, self.swarm().slot());
-        let header = Block::with_root(root).unwrap().header;
-        if let [epoch] = &self.epochs[..]
-            && epoch.proposer_key(header.slot) == Some(header.proposer)
-        {
-            return;
-        }
-        for peer in self.holders() {
-            let asked = &self.links.get(&peer).map(|link| &link.unanswered);
-            if asked.is_some_and(|asked| asked.contains(&Message::Find(root))) {
-                let header =
-                    Header::stand_in(&CHAIN, self.key(peer), slot, block.header.commitment);
-                let answer = match self.swarm().is_follower() {
-                    true => Message::Announce(STAND_IN_ALIAS, header.into()),
-                    false => Message::Headers(vec![header]),
-                };
-                self.send(peer, Some(answer), None);
             }
         }
     }
@@ -73,9 +47,8 @@ impl World {
             if self.now >= ask_at {
                 ask_at = self.now + RETRY;
                 self.dial_in();
-                self.give(Input::Fetch(root, self.now + 2 * RETRY));
+                self.give(custody::Input::Fetch(root, self.now + 2 * RETRY));
             }
-            self.offer_stand_ins(block);
             self.step(Step::Run { rounds: 1, is_healthy: true });
         }
     }

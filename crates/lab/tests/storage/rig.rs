@@ -164,7 +164,8 @@ impl Store {
     pub fn prune(&self, before: Slot) {
         let mut deletions = Vec::new();
         self.heard().ledger.retain(|&root, held| {
-            let ended = held.claims.extract_if(.., |_, it| it.0.slot().is_some_and(|it| it < before));
+            let ended =
+                held.claims.extract_if(.., |_, it| it.0.slot().is_some_and(|it| it < before));
             let keys = Vec::from_iter(ended.map(|(key, _)| key));
             deletions.extend((!keys.is_empty()).then_some(DiskJob::Delete(root, keys)));
             !held.claims.is_empty()

@@ -1,0 +1,26 @@
+//! Any bytes are refused, or are a control message, twin frame, claim or pin record that survives a round trip.
+#![no_main]
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use swell_fuzz::bytes_of;
+use swell_protocol::wire::signing::TwinFrame;
+use swell_protocol::wire::{Control, Field};
+use swell_protocol::{Claim, PinRecord};
+
+fn check<T: Field + Debug + PartialEq>(bytes: &Bytes) {
+    if let Ok(value) = T::read(&mut bytes.clone()) {
+        let mut again = Bytes::from(bytes_of(&value));
+        assert_eq!(T::read(&mut again), Ok(value));
+        assert!(again.is_empty());
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let bytes = Bytes::copy_from_slice(bytes);
+    check::<Control>(&bytes);
+    check::<TwinFrame>(&bytes);
+    check::<Claim>(&bytes);
+    check::<PinRecord>(&bytes);
+});
