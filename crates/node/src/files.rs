@@ -54,7 +54,6 @@ pub fn sync(path: &Path) -> io::Result<()> {
     sync_folder_of(&fs::canonicalize(path)?)
 }
 
-
 fn write_beside(
     path: &Path,
     bytes: &[u8],

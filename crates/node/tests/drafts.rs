@@ -60,7 +60,9 @@ fn is_assembled_in_time(block: Bytes, prepare: impl FnOnce(&mut Stock, &mut Stoc
         let (chain, key) = (ChainId::named("test"), SecretKey::from_bytes([1; 32]));
         let header = Header::sign(&chain, &key, SLOT, encoded.commitment());
         let hint = proposer.hint(SLOT, &block, [2; 16], 1e6).into_input(header.id());
-        let Some(Input::Live(Hint { recipe: Some(recipe), .. })) = hint else { panic!("no recipe") };
+        let Some(Input::Live(Hint { recipe: Some(recipe), .. })) = hint else {
+            panic!("no recipe")
+        };
         let mut assemble = || {
             let drafted = receiver.work(Work::Draft(header.into(), recipe.blob.block()));
             let Done::Drafted(_, Some((draft, need))) = drafted else { panic!("no draft") };

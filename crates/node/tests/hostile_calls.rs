@@ -211,7 +211,7 @@ impl Network {
         let validators = members.map(entry).collect();
         let mut epoch = EpochFile {
             first_slot: 0,
-last_slot: None,
+            last_slot: None,
             seed: [2; 32],
             schedule: set.schedule,
             told_proposers: false,

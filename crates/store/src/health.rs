@@ -48,8 +48,8 @@ impl Store {
             self.witness.read(&*self.disk, &self.seal);
         }
         if locked(&self.health).unread_pins.is_some() {
- self.read_pins();
- }
+            self.read_pins();
+        }
         self.log_unread();
     }
 
@@ -71,7 +71,7 @@ impl Store {
     fn unread(&self) -> Option<Fault> {
         let unopened = locked(&self.health).unopened.clone();
         let pins = locked(&self.health).unread_pins.clone();
-let trouble = self.custody.index().trouble().or(pins);
+        let trouble = self.custody.index().trouble().or(pins);
         unopened.or_else(|| trouble.or_else(|| self.witness.trouble()).map(Fault::Unread))
     }
 

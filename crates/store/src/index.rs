@@ -123,7 +123,8 @@ impl Index {
     /// An earlier process has deleted these roots. Chunks of theirs that no claim has come back with are garbage.
     pub fn on_tombstones(&mut self, roots: &[Root]) {
         let is_garbage = |it: &&mut Entry| {
-            let is_known = it.reported_in > 0 || it.parts.iter().any(|it| it.origin == Origin::Saved);
+            let is_known =
+                it.reported_in > 0 || it.parts.iter().any(|it| it.origin == Origin::Saved);
             it.claims.is_empty() && !is_known
         };
         for &root in roots {

@@ -84,7 +84,8 @@ fn checksum(disk: &dyn Disk, seal: &Seal, segment: u64) -> io::Result<(u64, u64)
         slots.insert(manifest.start, header.slot);
         Some(manifest)
     };
-    let (batches, scanned) = Batch::scan(seal, &*file, &name, &mut Vec::from_iter(Some(0..bytes)), parse);
+    let (batches, scanned) =
+        Batch::scan(seal, &*file, &name, &mut Vec::from_iter(Some(0..bytes)), parse);
     let term = |(batch, manifest): &(Batch, Manifest)| {
         let root = u64::from_le_bytes(batch.commitment.root().as_bytes().as_chunks().0[0]);
         root ^ slots[&manifest.start] ^ batch.end()

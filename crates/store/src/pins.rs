@@ -41,7 +41,8 @@ impl PinLog {
     /// The records in the files that have not been read yet, oldest first, and why any file is still unread.
     pub fn read(&mut self, disk: &dyn Disk, seal: &Seal) -> (Vec<Record>, Option<String>) {
         let (mut records, mut trouble) = (Vec::new(), None);
-        let listed = numbers(disk).inspect_err(|error| trouble = Some(format!("the data directory: {error}")));
+        let listed = numbers(disk)
+            .inspect_err(|error| trouble = Some(format!("the data directory: {error}")));
         for number in &listed.unwrap_or_default() - &self.known {
             match read_file(disk, seal, &name(number), &mut records) {
                 Ok(()) => _ = self.known.insert(number),

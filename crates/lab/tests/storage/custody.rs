@@ -65,14 +65,6 @@ fn a_directory_refuses_another_chain_key_or_format() {
     assert!(matches!(open(chain(), key()), Err(OpenError::Version { found: 99 })));
 }
 
-
-
-
-
-
-
-
-
 #[test]
 fn a_failing_disk_refuses_saves_says_so_and_then_recovers() {
     for fault in [DiskFault::Full, DiskFault::FailedSync] {
@@ -211,9 +203,13 @@ fn a_claim_replaces_the_one_with_its_key_and_a_deletion_follows_the_saves_before
     drop(store);
     let store = open(&disk);
     let claims = Vec::from_iter(store.held(block.root()).claims.into_values().map(|it| it.0));
-    assert_eq!(claims, [Claim::Published { header: block.header }, Claim::Pinned { slot: Some(2) }]);
+    assert_eq!(
+        claims,
+        [Claim::Published { header: block.header }, Claim::Pinned { slot: Some(2) }]
+    );
 
-    let delete = || store.queue(DiskJob::Delete(block.root(), vec![claims[0].key(), ClaimKey::Pinned]));
+    let delete =
+        || store.queue(DiskJob::Delete(block.root(), vec![claims[0].key(), ClaimKey::Pinned]));
     block.queue(&store, 0..40);
     delete();
     store.write();
@@ -224,6 +220,3 @@ fn a_claim_replaces_the_one_with_its_key_and_a_deletion_follows_the_saves_before
     drop(store);
     assert_eq!(block.load(&open(&disk)), block.pieces(0..40));
 }
-
-
-

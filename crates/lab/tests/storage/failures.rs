@@ -182,7 +182,8 @@ impl Promises {
             store.guard().mend().ok();
             store.witness(vec![[block.header; 2]]);
             // Its claim is renewed, so its chunks are copied out of the first segment.
-            self.is_pinned |= store.supply(slot, &PINNED.encoded).is_ok() && slot + 45 >= blocks[4].header.slot;
+            self.is_pinned |=
+                store.supply(slot, &PINNED.encoded).is_ok() && slot + 45 >= blocks[4].header.slot;
             for indexes in [0..5, 40..43] {
                 if store.save(&block.header, block.pieces(indexes)).is_ok() {
                     self.saved_at.insert(slot, self.seconds);
@@ -197,11 +198,8 @@ impl Promises {
                 self.sets.extend(kept.is_ok().then_some(slot));
             }
             // A gap is marked, and a set is deleted when it has expired.
-            let marks = swell_store::Marks {
-                deleted: Some([1, 2]),
-                given: [2].into(),
-                are_merged: true,
-            };
+            let marks =
+                swell_store::Marks { deleted: Some([1, 2]), given: [2].into(), are_merged: true };
             store.epochs().mark(&marks).ok();
             store.epochs().keep(0, b"expired", 1).ok();
             store.epochs().keep(3, b"the next", 1).ok();
@@ -245,7 +243,11 @@ impl Promises {
         self.assert_nothing_is_denied(store, blocks);
         for (block, index) in self.owed(blocks) {
             let held = store.held(block.root());
-            assert!(held.has_header(&block.header) && held.chunks.contains(index), "{:?}", block.id());
+            assert!(
+                held.has_header(&block.header) && held.chunks.contains(index),
+                "{:?}",
+                block.id()
+            );
             assert_eq!(store.chunk(block.root(), index).unwrap(), Some(block.encoded.chunk(index)));
         }
         let sets = store.epochs().after(0).unwrap();
@@ -255,9 +257,6 @@ impl Promises {
         }
     }
 }
-
-
-
 
 #[test]
 fn the_told_slots_mend_their_bad_sector() {
@@ -354,7 +353,6 @@ fn no_failed_sync_breaks_a_promise() {
 fn no_disk_that_stops_altogether_breaks_a_promise() {
     PASTS.into_iter().for_each(|earlier| fail_everywhere(ANY, earlier));
 }
-
 
 /// A disk after three blocks, in two segments.
 fn used() -> (MemoryDisk, Failing, Vec<Block>, Promises) {
@@ -785,9 +783,6 @@ fn a_batch_that_may_be_torn_is_not_claimed_until_it_has_been_read() {
     assert!(!claimed.is_empty() && !store.may_have_more(block.root()));
 }
 
-
-
-
 #[test]
 fn traces_that_are_unread_are_a_fault_and_a_write_of_them_that_fails_is_repeated() {
     let below = MemoryDisk::default();
@@ -831,5 +826,8 @@ fn chunks_stay_while_the_file_with_their_latest_claim_is_unread() {
     assert!(store.chunk(block.root(), 0).is_err());
     disk.recover();
     store.retry();
-    assert_eq!((store.held(block.root()).chunks.len(), block.load(&store)), (32, block.pieces(0..32)));
+    assert_eq!(
+        (store.held(block.root()).chunks.len(), block.load(&store)),
+        (32, block.pieces(0..32))
+    );
 }

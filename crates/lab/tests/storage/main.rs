@@ -82,6 +82,6 @@ impl Block {
 
     /// All of it that the store gives back.
     fn load(&self, store: &Store) -> Pieces {
-        store.load(self.id(), &IndexSet::from(0..IndexSet::LIMIT)).unwrap()
+        store.load(self.root(), &IndexSet::from(0..IndexSet::LIMIT)).unwrap()
     }
 }

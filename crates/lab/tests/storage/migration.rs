@@ -33,7 +33,9 @@ fn a_directory_of_commit_702784d_opens_with_all_that_it_held() {
         assert_eq!((store.health(), store.heard().ledger.len()), (Ok(()), blocks.len()));
         for block in &blocks {
             let held = store.held(block.root());
-            assert!(held.has_header(&block.header) && held.chunks == (0..32).chain(40..44).collect());
+            assert!(
+                held.has_header(&block.header) && held.chunks == (0..32).chain(40..44).collect()
+            );
             assert_eq!(block.load(&store), block.pieces((0..32).chain(40..44)));
             let refusal = store.guard().record(block.header.slot, other);
             assert!(
@@ -91,7 +93,10 @@ fn assert_is_whole(store: &Store, has_hints: bool) {
         assert_eq!(held, Held { claims, chunks: (0..count).into(), unsynced: IndexSet::EMPTY });
         assert_eq!(block.load(store), block.pieces(0..count));
     }
-    assert!(store.heard().spans.contains(&[anothers(3, 4); 2]), "a header that was set aside is lost");
+    assert!(
+        store.heard().spans.contains(&[anothers(3, 4); 2]),
+        "a header that was set aside is lost"
+    );
     let refusal = store.guard().record(1, block(2).root());
     assert!(matches!(refusal, Err(GuardError::AlreadySigned(_, root)) if root == block(1).root()));
     assert_eq!(store.epochs().list().unwrap(), [b"a validator set"]);
@@ -141,7 +146,12 @@ fn no_two_power_cuts_in_a_migration_lose_anything() {
                 let has_power = [changes, later].map(|changes| {
                     let disk = FaultyDisk::new(Arc::new(below.clone()), unsynced);
                     disk.cut_power_after(changes);
-                    drop(Store::open(Arc::new(disk.clone()), &chain(), &crate::key(), Default::default()));
+                    drop(Store::open(
+                        Arc::new(disk.clone()),
+                        &chain(),
+                        &crate::key(),
+                        Default::default(),
+                    ));
                     disk.has_power()
                 });
                 is_finished &= has_power[0];

@@ -77,7 +77,11 @@ fn the_told_and_the_reached_slot_come_back() {
 }
 
 /// Cuts the power after each change that `work` makes to `before`. Gives `check` its result and the next start.
-fn cut_everywhere<T>(before: &MemoryDisk, work: impl Fn(&Store) -> T, check: impl Fn(T, bool, &Store)) {
+fn cut_everywhere<T>(
+    before: &MemoryDisk,
+    work: impl Fn(&Store) -> T,
+    check: impl Fn(T, bool, &Store),
+) {
     for changes in 0.. {
         let mut is_finished = false;
         for unsynced in (0..12).map(Unsynced::Torn).chain([Unsynced::Lost]) {
@@ -127,10 +131,17 @@ fn a_power_cut_while_pins_are_replaced_leaves_all_the_old_or_all_the_new() {
     };
     give(&open(&disk), 0..70, false);
     give(&open(&disk), 70..100, false);
-    cut_everywhere(&disk, |store| give(store, 100..200, true), |(), is_finished, store| {
-        let found = store.heard().pins.clone();
-        assert!(found.ends_with(&pins(100..200)) || (!is_finished && found.starts_with(&pins(0..100))));
-    });
+    cut_everywhere(
+        &disk,
+        |store| give(store, 100..200, true),
+        |(), is_finished, store| {
+            let found = store.heard().pins.clone();
+            assert!(
+                found.ends_with(&pins(100..200))
+                    || (!is_finished && found.starts_with(&pins(0..100)))
+            );
+        },
+    );
     give(&open(&disk), 100..200, true);
     assert!(open(&disk).heard().pins == pins(100..200));
     disk::flip_bit(&disk, &files(&disk, ".pins")[0], 40).unwrap();

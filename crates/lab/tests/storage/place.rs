@@ -117,7 +117,10 @@ fn a_save_or_a_supply_notices_a_restore_by_itself() {
         let site = Site::new();
         restore(&site);
         save(&site.store, &Block::new(3, 3000)).unwrap();
-        assert!(site.store.held(site.blocks[1].root()).chunks.is_empty(), "the loss is not reported");
+        assert!(
+            site.store.held(site.blocks[1].root()).chunks.is_empty(),
+            "the loss is not reported"
+        );
         assert_eq!(site.counts()[1], 0);
 
         let site = Site::new();
@@ -260,7 +263,6 @@ fn another_keys_directory_that_takes_its_place_is_left_alone() {
         assert!(site.counts() == [0, 0] && contents(&site.at("data")) == before);
     }
 }
-
 
 /// A disk whose open files die each time that it is attached again.
 #[derive(Clone, Debug, Default)]

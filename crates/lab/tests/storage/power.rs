@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use swell_codec::Root;
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_protocol::{IndexSet, Slot, ToSave};
-use swell_store::{Options};
+use swell_store::Options;
 
 use crate::{Block, Store, chain, key, open};
 
@@ -38,14 +38,17 @@ fn work(disk: &FaultyDisk, blocks: &[Block]) -> Promises {
                 promises.signed.push(slot);
             }
             // These two share a sync, so either may be torn.
-            let saves = [0..7, 90..99].map(|indexes| (block.queue(&store, indexes.clone()), indexes));
+            let saves =
+                [0..7, 90..99].map(|indexes| (block.queue(&store, indexes.clone()), indexes));
             store.write();
             for (_, indexes) in saves.into_iter().filter(|it| store.heard().saved[&it.0].is_ok()) {
                 promises.acknowledged.extend(indexes.map(|index| (at, index)));
             }
             // One root is claimed in every slot, so its chunks are copied out of the first segment.
             let idle = Block::of(slot, IDLE.encoded.clone());
-            promises.idle_slots.extend(store.save(&idle.header, idle.pieces(0..32)).ok().map(|()| slot));
+            promises
+                .idle_slots
+                .extend(store.save(&idle.header, idle.pieces(0..32)).ok().map(|()| slot));
             let whole = IndexSet::from(0..block.header.commitment.layout().k());
             let chunks = ToSave::FromBlock(block.encoded.clone(), whole.clone());
             if store.save(&block.header, chunks).is_ok() {

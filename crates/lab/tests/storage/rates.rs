@@ -14,9 +14,9 @@ fn the_last_rates_come_back_and_no_flipped_bit_or_cut_changes_them() {
     let store = open(&disk);
     assert_eq!(store.remembered(), None);
     store.remember(LinkRates { up: 1e9, down: 1e9 });
-store.write();
+    store.write();
     store.remember(RATES);
-store.write();
+    store.write();
     drop(store);
 
     let store = open(&disk);
@@ -33,7 +33,7 @@ store.write();
         assert!(store.remembered().is_none_or(|rates| rates == RATES));
     }
     store.remember(RATES);
-store.write();
+    store.write();
     assert_eq!(store.remembered(), Some(RATES));
 }
 
@@ -43,7 +43,7 @@ fn rates_that_no_link_could_have_are_ignored() {
     for absurd in [0.0, -1e6, 1.0, 1e300, f64::INFINITY, f64::NAN] {
         for rates in [LinkRates { up: absurd, ..RATES }, LinkRates { down: absurd, ..RATES }] {
             store.remember(rates);
-store.write();
+            store.write();
             assert_eq!(store.remembered(), None, "{rates:?}");
         }
     }

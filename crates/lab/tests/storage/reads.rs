@@ -8,7 +8,7 @@ use swell_lab::disk::MemoryDisk;
 use swell_protocol::{IndexSet, ToSave};
 use swell_store::{Disk, Fault, File, Lock, Options};
 
-use crate::{Block, Store, chain, key, files, open};
+use crate::{Block, Store, chain, files, key, open};
 
 /// Linux's numbers for an input/output error, and for a process with too many open files.
 const EIO: i32 = 5;
@@ -102,7 +102,7 @@ fn a_save_from_a_block_writes_what_a_save_of_its_chunks_writes() {
             let disk = MemoryDisk::default();
             let options = Options { run: 1, ..Options::default() };
             let store = Store::open(Arc::new(disk.clone()), &chain(), &key(), options);
- store.unwrap().save(&block.header, chunks).unwrap();
+            store.unwrap().save(&block.header, chunks).unwrap();
             assert_eq!(block.load(&open(&disk)), block.pieces(kept.iter()));
             let file = disk.open(&files(&disk, ".custody")[0]).unwrap();
             let mut bytes = vec![0; file.bytes().unwrap() as usize];
@@ -133,7 +133,9 @@ fn a_read_that_fails_is_an_error_until_the_chunk_has_been_saved_again() {
     store.save(&block.header, whole(&block)).unwrap();
     disk.state().bad_bytes = 50_000..50_001;
     assert!(store.load(block.root(), &originals(&block)).is_err());
-    let [(_, bad)] = &store.heard().lost.clone()[..] else { panic!("one block should be restored") };
+    let [(_, bad)] = &store.heard().lost.clone()[..] else {
+        panic!("one block should be restored")
+    };
     let [index] = bad.iter().collect::<Vec<_>>()[..] else { panic!("one byte is in one chunk") };
 
     let restarted = |store| {
@@ -197,8 +199,6 @@ fn what_needs_a_descriptor_and_gets_none_says_so() {
     assert!(store.chunk(blocks[0].root(), 0).unwrap().is_some());
 }
 
-
-
 #[test]
 fn a_block_that_is_supplied_after_each_start_is_young_again_and_takes_little_more_room() {
     let (disk, block) = (MemoryDisk::default(), Block::new(0, 500_000));
@@ -223,7 +223,6 @@ fn a_block_that_is_supplied_after_each_start_is_young_again_and_takes_little_mor
     let k = block.header.commitment.layout().k();
     assert_eq!(store.save(&block.header, block.pieces(k..k + 8)), Ok(()), "its lane has no room");
 }
-
 
 #[test]
 fn a_supply_does_not_rely_on_chunks_that_have_rotted() {

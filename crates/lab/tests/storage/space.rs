@@ -55,7 +55,6 @@ fn the_disk_holds_117_slots_at_most_with_the_spare_heights_and_blocks_that_come_
     }
 }
 
-
 #[test]
 fn a_root_is_kept_until_its_last_claim_is_deleted_and_its_chunks_are_written_once() {
     let disk = MemoryDisk::default();
@@ -108,7 +107,10 @@ fn pins_that_outlast_their_neighbours_keep_no_others_on_the_disk_and_keep_their_
     // The newest of the old segments has not been overtaken.
     assert!(store.heard().ledger.len() <= pinned.len() + 9);
     for block in pinned {
-        assert_eq!((block.load(&store), store.held(block.root()).ages_s()), (block.pieces(0..2), vec![52]));
+        assert_eq!(
+            (block.load(&store), store.held(block.root()).ages_s()),
+            (block.pieces(0..2), vec![52])
+        );
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use swell_lab::disk::{FaultyDisk, MemoryDisk, Unsynced};
 use swell_protocol::Header;
-use swell_store::{Directory};
+use swell_store::Directory;
 
 use crate::{Block, Store, chain, key, open};
 
@@ -42,7 +42,7 @@ fn a_directory_that_comes_late_keeps_its_traces_and_tells_them() {
         let disk = Arc::new(Directory::new(&path).unwrap());
         let store = Store::open(disk, &chain(), &key(), Default::default()).unwrap();
         let spans = store.heard().spans.clone();
-(spans, store)
+        (spans, store)
     };
     let [old, new] = [1, 2].map(|slot| Block::new(slot, 1000).header);
     let (_, store) = start();

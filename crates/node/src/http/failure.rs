@@ -84,7 +84,9 @@ impl From<Error> for Failure {
             Error::NotProposer(_) => (StatusCode::CONFLICT, "wrong_proposer"),
             Error::TooManySupplied => (StatusCode::CONFLICT, "too_many_supplied"),
             Error::Refused(Standby) => (StatusCode::SERVICE_UNAVAILABLE, "standby"),
-            Error::Draining | Error::Refused(PublishError::Draining) => (StatusCode::CONFLICT, "draining"),
+            Error::Draining | Error::Refused(PublishError::Draining) => {
+                (StatusCode::CONFLICT, "draining")
+            }
             Error::NotDrained(_) => (StatusCode::GATEWAY_TIMEOUT, "not_drained"),
             Error::NotDispersed => (StatusCode::GATEWAY_TIMEOUT, "not_dispersed"),
             Error::CannotDisperse { .. } => (StatusCode::CONFLICT, "cannot_disperse"),

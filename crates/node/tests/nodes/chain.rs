@@ -622,7 +622,6 @@ async fn with_deleted_sets() -> Cluster {
     cluster
 }
 
-
 #[tokio::test]
 async fn only_the_slots_of_deleted_sets_that_the_builder_lacks_are_a_gap() {
     let cases: [(&[u64], u64, bool); 12] = [
@@ -696,7 +695,6 @@ async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap()
     node.advance_slot(1010).await.unwrap();
     assert!(node.publish(1010, block(2, 1000)).await.is_err(), "it signs by the wrong set");
 }
-
 
 #[tokio::test]
 async fn a_restart_after_a_true_gap_begins_at_its_newest_block() {

@@ -64,6 +64,7 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
         max_block_bytes: MAX_BLOCK_BYTES,
         epochs: vec![swell_node::EpochFile {
             told_proposers: false,
+            last_slot: None,
             first_slot: 0,
             seed: [1; 32],
             schedule: Some(vec![0, 1, 2, 3, 4]),
@@ -334,7 +335,9 @@ struct Swapping(Swarm, Arc<Encoded>);
 impl Engine for Swapping {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
-            Input::Live(Publish(slot, _)) => self.0.handle(now, Publish(slot, self.1.clone()).into()),
+            Input::Live(Publish(slot, _)) => {
+                self.0.handle(now, Publish(slot, self.1.clone()).into())
+            }
             input => self.0.handle(now, input),
         }
     }

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use swell_node::http::Server;
 use swell_node::{Answer, Builder, Clock, Node, Outcome, Root, Turns};
+use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
-use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_store::{Directory, Disk, File, Lock};
 use tokio::task::JoinSet;
 
@@ -63,7 +63,7 @@ impl Engine for Controlled<Swarm> {
             hang_while(&self.1.network_hangs);
         } else if let Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))) = &input {
             let ages = entry.claims.iter().map(|&(_, age)| (entry.commitment.root(), age));
-self.1.ages.lock().unwrap().extend(ages);
+            self.1.ages.lock().unwrap().extend(ages);
         }
         self.0.handle(now, input);
     }
@@ -74,7 +74,9 @@ self.1.ages.lock().unwrap().extend(ages);
 
     fn poll_output(&mut self) -> Option<Output> {
         let output = self.0.poll_output();
-        self.1.saves.fetch_add(matches!(output, Some(Output::Disk(DiskJob::Save(_)))).into(), SeqCst);
+        self.1
+            .saves
+            .fetch_add(matches!(output, Some(Output::Disk(DiskJob::Save(_)))).into(), SeqCst);
         output
     }
 

@@ -388,7 +388,7 @@ fn write_sets(cluster: &Cluster, first_slots: std::ops::RangeInclusive<Slot>) {
         let (schedule, validators) = (Some(vec![0]), cluster.validators.clone());
         let file = swell_node::EpochFile {
             first_slot,
-last_slot: None,
+            last_slot: None,
             seed: [1; 32],
             schedule,
             told_proposers: false,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use swell_node::{Error, Node, Outcome, Root, Slot, Turns};
-use swell_protocol::{Claim, Header, ToSave};
+use swell_protocol::{Header, ToSave};
 use swell_store::{Directory, Disk, File, Lock};
 
 use crate::common::{Cluster, PATIENCE, advance, block, eventually, key, ready};
@@ -703,7 +703,8 @@ async fn a_witness_record_that_is_unread_is_a_fault_until_it_is_read() {
 async fn no_event_calls_a_block_missing_whose_chunks_are_unread() {
     let ((cluster, root, bytes), clock) = (only_holder().await, swell_node::Clock::default());
     let refusal = Arc::new(Mutex::new(Some(("read chunks", ".custody"))));
-    let disk = Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal.clone());
+    let disk =
+        Refusing(Directory::new(cluster.data_dir(0)).unwrap(), String::new(), refusal.clone());
     let holder = cluster.builder(0).disk(Arc::new(disk)).clock(clock.clone()).start().unwrap();
     let mut events = holder.events();
     for slot in 1..=10 {
@@ -929,7 +930,6 @@ fn run_for(cluster: &Cluster, heights: u64) {
     open_store(cluster).pass(6 * heights);
 }
 
-
 fn encoded(bytes: &Bytes) -> Arc<swell_codec::Encoded> {
     Arc::new(swell_codec::encode(bytes.clone()).unwrap())
 }
@@ -965,7 +965,7 @@ async fn a_block_is_not_taken_for_old_while_the_file_of_its_last_save_is_unread(
 async fn blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read() {
     for is_read_late in [false, true] {
         let cluster = Cluster::new(2);
-        let run_for = |heights, saved: Option<Arc<_>>| {
+        let run_for = |heights: u64, saved: Option<Arc<_>>| {
             let refusal = Arc::new(Mutex::new(Some(("read", "000000000000.custody"))));
             let directory = Directory::new(cluster.data_dir(0)).unwrap();
             let disk = Arc::new(Refusing(directory, String::new(), refusal.clone()));
@@ -1003,9 +1003,8 @@ fn open_beside(cluster: &Cluster, unread: &'static str) -> Store {
 
 /// In heights.
 fn age_of(store: &Store, root: Root) -> u64 {
- store.held(root).ages_s().into_iter().min().unwrap() / 6
+    store.held(root).ages_s().into_iter().min().unwrap() / 6
 }
-
 
 #[test]
 fn a_file_does_not_take_the_age_of_a_deleted_one_with_its_number_and_contents() {
@@ -1017,15 +1016,14 @@ fn a_file_does_not_take_the_age_of_a_deleted_one_with_its_number_and_contents() 
     assert_eq!(age_of(&open_store(&cluster), block.commitment().root()), 0);
 }
 
-
 /// Saves a block to each of three files, and then runs for 60 heights beside each of these unread files.
 /// Gives the age that the last start knows for the third block.
 fn age_beside(unread: [&'static str; 3]) -> u64 {
     let cluster = Cluster::new(2);
     let blocks = [1, 2, 3].map(|seed| {
         let block = encoded(&block(seed, 1000));
- open_store(&cluster).supply(11, &block).unwrap();
- block.commitment().root()
+        open_store(&cluster).supply(11, &block).unwrap();
+        block.commitment().root()
     });
     run_for(&cluster, 1);
     let ages = unread.map(|name| {

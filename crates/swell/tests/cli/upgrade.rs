@@ -16,10 +16,10 @@ use crate::common::{Network, Running, eventually};
 const NODES: usize = 4;
 
 struct Certified {
- proposer: usize,
- slot: u64,
- root: String,
- block: Vec<u8>,
+    proposer: usize,
+    slot: u64,
+    root: String,
+    block: Vec<u8>,
 }
 
 struct Site {
@@ -69,7 +69,12 @@ impl Site {
             let output = self.old_command(&line).output().unwrap();
             if output.status.success() {
                 let root = String::from_utf8(output.stdout).unwrap().trim().into();
-                self.certified.lock().unwrap().push(Certified { proposer: node, slot, root, block });
+                self.certified.lock().unwrap().push(Certified {
+                    proposer: node,
+                    slot,
+                    root,
+                    block,
+                });
             }
         }
     }
@@ -85,7 +90,8 @@ impl Site {
         (0..NODES).for_each(|node| self.await_ready(node));
         let is_done = &AtomicBool::new(false);
         thread::scope(|scope| {
-            (0..NODES).for_each(|node| drop(scope.spawn(move || self.publish_until(node, is_done))));
+            (0..NODES)
+                .for_each(|node| drop(scope.spawn(move || self.publish_until(node, is_done))));
             self.await_blocks(blocks);
             meanwhile();
             is_done.store(true, Ordering::Relaxed);
@@ -146,7 +152,8 @@ fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() 
         for (root, index) in &listed[node] {
             site.chain.call(node, &format!("blocks/{root}/chunks/{index}"), None).unwrap();
         }
-        let got = site.chain.call(node, &format!("blocks/{}?timeout_ms=30000", supplied[node]), None);
+        let got =
+            site.chain.call(node, &format!("blocks/{}?timeout_ms=30000", supplied[node]), None);
         assert!(got == Ok(vec![node as u8; 5000]), "{node} has lost what it was supplied with");
         stop(alone);
     }
@@ -154,7 +161,8 @@ fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() 
     let running = Vec::from_iter((0..NODES).map(|node| site.spawn(node, false)));
     (0..NODES).for_each(|node| site.await_ready(node));
     for Certified { proposer, slot, root, .. } in site.certified.lock().unwrap().iter() {
-        let again = site.chain.call(*proposer, &format!("slots/{slot}/block"), Some(b"other bytes"));
+        let again =
+            site.chain.call(*proposer, &format!("slots/{slot}/block"), Some(b"other bytes"));
         assert!(again.unwrap_err().starts_with("409"));
         let header = site.chain.call(*proposer, &format!("blocks/{root}/header"), None).unwrap();
         assert_eq!(serde_json::from_slice::<Value>(&header).unwrap()["slot"], *slot);

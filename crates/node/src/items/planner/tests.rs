@@ -49,8 +49,15 @@ impl Rig {
         let defaults = Config::new(ChainId::named("test"), key(0), [0; 32]);
         let config = Config { max_block_bytes: MAX_BLOCK_BYTES, ..defaults };
         let (planner, now) = (Planner::new(&config), Time::ZERO);
-        let peer = Swarm::new(Config::new(config.chain, key(1), [1; 32]), Default::default(), epoch.clone(), SLOT, now);
-        let mut rig = Self { planner, swarm: Swarm::new(config, Default::default(), epoch, SLOT, now), now };
+        let peer = Swarm::new(
+            Config::new(config.chain, key(1), [1; 32]),
+            Default::default(),
+            epoch.clone(),
+            SLOT,
+            now,
+        );
+        let mut rig =
+            Self { planner, swarm: Swarm::new(config, Default::default(), epoch, SLOT, now), now };
         rig.catch_up(peer);
         rig
     }
