@@ -29,7 +29,7 @@ use swell_codec::Root;
 use swell_types::seam::Report;
 use swell_types::wire::Control;
 use swell_types::wire::repair::Repair;
-use swell_types::{Config, FollowerId, Membership, PeerId, PublicKey, Slot, Time};
+use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
 use self::expiry::Expiry;
 use self::handover::Draining;
@@ -37,12 +37,12 @@ pub use self::queries::{Facts, Listing};
 use self::repairing::Repairing;
 use self::saving::Saving;
 pub use self::supplies::SupplyError;
-use crate::DiskNews;
 use crate::cx::Cx;
 use crate::ledger::{Ledger, Retention};
 use crate::pins::{Outbox, Records};
 use crate::repair::{Candidates, Jobs, Pacer};
 use crate::view::View;
+use crate::{DiskNews, links};
 
 /// A root for which a client waits.
 #[derive(Clone, Copy, Debug)]
@@ -78,13 +78,11 @@ fn is_follower(cx: &Cx) -> bool {
 
 /// The validators, or a follower's upstreams, whose links answer.
 fn live_peers<'a>(cx: &Cx<'a>) -> impl Iterator<Item = PeerId> + use<'a> {
-    let live = cx.links.all.iter().filter(|link| link.is_live);
-    live.map(|link| link.peer).filter(|&peer| FollowerId::of(peer).is_none())
+    links::sources(cx.links).map(|link| link.peer)
 }
 
 fn is_live(cx: &Cx, peer: PeerId) -> bool {
-    let links = &cx.links.all;
-    links.binary_search_by_key(&peer, |link| link.peer).is_ok_and(|found| links[found].is_live)
+    links::is_live(cx.links, peer)
 }
 
 /// A peer's key, if both ends of its link are validators.
@@ -208,3 +206,6 @@ impl Keeper {
         self.jobs.check_invariants();
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -12,6 +12,7 @@ use swell_types::seam::{Fetch, Goal, Priority, Progress};
 use swell_types::{Header, PeerId, Slot, Time};
 
 use crate::cx::Cx;
+use crate::links;
 
 const MAX_FETCHES: usize = 128;
 const MAX_LISTERS: usize = 8;
@@ -159,7 +160,7 @@ impl Jobs {
     /// Charges `elapsed` to the fetches that wait for peers. Returns true if a lister has just used up its budget.
     pub fn charge(&mut self, cx: &Cx, elapsed: Duration, is_saving: impl Fn(Root) -> bool) -> bool {
         let validators = cx.members.current_epoch().roster().validators().len() as u32;
-        let is_live = |peer: &PeerId| cx.links.all.iter().any(|it| it.peer == *peer && it.is_live);
+        let is_live = |peer: &PeerId| links::is_live(cx.links, *peer);
         let mut blamed = BTreeSet::new();
         self.fetching.retain(|&root| {
             let job = self.all.get_mut(&root).expect("a fetch has a job");

@@ -1,0 +1,84 @@
+//! When a disk may go.
+
+use swell_types::Term;
+use swell_types::wire::List;
+use swell_types::wire::repair::{Repair, confirmation};
+
+use super::*;
+use crate::Input;
+
+fn drains(net: &mut Net, node: usize) -> bool {
+    net.input(node, Input::Drain(true));
+    net.run_until(60, |net| net.keeper(node).is_safe_to_wipe())
+}
+
+#[test]
+fn a_drain_hands_over_what_only_this_node_has() {
+    for (count, hidden) in [(2, 0), (4, 0), (16, 3), (140, 0)] {
+        let (mut net, node) = (Net::new(count, hidden, by_default), count - 1);
+        let (common, own) = (published(&mut net, 0..count), supplied(&mut net, [node]));
+        assert!(drains(&mut net, node), "among {count}");
+        let holders = (0..node).filter(|&other| net.hold([other], own)).count();
+        assert!(3 * holders > count || holders >= 24, "{holders} of {count}");
+        assert!(net.nodes.iter().all(|node| node.disk.roots[&common].1.len() == 1));
+    }
+}
+
+#[test]
+fn a_roll_of_drains_loses_nothing_and_renews_nothing() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = supplied(&mut net, [0]);
+    for turn in 0..30 {
+        assert!(drains(&mut net, turn % 4), "in turn {turn}");
+        net.wipe(turn % 4);
+        net.advance(10);
+        net.run(50);
+        assert!(turn > 9 || net.hold(0..4, root), "in turn {turn}");
+    }
+    assert!(is_empty(&net));
+}
+
+#[test]
+fn silence_a_full_disk_and_a_peer_that_drains_confirm_nothing() {
+    let mut net = Net::new(5, 0, by_default);
+    let root = supplied(&mut net, [0, 1, 2]);
+    net.input(1, Input::Drain(true));
+    net.stop(2);
+    net.nodes[3].disk.is_full = true;
+    assert!(!drains(&mut net, 0));
+    assert_eq!(net.keeper(0).to_hand_over(), [root]);
+
+    // A confirmation for an earlier drain does not count.
+    let (config, nonce) = (net.config(3), [0; 16]);
+    let blocks = vec![(root, Term { slot: Some(1000), left_ms: u64::MAX })];
+    let signed = confirmation(&config.chain, net.config(0).key.public(), nonce, &blocks);
+    let signature = config.key.sign(&signed);
+    net.send(3, 0, Repair::Confirm { nonce, blocks: List(blocks), signature });
+    assert!(!drains(&mut net, 0));
+    net.start(2);
+    assert!(drains(&mut net, 0));
+}
+
+#[test]
+fn a_drain_outlasts_a_restart_and_confirms_nothing_until_it_is_cancelled() {
+    let mut net = Net::new(4, 0, by_default);
+    assert!(drains(&mut net, 1));
+    net.restart(1);
+    net.wait_until_ready(1);
+    let root = published(&mut net, 0..4);
+    assert_eq!(net.supply(1, root), Err(SupplyError::Draining));
+    assert!(net.nodes[1].receipts.is_empty() && net.keeper(1).is_safe_to_wipe());
+    net.input(1, Input::Drain(false));
+    assert!(!net.keeper(1).is_safe_to_wipe());
+    net.restart(1);
+    assert_eq!(net.supply(1, root), Ok(()));
+}
+
+#[test]
+fn a_sole_validator_is_safe_to_wipe_once_its_blocks_have_expired() {
+    let mut net = Net::new(1, 0, only_slots_count);
+    published(&mut net, [0]);
+    assert!(!drains(&mut net, 0));
+    net.advance(105);
+    assert!(drains(&mut net, 0));
+}

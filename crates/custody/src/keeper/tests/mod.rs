@@ -1,0 +1,291 @@
+//! What custody promises, tested on whole networks.
+
+mod drains;
+mod rig;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swell_codec::Root;
+use swell_types::{Config, Event, PinRecord, Term};
+
+use self::rig::Net;
+use crate::SupplyError;
+
+/// Blocks are kept for 100 slots and for ten minutes.
+fn by_default(_: &mut Config) {}
+
+fn only_slots_count(config: &mut Config) {
+    config.retained_slots = Some(100);
+}
+
+fn published(net: &mut Net, to: impl IntoIterator<Item = usize>) -> Root {
+    let root = net.block(100);
+    net.publish(root, to);
+    root
+}
+
+fn supplied(net: &mut Net, at: impl IntoIterator<Item = usize>) -> Root {
+    let root = net.block(100);
+    at.into_iter().for_each(|node| net.supply(node, root).unwrap());
+    root
+}
+
+fn available(net: &Net, node: usize) -> usize {
+    net.nodes[node].events.iter().filter(|event| matches!(event, Event::Available(..))).count()
+}
+
+fn is_empty(net: &Net) -> bool {
+    net.nodes.iter().all(|node| node.disk.roots.is_empty() && node.disk.pins.is_empty())
+}
+
+#[test]
+fn a_ready_node_has_its_pins_back_however_it_lost_them() {
+    let losses: [fn(&mut Net, usize); 2] = [Net::wipe, Net::delete_directory];
+    for (count, hidden) in [(2, 1), (4, 0), (16, 0), (16, 3), (140, 0)] {
+        let mut net = Net::new(count, hidden, by_default);
+        let (owner, other) = (count - 1, count / 2 - 1);
+        for lose in losses {
+            let roots = Vec::from_iter((0..20).map(|_| supplied(&mut net, [other, owner])));
+            for node in [owner, other] {
+                lose(&mut net, node);
+                net.wait_until_ready(node);
+                assert!(
+                    roots.iter().all(|&root| net.hold([node], root)),
+                    "{node} of {count}, {hidden} hidden"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn an_outage_at_any_moment_of_repair_only_delays_readiness() {
+    for quarters in 0..4 {
+        let mut net = Net::new(16, 0, by_default);
+        let roots = Vec::from_iter((1..16).map(|other| supplied(&mut net, [other, 0])));
+        net.wipe(0);
+        (0..quarters).for_each(|_| net.tick());
+        net.nodes[0].is_cut_off = true;
+        net.run(120);
+        net.nodes[0].is_cut_off = false;
+        net.wait_until_ready(0);
+        assert!(roots.iter().all(|&root| net.hold([0], root)), "cut after {quarters} ticks");
+    }
+}
+
+#[test]
+fn keepers_get_records_again_and_an_old_backup_gets_its_later_pins() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let renewed = supplied(&mut net, [0]);
+    net.run(5);
+    let backup = net.nodes[0].disk.clone();
+    net.advance(80);
+    net.supply(0, renewed).unwrap();
+    let new = supplied(&mut net, [0, 1]);
+    for keeper in 1..4 {
+        net.wipe(keeper);
+        net.wait_until_ready(keeper);
+    }
+    net.run(1);
+    (0..4).for_each(|node| net.stop(node));
+    net.nodes[0].disk = backup;
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_ready(0);
+    net.advance(99);
+    net.run(700);
+    assert!(net.hold([0], renewed) && net.hold([0], new));
+}
+
+#[test]
+fn an_emptied_node_among_many_needs_few_links() {
+    let mut net = Net::new(400, 0, by_default);
+    let root = published(&mut net, 0..400);
+    net.advance(10);
+    net.wipe(7);
+    let mut peers = std::collections::BTreeSet::new();
+    for _ in 0..40 {
+        net.tick();
+        peers.extend(net.linked(7));
+    }
+    assert!(!net.keeper(7).status().refilling && net.nodes[7].disk.roots.contains_key(&root));
+    assert!(peers.len() <= 80, "{} links", peers.len());
+}
+
+#[test]
+fn a_live_node_gets_a_verdict_on_missed_blocks_and_finds_a_second_header() {
+    let mut net = Net::new(16, 0, by_default);
+    let roots = [published(&mut net, 0..8), published(&mut net, 8..15)];
+    assert!(net.run_until(30, |net| (0..16).all(|node| available(net, node) == 2)));
+    for node in &net.nodes {
+        assert!(node.events.iter().any(|event| matches!(event, Event::Equivocation(_))));
+        assert!(roots.iter().all(|&root| node.receipts.iter().any(|block| block.root == root)));
+    }
+}
+
+#[test]
+fn rolls_keep_what_a_fast_chain_has_outrun_and_do_not_renew_it() {
+    let mut net = Net::new(4, 0, by_default);
+    let roots = [published(&mut net, 0..4), supplied(&mut net, [1, 2])];
+    net.run(5);
+    for turn in 0..48 {
+        net.advance(120);
+        net.wipe(turn % 4);
+        net.run(30);
+        assert!(turn > 17 || roots.iter().all(|&root| net.hold([1], root)), "in turn {turn}");
+    }
+    assert!(is_empty(&net));
+}
+
+#[test]
+fn a_claim_needs_both_its_slots_and_its_time_to_end() {
+    for is_time_first in [false, true] {
+        let mut net = Net::new(4, 0, by_default);
+        let roots = [published(&mut net, 0..4), supplied(&mut net, [1])];
+        net.run(5);
+        net.advance(if is_time_first { 100 } else { 500 });
+        net.run(if is_time_first { 1500 } else { 590 });
+        assert!(roots.iter().all(|&root| net.hold([1], root)));
+        net.advance(5);
+        assert!(net.run_until(80, is_empty));
+    }
+}
+
+#[test]
+fn a_replay_and_a_cut_use_up_no_pin() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.advance(1000);
+    net.slot = 1;
+    (0..3).for_each(|node| net.restart(node));
+    net.nodes[3].is_cut_off = true;
+    net.wipe(3);
+    let root = supplied(&mut net, [3]);
+    for slots in [500, 599] {
+        net.run(700);
+        net.advance(slots);
+        net.run(700);
+        assert!(net.hold([3], root));
+        net.nodes[3].is_cut_off = false;
+    }
+    net.advance(10);
+    assert!(net.run_until(80, is_empty));
+}
+
+#[test]
+fn a_false_jump_deletes_nothing_until_it_has_stood_and_does_not_keep_later_pins() {
+    let mut net = Net::new(1, 0, only_slots_count);
+    let root = published(&mut net, [0]);
+    net.run(700);
+    net.slot = 1_000_000;
+    net.tell(0, net.slot);
+    net.run(500);
+    net.slot += 1;
+    net.restart(0);
+    net.run(500);
+    assert!(net.hold([0], root));
+
+    net.slot = 2;
+    net.restart(0);
+    supplied(&mut net, [0]);
+    for _ in 0..110 {
+        net.advance(1);
+        published(&mut net, [0]);
+        net.run(1);
+    }
+    net.advance(110);
+    assert!(net.run_until(700, is_empty));
+}
+
+#[test]
+fn readiness_stops_waiting_for_a_withheld_block_and_repair_goes_on() {
+    let mut net = Net::new(4, 0, by_default);
+    net.nodes[0].withholds = true;
+    let (junk, honest) = (published(&mut net, [0]), published(&mut net, 0..4));
+    net.advance(10);
+    net.wipe(1);
+    assert!(net.run_until(65, |net| !net.keeper(1).status().refilling));
+    assert!(net.hold([1], honest) && net.keeper(1).unobtainable() == [junk]);
+    assert!(!net.run_until(200, |net| net.keeper(1).status().refilling));
+    net.nodes[0].withholds = false;
+    assert!(net.run_until(40, |net| net.hold([1], junk)));
+}
+
+#[test]
+fn one_liar_cannot_have_a_block_kept() {
+    let mut net = Net::new(7, 0, by_default);
+    net.nodes[0].is_cut_off = true;
+    net.run(1);
+    let (expired, unpinned) = (published(&mut net, [0]), supplied(&mut net, [0]));
+    net.advance(200);
+    let term = Term { slot: Some(net.slot), left_ms: 60_000 };
+    let forged = PinRecord { commitment: net.commitment(unpinned), tag: [0; 16], term };
+    let victim = net.config(1).key.public();
+    net.nodes[0].disk.pins.push((victim, forged));
+    net.nodes[0].is_cut_off = false;
+    net.restart(0);
+    net.wipe(1);
+    net.run(60);
+    assert!(net.hold([0], expired) && net.nodes[1].disk.roots.is_empty());
+}
+
+#[test]
+fn a_full_disk_signs_nothing_and_says_available_only_of_blocks_that_are_safe() {
+    for do_others_hold in [false, true] {
+        let mut net = Net::new(4, 0, |config| config.max_block_bytes = 1_000_000);
+        net.nodes[1].disk.is_full = true;
+        net.nodes[1].is_cut_off = !do_others_hold;
+        net.run(1);
+        let roots = Vec::from_iter((0..12).map(|_| net.block(1_000_000)));
+        for &root in &roots {
+            net.advance(1);
+            net.publish(root, [0, 2, 3, 1]);
+        }
+        net.run(3);
+        let said = available(&net, 1);
+        assert!(net.nodes[1].receipts.is_empty() && (said == 12) == do_others_hold, "{said}");
+        assert_eq!(net.supply(1, roots[0]), Err(SupplyError::NotSaved));
+        net.nodes[1].disk.is_full = false;
+        assert!(net.run_until(10, |net| roots[..said].iter().all(|&root| net.hold([1], root))));
+    }
+}
+
+#[test]
+fn the_room_for_supplies_is_bounded_and_a_live_block_needs_none() {
+    let mut net = Net::new(1, 0, by_default);
+    let roots = Vec::from_iter((0..400).map(|_| supplied(&mut net, [0])));
+    let (extra, live) = (net.block(100), published(&mut net, [0]));
+    assert_eq!(net.supply(0, extra), Err(SupplyError::NoRoom));
+    assert_eq!((net.supply(0, roots[0]), net.supply(0, live)), (Ok(()), Ok(())));
+}
+
+#[test]
+fn random_faults_lose_nothing_and_the_disks_empty() {
+    for seed in 0..12 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let count = rng.random_range(3..14);
+        let configure = [by_default, only_slots_count][seed as usize % 2];
+        let mut net = Net::new(count, rng.random_range(0..=1), configure);
+        let (mut roots, mut backups) = (Vec::new(), vec![rig::Disk::default(); count]);
+        for step in 0..60 {
+            let node = rng.random_range(0..count);
+            match rng.random_range(0..9) {
+                0 => roots.push(published(&mut net, 0..count)),
+                1 | 2 => roots.push(supplied(&mut net, [node, (node + count / 2) % count])),
+                3 => net.wipe(node),
+                4 => net.delete_directory(node),
+                5 => net.restart(node),
+                6 => backups[node] = net.nodes[node].disk.clone(),
+                7 => net.restart_with(node, backups[node].clone()),
+                _ => net.run(5),
+            }
+            net.nodes[node].is_cut_off = rng.random_bool(0.3);
+            net.run(rng.random_range(0..3) * 10);
+            net.nodes[node].is_cut_off = false;
+            net.advance(1);
+            net.wait_until_ready(node);
+            assert!(roots.iter().all(|&root| net.hold(0..count, root)), "seed {seed}, step {step}");
+        }
+        net.run(10);
+        net.advance(110);
+        assert!(net.run_until(700, is_empty), "seed {seed}");
+    }
+}

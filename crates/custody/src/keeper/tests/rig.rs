@@ -1,0 +1,422 @@
+//! A network of real custody state machines, on a model of the live path and of the disk.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use swell_codec::{Encoded, Root, Verdict};
+use swell_types::seam::{Command, Fetch, Goal, Link, Links, Priority, Progress, Report};
+use swell_types::wire::Control;
+use swell_types::*;
+
+use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Output, SupplyError};
+
+const TICK: Duration = Duration::from_millis(250);
+/// Each node keeps links to so many neighbours on either side. It must dial the others.
+const NEIGHBOURS: usize = 4;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    /// Each root's chunks, and its claims with the running time at which each was saved.
+    pub roots: BTreeMap<Root, (IndexSet, BTreeMap<ClaimKey, (Claim, Duration)>)>,
+    pub pins: Vec<(PublicKey, PinRecord)>,
+    tombstones: Vec<Root>,
+    running_time: Duration,
+    reached: Slot,
+    is_draining: bool,
+    pub is_full: bool,
+}
+
+#[derive(Default)]
+pub struct Node {
+    process: Option<(Custody, Membership)>,
+    pub disk: Disk,
+    pub is_cut_off: bool,
+    /// True if it lists and offers its chunks, and sends none.
+    pub withholds: bool,
+    stored: BTreeMap<Root, IndexSet>,
+    fetches: BTreeMap<Root, Fetch>,
+    /// The blocks that it has fetched for a peer, and serves to it from memory.
+    loans: BTreeSet<(Root, PeerId)>,
+    pub events: Vec<Event>,
+    pub receipts: Vec<BlockId>,
+    supplied: Option<Result<(), SupplyError>>,
+}
+
+pub struct Net {
+    pub nodes: Vec<Node>,
+    pub slot: Slot,
+    now: Time,
+    epoch: Arc<Epoch>,
+    configure: fn(&mut Config),
+    blocks: BTreeMap<Root, Arc<Encoded>>,
+    /// Until when each link is kept. Both directions have an entry.
+    links: BTreeMap<(usize, usize), Time>,
+    mail: VecDeque<(usize, Report)>,
+    starts: u8,
+}
+
+fn key(node: usize) -> SecretKey {
+    SecretKey::from_bytes(*blake3::hash(&node.to_le_bytes()).as_bytes())
+}
+
+fn peer(node: usize) -> PeerId {
+    PeerId(node as u32)
+}
+
+impl Net {
+    /// Ready validators with equal stakes and told slots. Node 0 has every turn. The last `hidden` have no address.
+    pub fn new(count: usize, hidden: usize, configure: fn(&mut Config)) -> Self {
+        let validator = |node| Validator {
+            key: key(node).public(),
+            address: (node < count - hidden).then(|| format!("127.0.0.1:{}", 1000 + node)),
+            stake: 1,
+            up_mbps: None,
+            down_mbps: None,
+            region: None,
+        };
+        let roster = Roster::new((0..count).map(validator).collect()).unwrap();
+        let mut net = Self {
+            nodes: (0..count).map(|_| Node::default()).collect(),
+            slot: 1,
+            now: Time::ZERO,
+            epoch: Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Listed(vec![0])))),
+            configure,
+            blocks: BTreeMap::new(),
+            links: BTreeMap::new(),
+            mail: VecDeque::new(),
+            starts: 0,
+        };
+        (0..count).for_each(|node| net.start(node));
+        (0..count).for_each(|node| net.wait_until_ready(node));
+        net
+    }
+
+    pub fn config(&self, node: usize) -> Config {
+        let seed = *blake3::hash(&[node as u8, self.starts]).as_bytes();
+        let mut config = Config::new(ChainId::named("test"), key(node), seed);
+        (config.slots_follow_clock, config.earliest_slot) = (false, Some(0));
+        (self.configure)(&mut config);
+        config
+    }
+
+    pub fn keeper(&self, node: usize) -> &Keeper {
+        self.nodes[node].process.as_ref().unwrap().0.keeper()
+    }
+
+    pub fn is_running(&self, node: usize) -> bool {
+        self.nodes[node].process.is_some()
+    }
+
+    pub fn start(&mut self, node: usize) {
+        self.starts = self.starts.wrapping_add(1);
+        let (config, disk) = (self.config(node), self.nodes[node].disk.clone());
+        let members = Membership::new(self.now, &config, self.epoch.clone(), disk.reached);
+        self.nodes[node].process = Some((Custody::new(config, &members, self.now), members));
+        self.disk_says(node, DiskNews::Reached(disk.reached));
+        self.disk_says(node, DiskNews::Draining(Ok(disk.is_draining)));
+        self.disk_says(node, DiskNews::Tombstones(disk.tombstones));
+        self.disk_says(node, DiskNews::Pins(disk.pins));
+        for (root, (chunks, claims)) in disk.roots {
+            let claims =
+                claims.into_values().map(|(it, at)| (it, disk.running_time - at)).collect();
+            let (commitment, unsynced) = (self.blocks[&root].commitment(), IndexSet::EMPTY);
+            let restored = Restored { commitment, claims, chunks, unsynced };
+            self.disk_says(node, DiskNews::Restored(Box::new(restored)));
+        }
+        self.tell(node, self.slot);
+    }
+
+    pub fn stop(&mut self, node: usize) {
+        let Node { disk, is_cut_off, .. } = std::mem::take(&mut self.nodes[node]);
+        self.nodes[node] = Node { disk, is_cut_off, ..Node::default() };
+        self.end_links();
+    }
+
+    pub fn restart_with(&mut self, node: usize, disk: Disk) {
+        self.stop(node);
+        self.nodes[node].disk = disk;
+        self.start(node);
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        self.restart_with(node, self.nodes[node].disk.clone());
+    }
+
+    pub fn wipe(&mut self, node: usize) {
+        self.restart_with(node, Disk::default());
+    }
+
+    pub fn delete_directory(&mut self, node: usize) {
+        for (root, (chunks, claims)) in std::mem::take(&mut self.nodes[node].disk).roots {
+            self.disk_says(node, DiskNews::Lost(root, chunks, claims.into_keys().collect()));
+        }
+    }
+
+    pub fn tell(&mut self, node: usize, slot: Slot) {
+        self.call(node, |custody, now, members| {
+            members.begin_slot(now, slot);
+            custody.on_chain(now, members);
+        });
+    }
+
+    /// Tells everybody so many further slots, in steps that are no jumps and take no time.
+    pub fn advance(&mut self, slots: u64) {
+        let last = self.slot + slots;
+        while self.slot < last {
+            self.slot = last.min(self.slot + 20);
+            (0..self.nodes.len()).for_each(|node| self.tell(node, self.slot));
+        }
+    }
+
+    pub fn block(&mut self, bytes: usize) -> Root {
+        let mut block = self.blocks.len().to_le_bytes().to_vec();
+        block.resize(bytes, 0);
+        let block = Arc::new(swell_codec::encode(block.into()).unwrap());
+        let root = block.commitment().root();
+        self.blocks.insert(root, block);
+        root
+    }
+
+    /// Publishes a block in the current slot. The live path brings it to these nodes only.
+    pub fn publish(&mut self, root: Root, to: impl IntoIterator<Item = usize>) {
+        let header = Checked::sign(&self.config(0), self.slot, self.blocks[&root].commitment());
+        for node in to {
+            self.mail.push_back((node, Report::Header(Box::new(header))));
+            self.mail.push_back((node, self.verdict(root)));
+        }
+        self.deliver();
+    }
+
+    fn verdict(&self, root: Root) -> Report {
+        let block = self.blocks[&root].clone();
+        Report::Verdict(block.commitment(), Verdict::Available(block), Timing::default())
+    }
+
+    pub fn supply(&mut self, node: usize, root: Root) -> Result<(), SupplyError> {
+        self.input(node, Input::Supply(self.blocks[&root].clone()));
+        self.nodes[node].supplied.take().unwrap()
+    }
+
+    pub fn input(&mut self, node: usize, input: Input) {
+        self.call(node, |custody, now, members| custody.handle(now, members, input));
+        self.deliver();
+    }
+
+    pub fn report(&mut self, node: usize, report: Report) {
+        self.mail.push_back((node, report));
+        self.deliver();
+    }
+
+    pub fn send(&mut self, from: usize, to: usize, message: impl Into<Control>) {
+        self.report(to, Report::Message(peer(from), Box::new(message.into())));
+    }
+
+    fn disk_says(&mut self, node: usize, news: DiskNews) {
+        self.call(node, |custody, now, members| custody.handle(now, members, Input::Disk(news)));
+    }
+
+    pub fn commitment(&self, root: Root) -> swell_codec::Commitment {
+        self.blocks[&root].commitment()
+    }
+
+    /// True if the disks of these nodes have k distinct chunks between them.
+    pub fn hold(&self, nodes: impl IntoIterator<Item = usize>, root: Root) -> bool {
+        let disks = nodes.into_iter().filter_map(|node| self.nodes[node].disk.roots.get(&root));
+        let chunks = IndexSet::from_iter(disks.flat_map(|(chunks, _)| chunks.iter()));
+        chunks.len() >= self.commitment(root).layout().k()
+    }
+
+    pub fn linked(&self, node: usize) -> Vec<usize> {
+        self.links.range((node, 0)..(node + 1, 0)).map(|(&(_, other), _)| other).collect()
+    }
+
+    pub fn run(&mut self, seconds: u32) {
+        self.run_until(seconds, |_| false);
+    }
+
+    pub fn run_until(&mut self, seconds: u32, is_done: impl Fn(&Self) -> bool) -> bool {
+        for _ in 0..4 * seconds {
+            if !is_done(self) {
+                self.tick();
+            }
+        }
+        is_done(self)
+    }
+
+    pub fn wait_until_ready(&mut self, node: usize) {
+        let is_ready = self.run_until(100, |net| !net.keeper(node).status().refilling);
+        assert!(is_ready, "node {node} is not ready: {:?}", self.keeper(node).status());
+    }
+
+    fn is_neighbour(&self, one: usize, other: usize) -> bool {
+        one.abs_diff(other).min(self.nodes.len() - one.abs_diff(other)) <= NEIGHBOURS
+    }
+
+    fn is_reachable(&self, node: usize) -> bool {
+        self.is_running(node) && !self.nodes[node].is_cut_off
+    }
+
+    fn dial(&mut self, from: usize, to: usize, span: Duration) {
+        let has_address = self.epoch.validator(peer(to)).unwrap().address.is_some();
+        let is_linked = self.links.contains_key(&(from, to));
+        if from != to
+            && self.is_reachable(from)
+            && self.is_reachable(to)
+            && (has_address || is_linked)
+        {
+            for (one, other) in [(from, to), (to, from)] {
+                let until = self.links.entry((one, other)).or_default();
+                *until = (self.now + span).max(*until);
+                self.mail.extend((!is_linked).then_some((one, Report::LinkUp(peer(other)))));
+            }
+        }
+    }
+
+    fn end_links(&mut self) {
+        for ((one, other), until) in self.links.clone() {
+            if until < self.now || !self.is_reachable(one) || !self.is_reachable(other) {
+                self.links.remove(&(one, other));
+                self.mail.push_back((one, Report::LinkDown(peer(other))));
+            }
+        }
+        self.deliver();
+    }
+
+    pub fn tick(&mut self) {
+        self.now += TICK;
+        self.end_links();
+        let all = 0..self.nodes.len();
+        for node in all.clone() {
+            for other in Vec::from_iter(all.clone().filter(|&it| self.is_neighbour(node, it))) {
+                self.dial(node, other, 2 * TICK);
+            }
+        }
+        self.deliver();
+        for node in Vec::from_iter(all.filter(|&node| self.is_running(node))) {
+            self.nodes[node].disk.running_time += TICK;
+            let link = |other| Link {
+                peer: peer(other),
+                is_live: true,
+                is_contact: self.is_neighbour(node, other),
+                rtt: Some(Duration::from_millis(1)),
+                backlog: 0,
+            };
+            let all = self.linked(node).into_iter().map(link).collect();
+            self.report(node, Report::Tick(Links { all, dial_budget: 8, ..Links::default() }));
+            self.nodes[node].fetches.clone().into_values().for_each(|it| self.fetch(node, it));
+            self.keeper(node).check_invariants();
+        }
+    }
+
+    fn fetch(&mut self, node: usize, Fetch { commitment, goal, priority, .. }: Fetch) {
+        let root = commitment.root();
+        let (mut offered, mut given) = (IndexSet::EMPTY, IndexSet::EMPTY);
+        for holder in self.linked(node).into_iter().chain([node]).map(|it| &self.nodes[it]) {
+            let mut chunks = holder.stored.get(&root).cloned().unwrap_or_default();
+            if holder.loans.contains(&(root, peer(node))) {
+                chunks.insert_run(0..commitment.layout().n());
+            }
+            offered.add_all(&chunks);
+            given.add_all(&if holder.withholds { IndexSet::EMPTY } else { chunks });
+        }
+        let report = match goal {
+            Goal::Chunks(chunks) if chunks.is_subset(&given) => Report::Chunks(
+                commitment,
+                chunks.iter().map(|it| self.blocks[&root].chunk(it)).collect(),
+            ),
+            _ if given.len() >= commitment.layout().k() => {
+                self.nodes[node].fetches.remove(&root);
+                if let Priority::Relay(asker) = priority {
+                    self.nodes[node].loans.insert((root, asker));
+                }
+                self.verdict(root)
+            }
+            _ => {
+                let (checked, offered) = (given.len(), offered.len());
+                Report::Progress(root, Progress { checked, offered, is_queued: false })
+            }
+        };
+        self.report(node, report);
+    }
+
+    fn deliver(&mut self) {
+        while let Some((node, report)) = self.mail.pop_front() {
+            self.call(node, |custody, now, members| custody.on_report(now, members, &report));
+        }
+    }
+
+    fn call(&mut self, node: usize, step: impl FnOnce(&mut Custody, Time, &mut Membership)) {
+        let Some((custody, members)) = &mut self.nodes[node].process else { return };
+        step(custody, self.now, members);
+        while let Some(output) = self.nodes[node].process.as_mut().unwrap().0.poll_output() {
+            match output {
+                Output::Live(command) => self.obey(node, command),
+                Output::Disk(job) => self.write(node, job),
+                Output::Supplied(_, result) => self.nodes[node].supplied = Some(result),
+                Output::Event(event) => self.nodes[node].events.push(event),
+                _ => {}
+            }
+        }
+    }
+
+    fn obey(&mut self, node: usize, command: Command) {
+        let is_linked = |to: PeerId| self.links.contains_key(&(node, to.index()));
+        let own = &mut self.nodes[node];
+        match command {
+            Command::Send(to, message) if is_linked(to) => {
+                self.mail.push_back((to.index(), Report::Message(peer(node), message)));
+            }
+            Command::Keep(to, span) if is_linked(to) => self.dial(node, to.index(), span),
+            Command::Dial(to, span) => self.dial(node, to.index(), span),
+            Command::Stored(block, chunks) => _ = own.stored.insert(block.root(), chunks),
+            Command::Fetch(fetch) => _ = own.fetches.insert(fetch.commitment.root(), *fetch),
+            Command::Cancel(root) => _ = own.fetches.remove(&root),
+            Command::Receipt(given) => {
+                let (header, receipt) = *given;
+                let (chunks, claims) = &own.disk.roots[&header.id().root];
+                assert!(
+                    receipt.chunks.is_subset(chunks),
+                    "a receipt for chunks that are not synced"
+                );
+                assert!(claims.contains_key(&Claim::Published { header }.key()));
+                own.receipts.push(header.id());
+            }
+            _ => {}
+        }
+    }
+
+    fn write(&mut self, node: usize, job: DiskJob) {
+        let disk = &mut self.nodes[node].disk;
+        let news = match job {
+            DiskJob::Save(save) if disk.is_full => DiskNews::Saved(save.id, Err(DiskError)),
+            DiskJob::Save(save) => {
+                let (chunks, claims) = disk.roots.entry(save.commitment.root()).or_default();
+                chunks.add_all(&save.chunks.indexes());
+                claims
+                    .extend(save.claims.into_iter().map(|it| (it.key(), (it, disk.running_time))));
+                assert!(!claims.is_empty(), "chunks are saved with no claim");
+                DiskNews::Saved(save.id, Ok(()))
+            }
+            DiskJob::Delete(root, keys) => {
+                let claims = &mut disk.roots.get_mut(&root).unwrap().1;
+                claims.retain(|key, _| !keys.contains(key));
+                if claims.is_empty() {
+                    disk.roots.remove(&root);
+                    disk.tombstones.push(root);
+                }
+                return;
+            }
+            DiskJob::Look => DiskNews::Looked,
+            DiskJob::Draining(is_draining) => {
+                disk.is_draining = is_draining;
+                DiskNews::Draining(Ok(is_draining))
+            }
+            DiskJob::Reached(slot) => return disk.reached = slot,
+            DiskJob::Pins { records, is_all: true } => return disk.pins = records,
+            DiskJob::Pins { records, .. } => return disk.pins.extend(records),
+            _ => return,
+        };
+        self.disk_says(node, news);
+    }
+}
