@@ -59,14 +59,14 @@ impl Version {
 
     pub fn encode(self, packet: &Packet, buffer: &mut BytesMut) {
         match self.0 {
-            2 => packet.encode(buffer),
+            3 => packet.encode(buffer),
             other => unreachable!("wire version {other} was offered, but has no encoder"),
         }
     }
 
     pub fn decode(self, bytes: Bytes) -> Result<Packet, Malformed> {
         match self.0 {
-            2 => Packet::decode(bytes),
+            3 => Packet::decode(bytes),
             other => unreachable!("wire version {other} was offered, but has no decoder"),
         }
     }
