@@ -8,11 +8,22 @@ const RETAINED: Slot = 30;
 fn all() -> impl Iterator<Item = Evidence> {
     (0..1u32 << 13).map(|bits| {
         let flag = |at: u32| bits >> at & 1 == 1;
-        let slot = |at: u32| [None, Some(AGED), Some(OUTRUN), Some(RETAINED)][(bits >> at & 3) as usize];
+        let slot =
+            |at: u32| [None, Some(AGED), Some(OUTRUN), Some(RETAINED)][(bits >> at & 3) as usize];
         Evidence {
-            ledger: Ledger { may_hold: flag(0), has_verdict: flag(1), is_deleted: flag(2), latest_slot: slot(3) },
+            ledger: Ledger {
+                may_hold: flag(0),
+                has_verdict: flag(1),
+                is_deleted: flag(2),
+                latest_slot: slot(3),
+            },
             network: Network { is_current: flag(5), retained_from: RETAINED, aged: OUTRUN },
-            replies: Replies { is_coming: flag(6), latest_slot: slot(7), is_denied: flag(9), is_called_expired: flag(10) },
+            replies: Replies {
+                is_coming: flag(6),
+                latest_slot: slot(7),
+                is_denied: flag(9),
+                is_called_expired: flag(10),
+            },
             named_slot: slot(11),
         }
     })
@@ -25,7 +36,10 @@ fn expired_needs_every_known_slot_to_be_past_and_either_the_time_or_a_quorums_de
     for it in expired {
         let latest = it.named_slot.max(it.ledger.latest_slot).max(it.replies.latest_slot);
         assert!(latest < Some(RETAINED) && !it.ledger.may_hold && !it.replies.is_coming, "{it:?}");
-        assert!(it.replies.is_denied || (it.named_slot, latest) == (Some(AGED), Some(AGED)), "{it:?}");
+        assert!(
+            it.replies.is_denied || (it.named_slot, latest) == (Some(AGED), Some(AGED)),
+            "{it:?}"
+        );
     }
 }
 
@@ -38,8 +52,12 @@ fn missing_is_never_said_after_a_verdict_or_by_a_node_that_cannot_know() {
 
 #[test]
 fn a_current_node_calls_a_retained_block_missing_whatever_peers_say() {
-    let is_plain = |it: &Evidence| it.network.is_current && !it.ledger.has_verdict && !it.ledger.may_hold;
-    for it in all().filter(is_plain).filter(|it| it.named_slot.max(it.ledger.latest_slot) == Some(RETAINED)) {
+    let is_plain =
+        |it: &Evidence| it.network.is_current && !it.ledger.has_verdict && !it.ledger.may_hold;
+    for it in all()
+        .filter(is_plain)
+        .filter(|it| it.named_slot.max(it.ledger.latest_slot) == Some(RETAINED))
+    {
         assert_eq!(it.absence(), Absence::Missing, "{it:?}");
     }
 }

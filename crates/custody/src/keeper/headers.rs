@@ -182,7 +182,7 @@ impl Keeper {
                 self.expiry.on_live_block(cx.members.calendar().height(cx.members.slot()));
             }
             if entry.unreported.is_empty()
-                && (self.requests.contains_key(&root) || entry.lease(ClaimKey::Fetched).is_some())
+                && (self.requests.contains_key(&root) || entry.lease(ClaimKey::Pinned).is_none())
             {
                 cx.report(Event::Verdict(root, is_valid));
             }
@@ -234,6 +234,7 @@ impl Keeper {
         if !is_covered {
             let claim = Claim::Fetched { header, slot: Self::slot_by_clock(cx, view) };
             self.ledger.claim(cx.now, commitment, claim);
+            self.record_pin(commitment.root());
         }
     }
 }

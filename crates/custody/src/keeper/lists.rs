@@ -83,20 +83,19 @@ impl Keeper {
         let (now, owner) = (cx.now, validator_key(cx, peer));
         let pages = usize::from(if cx.links.is_capped { 1 } else { pages.clamp(1, MAX_PAGES) });
         let per_page = if topic == Topic::Blocks { HEADERS_PER_PAGE } else { ROOTS_PER_MESSAGE };
-        let list = match topic {
-            Topic::Blocks => {
-                let cached = self.repairing.served.take();
-                cached.unwrap_or_else(|| self.list(now, |it| !self.servable(it.root).is_empty()))
-            }
-            Topic::Pins => {
-                let list = owner.map(|owner| self.records.list(now, owner, &self.ledger.retention));
-                Digests::new(list.unwrap_or_default())
-            }
-        };
-        let found = Vec::from_iter(list.differing(id, ranges).take(pages * per_page + 1));
-        if topic == Topic::Blocks {
-            self.repairing.served = Some(list);
+        let key = (topic == Topic::Pins).then_some(peer);
+        if !self.repairing.served.contains_key(&key) {
+            let list = match (topic, owner) {
+                (Topic::Blocks, _) => self.list(now, |it| !self.servable(it.root).is_empty()),
+                (Topic::Pins, Some(owner)) => {
+                    Digests::new(self.records.list(now, owner, &self.ledger.retention))
+                }
+                (Topic::Pins, None) => Digests::new(Vec::new()),
+            };
+            self.repairing.served.insert(key, list);
         }
+        let differing = self.repairing.served[&key].differing(id, ranges);
+        let found = Vec::from_iter(differing.take(pages * per_page + 1));
         let count = found.len().div_ceil(per_page).clamp(1, pages);
         for number in 0..count {
             let places = found.iter().skip(number * per_page).take(per_page);
@@ -113,6 +112,8 @@ impl Keeper {
                 _ if number + 1 < count => Sequel::Page,
                 _ if found.len() > pages * per_page => Sequel::More,
                 _ if self.is_unread() && topic == Topic::Blocks => Sequel::Unread,
+                // An emptied keeper is not ready until it has this node's records, since this disk may go next.
+                _ if self.outbox.is_catching_up(peer) && topic == Topic::Blocks => Sequel::Soon,
                 _ => Sequel::End,
             };
             cx.send(peer, Repair::Page { id, number: number as u8, items, sequel });
@@ -185,6 +186,7 @@ impl Keeper {
             let left = Duration::from_millis(left_ms).min(self.ledger.retention.promised());
             self.candidates.add(cx.now, checked, Some((peer, cx.now + left)));
             if known.is_none() {
+                self.repairing.blocks.on_signature_checked();
                 // The signer's record needs every header, whatever becomes of its block.
                 cx.command(Command::Header { header: Box::new(checked), age: None });
             }
@@ -195,7 +197,7 @@ impl Keeper {
         if self.jobs.is_unawaited(root) {
             self.repairing.known = None;
         }
-        let is_awaited = is_awaited || (view.is_behind(cx.members) && !is_follower(cx));
+
         self.jobs.on_listed(cx.now, root, peer, is_awaited);
         if is_awaited && self.servable(root).is_empty() {
             // An earlier disk may have confirmed this block.
@@ -253,7 +255,8 @@ impl Keeper {
                 epoch.find(&cx.members.key()).is_none()
                     && epoch.may_propose(header.slot, &header.proposer)
             });
-        if is_copied || is_over || is_for_others || self.is_full() {
+        // A node that is behind reads the lists again when it has caught up, and can judge more of them then.
+        if is_copied || is_over || view.is_behind(cx.members) || is_for_others || self.is_full() {
             return false;
         }
         let is_justified = match support {

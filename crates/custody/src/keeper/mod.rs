@@ -162,6 +162,9 @@ impl Keeper {
             }
             Repair::PinsKept { session, upto } => {
                 self.outbox.on_kept(cx.now, peer, *session, *upto);
+                if self.outbox.is_catching_up(peer) {
+                    self.send_records(cx, peer);
+                }
             }
             Repair::Check { root } => self.on_check(cx, peer, *root),
             Repair::Holds { root } => self.on_holds(cx, peer, *root),

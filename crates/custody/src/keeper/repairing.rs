@@ -1,7 +1,7 @@
 //! The repair loop, which every start runs and which never ends.
 //!
 //! It compares lists with a contact every 1.5 s, and with other validators more slowly, and it fetches what is
-//! owed and not held. A *round* begins at each start, and when the slot goes back: the node then reads
+//! owed and not held. A *round* begins at each start, and after the node has been behind: the node then reads
 //! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
 //! waiting for a peer or a block, but the loop goes on asking.
 
@@ -69,8 +69,9 @@ pub(super) struct Repairing {
     pub quorum: Quorum,
     /// From this slot on the node has been running and in step, so it owes each block a verdict event.
     pub first_attended_slot: Slot,
-    /// The list of blocks as peers get it, and as this node describes it when it asks.
-    pub served: Option<Digests>,
+    /// Snapshots of the lists that peers get: that of blocks, and that of each peer's pins.
+    pub served: BTreeMap<Option<PeerId>, Digests>,
+    /// A snapshot of the list of blocks as this node describes it when it asks.
     pub known: Option<Digests>,
     /// When a peer last answered a comparison.
     pub answered_at: Option<Time>,
@@ -87,6 +88,9 @@ pub(super) struct Repairing {
     slot: Option<Slot>,
     live_links: usize,
     is_partitioned: bool,
+    is_behind: bool,
+    /// True if peers list a block that too few of them vouch for.
+    is_in_doubt: bool,
     /// The validator that was last dialled for a routine comparison.
     visiting: Option<PeerId>,
     ticked_at: Time,
@@ -104,7 +108,7 @@ impl Repairing {
             pins: Passes::new(Topic::Pins),
             quorum: Quorum::new(&config.seed, members.current_epoch(), members.me()),
             first_attended_slot: members.slot(),
-            served: None,
+            served: BTreeMap::new(),
             known: None,
             answered_at: None,
             keepers: Vec::new(),
@@ -115,6 +119,8 @@ impl Repairing {
             slot: config.earliest_slot.is_none().then_some(members.slot()),
             live_links: 0,
             is_partitioned: false,
+            is_behind: false,
+            is_in_doubt: false,
             visiting: None,
             ticked_at: now,
             compare_at: now + COMPARE_EVERY,
@@ -124,7 +130,8 @@ impl Repairing {
     }
 
     pub fn on_ledger_changed(&mut self) {
-        (self.served, self.known) = (None, None);
+        self.served.remove(&None);
+        self.known = None;
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -158,8 +165,10 @@ impl Repairing {
     /// The peers that this round has yet to read.
     fn unread(&self, cx: &Cx) -> Vec<PeerId> {
         let mut peers = [&self.keepers[..], &self.others].concat();
-        if quorum::is_large(self.quorum.epoch()) && !self.has_quorum(cx.members) {
-            let mut wanted = FIRST_SAMPLE;
+        if quorum::is_large(self.quorum.epoch())
+            && (self.is_in_doubt || !self.has_quorum(cx.members))
+        {
+            let mut wanted = if self.is_in_doubt { 3 * FIRST_SAMPLE } else { FIRST_SAMPLE };
             for (nth, &peer) in self.quorum.candidates().iter().enumerate() {
                 let is_overdue =
                     self.dialled.get(&peer).is_some_and(|&at| cx.now - at > BRIEF_DIAL_PATIENCE);
@@ -229,6 +238,7 @@ impl Keeper {
         }
         self.follow_sets(cx);
         self.outbox.doubt(cx.now, peer);
+        self.send_records(cx, peer);
         self.jobs.on_link_up(cx.now, peer);
         let state = &mut self.repairing;
         if is_follower(cx) || state.visiting.take_if(|it| *it == peer).is_some() {
@@ -313,13 +323,26 @@ impl Keeper {
                 self.begin_round(cx);
             }
         }
+        self.follow_standing(cx, view);
         self.judge_candidates(cx, view);
         self.compare_if_stale(cx);
         self.end_round(cx, view);
     }
 
+    /// Begins a round when this node has caught up after being behind.
+    fn follow_standing(&mut self, cx: &mut Cx, view: &View) {
+        let is_behind = view.is_behind(cx.members);
+        if std::mem::replace(&mut self.repairing.is_behind, is_behind) || is_behind {
+            self.repairing.first_attended_slot = view.frontier(cx.members);
+            if !is_behind {
+                self.begin_round(cx);
+                self.read_round(cx);
+            }
+        }
+    }
+
     fn compare_if_stale(&mut self, cx: &mut Cx) {
-        if !self.knows_headers(cx.now, cx.members) {
+        if !self.knows_headers(cx.now, cx.members) && !self.repairing.is_behind {
             let state = &mut self.repairing;
             let is_stale =
                 |peer: &PeerId| state.blocks.completed().get(peer) < Some(&state.stale_before);
@@ -339,17 +362,19 @@ impl Keeper {
         if elapsed >= PAUSE || (was_partitioned && (has_new_links || !state.is_partitioned)) {
             state.stale_before = now;
         }
-        if view.is_behind(cx.members) {
-            state.first_attended_slot = view.frontier(cx.members);
-        }
         state.on_ledger_changed();
+        state.served.clear();
+        state.blocks.on_tick();
         let roots = self.ledger.roots_after(state.last_reviewed).take(REVIEWS_PER_TICK);
         for root in Vec::from_iter(roots) {
             self.repairing.last_reviewed = root;
             self.plan(cx, root);
         }
+        self.follow_standing(cx, view);
         self.read_round(cx);
-        self.compare_routinely(cx);
+        if !self.repairing.is_behind {
+            self.compare_routinely(cx);
+        }
         self.compare_if_stale(cx);
         self.run_jobs(cx, elapsed.min(PAUSE));
         self.end_round(cx, view);
@@ -434,14 +459,18 @@ impl Keeper {
 
     /// Ends the wait for lists once no peer is worth waiting for.
     pub(super) fn end_round(&mut self, cx: &mut Cx, view: &View) {
-        let state = &self.repairing;
+        let state = &mut self.repairing;
         if state.round == Round::Complete || !view.is_caught_up(cx.members) {
             return;
         }
         let has_quorum = state.has_quorum(cx.members);
-        let is_in_doubt = self.candidates.iter().any(|candidate| !candidate.listers.is_empty());
+        state.is_in_doubt = self.candidates.iter().any(|it| {
+            let is_owed =
+                self.ledger.retention.is_owed(cx.now, Some(it.header.slot), it.owed_until);
+            is_owed && !it.listers.is_empty() && self.ledger.get(it.header.id().root).is_none()
+        });
         let (for_dial, for_list) = match has_quorum {
-            true if !is_in_doubt => (BRIEF_DIAL_PATIENCE, LIST_PATIENCE),
+            true if !state.is_in_doubt => (BRIEF_DIAL_PATIENCE, LIST_PATIENCE),
             true => (DIAL_PATIENCE, LIST_PATIENCE),
             false => (DIAL_PATIENCE, LIST_PATIENCE_WITHOUT_QUORUM),
         };
@@ -457,7 +486,7 @@ impl Keeper {
             let was_listing = state.round == Round::Listing;
             self.repairing.round = if has_quorum { Round::Complete } else { Round::Partial };
             if was_listing {
-                self.record_restored_pins();
+                self.record_restored_pins(cx);
             }
         }
     }

@@ -41,9 +41,12 @@ pub enum SupplyError {
     Draining,
 }
 
-/// What is left of the pins of a root: its own, and any that it has taken over.
+/// The claims that have no accepted header, and so are recorded as pins.
+const PINS: [ClaimKey; 3] = [ClaimKey::Pinned, ClaimKey::Adopted, ClaimKey::Fetched];
+
+/// What is left of the pins of a root.
 fn pin_term(now: Time, entry: &Entry, retention: &Retention) -> Option<Term> {
-    let is_pin = |it: &Lease| matches!(it.claim, Claim::Pinned { .. } | Claim::Adopted { .. });
+    let is_pin = |it: &Lease| PINS.contains(&it.claim.key());
     entry.term(now, retention, is_pin)
 }
 
@@ -143,14 +146,8 @@ impl Keeper {
         self.review(cx, root);
         self.record_pin(root);
         self.follow_sets(cx);
-        // The record leaves before the answer does. In a burst of supplies the keepers take turns.
-        let linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| is_live(cx, peer)));
-        let freest = linked.iter().copied().max_by_key(|&peer| self.pacer.left(peer));
-        for peer in linked {
-            if Some(peer) == freest || !self.pacer.is_half_spent(peer) {
-                self.send_records(cx, peer);
-            }
-        }
+        // The record leaves before the answer does.
+        self.send_new_records(cx);
         let result = if self.draining.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
         cx.outputs.push_back(Output::Supplied(root, result));
     }
@@ -173,9 +170,10 @@ impl Keeper {
     /// Has the keepers told of a root's pin, if it has one.
     pub(super) fn record_pin(&mut self, root: Root) {
         let Some(entry) = self.ledger.get(root) else { return };
-        match [ClaimKey::Pinned, ClaimKey::Adopted].map(|key| entry.lease(key).is_some()) {
-            [false, false] => {}
-            [true, false] if self.is_pinned_live(entry) => self.outbox.push(root, Reach::Few),
+        match PINS.map(|key| entry.lease(key).is_some()) {
+            [false, false, false] => {}
+            [false, false, true] => self.outbox.push(root, Reach::Few),
+            [true, false, _] if self.is_pinned_live(entry) => self.outbox.push(root, Reach::Few),
             _ => self.outbox.push(root, Reach::All),
         }
     }
@@ -196,11 +194,12 @@ impl Keeper {
     }
 
     /// Records the pins that were on the disk. That waits for the keepers' lists, since the disk may be old.
-    pub(super) fn record_restored_pins(&mut self) {
+    pub(super) fn record_restored_pins(&mut self, cx: &mut Cx) {
         let roots = self.ledger.entries().map(|entry| entry.commitment.root());
         for root in Vec::from_iter(roots.filter(|&root| !self.outbox.contains(root))) {
             self.record_pin(root);
         }
+        self.send_new_records(cx);
     }
 
     /// Gives back the room of a root's claims that have gone.
@@ -210,7 +209,7 @@ impl Keeper {
         if !has(ClaimKey::Pinned) && !self.saving.writes.has(root) {
             self.supplied.remove(&root);
         }
-        if !has(ClaimKey::Pinned) && !has(ClaimKey::Adopted) {
+        if !PINS.into_iter().any(has) {
             self.outbox.remove(root);
         }
         if entry.is_none() {
@@ -228,7 +227,18 @@ impl Keeper {
         roots.contains(&root) || (roots.len() < limit && roots.insert(root))
     }
 
-    fn send_records(&mut self, cx: &mut Cx, peer: PeerId) {
+    /// Sends records without waiting for the tick. In a burst of supplies the keepers take turns.
+    fn send_new_records(&mut self, cx: &mut Cx) {
+        let linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| is_live(cx, peer)));
+        let freest = linked.iter().copied().max_by_key(|&peer| self.pacer.left(peer));
+        for peer in linked {
+            if Some(peer) == freest || !self.pacer.is_half_spent(peer) {
+                self.send_records(cx, peer);
+            }
+        }
+    }
+
+    pub(super) fn send_records(&mut self, cx: &mut Cx, peer: PeerId) {
         let (now, config, ledger) = (cx.now, cx.config, &self.ledger);
         let record_of = |root| {
             let entry = ledger.get(root)?;
@@ -243,6 +253,7 @@ impl Keeper {
             return;
         }
         cx.outputs.extend(self.records.compact(cx.now, &self.ledger.retention).map(Output::Disk));
+        self.outbox.audit(cx.now);
         let linked = self.outbox.keepers().filter(|&peer| is_live(cx, peer));
         let standing = Vec::from_iter(linked.take(STANDING_KEEPERS));
         standing.iter().for_each(|&peer| cx.command(Command::Keep(peer, LINGER)));
@@ -308,8 +319,7 @@ impl Keeper {
         let Some(keeper) = validator_key(cx, peer) else { return };
         let (root, term) = (record.commitment.root(), record.term);
         let own_slots = self.ledger.get(root).into_iter().flat_map(|entry| {
-            let pins = [ClaimKey::Pinned, ClaimKey::Adopted].into_iter();
-            pins.filter_map(|key| Some(entry.lease(key)?.claim.slot()))
+            PINS.into_iter().filter_map(|key| Some(entry.lease(key)?.claim.slot()))
         });
         let end = |slot: Option<Slot>| slot.unwrap_or(Slot::MAX);
         let is_covered = own_slots.map(end).max() >= Some(end(term.slot));
@@ -326,7 +336,10 @@ impl Keeper {
             let slot = term.slot.or(Self::slot_by_clock(cx, view));
             self.adopt(cx, record.commitment, keeper, Term { slot, ..term });
             self.repairing.pins.on_learnt(cx.now);
-            self.jobs.wait_for(root);
+            match is_proven {
+                true => self.jobs.wait_for(root),
+                false => self.jobs.on_listed(cx.now, root, peer, true),
+            }
             self.draining.add(cx.now, root);
         }
     }

@@ -15,6 +15,7 @@ use crate::cx::Cx;
 use crate::repair::Pacer;
 
 const SEND_AGAIN: Duration = Duration::from_secs(2);
+const AUDIT_EVERY: Duration = Duration::from_secs(5);
 /// The number of keepers that get a record whose reach is [`Reach::Few`].
 const FEW_KEEPERS: usize = 4;
 
@@ -22,8 +23,8 @@ const FEW_KEEPERS: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
     All,
-    /// The block has just been published, so every peer lists it anyway. A chain that supplies each block
-    /// before it votes would otherwise use up a proposer's allowance for control messages.
+    /// Others keep the block too: it has just been published, or was fetched from them. A chain that
+    /// supplies each block before it votes would otherwise use up a proposer's allowance for control messages.
     Few,
 }
 
@@ -34,9 +35,11 @@ struct Cursor {
     acknowledged: u64,
     /// When to go back to the acknowledged number, and ask where the keeper stands.
     retry_at: Option<Time>,
+    /// The last number at the time when the keeper was last in doubt, until it has acknowledged that.
+    owed: u64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Outbox {
     session: u32,
     last: u64,
@@ -44,18 +47,20 @@ pub struct Outbox {
     numbers: BTreeMap<Root, u64>,
     /// In the order of the draw.
     keepers: Vec<Cursor>,
+    audit_at: Time,
+    audits: usize,
 }
 
 impl Outbox {
     /// `session` must differ from that of this key's last process.
     pub fn new(session: u32) -> Self {
-        Self { session, last: 0, log: BTreeMap::new(), numbers: BTreeMap::new(), keepers: vec![] }
+        Self { session, ..Self::default() }
     }
 
     pub fn set_keepers(&mut self, keepers: &[PeerId]) {
         let cursor = |&peer: &PeerId| {
             let known = self.keepers.iter().find(|cursor| cursor.peer == peer).cloned();
-            known.unwrap_or(Cursor { peer, sent: 0, acknowledged: 0, retry_at: None })
+            known.unwrap_or(Cursor { peer, sent: 0, acknowledged: 0, retry_at: None, owed: 0 })
         };
         self.keepers = keepers.iter().map(cursor).collect();
     }
@@ -92,8 +97,24 @@ impl Outbox {
 
     /// The keeper may have lost its records, so it is asked where it stands.
     pub fn doubt(&mut self, now: Time, peer: PeerId) {
-        let cursor = self.keepers.iter_mut().find(|it| it.peer == peer && it.sent > 0);
-        cursor.into_iter().for_each(|cursor| cursor.retry_at = Some(now));
+        let cursor = self.keepers.iter_mut().find(|cursor| cursor.peer == peer);
+        if let Some(cursor) = cursor.filter(|_| !self.log.is_empty()) {
+            (cursor.retry_at, cursor.owed) = (Some(now), self.last);
+        }
+    }
+
+    /// Doubts the next keeper in turn, if it is time. One with no link can lose its disk unnoticed.
+    pub fn audit(&mut self, now: Time) {
+        if now >= self.audit_at && !self.keepers.is_empty() {
+            (self.audit_at, self.audits) = (now + AUDIT_EVERY, self.audits.wrapping_add(1));
+            self.doubt(now, self.keepers[self.audits % self.keepers.len()].peer);
+        }
+    }
+
+    /// True if a keeper may still lack records that were made before it was last in doubt.
+    pub fn is_catching_up(&self, peer: PeerId) -> bool {
+        self.keepers.iter().any(|cursor| cursor.peer == peer && cursor.owed > 0)
+            && self.lagging().any(|keeper| keeper == peer)
     }
 
     pub fn on_kept(&mut self, now: Time, peer: PeerId, session: u32, upto: u64) {
@@ -106,6 +127,9 @@ impl Outbox {
             cursor.retry_at = Some(now + SEND_AGAIN);
         }
         cursor.acknowledged = upto;
+        if upto >= cursor.owed {
+            cursor.owed = 0;
+        }
     }
 
     /// Sends a keeper what it lacks, in up to `messages` messages.

@@ -236,7 +236,7 @@ impl Jobs {
             let Need { commitment, header, goal } = job.need.clone();
             let is_short = job.progress.offered < commitment.layout().k();
             let is_beyond = is_short
-                && ((header.is_none() && job.listers.is_empty()) || job.stalled >= PATIENCE / 4);
+                && ((header.is_none() && job.wait == Wait::Awaited) || job.stalled >= PATIENCE / 4);
             let holders = job.listers.clone();
             (Fetch { commitment, header, goal, holders, priority: Priority::Repair }, is_beyond)
         })

@@ -17,6 +17,8 @@ const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// While lists bring news, only so many peers are read at once, since all would send the same items.
 const READERS_WHILE_LEARNING: usize = 4;
 const READERS: usize = 32;
+/// After so many signature checks, no list is continued until the next tick. Liars' lists may be endless.
+const CHECKS_PER_TICK: u32 = 256;
 /// A peer that is slower than this no longer counts among those, and news is recent for this long.
 const PROMPT: Duration = Duration::from_millis(500);
 
@@ -46,11 +48,19 @@ pub struct Passes {
     /// When each peer's last complete pass began.
     completed: BTreeMap<PeerId, Time>,
     learnt_at: Option<Time>,
+    /// The signatures that lists have cost since the last tick.
+    checks: u32,
 }
 
 impl Passes {
     pub fn new(topic: Topic) -> Self {
-        Self { topic, running: BTreeMap::new(), completed: BTreeMap::new(), learnt_at: None }
+        Self {
+            topic,
+            running: BTreeMap::new(),
+            completed: BTreeMap::new(),
+            learnt_at: None,
+            checks: 0,
+        }
     }
 
     /// Forgets all passes, since the ledger has changed in a way that they did not see.
@@ -82,6 +92,14 @@ impl Passes {
         self.learnt_at = Some(now);
     }
 
+    pub fn on_signature_checked(&mut self) {
+        self.checks += 1;
+    }
+
+    pub fn on_tick(&mut self) {
+        self.checks = 0;
+    }
+
     fn is_due(now: Time, pass: &Pass) -> bool {
         match pass.step {
             Step::Due(at) => now >= at,
@@ -100,7 +118,11 @@ impl Passes {
         let is_reading = |pass: &&Pass| {
             pass.items > 0 && matches!(pass.step, Step::Asked { at, .. } if now - at < PROMPT)
         };
-        let readers = if is_learning { READERS_WHILE_LEARNING } else { READERS };
+        let readers = match () {
+            _ if self.checks >= CHECKS_PER_TICK => 0,
+            _ if is_learning => READERS_WHILE_LEARNING,
+            _ => READERS,
+        };
         let mut free = readers.saturating_sub(self.running.values().filter(is_reading).count());
         let mut due = Vec::from_iter(self.running.iter_mut().filter(|it| Self::is_due(now, it.1)));
         due.sort_by_key(|(_, pass)| match pass.step {
@@ -140,6 +162,7 @@ impl Passes {
                 self.completed.insert(peer, pass.began_at);
                 self.running.remove(&peer);
             }
+            (Sequel::Soon, _) => pass.step = Step::Due(now + PROMPT / 10),
             (Sequel::More, _) if !items.is_empty() => pass.step = Step::Due(now),
             _ => (pass.after, pass.step) = (None, Step::Due(now + ASK_AGAIN)),
         }

@@ -57,6 +57,8 @@ wire_enum! {
         2 => End,
         /// Nothing for now, but a part of the sender's disk is unread.
         3 => Unread,
+        /// Nothing for now, but the sender is still giving the asker the records of its pins.
+        4 => Soon,
     }
 }
 

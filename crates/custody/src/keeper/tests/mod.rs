@@ -59,6 +59,20 @@ fn a_ready_node_has_its_pins_back_however_it_lost_them() {
 }
 
 #[test]
+fn a_quick_roll_keeps_the_records_of_many_pins_and_of_fetched_blocks() {
+    let mut net = Net::new(2, 0, by_default);
+    let mut roots = Vec::from_iter((0..399).map(|_| supplied(&mut net, [0, 1])));
+    roots.push(supplied(&mut net, [1]));
+    net.input(0, crate::Input::Fetch(roots[399], swell_types::Time::NEVER));
+    net.run(1);
+    for node in [0, 1, 0, 1] {
+        net.wipe(node);
+        net.wait_until_ready(node);
+        assert!(roots.iter().all(|&root| net.hold([node], root)));
+    }
+}
+
+#[test]
 fn an_outage_at_any_moment_of_repair_only_delays_readiness() {
     for quarters in 0..4 {
         let mut net = Net::new(16, 0, by_default);

@@ -15,10 +15,12 @@ const TICK: Duration = Duration::from_millis(250);
 /// Each node keeps links to so many neighbours on either side. It must dial the others.
 const NEIGHBOURS: usize = 4;
 
+/// A root's claims, with the running time at which each was saved.
+type Claims = BTreeMap<ClaimKey, (Claim, Duration)>;
+
 #[derive(Clone, Default)]
 pub struct Disk {
-    /// Each root's chunks, and its claims with the running time at which each was saved.
-    pub roots: BTreeMap<Root, (IndexSet, BTreeMap<ClaimKey, (Claim, Duration)>)>,
+    pub roots: BTreeMap<Root, (IndexSet, Claims)>,
     pub pins: Vec<(PublicKey, PinRecord)>,
     tombstones: Vec<Root>,
     running_time: Duration,
