@@ -51,6 +51,8 @@ pub enum DiskNews {
     Loaded(Root, Result<Pieces, DiskError>),
     /// These chunks and claims of a root are damaged, unreadable or gone.
     Lost(Root, IndexSet, Vec<ClaimKey>),
+    /// Follows [`Lost`](Self::Lost): these lost chunks could only not be read, so they may be intact.
+    Unreadable(Root, IndexSet),
     /// True while the disk may have entries that could not be read.
     Unread(bool),
     /// The answer to [`DiskJob::Look`].

@@ -251,6 +251,7 @@ impl Index {
             let chunks = chunks.difference(&self.chunks(root, Part::sound));
             if !chunks.is_empty() || !keys.is_empty() {
                 news.push(DiskNews::Lost(root, chunks, keys));
+                news.extend(self.unreadable(root));
             }
         }
         for root in std::mem::take(&mut self.found) {
@@ -261,8 +262,15 @@ impl Index {
             let (restored, lost) = entry.restored(ages);
             news.push(DiskNews::Restored(Box::new(restored)));
             news.extend((!lost.is_empty()).then(|| DiskNews::Lost(root, lost, Vec::new())));
+            news.extend(self.unreadable(root));
         }
         news
+    }
+
+    fn unreadable(&self, root: Root) -> Option<DiskNews> {
+        let mut chunks = IndexSet::EMPTY;
+        self.get(root)?.unread().for_each(|(_, unread)| chunks.add_all(&unread));
+        (!chunks.is_empty()).then_some(DiskNews::Unreadable(root, chunks))
     }
 
     pub fn usage(&self) -> Usage {

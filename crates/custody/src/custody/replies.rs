@@ -49,7 +49,7 @@ impl Parts {
         let (general, facts) =
             (self.general_evidence(context.0, members), self.keeper.facts(root, members));
         let ledger = Ledger {
-            may_hold: general.ledger.may_hold || is_held(&facts),
+            may_hold: general.ledger.may_hold || is_held(&facts) || facts.may_be_whole,
             has_verdict: facts.is_valid.is_some(),
             is_deleted: facts.is_deleted,
             latest_slot: facts.latest_slot,
@@ -104,7 +104,7 @@ impl Parts {
 
     /// What this node's own ledger has of a block that it cannot give.
     fn own_reply(&self, facts: &Facts) -> Reply {
-        if self.keeper.is_unread() {
+        if self.keeper.is_unread() || facts.may_be_whole {
             Reply::Unsure
         } else if facts.readable > 0 {
             Reply::Part { chunks: facts.readable }

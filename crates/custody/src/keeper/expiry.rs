@@ -18,6 +18,9 @@ const UNREAD_MATTERS: Duration = Duration::from_secs(1200);
 /// A client that has waited this long may need a block that only former validators have.
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
+/// Sets that a fast chain has outrun stay only while there are so many in all, so that the next is not refused.
+const MAX_OUTRUN_SETS: usize = 200;
+
 /// Where jumps must be looked for before anything is deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Scan {
@@ -243,9 +246,13 @@ impl Keeper {
         } else if let Some(promised) = cx.config.retained_for() {
             // A young process cannot know when earlier sets ended. It deals with those only when in need.
             let aged = retention.slot_before(now, promised);
-            held = held.min(aged.unwrap_or(0));
+            let epochs = cx.members.expired_since(0).iter().chain(cx.members.epochs());
+            let floor = epochs.rev().nth(MAX_OUTRUN_SETS - 1).map_or(0, |epoch| epoch.first_slot());
+            held = held.min(aged.unwrap_or(0).max(floor));
             let first = aged.unwrap_or_else(|| if is_needed() { 0 } else { self.expiry.started.1 });
-            outrun = Some(first_owed.and_then(|it| it.claim.slot()).unwrap_or(first).min(first));
+            outrun = Some(
+                first_owed.and_then(|it| it.claim.slot()).unwrap_or(first).min(first).max(floor),
+            );
         }
         let held = held.min(outrun.unwrap_or(held));
         let sets = Some((held, outrun, cx.members.epochs().len()));

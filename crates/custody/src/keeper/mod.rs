@@ -190,6 +190,7 @@ impl Keeper {
             DiskNews::Saved(id, result) => self.on_saved(cx, view, id, result.is_ok()),
             DiskNews::Loaded(root, result) => self.on_loaded(cx, root, result),
             DiskNews::Lost(root, chunks, claims) => self.on_lost(cx, root, &chunks, &claims),
+            DiskNews::Unreadable(root, chunks) => self.ledger.on_unreadable(root, chunks),
             DiskNews::Unread(is_unread) => self.expiry.on_unread(cx.now, is_unread),
             DiskNews::Looked => self.on_looked(cx, view),
         }

@@ -26,6 +26,8 @@ pub struct Facts {
     pub latest_slot: Option<Slot>,
     /// The chunks that can be served: from the disk, or from memory while they wait for it.
     pub readable: u32,
+    /// True if the disk may have enough chunks for the verdict, even if it cannot read them now.
+    pub may_be_whole: bool,
     /// The verdict that this process has reached: true for available.
     pub is_valid: Option<bool>,
     /// True if every claim on the root has ended, as a tombstone shows.
@@ -74,6 +76,7 @@ impl Keeper {
             certificate,
             latest_slot,
             readable: self.servable(root).len(),
+            may_be_whole: entry.may_be_whole(),
             is_valid,
             is_deleted: false,
         }

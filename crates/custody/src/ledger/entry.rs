@@ -108,6 +108,8 @@ pub struct Entry {
     pub(super) unsynced: IndexSet,
     /// Chunks that were held, and are owed until they are held again.
     pub(super) lost: IndexSet,
+    /// The lost chunks that the disk may still have, though it cannot read them now.
+    pub(super) unreadable: IndexSet,
     /// The saves that have added chunks in this process.
     pub(super) saves: u32,
     /// This process's verdict: true for available.
@@ -128,6 +130,7 @@ impl Entry {
             held: IndexSet::EMPTY,
             unsynced: IndexSet::EMPTY,
             lost: IndexSet::EMPTY,
+            unreadable: IndexSet::EMPTY,
             saves: 0,
             is_valid,
             timing: Timing::default(),
@@ -161,6 +164,11 @@ impl Entry {
         let mut chunks = self.held.clone();
         chunks.add_all(&self.unsynced);
         chunks
+    }
+
+    /// True if the disk may have k chunks, counting those that it cannot read now.
+    pub fn may_be_whole(&self) -> bool {
+        self.readable().len() + self.unreadable.intersection(&self.lost).len() >= self.k()
     }
 
     /// True if this node has never had a chunk of the root.

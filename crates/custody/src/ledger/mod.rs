@@ -207,7 +207,8 @@ impl Ledger {
     /// The disk has lost these chunks and claims. They are still owed.
     pub fn on_lost(&mut self, root: Root, chunks: &IndexSet, keys: &[ClaimKey]) {
         let Some(entry) = self.entries.get_mut(&root) else { return };
-        entry.lost.add_all(&entry.readable().intersection(chunks));
+        entry.lost.add_all(chunks);
+        entry.unreadable = entry.unreadable.difference(chunks);
         entry.held = entry.held.difference(chunks);
         entry.unsynced = entry.unsynced.difference(chunks);
         for key in keys {
@@ -215,6 +216,12 @@ impl Ledger {
                 lease.on_disk = OnDisk::Absent;
                 entry.unsaved.insert(*key);
             }
+        }
+    }
+
+    pub fn on_unreadable(&mut self, root: Root, chunks: IndexSet) {
+        if let Some(entry) = self.entries.get_mut(&root) {
+            entry.unreadable = chunks;
         }
     }
 
@@ -229,7 +236,9 @@ impl Ledger {
         let points = Vec::from_iter(first.into_iter().chain(points).chain([(to, fresh)]));
         for pair in points.windows(2) {
             if self.retention.is_jump(pair[0].0, pair[1].0) {
-                self.retention.add_jump(now, pair[0].0, pair[1].0, pair[0].1.max(pair[1].1));
+                // Only the first claim after an earlier process's jump shows its age, so that one stays too.
+                let end = pair[1].0.saturating_add(from.is_none().into());
+                self.retention.add_jump(now, pair[0].0, end, pair[0].1.max(pair[1].1));
             }
         }
     }
