@@ -74,9 +74,10 @@ pub fn may_publish(
     block_bytes: u64,
     root: Option<Root>,
 ) -> Result<(), PublishError> {
-    host.read_clock();
-    let (engine, now) = host.engine();
-    let answer = engine.swarm().may_publish(now, slot, block_bytes, root);
+    // The process may have been paused, which the engine must know before it lets anything be signed.
+    transmit(host);
+    let swarm = host.engine().0.swarm();
+    let answer = swarm.may_publish(swarm.now(), slot, block_bytes, root);
     if let Ok(()) | Err(PublishError::CatchingUp) = answer {
         handle(host, Input::Live(live::Input::Publishing { block_bytes }));
     }

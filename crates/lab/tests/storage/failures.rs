@@ -429,8 +429,7 @@ fn roots_that_were_unread_at_the_start_may_be_signed_again_once_they_are_read() 
 }
 
 #[test]
-#[should_panic(expected = "the unread roots were overwritten")]
-fn known_issue_n_hist18_so_may_they_if_a_new_slot_was_signed_meanwhile() {
+fn so_may_they_if_a_new_slot_was_signed_meanwhile() {
     let (_, disk, blocks, _) = used();
     disk.1.lock().unwrap().bad_page = Some(("guard", 2 * 4096));
     let store = open(&disk);

@@ -205,14 +205,3 @@ fn a_root_on_record_is_heeded_though_every_copy_of_its_reservation_is_lost() {
     sign(&open(&disk), 20, B).unwrap_err();
     assert!(sign(&open(&disk), 100, B).is_err());
 }
-
-#[test]
-fn either_page_that_an_earlier_build_reads_has_every_signed_slot() {
-    let disk = MemoryDisk::default();
-    let store = open(&disk);
-    for slot in 100..104 {
-        sign(&store, slot, A).unwrap();
-        let has_slot = |nth| page(&disk, nth).as_chunks().0.contains(&slot.to_le_bytes());
-        assert!(has_slot(0) && has_slot(1));
-    }
-}

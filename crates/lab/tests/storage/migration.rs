@@ -49,10 +49,15 @@ fn a_directory_of_commit_702784d_opens_with_all_that_it_held() {
 }
 
 #[test]
-fn its_guard_goes_on_with_a_full_disk_and_a_lost_copy() {
+fn its_guard_goes_on_after_a_full_disk_and_with_a_lost_copy() {
     for (is_full, lost) in [(true, 0), (true, 4096), (false, 0), (false, 4096)] {
         let disk = written_by("702784d");
-        disk.set_capacity(if is_full { disk.used_bytes() } else { u64::MAX });
+        if is_full {
+            // The file has three pages, and must grow to five.
+            disk.set_capacity(disk.used_bytes());
+            assert!(matches!(open(&disk).reserve(40), Err(GuardError::Io(_))));
+            disk.set_capacity(u64::MAX);
+        }
         for slot in 31..35 {
             disk.open("guard").unwrap().write_at(lost, &[0xff; 100]).unwrap();
             let store = open(&disk);

@@ -467,12 +467,12 @@ impl Driver {
         if self.lacks_retained_set() {
             return Absence::Held;
         }
-        self.swarm().absence(root, slot, since..self.now.time)
+        self.swarm().absence(root, slot, since..self.swarm().now())
     }
 
     pub fn header(&mut self, root: Root) -> Result<Option<Header>, Error> {
         self.take_disk_news();
-        match self.swarm().header(self.now.time, root) {
+        match self.swarm().header(self.swarm().now(), root) {
             // Without its slot's set, a header seems to be signed by the wrong key.
             Ok(None) if self.lacks_retained_set() => Err(Error::Unreadable),
             Ok(header) => Ok(header),
@@ -484,7 +484,7 @@ impl Driver {
     /// A get begins, at the time that this gives.
     pub fn on_asked(&mut self, root: Root, slot: Option<Slot>) -> Time {
         self.handle(custody::Input::Asked(root, slot));
-        self.now.time
+        self.swarm().now()
     }
 
     /// Adds a client that waits for the verdict on `root`.

@@ -71,7 +71,7 @@ impl Driver {
     fn expect_next(&mut self) {
         let next = self.swarm().calendar().after(self.swarm().slot(), 1);
         let (is_own, cache) = (
-            self.swarm().may_publish(self.now.time, next, 0, None).is_ok(),
+            self.swarm().may_publish(self.swarm().now(), next, 0, None).is_ok(),
             self.items.stock.usage(),
         );
         if self.preparation.turn >= next || !(is_own || cache.known_bytes + cache.ahead_bytes > 0) {

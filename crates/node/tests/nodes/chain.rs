@@ -687,8 +687,7 @@ async fn sets_that_an_earlier_build_may_have_deleted_are_a_gap_if_it_has_a_later
 }
 
 #[tokio::test]
-#[should_panic(expected = "it signs by the wrong set")]
-async fn known_issue_n_custody34_sets_that_an_earlier_build_deleted_are_no_gap() {
+async fn sets_that_an_earlier_build_deleted_are_a_gap() {
     let cluster = with_deleted_sets().await;
     as_of_an_earlier_build(&cluster);
     let node = cluster.builder(0).retained_slots(100).slot(1010).start().unwrap();

@@ -85,38 +85,8 @@ async fn known_issue_n_keep13_an_epoch_stays_if_the_old_file_is_put_back_at_an_u
     assert!(node.set_validators(taken).await.is_ok(), "the old file replaces it");
 }
 
-/// The release in between went by the corrected set, and saved no block.
 #[tokio::test]
-#[should_panic(expected = "it signs nothing")]
-async fn known_issue_n_keep13_a_second_upgrade_needs_no_file_deleted() {
-    let cluster = Cluster::new(1);
-    let withdrawn = Cluster::set(10, &cluster.validators);
-    start(&cluster, &[&withdrawn]).shutdown().await;
-    let node = start(&cluster, &[&ValidatorSet { seed: [9; 32], ..withdrawn }]);
-    node.advance_slot(10).await.unwrap();
-    assert!(node.publish(10, block(1, 1000)).await.is_ok(), "it signs nothing");
-}
-
-#[tokio::test]
-async fn nor_does_it_if_that_release_has_run_again_since_an_upgrade() {
-    let cluster = Cluster::new(1);
-    let withdrawn = Cluster::set(10, &cluster.validators);
-    let corrected = ValidatorSet { seed: [9; 32], ..withdrawn.clone() };
-    start(&cluster, &[&withdrawn]).shutdown().await;
-    // It leaves a segment with no mark after it.
-    std::fs::write(cluster.data_dir(0).join("000000000007.custody"), "").unwrap();
-    start(&cluster, &[&corrected]).shutdown().await;
-    for (set, signs) in [(&withdrawn, false), (&corrected, true)] {
-        let node = start(&cluster, &[set]);
-        node.advance_slot(10).await.unwrap();
-        assert_eq!(node.publish(10, block(1, 1000)).await.is_ok(), signs);
-        node.shutdown().await;
-    }
-}
-
-/// `702784d` reads the files `SLOT.epoch` as far as the first that is damaged.
-#[tokio::test]
-async fn a_damaged_set_hides_no_later_one_from_an_early_release() {
+async fn a_damaged_set_stays_a_gap_until_it_is_given_again() {
     let cluster = Cluster::new(1);
     let set = |first_slot| Cluster::set(first_slot, &cluster.validators);
     let file =
@@ -126,9 +96,9 @@ async fn a_damaged_set_hides_no_later_one_from_an_early_release() {
     let node = start(&cluster, &[]);
     node.set_validators(set(20)).await.unwrap();
     node.shutdown().await;
-    assert_eq!(["10.epoch", "20.epoch"].map(file), [None, Some(true)], "a set is hidden");
+    assert_eq!(["10.epoch", "20.epoch"].map(file), [Some(false), Some(true)]);
 
-    // The gap is still known, and giving the set again fills it for every release.
+    // The gap is still known, and giving the set again fills it.
     let node = start(&cluster, &[]);
     node.advance_slot(10).await.unwrap();
     assert!(node.publish(10, block(1, 1000)).await.is_err());

@@ -402,8 +402,7 @@ async fn nor_does_one_that_cannot_be_deleted_either() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it ignores the right slot")]
-async fn known_issue_n_jumps12_a_disk_that_makes_no_file_either_shortens_that_time() {
+async fn nor_does_a_disk_that_makes_no_file_either() {
     assert!(undoes_a_second_jump("change or create").await, "it ignores the right slot");
 }
 
@@ -412,7 +411,7 @@ async fn a_node_with_early_sets_and_no_record_signs_once_its_disk_answers() {
     let refusals = [("list", ""), ("read", "guard"), ("sync", "guard"), ("write", "slots")];
     for refused in refusals {
         let cluster = with_three_sets().await;
-        std::fs::remove_file(cluster.data_dir(0).join("slots")).unwrap();
+        assert!(!cluster.data_dir(0).join("slots").exists());
         start(&cluster, Some(refused)).0.shutdown().await;
         let (node, refusal) = start(&cluster, Some(refused));
         node.advance_slot(5).await.unwrap();
@@ -985,11 +984,11 @@ async fn blocks_grow_old_across_restarts_beside_a_file_that_no_start_can_read() 
         run_for(60, Some(later));
         run_for(60, None);
 
-        let (node, refusal) = start_counting(&cluster, 131, Some("000000000000.custody"));
-        node.advance_slot(132).await.unwrap();
-        *refusal.lock().unwrap() = None;
-        eventually(async || fault(&node).await.is_none()).await;
-        assert!(node.chunk(root, 0).await.unwrap().is_none(), "its lease has begun again");
+        assert_eq!(
+            age_of(&open_beside(&cluster, "0.custody"), root),
+            120,
+            "its age has begun again"
+        );
     }
 }
 

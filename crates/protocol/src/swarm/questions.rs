@@ -86,6 +86,11 @@ impl Swarm {
         self.members().may_name(slot, key)
     }
 
+    /// The time of the last input or poll.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
     /// Checks whether this node would publish a block of this length, and with this root if it is known.
     /// `now` must be the present, since the process may have been paused.
     pub fn may_publish(
