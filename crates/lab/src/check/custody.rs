@@ -43,8 +43,8 @@ pub(super) fn reads(facts: &Facts) -> [Verdict; 3] {
             let droppable = !origin.consistent || facts.plan.blocks[origin.block].variants() > 2;
             !droppable && record.t_s <= facts.expiry_s(origin.block)
         });
-        let kept =
-            kept || said.and_then(|it| it.supplied).is_some_and(|it| record.t_s <= it.expiry_s);
+        let kept = kept
+            || said.and_then(|it| it.supplied.as_ref()).is_some_and(|it| record.t_s <= it.expiry_s);
         // Custody is owed by a node that lags, too.
         let steady =
             life.during(started_s - LIVE_BEFORE_S, record.t_s).all(Condition::is_connected);

@@ -124,8 +124,10 @@ impl<'a> Disks<'a> {
 
     /// A root's k, and the time from its certificate or its supply's confirmation to the end of its term.
     fn term(&self, said: &RootFacts) -> Option<(u32, Span)> {
-        if let Some(supplied) = said.supplied.filter(|it| !self.facts.plan.is_follower(it.node)) {
-            return Some((supplied.k, supplied.confirmed_s?..supplied.expiry_s));
+        if let Some(supplied) = &said.supplied {
+            let first =
+                supplied.confirmations.iter().find(|it| !self.facts.plan.is_follower(it.0))?;
+            return Some((supplied.k, first.1..supplied.expiry_s));
         }
         let (facts, origin) = (self.facts, said.origin?);
         let stands = facts.is_honest_block(origin.block)
@@ -142,7 +144,7 @@ impl<'a> Disks<'a> {
         for (&root, said) in facts.roots.iter().filter(|_| !self.damage.is_empty()) {
             let Some((k, term)) = self.term(said) else { continue };
             let (holders, disorder_s) = (self.holders(said, k), self.next_disorder_s(term.start));
-            for &Damage { node, t_s, was_drained, ready } in &self.damage {
+            for &Damage { node, t_s, ready, .. } in &self.damage {
                 let Some((ready_s, stored)) = ready else { continue };
                 let life = &facts.lives[node];
                 let knows_slot = |it: &Condition| !it.lagging && it.clock_ahead_ms == 0;
@@ -161,14 +163,24 @@ impl<'a> Disks<'a> {
                 up.dedup();
                 let is_in_reach = !up.is_empty() && ready_s < disorder_s;
                 let stored = set_of(stored.get(&root).map_or(&[], |it| it));
-                let has_custody = match (said.supplied, said.origin) {
+                let has_custody = match (said.supplied.as_ref(), said.origin) {
                     (Some(supplied), _) => {
-                        let is_recorded = self
-                            .all_live
-                            .iter()
-                            .any(|it| it.start.max(term.start) + RECORD_S <= it.end.min(t_s));
-                        let is_owed =
-                            supplied.node == node && !was_drained && is_recorded && is_in_reach;
+                        let is_recorded = |&(owner, confirmed_s): &(usize, f64)| {
+                            let first_loss_s = life.next_damage_s(confirmed_s);
+                            let is_enough = |it: &Span| {
+                                it.start.max(confirmed_s) + RECORD_S <= it.end.min(first_loss_s)
+                            };
+                            // A drain ends the owner's duty, also at later wipes.
+                            let is_handed_over = |it: &Damage| {
+                                it.node == node
+                                    && it.was_drained
+                                    && (confirmed_s..=t_s).contains(&it.t_s)
+                            };
+                            owner == node
+                                && self.all_live.iter().any(is_enough)
+                                && !self.damage.iter().any(is_handed_over)
+                        };
+                        let is_owed = is_in_reach && supplied.confirmations.iter().any(is_recorded);
                         is_owed.then(|| stored.len() >= k)
                     }
                     (_, Some(origin)) if facts.owed_from_s(node, origin.block) <= t_s => {

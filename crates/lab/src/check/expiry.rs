@@ -30,7 +30,7 @@ pub(super) fn never_early(facts: &Facts) -> Verdict {
 /// again extends the term once they have a certificate, since other nodes may not know of it before.
 fn expiry_s(facts: &Facts, root: Digest, said: &RootFacts, asked_s: f64) -> f64 {
     let Some(origin) = said.origin else {
-        return said.supplied.map_or(f64::INFINITY, |supplied| supplied.expiry_s);
+        return said.supplied.as_ref().map_or(f64::INFINITY, |supplied| supplied.expiry_s);
     };
     let mut blocks =
         (0..facts.publishes.len()).filter(|&it| facts.publishes[it].root == Some(root));

@@ -32,7 +32,7 @@ impl<'a> Repair<'a> {
         let mut backlogs = vec![Vec::new(); facts.lives.len()];
         for said in facts.roots.values() {
             let published = said.origin.map(|origin| facts.plan.blocks[origin.block].size_bytes);
-            let Some(size_bytes) = published.or(said.supplied.map(|it| it.bytes.1)) else {
+            let Some(size_bytes) = published.or(said.supplied.as_ref().map(|it| it.bytes.1)) else {
                 continue;
             };
             for (&node, dialogue) in &said.dialogues {
@@ -136,11 +136,14 @@ impl<'a> Repair<'a> {
         let facts = self.facts;
         let mut verdict = Verdict::new("P5d", "a confirmed supply is served for its term");
         for (&root, said) in &facts.roots {
-            let Some(supplied) = said.supplied else { continue };
-            let Some(confirmed_s) = supplied.confirmed_s else { continue };
-            let owner = &facts.lives[supplied.node];
-            let on_disk = confirmed_s..owner.next_damage_s(confirmed_s).min(supplied.expiry_s);
-            for (t_s, chunks) in disks.surveys(root).filter(|(t_s, _)| on_disk.contains(t_s)) {
+            let Some(supplied) = said.supplied.as_ref() else { continue };
+            let Some(&(_, confirmed_s)) = supplied.confirmations.first() else { continue };
+            let owners = supplied.confirmations.iter().filter(|it| !facts.plan.is_follower(it.0));
+            let owners = Vec::from_iter(owners.map(|&(node, t_s)| {
+                (node, t_s..facts.lives[node].next_damage_s(t_s).min(supplied.expiry_s))
+            }));
+            let is_on_disk = |(t_s, _): &(f64, u32)| owners.iter().any(|it| it.1.contains(t_s));
+            for (t_s, chunks) in disks.surveys(root).filter(is_on_disk) {
                 verdict.case(chunks >= supplied.k, || {
                     format!("no disk had {} at {t_s:.1} s", facts.name(root))
                 });
@@ -148,9 +151,9 @@ impl<'a> Repair<'a> {
 
             // After a drain the checker does not know who has the block, so everybody must be live.
             let handed_over = confirmed_s..disks.next_undrained_damage_s(confirmed_s);
-            let mut owed = within(&owner.spans(Condition::is_live), &on_disk);
-            owed.extend(within(disks.all_live(), &handed_over));
-            for (node, holds) in disks.holders(said, supplied.k) {
+            let mut owed = within(disks.all_live(), &handed_over);
+            owed.retain(|_| !owners.is_empty());
+            for (node, holds) in disks.holders(said, supplied.k).into_iter().chain(owners) {
                 owed.extend(within(&facts.lives[node].spans(Condition::is_live), &holds));
             }
             let owed = owed.into_iter().map(|span| (span, 0..1)).collect();

@@ -32,7 +32,7 @@ pub(super) fn reencodes(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::new("P1a", "available bytes re-encode to their root");
     for (&root, said) in facts.roots.iter().filter(|(_, said)| returned(said).next().is_some()) {
         let right = said.origin.and_then(|origin| preimage(facts, root, origin));
-        let right = right.or(said.supplied.map(|supplied| supplied.bytes));
+        let right = right.or(said.supplied.as_ref().map(|supplied| supplied.bytes));
         for (node, bytes) in returned(said) {
             verdict.case(Some(bytes) == right, || {
                 format!("validator {node} returned bytes that are not {}", facts.name(root))

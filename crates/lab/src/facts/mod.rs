@@ -234,7 +234,7 @@ impl<'a> Facts<'a> {
             Event::Supplied { supply, error: None } if self.honest[node] => {
                 let root = self.roots.get_mut(&supplied[supply]);
                 if let Some(supplied) = root.and_then(|root| root.supplied.as_mut()) {
-                    supplied.confirmed_s = Some(t_s);
+                    supplied.confirmations.push((node, t_s));
                 }
             }
             Event::GetRefused { root, is_catching_up } if self.honest[node] => {
@@ -350,7 +350,7 @@ impl<'a> Facts<'a> {
 
     /// How a counter-example names a root.
     pub fn name(&self, root: Digest) -> String {
-        match self.roots.get(&root).map(|facts| (facts.origin, facts.supplied)) {
+        match self.roots.get(&root).map(|facts| (facts.origin, &facts.supplied)) {
             Some((Some(origin), _)) => format!("block {} (root {root:?})", origin.block),
             Some((_, Some(supplied))) => format!("supply {} (root {root:?})", supplied.supply),
             _ => format!("the unpublished root {root:?}"),

@@ -7,18 +7,15 @@ use crate::history::Digest;
 use crate::plan::{Action, Condition, Slots, Step};
 
 /// One of the plan's supplies.
-#[derive(Clone, Copy)]
 pub(crate) struct Supplied {
     /// Its index in the plan.
     pub supply: usize,
-    /// The node that it is supplied to.
-    pub node: usize,
     pub k: u32,
     /// The digest and the length of its bytes.
     pub bytes: (Digest, usize),
-    /// When the node confirmed it, if the node is honest and did so.
-    pub confirmed_s: Option<f64>,
-    /// When its term ends.
+    /// Each honest node that confirmed it, and when, in order of time.
+    pub confirmations: Vec<(usize, f64)>,
+    /// When the term of its first call ends.
     pub expiry_s: f64,
 }
 
@@ -32,13 +29,13 @@ impl Facts<'_> {
             let encoded = plan.supplies[supply].encoded();
             let (commitment, bytes) = (encoded.commitment(), encoded.block());
             roots[supply] = commitment.root().into();
-            self.roots.entry(roots[supply]).or_default().supplied = Some(Supplied {
+            let expiry_s = self.end_of_term_s(step);
+            self.roots.entry(roots[supply]).or_default().supplied.get_or_insert(Supplied {
                 supply,
-                node: step.validator,
                 k: commitment.layout().k(),
                 bytes: (Digest::of(&bytes), bytes.len()),
-                confirmed_s: None,
-                expiry_s: self.end_of_term_s(step),
+                confirmations: Vec::new(),
+                expiry_s,
             });
         }
         roots

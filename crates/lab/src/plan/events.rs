@@ -210,7 +210,7 @@ impl<'a> Resolver<'a> {
             }
             let at = Duration::from_secs_f64(at_s.max(0.0));
             let link = plan.validators[validator].link;
-            let actions = self.actions(event, link, at, plan);
+            let actions = self.actions(event, turn, link, at, plan);
             let undoing = match actions[..] {
                 [Action::ScaleLink { up, down }] => {
                     Some(Action::ScaleLink { up: 1.0 / up, down: 1.0 / down })
@@ -233,7 +233,15 @@ impl<'a> Resolver<'a> {
         Ok(())
     }
 
-    fn actions(&mut self, event: &Event, link: Link, at: Duration, plan: &mut Plan) -> Vec<Action> {
+    /// What an event does to the member of its group whose `turn` it is, counted from 0.
+    fn actions(
+        &mut self,
+        event: &Event,
+        turn: usize,
+        link: Link,
+        at: Duration,
+        plan: &mut Plan,
+    ) -> Vec<Action> {
         let side = self.partitions;
         let action = match event.effect {
             Effect::Stop => Action::Stop,
@@ -274,14 +282,17 @@ impl<'a> Resolver<'a> {
                 drain,
                 offline: Duration::from_secs_f64(offline_s),
             }),
-            Effect::Supply { blocks, size_mb } => {
-                let (first, size_bytes) = (plan.supplies.len(), (size_mb * 1e6).round() as usize);
-                plan.supplies.extend((0..blocks).map(|_| Supply {
-                    at,
-                    size_bytes,
-                    seed: self.rng.random(),
-                }));
-                return (first..first + blocks).map(|supply| Action::Supply { supply }).collect();
+            Effect::Supply { blocks, size_mb, shared } => {
+                let size_bytes = (size_mb * 1e6).round() as usize;
+                if turn == 0 || !shared {
+                    plan.supplies.extend((0..blocks).map(|_| Supply {
+                        at,
+                        size_bytes,
+                        seed: self.rng.random(),
+                    }));
+                }
+                let latest = plan.supplies.len() - blocks..plan.supplies.len();
+                return latest.map(|supply| Action::Supply { supply }).collect();
             }
             Effect::FetchSupplies => {
                 return plan

@@ -9,10 +9,10 @@ use swell_protocol::RETAINED_SLOTS;
 
 use super::{Action, Plan, stream};
 
-/// One call of `supply`.
+/// A block that is supplied to one node or to several.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
 pub struct Supply {
-    /// When the call starts.
+    /// When the first call starts.
     pub at: Duration,
     /// The block's length.
     pub size_bytes: usize,

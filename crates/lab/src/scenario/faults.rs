@@ -165,12 +165,15 @@ pub enum Effect {
     CatchUp,
     /// Reads back chunks that the node has acknowledged.
     Audit,
-    /// Has the client supply new blocks, which nobody publishes. Each validator supplies different ones.
+    /// Has the client supply new blocks, which nobody publishes.
     Supply {
         /// How many.
         blocks: usize,
         /// The size of each.
         size_mb: f64,
+        /// If true, the whole group supplies the same blocks. Otherwise each validator has its own.
+        #[serde(default)]
+        shared: bool,
     },
     /// Has the client fetch every block that any client has supplied so far.
     FetchSupplies,

@@ -515,7 +515,7 @@ fn validate_event(path: &str, event: &Event) -> Result<(), Error> {
         }
         FetchAbsent(roots) => within(&field("do.fetch-absent"), f64::from(roots), 1.0..=100_000.0),
         Publish { slot, .. } => within(&field("do.publish.slot"), slot as f64, SLOTS),
-        Supply { blocks, size_mb } => {
+        Supply { blocks, size_mb, .. } => {
             within(&field("do.supply.blocks"), blocks as f64, 1.0..=10_000.0)?;
             within(&field("do.supply.size_mb"), size_mb, MIN_SUPPLY_MB..=*SIZE_MB.end())
         }

@@ -71,7 +71,10 @@ pub(super) fn scenario(seed: u64) -> Scenario {
         ("group = 'owners'", |count: usize| format!("except = 'liars', count = {count}"));
     for _ in 0..rng.random_range(1..=2) {
         let (blocks, size_mb) = (rng.random_range(1..=4), rng.random_range(0.001..0.06));
-        let supply = format!("{{ supply = {{ blocks = {blocks}, size_mb = {size_mb:?} }} }}");
+        let shared: bool = rng.random();
+        let supply = format!(
+            "{{ supply = {{ blocks = {blocks}, size_mb = {size_mb:?}, shared = {shared} }} }}"
+        );
         let at_s = rng.random_range(0.0..HEALED_S / 2.0);
         add(at_s, &supply, owners);
         if rng.random() {
