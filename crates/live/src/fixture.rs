@@ -11,7 +11,6 @@ use swell_codec::{Commitment, Encoded, Layout, Pieces, Root, Verdict};
 
 use crate::capacity::Capacity;
 use crate::catalog::{Catalog, Record};
-use crate::custody::Custody;
 use crate::cx::Cx;
 use crate::holders::Holders;
 use crate::links::Links;
@@ -19,11 +18,13 @@ use crate::membership::{Membership, Turn};
 use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::scores::Scores;
+use crate::seam::Report;
 use crate::signal::{Seek, Service, Signal};
+use crate::stock::Stock;
 use crate::transfers::Env;
-use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId};
+use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId, SignedReceipt};
 use crate::{BlockId, ChainId, Config, Dropped, Epoch, Event, Header, Incident, IndexSet, Listed};
-use crate::{Offence, Output, PeerId, Roster, SecretKey, Slot, Time, Validator};
+use crate::{Offence, Output, PeerId, Roster, SecretKey, Slot, Time, Tuning, Validator};
 
 /// Late enough for every bucket to have filled.
 pub const START: Time = Time::from_nanos(1_000_000_000_000);
@@ -88,6 +89,17 @@ pub fn header(slot: Slot) -> Header {
 
 pub fn root(number: usize) -> Root {
     Root::from_bytes(*blake3::hash(&number.to_be_bytes()).as_bytes())
+}
+
+/// A validator's receipt for the first k chunks, in a form that can pass through a collector.
+pub fn receipt_by(signer: PeerId, header: &Header, epoch: &Epoch) -> SignedReceipt {
+    let (config, first_k) = (config(signer), set(0..header.commitment.layout().k()));
+    let crate::Receipt { signer, signature, .. } =
+        crate::Receipt::sign(&config.chain, &config.key, header.id(), first_k);
+    let set = (epoch.first_slot(), epoch.fingerprint());
+    let mut receipt = SignedReceipt { signer, signature, set, set_signature: None };
+    receipt.sign_set(&config.chain, &config.key, header.id());
+    receipt
 }
 
 /// A real block.
@@ -161,7 +173,7 @@ pub struct World {
     pub peers: Peers,
     pub overlays: Overlays,
     pub catalog: Catalog,
-    pub custody: Custody,
+    pub stock: Stock,
     pub holders: Holders,
 }
 
@@ -178,7 +190,11 @@ impl World {
         world
     }
 
-    pub fn with(mut config: Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
+    pub fn with(config: Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
+        Self::tuned(config, Tuning::default(), epoch, slot)
+    }
+
+    pub fn tuned(mut config: Config, tuning: Tuning, epoch: Arc<Epoch>, slot: Slot) -> Self {
         let mut cx = Cx::new(START, config.seed);
         // A slow link, on which small blocks take as long as real ones.
         config.remembered.get_or_insert(crate::LinkRates { up: 1e6, down: 1e6 });
@@ -186,13 +202,13 @@ impl World {
             members: Membership::new(START, &config, epoch.clone(), slot),
             links: Links::new(config.slot_duration),
             scores: Scores::default(),
-            capacity: Capacity::new(&mut cx, &config),
+            capacity: Capacity::new(&mut cx, &config, tuning.capacity),
         };
-        let mut overlays = Overlays::new(&config);
+        let mut overlays = Overlays::new(tuning.overlay);
         overlays.add(&mut cx, epoch.clone(), &peers.for_overlay());
         Self {
             catalog: Catalog::new(&config),
-            custody: Custody::new(config.max_block_bytes),
+            stock: Stock::default(),
             holders: Holders::new(),
             cx,
             config,
@@ -204,18 +220,14 @@ impl World {
 
     /// Calls a part with the context and its view of the others.
     pub fn call<T>(&mut self, call: impl FnOnce(&mut Cx, &Env) -> T) -> T {
-        self.call_with_catalog(|cx, _, env| call(cx, env))
-    }
-
-    pub fn call_with_catalog<T>(&mut self, call: impl FnOnce(&mut Cx, &Catalog, &Env) -> T) -> T {
         let env = Env {
             peers: &self.peers,
             overlays: &self.overlays,
             catalog: &self.catalog,
-            custody: &self.custody,
+            stock: &self.stock,
             holders: &self.holders,
         };
-        call(&mut self.cx, &self.catalog, &env)
+        call(&mut self.cx, &env)
     }
 
     /// All that has been raised or put out since this was last called.
@@ -223,6 +235,8 @@ impl World {
         Effects {
             signals: std::iter::from_fn(|| self.cx.next_signal()).collect(),
             outputs: std::iter::from_fn(|| self.cx.next_output()).collect(),
+            reports: std::iter::from_fn(|| self.cx.next_report()).collect(),
+            events: std::iter::from_fn(|| self.cx.next_event()).collect(),
         }
     }
 
@@ -262,13 +276,20 @@ impl World {
 
     /// Puts a header in the catalog, with no checks but that of its signature and no effects.
     pub fn know(&mut self, header: Header) -> &Record {
-        self.catalog.restore(self.cx.now, header, &self.peers.members).unwrap()
+        let header = crate::Checked::header(header, &self.config.chain).unwrap();
+        self.catalog.restore(&mut self.cx, header, &self.peers.members)
+    }
+
+    /// Adds chunks to those that custody can read.
+    pub fn store(&mut self, header: &Header, mut chunks: IndexSet) {
+        chunks.add_all(self.stock.chunks(header.id().root));
+        self.stock.replace(header.commitment, chunks);
     }
 
     /// Has the holders of a block sought, and these peers claim these chunks.
     pub fn claim(&mut self, header: &Header, claims: &[(PeerId, IndexSet)]) {
         let seek = Seek { is_urgent: true, is_short: true };
-        self.holders.seek(&mut self.cx, header, seek, &mut self.peers);
+        self.holders.seek(&mut self.cx, &(*header).into(), seek, &mut self.peers);
         for (peer, chunks) in claims {
             self.holders.on_holding(&mut self.cx, *peer, header.id().root, chunks, &self.peers);
         }
@@ -417,6 +438,8 @@ impl World {
 pub struct Effects {
     pub signals: Vec<Signal>,
     pub outputs: Vec<Output>,
+    pub reports: Vec<Report>,
+    events: Vec<Event>,
 }
 
 /// The values of the items of a list that match a pattern.
@@ -435,7 +458,7 @@ pub(crate) use pick;
 
 impl Effects {
     pub fn is_empty(&self) -> bool {
-        self.signals.is_empty() && self.outputs.is_empty()
+        self.signals.is_empty() && self.outputs.is_empty() && self.reports.is_empty()
     }
 
     pub fn sent(&self) -> Vec<(PeerId, Message)> {
@@ -456,7 +479,7 @@ impl Effects {
     }
 
     pub fn events(&self) -> Vec<Event> {
-        pick!(self.outputs, Output::Event(event) => event.clone())
+        self.events.clone()
     }
 }
 

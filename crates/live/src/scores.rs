@@ -30,7 +30,6 @@ struct Conduct {
     struck_at: Time,
     /// Whether it has delivered since it last failed.
     is_proven: bool,
-    delivered_at: Option<Time>,
     bans: u32,
     banned_until: Time,
 }
@@ -46,7 +45,6 @@ impl Scores {
     pub fn observe(&mut self, now: Time, peer: PeerId, service: Service) {
         let record = self.records.entry(peer).or_default();
         record.is_proven = service == Service::Delivered;
-        record.delivered_at = record.is_proven.then_some(now).or(record.delivered_at);
         let strikes = match service {
             Service::Delivered => return record.strikes = record.strikes.saturating_sub(1),
             Service::Late => 1,
@@ -93,7 +91,6 @@ impl Scores {
     pub fn is_doubted(&self, now: Time, peer: PeerId) -> bool {
         now < self.wary_until && !self.records.get(&peer).is_some_and(|record| record.is_proven)
     }
-
 
     pub fn check_invariants(&self) {
         assert!(self.records.values().all(|record| record.strikes <= MAX_STRIKES));

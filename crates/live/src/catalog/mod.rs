@@ -119,6 +119,18 @@ pub(crate) struct Catalog {
     sightings: sightings::Sightings,
 }
 
+#[cfg(test)]
+thread_local! {
+    /// How often a test has had a header's signature checked.
+    pub(crate) static CHECKS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
+fn check(header: Header, chain: &ChainId) -> Option<Checked<Header>> {
+    #[cfg(test)]
+    CHECKS.set(CHECKS.get() + 1);
+    Checked::header(header, chain)
+}
+
 fn first_in(slot: Slot) -> BlockId {
     BlockId { slot, root: Root::from_bytes([0; 32]) }
 }
@@ -239,9 +251,7 @@ impl Catalog {
     fn verify(&self, header: &Header) -> Result<Checked<Header>, Refusal> {
         match self.sightings.checked(header) {
             Some(checked) => Ok(checked),
-            None => {
-                self.checks.run(|| Checked::header(*header, &self.chain))?.ok_or(Refusal::Forged)
-            }
+            None => self.checks.run(|| check(*header, &self.chain))?.ok_or(Refusal::Forged),
         }
     }
 
@@ -251,7 +261,7 @@ impl Catalog {
             && members.is_validator(&header.proposer)
             && self.checks.sender().is_some_and(|peer| self.sightings.try_spend(cx.now, peer))
         {
-            let checked = Checked::header(header, &self.chain).ok_or(Refusal::Forged)?;
+            let checked = check(header, &self.chain).ok_or(Refusal::Forged)?;
             cx.report(Report::Header(Box::new(checked)));
             self.add_sighting(cx, checked, members);
         }

@@ -8,11 +8,6 @@ struct Rig {
     header: Header,
 }
 
-fn signed(peer: PeerId, header: &Header) -> (PublicKey, Signature) {
-    let receipt = Receipt::sign(&config(peer).chain, &key(peer), header.id(), set(0..32));
-    (receipt.signer, receipt.signature)
-}
-
 impl Rig {
     fn new(size: u32, slot: u64) -> Self {
         let mut world = World::linked(size);
@@ -21,21 +16,33 @@ impl Rig {
     }
 
     fn want(&mut self, peer: PeerId, lane: bool) -> Vec<(PeerId, Message)> {
-        let World { cx, config, custody, peers, .. } = &mut self.world;
-        self.dispersal.on_want(cx, peer, (&self.header, lane), config, custody, peers);
+        let World { cx, config, peers, .. } = &mut self.world;
+        self.dispersal.on_want(cx, peer, (&self.header, lane), config, peers);
         self.world.sent()
     }
 
     /// Returns the peers that get this node's receipt.
     fn keep_whole(&mut self) -> Vec<PeerId> {
-        let World { cx, config, catalog, custody, peers, .. } = &mut self.world;
-        custody.restore(&self.header, set(0..32));
-        self.dispersal.on_kept_whole(cx, catalog.get(self.header.id()).unwrap(), config, peers);
-        let receipt = Message::Receipts(self.header.id(), vec![signed(ME, &self.header)]);
-        pick!(self.world.sent(), (peer, message) if *message == receipt => *peer)
+        let World { cx, config, peers, .. } = &mut self.world;
+        let receipt = Receipt::sign(&config.chain, &config.key, self.header.id(), set(0..32));
+        self.dispersal.on_signed(cx, &self.header, &receipt, config, peers);
+        let expected = |peer| {
+            let signed = self.signed(ME);
+            let set_signature = signed.set_signature.filter(|_| peer != PROPOSER);
+            Message::Receipts(
+                self.header.id(),
+                List(vec![SignedReceipt { set_signature, ..signed }]),
+            )
+        };
+        let expected = [expected(ME), expected(PROPOSER)];
+        pick!(self.world.sent(), (peer, message) if *message == expected[usize::from(*peer == PROPOSER)] => *peer)
     }
 
-    fn hear(&mut self, peer: PeerId, receipt: (PublicKey, Signature)) -> Effects {
+    fn signed(&self, peer: PeerId) -> SignedReceipt {
+        receipt_by(peer, &self.header, &self.world.epoch)
+    }
+
+    fn hear(&mut self, peer: PeerId, receipt: SignedReceipt) -> Effects {
         let World { cx, config, overlays, peers, .. } = &mut self.world;
         let receipts = (self.header.id(), vec![receipt]);
         self.dispersal.on_receipts(cx, peer, receipts, config, overlays, peers);
@@ -95,15 +102,15 @@ fn a_collector_passes_on_one_checked_receipt_from_each_mate_in_batches() {
     rig.want(PROPOSER, true);
     let mut mates = rig.world.mates();
     let liar = mates.pop().unwrap();
-    let forged = (key(liar).public(), header.signature);
+    let forged = SignedReceipt { signature: header.signature, ..rig.signed(liar) };
     assert_eq!(rig.hear(liar, forged).offences(), [(liar, Offence::BadReceipt)]);
     let stranger = rig.world.members(rig.world.far_lane())[0];
     for &peer in mates.iter().chain(&mates).chain([&stranger]) {
-        assert!(rig.hear(peer, signed(peer, &header)).is_empty());
+        assert!(rig.hear(peer, rig.signed(peer)).is_empty());
     }
-    let batches = pick!(rig.tend(), (PROPOSER, Message::Receipts(_, batch)) => batch.clone());
-    assert_eq!(batches.len(), mates.len().div_ceil(Message::MAX_BATCH));
-    assert_eq!(batches.concat(), pick!(mates, mate => signed(*mate, &header)));
+    let batches = pick!(rig.tend(), (PROPOSER, Message::Receipts(_, batch)) => batch.0.clone());
+    assert_eq!(batches.len(), mates.len().div_ceil(Message::MAX_RECEIPTS));
+    assert_eq!(batches.concat(), pick!(mates, mate => rig.signed(*mate)));
     assert_eq!(rig.tend(), []);
 }
 
@@ -122,9 +129,9 @@ impl Rig {
 #[test]
 fn a_collector_asks_its_mates_again_for_a_proposer_that_has_lost_its_link() {
     let mut rig = Rig::new(16, SLOT);
-    let (header, asked) = (rig.header, rig.want(PROPOSER, true));
+    let asked = rig.want(PROPOSER, true);
     for &(mate, _) in &asked {
-        rig.hear(mate, signed(mate, &header));
+        rig.hear(mate, rig.signed(mate));
     }
     assert_eq!(rig.tend().len(), 1);
     rig.dispersal.on_link_down(PROPOSER);
@@ -174,4 +181,13 @@ fn a_request_for_the_receipts_of_an_old_block_brings_its_header() {
             matches!(first[..], [Message::Headers(it), Message::WantReceipts { .. }] if *it == [header])
         );
     }
+}
+
+#[test]
+fn a_receipt_is_not_repeated_once_its_chunks_are_lost() {
+    let mut rig = Rig::new(16, SLOT - 10);
+    rig.want(PeerId(2), false);
+    assert_eq!(rig.keep_whole(), [PeerId(2)]);
+    rig.dispersal.on_stock_lost(rig.header.id().root);
+    assert_eq!(rig.want(PeerId(3), false), []);
 }

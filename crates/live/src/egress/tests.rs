@@ -42,7 +42,7 @@ impl Rig {
     fn restart(&mut self, slot: u64, block_bytes: u64) {
         let now = self.world.now();
         self.egress = Egress::new(now, Tuning::default(), self.rate);
-        let id = self.world.know(header_by(ME, slot, block_bytes, 0)).header.id();
+        let id = self.world.know(header_by(ME, slot, block_bytes, 0)).id();
         let record = self.world.catalog.get(id).unwrap();
         assert_eq!(record.alias, OWN);
         self.egress.on_header(now, record, &self.world.peers.members);
@@ -156,7 +156,7 @@ fn items_keep_the_cap_and_cannot_starve_their_block_however_long_peers_flood() {
 fn a_node_that_stands_in_for_a_proposer_has_its_cap_but_always_what_is_needed() {
     for (relayed, most) in [(500_000, cap(1_000_000)), (2_000_000, 3_500_000)] {
         let mut rig = Rig::new(FAST);
-        let id = rig.world.know(header_by(PROPOSER, SLOT, 1_000_000, 0)).header.id();
+        let id = rig.world.know(header_by(PROPOSER, SLOT, 1_000_000, 0)).id();
         rig.piece(OWN, relayed);
         rig.egress.stand_in(START, rig.world.catalog.get(id).unwrap(), 1_200_000);
         rig.send_all(ms(6000));
@@ -225,7 +225,7 @@ fn a_spent_allowance_binds_until_the_cap_ends_and_is_not_renewed_by_publishing_a
 fn only_a_recent_block_of_its_last_life_makes_a_node_wait_and_no_peer_can_end_that() {
     let mut rig = Rig::new(FAST);
     rig.restart(MY_SLOT - 100, 0);
-    let id = rig.world.know(header(MY_SLOT + 1)).header.id();
+    let id = rig.world.know(header(MY_SLOT + 1)).id();
     rig.egress.on_header(START, rig.world.catalog.get(id).unwrap(), &rig.world.peers.members);
     assert_eq!([OWN, OTHER].map(|block| rig.egress.allowed_at(block)), [Time::ZERO; 2]);
     assert_eq!(rig.egress.affordable_handshakes(START), None);

@@ -22,8 +22,8 @@ use crate::{BlockId, IndexSet, PeerId, Time};
 /// A fetch that failed is tried again after this long, and twice as long each time.
 pub(super) const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The wait doubles so often at most: to 2 s while a client waits, and to a minute for repair.
-const CLIENT_DOUBLINGS: u32 = 2;
-const REPAIR_DOUBLINGS: u32 = 7;
+pub(super) const CLIENT_DOUBLINGS: u32 = 2;
+pub(super) const REPAIR_DOUBLINGS: u32 = 7;
 /// A link that offers a part is kept for this long after the last plan.
 const PART_LINGER: Duration = Duration::from_secs(2);
 

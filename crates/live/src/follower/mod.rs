@@ -32,17 +32,17 @@ use crate::wire::{Piece, PieceId, Stripe};
 use crate::{BlockId, Config, Dropped, Offence, Output, PeerId, Purpose, Time};
 
 /// An ordered block is asked for again if it has gained nothing for this long.
-const STALLED: Duration = Duration::from_secs(1);
+pub(crate) const STALLED: Duration = Duration::from_secs(1);
 /// However it gains, it is asked for again this often. One upstream may be dripping it,
 /// while the others have not been asked.
 const LATE: Duration = Duration::from_secs(2);
 /// After this long without gain a block is given up: over twice the time of its proposer's cap. If it is
 /// still ordered, what it has is kept until the upstreams have been idle for that long too.
-const GIVE_UP: Duration = Duration::from_secs(15);
+pub(crate) const GIVE_UP: Duration = Duration::from_secs(15);
 /// The upstreams that have brought nothing for this long, while another has, share this part of a ceiling.
 const IDLE: (Duration, f64) = (Duration::from_secs(2), 1.0 / 16.0);
 /// So many dropped blocks wait to be reported late: 15 s of the shortest slots. Then the oldest is at once.
-const MAX_DROPPED: usize = 150;
+pub(crate) const MAX_DROPPED: usize = 150;
 
 /// Why a block is being gathered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +95,11 @@ pub(crate) struct Follower {
 impl Follower {
     fn arrival(&self, root: Root) -> Option<&Arrival> {
         self.arrivals.iter().find(|arrival| arrival.id.root == root)
+    }
+
+    #[cfg(test)]
+    pub fn count(&self) -> usize {
+        self.arrivals.len()
     }
 
     /// What has come of a root so far.
@@ -362,6 +367,3 @@ impl Follower {
         given_up.into_iter().for_each(|root| self.end(root));
     }
 }
-
-#[cfg(test)]
-mod tests;

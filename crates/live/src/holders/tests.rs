@@ -1,4 +1,5 @@
 use super::*;
+use crate::Header;
 use crate::fixture::*;
 
 const URGENT: Seek = Seek { is_urgent: true, is_short: true };
@@ -10,9 +11,9 @@ fn sought() -> Root {
 
 /// The peers that are asked.
 fn seek_slot(world: &mut World, slot: u64, seek: Seek) -> Vec<PeerId> {
-    world.holders.seek(&mut world.cx, &header(slot), seek, &mut world.peers);
+    world.holders.seek(&mut world.cx, &header(slot).into(), seek, &mut world.peers);
     world.holders.check_invariants(&world.peers);
-    pick!(world.sent(), (peer, Message::Watch(_)) => *peer)
+    pick!(world.sent(), (peer, Message::Watch(_) | Message::WatchRoot(_)) => *peer)
 }
 
 fn seek_after(world: &mut World, wait: Duration) -> Vec<PeerId> {
@@ -56,9 +57,18 @@ fn a_peer_that_supplies_a_header_is_asked_at_once_and_only_once() {
     world.know(header(SLOT));
     world.effects();
     for _ in 0..2 {
-        world.holders.on_lead(&mut world.cx, PeerId(2), sought(), &world.catalog, &mut world.peers);
+        world.holders.on_lead(
+            &mut world.cx,
+            PeerId(2),
+            &header(SLOT).into(),
+            true,
+            &mut world.peers,
+        );
     }
-    assert_eq!(pick!(world.sent(), (peer, Message::Watch(_)) => *peer), [PeerId(2)]);
+    assert_eq!(
+        pick!(world.sent(), (peer, Message::Watch(_) | Message::WatchRoot(_)) => *peer),
+        [PeerId(2)]
+    );
     assert!(claim(&mut world, 2, set(0..9)));
 }
 
@@ -66,7 +76,7 @@ fn a_peer_that_supplies_a_header_is_asked_at_once_and_only_once() {
 fn a_lookup_whose_only_link_was_asked_as_a_lead_is_exhausted_after_a_wave() {
     let mut world = World::linked(2);
     world.know(header(SLOT));
-    world.holders.on_lead(&mut world.cx, PeerId(1), sought(), &world.catalog, &mut world.peers);
+    world.holders.on_lead(&mut world.cx, PeerId(1), &header(SLOT).into(), true, &mut world.peers);
     for is_exhausted in [false, true] {
         seek_after(&mut world, WAVE_GAP);
         assert_eq!(lookup(&world).is_exhausted(), is_exhausted);
@@ -241,7 +251,7 @@ fn only_a_few_lookups_keep_every_claim_and_they_take_turns() {
         let claims = |world: &mut World| {
             for header in &headers {
                 let root = header.id().root;
-                world.holders.seek(&mut world.cx, header, seek, &mut world.peers);
+                world.holders.seek(&mut world.cx, &(*header).into(), seek, &mut world.peers);
                 let lookup = world.holders.lookups.get_mut(&root).unwrap();
                 lookup.is_exhausted = true;
                 let answered = Asked { at: world.cx.now, wait: None };
@@ -305,7 +315,7 @@ fn a_peer_that_had_too_little_and_then_sends_the_header_is_asked_in_the_next_wav
     claim(&mut world, 1, set(0..31));
     claim(&mut world, 2, set(0..32));
     for peer in [1, 2].map(PeerId) {
-        world.holders.on_lead(&mut world.cx, peer, sought(), &world.catalog, &mut world.peers);
+        world.holders.on_lead(&mut world.cx, peer, &header(SLOT).into(), true, &mut world.peers);
     }
     assert_eq!(seek_after(&mut world, WAVE_GAP), [PeerId(1)]);
 }

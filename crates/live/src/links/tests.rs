@@ -230,9 +230,8 @@ fn an_acknowledgement_gives_the_round_trip_and_the_pieces_that_were_lost() {
 #[test]
 fn requests_beyond_a_peers_rate_are_declined_but_its_pieces_are_not() {
     let burst = (REQUESTS_PER_S * REQUEST_BURST.as_secs_f64()) as usize;
-    let sync = Message::Sync { first: 0, known: set(0..0), own: false };
     let headers = Message::Headers(vec![header(1); 5]);
-    for (message, price) in [(None, 1), (Some(headers), 5), (Some(sync.clone()), sync.price())] {
+    for (message, price) in [(None, 1), (Some(headers), 5)] {
         let mut world = one_link();
         let urgent = message.is_none();
         let taken = (0..999).take_while(|&nth| receive(&mut world, nth, urgent, message.clone()));
@@ -240,7 +239,6 @@ fn requests_beyond_a_peers_rate_are_declined_but_its_pieces_are_not() {
         assert_eq!(world.dropped(Dropped::FloodMessage), 1);
         assert!(receive(&mut world, 999, false, None));
     }
-    assert!(sync.price() > 5, "it can cost many packets");
 }
 
 #[test]
@@ -340,7 +338,7 @@ fn control_that_a_block_has_paid_for_does_not_wait_for_the_budget() {
     let sent_for = |paid_bytes| {
         let mut world = one_link();
         let Peers { links, capacity, .. } = &mut world.peers;
-        links.send(&mut world.cx, PEER, Message::Optional(200, vec![0; 500].into()));
+        links.send(&mut world.cx, PEER, Message::Headers(vec![header(1); 4]));
         let stamp = Stamp { number: 0, ticks: 0, urgent: true };
         links.on_stamped(&mut world.cx, PEER, stamp, 1500, Vec::new());
         let intake = |peer| capacity.intake(START, peer);

@@ -23,9 +23,9 @@ impl Rig {
 
     /// A network that counts as large, so that contacts are picked. Nobody is linked.
     pub fn large(validators: Vec<Validator>) -> Self {
-        let mut config = config(ME);
-        config.tuning.overlay.entries = (validators.len() - 1) as f64;
-        Self::of(World::with(config, epoch(validators), SLOT))
+        let mut all = crate::Tuning::default();
+        all.overlay.entries = (validators.len() - 1) as f64;
+        Self::of(World::tuned(config(ME), all, epoch(validators), SLOT))
     }
 
     pub fn of(world: World) -> Self {
@@ -174,11 +174,11 @@ fn a_node_whose_turn_can_be_a_surprise_keeps_a_sample_at_all_times() {
 
 #[test]
 fn a_proposer_draws_more_entries_where_each_would_have_too_much_to_copy() {
-    let mut config = config(ME);
-    config.tuning.overlay.entries = 16.0;
+    let mut all = crate::Tuning::default();
+    all.overlay.entries = 16.0;
     // Each of the eight lanes copies one block.
-    config.tuning.overlay.max_copies = 0.25;
-    let mut rig = Rig::of(World::with(config, epoch(validators(0..64)), SLOT));
+    all.overlay.max_copies = 0.25;
+    let mut rig = Rig::of(World::tuned(config(ME), all, epoch(validators(0..64)), SLOT));
     assert_eq!(rig.sample_after(20, Turn::Near).len(), 4);
 }
 

@@ -9,54 +9,46 @@ mod batches;
 mod blobs;
 mod bounds;
 mod chains;
-mod challenges;
 mod congestion;
 mod connections;
-mod debts;
 mod epochs;
-mod errands;
 mod explaining;
 mod fetching;
-mod inventory;
-mod leases;
-mod liars;
+mod following;
+mod hostile;
 mod lone;
-mod names;
 mod network;
+mod node;
 mod overdue;
 mod own_blobs;
-mod pace;
 mod publishing;
 mod rates;
-mod readiness;
-mod refill;
 mod relaying;
 mod roots;
-mod rosters;
 mod scripted;
 mod seeking;
-mod signing;
-mod silence;
-mod stand_ins;
 mod twins;
-mod verdicts;
 
+use crate::router::tests::node::{Job, News, Node};
+use crate::{BYTES_PER_MBIT, BlockId, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use swell_codec::Root;
 
 use self::network::Network;
 use super::*;
 use crate::fixture::*;
+use crate::wire::Packet;
 use crate::wire::{Hop, PieceId, Stamp};
 use crate::wire::{Message, Piece};
 use crate::{Answer, BlockState, Event, Incident, PublishError};
+use crate::{Header, IndexSet};
 
 /// Nodes 2 to 7, of eight.
 const OTHERS: std::ops::Range<usize> = 2..8;
 
 fn status_of(network: &Network, node: usize, block: &Sample) -> crate::BlockStatus {
-    let blocks = network.swarm(node).status().blocks;
-    blocks.into_iter().find(|status| status.slot == Some(block.header.slot)).unwrap()
+    network.swarm(node).block_status(block.id())
 }
 
 #[test]
@@ -77,14 +69,12 @@ fn a_block_reaches_everybody_and_their_disks_and_is_certified_within_the_propose
             node == 1
                 || (timing.first_chunk < timing.last_chunk && timing.last_chunk <= timing.verdict)
         );
-        assert_near(status.verdict_ms.unwrap(), timing.verdict.as_micros() as f64 / 1e3);
         let counters = network.swarm(node).counters();
         assert_eq!(counters.incidents.get(Incident::Repair), 0);
         let counted: u64 = counters.sent_bytes.iter().map(|(_, bytes)| bytes).sum();
         assert_eq!(counted, network.sent_bytes[node], "every byte is counted once");
         let counted: u64 = counters.received_bytes.iter().map(|(_, bytes)| bytes).sum();
         assert_eq!(counted, network.received_bytes[node]);
-        assert_eq!(network.swarm(node).header(block.id().root), Some(block.header));
     }
     let certificate = pick!(network.events[1], Event::Dispersed(c) => c.clone()).remove(0);
     assert_eq!(certificate.verify(&config(ME).chain, &network.epochs[0]), Ok(()));
@@ -101,7 +91,7 @@ fn an_idle_node_sleeps_until_housekeeping() {
     let mut network = Network::ready(4);
     network.publish(1, &Sample::new(SLOT, 32));
     network.run(ms(8000));
-    assert!((0..4).all(|node| network.swarm(node).tick_at == Time::NEVER));
+    assert!((0..4).all(|node| network.swarm(node).timers.tick_at == Time::NEVER));
     assert!(network.swarm(1).affordable_handshakes().is_none());
 }
 
@@ -115,7 +105,7 @@ fn a_block_gets_through_loss_and_past_a_node_that_has_just_died() {
     network.run(ms(4000));
     assert!(OTHERS.into_iter().all(|node| network.has(node, &block)));
     let status = network.swarm(0).status();
-    assert!(!status.ready && status.peers.iter().all(|peer| peer.silent));
+    assert!(!network.swarm(0).has_sources() && status.peers.iter().all(|peer| peer.silent));
     assert!(status.lanes.iter().all(|lane| lane.linked == 0 && lane.provider.is_none()));
 }
 
@@ -141,6 +131,7 @@ fn a_node_that_lost_its_disk_gets_its_lane_back_unasked_and_the_block_for_a_clie
     network.run(ms(5000));
     network.disks[2].clear();
     network.restart(2);
+    network.list(2, |_| true);
     network.run(ms(4000));
     let status = status_of(&network, 2, &block);
     assert_eq!((status.state, status.custody_chunks), (BlockState::Announced, 16));
@@ -161,50 +152,17 @@ fn a_restarted_node_answers_from_its_disk_alone_and_mends_what_the_disk_loses() 
     network.cut_off = None;
     network.run(ms(5000));
     network.disks[2].clear();
-    network.handle(2, Input::Lost(block.id(), set(0..64)));
+    network.handle(2, News::Lost(block.id(), set(0..64)));
     assert_eq!(status_of(&network, 2, &block).custody_chunks, 0);
     network.run(ms(5000));
     assert!(status_of(&network, 2, &block).custody_chunks >= 32);
 }
 
 #[test]
-fn a_node_publishes_only_in_its_turn_on_time_once_and_after_it_has_heard_from_its_peers() {
-    let mut network = Network::ready(4);
-    let block = Sample::new(SLOT, 32);
-    let max = config(ME).max_block_bytes;
-    let late = SLOT - config(ME).leeway();
-    let may = |network: &Network, slot, root| network.swarm(1).may_publish(slot, max, root);
-    assert_eq!([SLOT, late + 1].map(|slot| may(&network, slot, None)), [Ok(()), Ok(())]);
-    assert_eq!(
-        may(&network, late, None),
-        Err(PublishError::WrongTime { slot: late, current: SLOT })
-    );
-    assert_eq!(may(&network, MY_SLOT, None), Err(PublishError::OutOfTurn(MY_SLOT)));
-    let too_large = Err(PublishError::TooLarge { bytes: max + 1, max });
-    assert_eq!(network.swarm(1).may_publish(SLOT, max + 1, None), too_large);
-    network.publish(2, &block);
-    network.publish(1, &Sample::new(1, 32));
-    assert!((0..4).all(|node| network.events[node].is_empty()));
-    assert_eq!(network.swarm(1).next_turn(), Some(SLOT));
-
-    network.publish(1, &block);
-    network.run(ms(1000));
-    network.disks[1].clear();
-    network.restart(1);
-    assert_eq!(may(&network, SLOT, Some(root(0))), Err(PublishError::CatchingUp));
-    assert_eq!(network.swarm(1).affordable_handshakes(), Some(0));
-    network.run(ms(5000));
-    let signed = block.id().root;
-    assert_eq!(may(&network, SLOT, Some(root(0))), Err(PublishError::AlreadySigned(SLOT, signed)));
-    assert_eq!([Some(signed), None].map(|root| may(&network, SLOT, root)), [Ok(()), Ok(())]);
-    assert_eq!(network.swarm(1).next_turn(), Some(SLOT + 1));
-}
-
-#[test]
 fn a_header_that_comes_just_before_its_slot_or_its_epoch_is_taken_when_that_is_told() {
     let mut network = Network::ready(8);
     let early = Sample::new(SLOT + 5, 32);
-    network.handle(1, Input::Slot(SLOT + 5));
+    network.handle(1, News::Slot(SLOT + 5));
     network.publish(1, &early);
     network.run(ms(100));
     assert!(network.events[2].is_empty());
@@ -227,7 +185,7 @@ fn a_validator_joins_with_a_new_epoch_and_all_is_deleted_when_its_time_is_over()
     network.run(ms(1000));
     let status = network.swarm(4).status();
     assert_eq!((status.epoch, status.validators, status.lane), (SLOT + 1, 5, Some(0)));
-    assert!(status.ready && network.has(4, &block));
+    assert!(network.swarm(4).has_sources() && network.has(4, &block));
 
     network.begin_slot(SLOT + 1 + crate::RETAINED_SLOTS);
     assert!(!network.disks[4].is_empty());
@@ -261,7 +219,7 @@ fn a_certificate_is_made_again_when_a_late_epoch_changes_the_stakes() {
 
 #[test]
 fn a_node_is_ready_only_with_peers_and_half_of_the_lanes_and_about_their_slot() {
-    assert!(Network::ready(1).swarm(0).is_ready());
+    assert!(Network::ready(1).swarm(0).has_sources());
     let mut network = Network::ready(16);
     let status = network.swarm(0).status();
     assert_eq!((status.slot, status.peers.len(), status.lanes.len()), (SLOT, 15, 4));
@@ -271,20 +229,20 @@ fn a_node_is_ready_only_with_peers_and_half_of_the_lanes_and_about_their_slot() 
     let providers = pick!(status.lanes, crate::LaneStatus { provider: Some(key), .. } => *key);
     assert_eq!(providers.len(), 3);
     for key in providers {
-        assert!(network.swarm(0).is_ready());
+        assert!(network.swarm(0).has_sources());
         network.handle(0, Input::Disconnected(network.epochs[0].find(&key).unwrap()));
     }
-    assert!(!network.swarm(0).is_ready());
+    assert!(!network.swarm(0).has_sources());
 
     let mut network = Network::ready(4);
-    (1..4).for_each(|node| network.handle(node, Input::Slot(SLOT + 10)));
+    (1..4).for_each(|node| network.handle(node, News::Slot(SLOT + 10)));
     network.run(ms(20_000));
-    assert!(!network.swarm(0).is_ready() && network.swarm(1).is_ready());
+    assert!(!network.swarm(0).has_sources() && network.swarm(1).has_sources());
 }
 
 /// A lone swarm with a link to the proposer, which a test speaks for.
 struct Lone {
-    swarm: Live,
+    swarm: Node,
     packets: u16,
     messages: u16,
 }
@@ -295,7 +253,7 @@ impl Lone {
     }
 
     fn with(config: Config) -> Self {
-        let swarm = Live::new(config, epoch(validators(0..4)), SLOT, START);
+        let swarm = Node::new(config, epoch(validators(0..4)), SLOT, START);
         let mut lone = Self { swarm, packets: 0, messages: 0 };
         assert!(lone.connect(PROPOSER));
         lone
@@ -336,24 +294,12 @@ fn an_offender_loses_its_link_and_the_rest_of_its_packet_and_is_not_let_in_again
     let outputs: Vec<_> = std::iter::from_fn(|| lone.swarm.poll_output()).collect();
     let banned = |event: &Event| matches!(event, Event::Banned(PROPOSER, Offence::BadHeader));
     assert!(
-        matches!(&outputs[..], [Output::Close(PROPOSER), Output::Event(event)] if banned(event))
+        matches!(&outputs[..], [Job::Live(Output::Close(PROPOSER)), Job::Event(event)] if banned(event))
     );
     assert_eq!([1, 2, 0, 9].map(|peer| lone.connect(PeerId(peer))), [false, true, false, false]);
     assert_eq!(lone.dropped(Dropped::BannedPeer), 3);
     lone.swarm.handle(START, Input::Malformed(PeerId(2)));
     assert_eq!(lone.swarm.counters().offences.get(Offence::Malformed), 1);
-}
-
-#[test]
-fn a_restored_block_that_has_expired_is_not_listed_even_before_the_first_new_slot() {
-    let mut lone = Lone::new();
-    let oldest = lone.swarm.peers.members.oldest_slot();
-    for slot in [oldest - 1, oldest] {
-        let restored = Input::Restored { header: Box::new(header(slot)), chunks: set(0..1) };
-        lone.swarm.handle(START, restored);
-    }
-    let listed = lone.swarm.status().blocks.into_iter().map(|block| block.slot);
-    assert_eq!(Vec::from_iter(listed), [Some(oldest)]);
 }
 
 #[test]
@@ -363,7 +309,7 @@ fn a_request_for_an_unknown_or_expired_block_is_dropped_and_an_unwanted_piece_is
     let want =
         |slot| Message::Want { block: header(slot).id(), proofs: set(0..0), chunks: set(0..1) };
     lone.send(vec![Message::Headers(vec![header(oldest), header(oldest + 1)])], None);
-    lone.swarm.handle(START, Input::Slot(SLOT + 1));
+    lone.swarm.handle(START, News::Slot(SLOT + 1));
     for (slot, dropped) in [(oldest + 1, 0), (oldest, 1), (SLOT, 2)] {
         lone.send(vec![want(slot)], None);
         assert_eq!(lone.dropped(Dropped::Request), dropped);
@@ -392,7 +338,7 @@ fn a_block_that_a_client_has_long_waited_for_goes_live_only_if_a_peer_is_sending
     let late = header(SLOT);
     let goes_live = |waited, message| {
         let mut lone = Lone::new();
-        lone.swarm.handle(START.before(ms(waited)), Input::Fetch(late.id().root, Time::NEVER));
+        lone.swarm.handle(START.before(ms(waited)), News::Fetch(late.id().root, Time::NEVER));
         lone.send(vec![message], None);
         lone.swarm.transfers.live_alias(late.id()).is_some()
     };
@@ -435,17 +381,17 @@ fn do_odd_things(seed: u64) {
             0 => network.restart(node),
             1 => network.disconnect(node, rng.random_range(0..8)),
             2 => network.begin_slot(near + 1),
-            3 => network.handle(node, Input::Slot(near + rng.random_range(0..2) * 200)),
+            3 => network.handle(node, News::Slot(near + rng.random_range(0..2) * 200)),
             4 => {
                 network.add_epoch(near, 0..rng.random_range(2..=8), rng.random_range(1..3) / 2 + 1)
             }
-            5 => network.handle(node, Input::Lost(block.id(), set(0..rng.random_range(0..64)))),
+            5 => network.handle(node, News::Lost(block.id(), set(0..rng.random_range(0..64)))),
             6 => network.disks[node].clear(),
             7 => network.cut_off = rng.random_bool(0.5).then_some(node),
             8 => network.loss = rng.random_range(0.0..0.3),
             9 => network.work_time = ms(rng.random_range(0..2000)),
             10 => network.disk_errors = rng.random_range(0.0..0.5),
-            11 | 12 => network.handle(node, Input::Fetch(block.id().root, network.now + ms(5000))),
+            11 | 12 => network.handle(node, News::Fetch(block.id().root, network.now + ms(5000))),
             13 => network.publish(1, block),
             _ => {
                 blocks.push(if seed.is_multiple_of(3) {

@@ -1,10 +1,8 @@
 use super::*;
-use crate::agreement::ROSTERS;
-use crate::catalog::UNSURE;
 use crate::fixture::*;
-use crate::router::STANDING;
+use crate::seam::Command;
 use crate::wire::PieceId;
-use crate::{Engine, Input, Live, PublishError};
+use crate::{Input, Live};
 
 const FOLLOWER: FollowerId = FollowerId(3);
 const HALF: Stripe = Stripe { index: 1, count: 2 };
@@ -86,7 +84,8 @@ struct Rig {
 
 impl Rig {
     fn new(size: u32, slot: u64) -> Self {
-        let mut swarm = Live::new(config(ME), epoch(validators(0..size)), slot, START);
+        let mut swarm =
+            Live::new(config(ME), Default::default(), epoch(validators(0..size)), slot, START);
         let peer = FOLLOWER.connection();
         swarm.handle(START, Input::Connected { peer, packet_bytes: PACKET_BYTES, version: 2 });
         let (heard, pieces, outputs) = Default::default();
@@ -101,6 +100,7 @@ impl Rig {
             while let Some(packet) = self.link.poll(self.now, intake, &mut Vec::new()) {
                 self.swarm.handle(self.now, Input::Packet(FOLLOWER.connection(), packet));
             }
+            self.swarm.run_timers(self.now);
             while let Some((_, packet)) = self.swarm.poll_transmit(self.now) {
                 packet.ack.and_then(|it| self.link.acknowledged(self.now, &it, &mut Vec::new()));
                 self.pieces.extend(packet.piece.map(|piece| piece.id));
@@ -116,49 +116,15 @@ impl Rig {
 }
 
 #[test]
-fn a_follower_is_no_peer_and_cannot_tell_a_node_that_it_may_sign() {
+fn a_follower_is_no_peer_and_its_headers_are_ignored() {
     let mut rig = Rig::new(2, MY_SLOT);
     rig.say(Message::Subscribe { epoch: 0, limit: 9 }, ms(500));
     rig.say(Message::Headers(vec![header(MY_SLOT - 1)]), ms(10));
-    rig.say(Message::Synced { slot: MY_SLOT, has_blocks: true }, ms(500));
     let status = rig.swarm.status();
     assert_eq!((status.followers, status.peers.len(), status.subscribers), (1, 0, 0));
-    assert!(rig.heard.iter().all(|it| matches!(it, Message::Optional(ROSTERS, _))));
-    assert!(status.blocks.is_empty());
-    assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
-    // It may have published, so it has not spoken yet.
-    rig.say(Message::Synced { slot: MY_SLOT, has_blocks: true }, ms(10_000));
-    rig.heard.retain(|it| !matches!(it, Message::Synced { slot: MY_SLOT, has_blocks: false }));
-    let tags = pick!(rig.heard, Message::Optional(tag, _) => *tag);
-    assert_eq!((tags, rig.heard.len()), (vec![ROSTERS, STANDING, UNSURE, STANDING], 4));
-    assert_eq!(rig.swarm.may_publish(MY_SLOT, 1, None), Err(PublishError::CatchingUp));
-}
-
-/// What a follower hears, beside rosters and where the chain stands, while its upstream goes through 20 slots in 10 s and then stays.
-fn told_of_slots() -> Vec<Message> {
-    let mut rig = Rig::new(2, SLOT);
-    for slot in SLOT + 1..=SLOT + 20 {
-        rig.say(Message::Sync { first: SLOT, known: IndexSet::EMPTY, own: true }, ms(500));
-        rig.swarm.handle(rig.now, Input::Slot(slot));
-    }
-    rig.say(Message::Keep(true), ms(10_000));
-    rig.heard
-        .into_iter()
-        .filter(|it| !matches!(it, Message::Optional(ROSTERS | STANDING | UNSURE, _)))
-        .collect()
-}
-
-#[test]
-fn a_follower_is_told_the_slot_as_it_connects_and_now_and_then_as_that_moves_but_not_for_asking() {
-    let heard = told_of_slots();
-    let slots = pick!(heard, Message::Synced { slot, has_blocks: false } => *slot - SLOT);
-    assert_eq!((heard.len(), slots), (9, vec![0, 0, 3, 6, 9, 12, 15, 18, 20]));
-}
-
-#[test]
-#[should_panic(expected = "a follower is told more")]
-fn known_issue_w5_a_follower_is_told_only_of_blocks_and_rosters() {
-    assert_eq!(told_of_slots(), [], "a follower is told more");
+    assert_eq!(rig.heard, []);
+    let mut reports = std::iter::from_fn(|| rig.swarm.poll_report());
+    assert!(reports.all(|it| matches!(it, Report::LinkUp(_) | Report::Tick(_))));
 }
 
 #[test]
@@ -174,27 +140,16 @@ fn a_proposer_sends_followers_nothing_of_its_block_until_that_is_certified_or_th
 }
 
 #[test]
-fn a_follower_is_told_again_what_its_upstream_goes_by_when_that_changes() {
-    let (mut rig, first) = (Rig::new(2, SLOT), epoch(validators(0..2)));
-    let roster = crate::Roster::new(validators(0..3)).unwrap();
-    let next = first.next(SLOT + 9, roster, [1; 32], std::sync::Arc::new(crate::Told));
-    rig.swarm.handle(START, Input::Epoch(next.into()));
-    rig.say(Message::Keep(true), ms(500));
-    assert_eq!(pick!(rig.heard, Message::Optional(ROSTERS, it) => it.len()), [24, 52]);
-}
-
-#[test]
 fn an_old_block_is_read_from_the_disk_a_little_at_a_time() {
     let (mut rig, block) = (Rig::new(1, SLOT), Sample::new(SLOT - 10, 512));
-    let restored = Input::Restored { header: Box::new(block.header), chunks: set(0..512) };
-    rig.swarm.handle(START, restored);
-    rig.say(Message::Find(block.id().root), ms(10));
-    assert_eq!(pick!(rig.heard, Message::Announce(_, it) => it.id()), [block.id()]);
-    rig.say(Message::Follow(block.id(), HALF), ms(100));
+    rig.swarm.obey(START, Command::Stored(block.header.commitment, set(0..512)));
+    rig.say(Message::WatchRoot(block.id().root), ms(10));
+    assert_eq!(pick!(rig.heard, Message::AnnounceRoot(_, it) => *it), [block.id().root]);
+    rig.say(Message::Follow(BlockId::of_root(block.id().root), HALF), ms(100));
     for _ in 0..4 {
-        let outputs = std::mem::take(&mut rig.outputs);
-        for asked in pick!(outputs, Output::Load(_, asked) => asked.clone()) {
-            rig.swarm.handle(rig.now, Input::Loaded(block.id(), Ok(block.pieces(&asked))));
+        let reports = Vec::from_iter(std::iter::from_fn(|| rig.swarm.poll_report()));
+        for asked in pick!(reports, Report::Read(_, asked) => asked.clone()) {
+            rig.swarm.obey(rig.now, Command::Read(block.id().root, Ok(block.pieces(&asked))));
         }
         rig.say(Message::Keep(true), ms(1500));
     }
@@ -205,7 +160,7 @@ fn an_old_block_is_read_from_the_disk_a_little_at_a_time() {
 fn a_follower_may_have_only_so_many_blocks_open() {
     let (mut world, mut serving) = (World::new(4), Serving::default());
     let cx = &mut Cx::new(START, [0; 32]);
-    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
+    serving.on_connected(cx, FOLLOWER, PACKET_BYTES);
     for slot in SLOT - 1 - MAX_FEEDS as u64..SLOT {
         serving.on_follow(cx, FOLLOWER, (world.know(header(slot)), slot % 2 == 0), HALF, false);
     }
@@ -220,7 +175,9 @@ fn a_follower_with_no_other_upstream_goes_first_once_for_each_new_block() {
     let (held, record) = (holding(&block, 0..512), world.know(block.header));
     let (mut serving, cx) = (Serving::default(), &mut Cx::new(START, [0; 32]));
     let earlier = record.seen_at.before(NANO);
-    [FOLLOWER, SOLE].into_iter().for_each(|id| serving.on_connected(earlier, id, PACKET_BYTES));
+    [FOLLOWER, SOLE]
+        .into_iter()
+        .for_each(|id| serving.on_connected(&mut Cx::new(earlier, [0; 32]), id, PACKET_BYTES));
     let mut pieces_of_sole = || {
         for (id, stripe) in [(FOLLOWER, HALF), (SOLE, Stripe { index: 0, count: 1 })] {
             serving.on_stop(id, block.id().root);
@@ -266,30 +223,11 @@ fn a_follower_that_says_stop_gets_no_more_and_one_that_goes_leaves_nothing_behin
 }
 
 #[test]
-fn the_chain_hears_what_a_follower_wants_and_that_takes_half_of_the_room_for_supplied_blocks_at_most()
- {
-    let mut rig = Rig::new(1, SLOT);
-    rig.say(Message::Keep(true), ms(300));
-    for number in 0..200 {
-        if number == 0 || number == 199 {
-            rig.say(Message::Find(root(number)), ms(600));
-        }
-        let header = rig.swarm.stand_in(header_by(ME, 0, number as u64, 0).commitment).unwrap();
-        rig.swarm.handle(rig.now, Input::Supplied(header.into(), IndexSet::EMPTY));
-    }
-    let [asked, other] = [200, 201].map(|number| header_by(ME, 0, number, 0).commitment);
-    rig.say(Message::Find(asked.root()), ms(600));
-    assert!(rig.swarm.stand_in(asked).is_none() && rig.swarm.stand_in(other).is_some());
-    let wanted = pick!(rig.outputs, Output::Event(crate::Event::Wanted(root)) => *root);
-    assert_eq!(wanted, [root(0), root(199), asked.root()]);
-}
-
-#[test]
 fn a_loss_goes_to_its_own_feed_and_a_follower_that_takes_no_messages_is_dropped() {
     let (block, mut world) = (Sample::new(SLOT, 32), World::new(4));
     let (held, record) = (holding(&block, 0..64), world.know(block.header));
     let (mut serving, cx) = (Serving::default(), &mut Cx::new(START, [0; 32]));
-    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
+    serving.on_connected(cx, FOLLOWER, PACKET_BYTES);
     serving.on_follow(cx, FOLLOWER, (record, true), HALF, false);
     let seat = &mut serving.seats[0];
     drain(&mut seat.feeds[0], &held, true);
@@ -297,66 +235,24 @@ fn a_loss_goes_to_its_own_feed_and_a_follower_that_takes_no_messages_is_dropped(
     seat.on_lost(vec![lost(record.alias, 1), lost(record.alias + 1, 3)]);
     assert_eq!(drain(&mut seat.feeds[0], &held, true), [PieceId::Chunk(1)]);
 
-    assert!(serving.tend(cx, |_| true).is_empty());
+    assert!(serving.tend(cx).is_empty());
     (0..10_000).for_each(|_| serving.send(FOLLOWER, Message::Keep(true)));
-    assert_eq!(serving.tend(cx, |_| true), [FOLLOWER]);
-}
-
-#[test]
-fn searches_for_followers_are_few_and_a_root_rests_between_them() {
-    let mut serving = Serving::default();
-    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
-    let mut may = |after, number| {
-        serving.may_search(START + SEARCH_GAP + after, FOLLOWER, root(number)).is_some()
-    };
-    assert_eq!([may(ms(0), 1), may(NANO, 2), may(SEARCH_GAP, 2)], [true, false, true]);
-    assert_eq!([may(SEARCH_REST - NANO, 1), may(SEARCH_REST, 1)], [false, true]);
+    assert_eq!(serving.tend(cx), [FOLLOWER]);
 }
 
 #[test]
 fn a_loan_lasts_for_as_long_as_a_follower_takes_to_fetch_it() {
     let (mut rig, block) = (Rig::new(1, SLOT), Sample::new(SLOT, 8192));
     rig.say(Message::Keep(true), ms(300));
-    rig.say(Message::Find(block.id().root), ms(600));
-    rig.swarm.handle(rig.now, Input::Lent(block.encoded.clone()));
-    rig.say(Message::Find(block.id().root), ms(100));
-    rig.say(Message::Follow(block.id(), Stripe { index: 0, count: 1 }), ms(6000));
+    rig.say(Message::WatchRoot(block.id().root), ms(600));
+    rig.swarm.obey(rig.now, Command::Lend(block.encoded.clone(), vec![FOLLOWER.connection()]));
+    rig.say(Message::WatchRoot(block.id().root), ms(100));
+    rig.say(
+        Message::Follow(BlockId::of_root(block.id().root), Stripe { index: 0, count: 1 }),
+        ms(6000),
+    );
     let sent = chunks(&rig.pieces).len();
     assert!((1..8192).contains(&sent), "{sent}");
     (0..20).for_each(|_| rig.say(Message::Keep(true), ms(1000)));
     assert_eq!(chunks(&rig.pieces).len(), 8192);
-    assert!(rig.swarm.status().blocks.is_empty());
-}
-
-#[test]
-fn a_follower_is_told_whether_its_upstream_has_caught_up() {
-    for (size, is_unsure) in [(2, 1), (1, 0)] {
-        let mut rig = Rig::new(size, SLOT);
-        rig.say(Message::Keep(true), ms(10_000));
-        let said = pick!(rig.heard, Message::Optional(UNSURE, bytes) => bytes[0]);
-        assert_eq!(said.last().unwrap_or(&0), &is_unsure);
-    }
-}
-
-#[test]
-fn followers_that_do_not_search_leave_their_turns_to_one_that_does() {
-    let mut serving = Serving::default();
-    (0..30).for_each(|id| serving.on_connected(START, FollowerId(id), PACKET_BYTES));
-    for turn in 0..10 {
-        let now = START + 2 * SEARCH_REST + turn * SEARCH_GAP;
-        assert!(serving.may_search(now, FOLLOWER, root(turn as usize)).is_some());
-    }
-}
-
-#[test]
-fn late_headers_do_not_pile_up_on_a_link_that_takes_none() {
-    let (mut world, mut serving) = (World::new(4), Serving::default());
-    serving.on_connected(START, FOLLOWER, PACKET_BYTES);
-    (0..800).for_each(|_| serving.on_late_header(&mut world.cx, header(SLOT).id()));
-    for _ in 0..100 {
-        for (id, _) in serving.take_late(world.now() + LATE_PAUSE) {
-            serving.send(id, Message::Announce(1, Box::new(header(SLOT))));
-        }
-    }
-    assert!((1..LATE_BACKLOG + MAX_LATE.0).contains(&serving.seats[0].session.link.backlog()));
 }

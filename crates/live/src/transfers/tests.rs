@@ -4,6 +4,7 @@ use super::turns::MAX_READS;
 use super::waiting::PROOF_PATIENCE;
 use super::*;
 use crate::fixture::*;
+use crate::seam::Report;
 use crate::signal::Demand;
 use crate::wire::Message;
 use crate::wire::PieceId::{Chunk, Proof};
@@ -21,11 +22,11 @@ pub struct Rig {
 }
 
 pub fn saves(effects: &Effects) -> Vec<IndexSet> {
-    pick!(effects.outputs, Output::Save(_, chunks) => chunks.indexes())
+    pick!(effects.reports, Report::Chunks(_, pieces) => pieces.chunks.iter().map(|it| it.index()).collect())
 }
 
 pub fn loads(effects: &Effects) -> Vec<IndexSet> {
-    pick!(effects.outputs, Output::Load(_, chunks) => chunks.clone())
+    pick!(effects.reports, Report::Read(_, chunks) => chunks.clone())
 }
 
 /// How many chunks of each slot are asked for by name.
@@ -42,10 +43,15 @@ impl Rig {
         let far_lane = world.far_lane();
         let mut members = world.members(far_lane).into_iter();
         let stranger = members.find(|&peer| peer != world.provider(far_lane)).unwrap();
-        Self { transfers: Transfers::new(&world.config), world, far_lane, stranger }
+        Self {
+            transfers: Transfers::new(&world.config, &Default::default()),
+            world,
+            far_lane,
+            stranger,
+        }
     }
 
-    /// Calls the blocks, and passes their saves and reads on to custody.
+    /// Calls the blocks, and passes their reads on to custody.
     pub fn call(&mut self, call: impl FnOnce(&mut Transfers, &mut Cx, &Env)) -> Effects {
         self.world.call(|cx, env| call(&mut self.transfers, cx, env));
         self.settle()
@@ -53,28 +59,26 @@ impl Rig {
 
     fn settle(&mut self) -> Effects {
         let mut effects = self.world.effects();
-        let World { cx, custody, .. } = &mut self.world;
+        let World { cx, stock, .. } = &mut self.world;
         for signal in std::mem::take(&mut effects.signals) {
             match signal {
-                Signal::Save(header, chunks) => custody.save(cx, header, chunks),
-                Signal::Load(id, chunks) => custody.load(cx, id, chunks),
+                Signal::Load(root, chunks) => stock.read(cx, root, &chunks),
                 other => effects.signals.push(other),
             }
         }
-        effects.outputs.extend(self.world.effects().outputs);
-        self.world
-            .call_with_catalog(|_, catalog, env| self.transfers.check_invariants(catalog, env));
+        effects.reports.extend(self.world.effects().reports);
+        self.world.call(|_, env| self.transfers.check_invariants(env));
         effects
     }
 
     fn open(
         &mut self,
         header: Header,
-        open: impl FnOnce(&mut Transfers, &mut Cx, &Record, &Catalog, &Env),
+        open: impl FnOnce(&mut Transfers, &mut Cx, &Record, &Env),
     ) -> Effects {
         self.world.know(header);
-        self.world.call_with_catalog(|cx, catalog, env| {
-            open(&mut self.transfers, cx, catalog.get(header.id()).unwrap(), catalog, env)
+        self.world.call(|cx, env| {
+            open(&mut self.transfers, cx, env.catalog.get(header.id()).unwrap(), env)
         });
         self.settle()
     }
@@ -84,27 +88,28 @@ impl Rig {
     }
 
     pub fn fetch(&mut self, header: Header, goal: Goal) -> Effects {
-        self.open(header, |transfers, cx, record, _, env| transfers.fetch(cx, record, goal, env))
+        self.open(header, |transfers, cx, record, env| transfers.fetch(cx, record, goal, env))
     }
 
     /// The blocks that must leave if this one is to be fetched for a client now, unless it must wait.
     pub fn apply(&mut self, header: Header, attempts: u32) -> Option<Vec<BlockId>> {
         self.world.call(|cx, env| {
-            let place = Place::new(&header, &Goal::Block, env);
-            let applicant = Applicant { id: header.id(), place, is_for_client: true, attempts };
+            let place = Place::new(header.commitment, &Goal::Block, env);
+            let applicant =
+                Applicant { root: header.id().root, place, is_for_client: true, attempts };
             self.transfers.places(cx.now, |_| true).apply(&applicant, env)
         })
     }
 
     pub fn publish(&mut self, block: &Sample) -> Effects {
         let encoded = block.encoded.clone();
-        self.open(block.header, |transfers, cx, record, _, env| {
+        self.open(block.header, |transfers, cx, record, env| {
             transfers.publish(cx, record, encoded, env)
         })
     }
 
     pub fn want(&mut self, peer: PeerId, header: Header, chunks: IndexSet) -> Effects {
-        self.open(header, |transfers, cx, record, _, env| {
+        self.open(header, |transfers, cx, record, env| {
             transfers.on_want(cx, peer, record.named(), (&IndexSet::EMPTY, &chunks), env)
         })
     }
@@ -143,18 +148,11 @@ impl Rig {
         block
     }
 
-    pub fn saved(&mut self, block: &Sample, result: Result<(), crate::DiskError>) {
-        let World { cx, custody, config, .. } = &mut self.world;
-        custody.on_saved(cx, block.id(), result, config);
-        self.world.effects();
-    }
-
     pub fn loaded(&mut self, block: &Sample, chunks: &IndexSet) -> Effects {
-        let result = Ok(block.pieces(chunks));
-        self.world.custody.on_loaded(&mut self.world.cx, block.id(), &result);
-        self.call(|transfers, cx, env| {
-            transfers.on_loaded(cx, block.id(), result.as_ref().ok(), env)
-        })
+        let (root, pieces, stock) = (block.id().root, block.pieces(chunks), &mut self.world.stock);
+        let damaged = stock.on_read(root, Some(&pieces));
+        stock.replace(block.header.commitment, stock.chunks(root).difference(&damaged));
+        self.call(|transfers, cx, env| transfers.on_loaded(cx, root, Some(&pieces), env))
     }
 
     pub fn tick_after(&mut self, span: Duration) -> Effects {
@@ -204,10 +202,10 @@ fn a_header_goes_live_only_if_it_is_new_and_its_slots_and_this_node_needs_it_and
     assert!(!goes_live(header(OLD), &|_| {}));
     assert!(!goes_live(header_by(PeerId(2), SLOT, 9, 0), &|_| {}));
     assert!(!goes_live(fresh, &|rig| _ = rig.fetch(fresh, Goal::Block)));
-    assert!(!goes_live(fresh, &|rig| rig.world.custody.restore(&fresh, set(0..32))));
+    assert!(!goes_live(fresh, &|rig| rig.world.store(&fresh, set(0..32))));
     assert!(!goes_live(fresh, &|rig| _ = rig.world.add_epoch(SLOT, validators(1..9), 0)));
     assert!(!goes_live(fresh, &|rig| {
-        rig.world.catalog.on_verdict(&mut rig.world.cx, block.id(), &block.verdict())
+        rig.world.catalog.on_verdict(START, block.id());
     }));
 }
 
@@ -293,7 +291,7 @@ fn a_chunks_sender_is_asked_for_an_overdue_proof_and_at_last_the_chunk_is_droppe
 fn a_request_for_pieces_that_the_block_does_not_have_is_an_offence() {
     for (proofs, chunks, offences) in [(64, 64, 0), (65, 0, 1), (0, 65, 1)] {
         let mut rig = Rig::new();
-        let effects = rig.open(header(OLD), |transfers, cx, record, _, env| {
+        let effects = rig.open(header(OLD), |transfers, cx, record, env| {
             transfers.on_want(cx, PROPOSER, record.named(), (&set(0..proofs), &set(0..chunks)), env)
         });
         assert_eq!(effects.offences().len(), offences);
@@ -383,7 +381,7 @@ fn only_a_few_reads_for_askers_are_under_way() {
     let mut rig = Rig::new();
     assert!(!rig.needs_ticks());
     for slot in 1..10 {
-        rig.world.custody.restore(&header(slot), set(0..32));
+        rig.world.store(&header(slot), set(0..32));
         rig.want(rig.stranger, header(slot), set(0..5));
     }
     assert_eq!(loads(&rig.tick_after(NANO)), vec![set(0..5); MAX_READS]);
@@ -406,11 +404,12 @@ fn a_block_is_under_way_only_if_its_fetch_will_bring_what_is_needed() {
     assert!(rig.needs_ticks());
     rig.fetch(block.header, Goal::Block);
     assert_eq!(under_way(&rig), [true, true]);
-    assert!(rig.transfers.answer(block.id().root).is_none());
+    assert!(rig.transfers.verdict(block.id().root).is_none());
     rig.verdict(&block);
     assert_eq!(under_way(&rig), [true, true]);
     assert!(
-        rig.transfers.answer(block.id().root).is_some() && rig.transfers.answer(root(0)).is_none()
+        rig.transfers.verdict(block.id().root).is_some()
+            && rig.transfers.verdict(root(0)).is_none()
     );
 }
 
@@ -419,10 +418,11 @@ fn askers_take_turns_at_the_disk_however_many_blocks_each_asks_for() {
     let mut rig = Rig::new();
     let blocks = Vec::from_iter((1..=49).map(|slot| Sample::new(slot, 32)));
     for (block, nth) in blocks.iter().zip(0..) {
-        rig.world.custody.restore(&block.header, set(0..32));
+        rig.world.store(&block.header, set(0..32));
         rig.want(PeerId(2 + nth / 16), block.header, set(0..1));
     }
-    let read = pick!(rig.tick_after(NANO).outputs, Output::Load(id, _) => id.slot);
+    let slot_of = |root| blocks.iter().find(|it| it.id().root == root).unwrap().header.slot;
+    let read = pick!(rig.tick_after(NANO).reports, Report::Read(root, _) => slot_of(*root));
     assert_eq!(sorted(read.iter().map(|slot| (slot - 1) / 16)), [0, 1, 2, 3]);
 }
 

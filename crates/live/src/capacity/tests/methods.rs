@@ -46,7 +46,7 @@ impl Node {
         change(&mut config);
         let mut world = World::linked(16);
         Self {
-            capacity: Capacity::new(&mut world.cx, &config),
+            capacity: Capacity::new(&mut world.cx, &config, Default::default()),
             known: CONTACTS,
             contacts: CONTACTS.map(PeerId).collect(),
             world,

@@ -79,7 +79,7 @@ impl Model {
             steady: 0.0,
             is_captured: false,
             padding_bytes: 0.0,
-            capacity: Capacity::new(&mut cx, &config(ME)),
+            capacity: Capacity::new(&mut cx, &config(ME), Default::default()),
             cx,
             tick_at: Time::ZERO,
             paid_at: Time::ZERO,

@@ -9,9 +9,8 @@ struct Rig {
     dispersal: Dispersal,
 }
 
-fn signed(peer: PeerId) -> (PublicKey, Signature) {
-    let receipt = Receipt::sign(&config(peer).chain, &key(peer), header(MY_SLOT).id(), set(0..32));
-    (receipt.signer, receipt.signature)
+fn signed(peer: PeerId, rig: &Rig) -> SignedReceipt {
+    receipt_by(peer, &header(MY_SLOT), &rig.world.epoch)
 }
 
 fn certificates(effects: &Effects) -> Vec<Arc<Certificate>> {
@@ -41,7 +40,7 @@ impl Rig {
         self.world.effects()
     }
 
-    fn hear(&mut self, peer: u32, receipts: Vec<(PublicKey, Signature)>) -> Effects {
+    fn hear(&mut self, peer: u32, receipts: Vec<SignedReceipt>) -> Effects {
         let World { cx, config, overlays, peers, .. } = &mut self.world;
         let receipts = (header(MY_SLOT).id(), receipts);
         self.dispersal.on_receipts(cx, PeerId(peer), receipts, config, overlays, peers);
@@ -49,7 +48,7 @@ impl Rig {
     }
 
     fn sign(&mut self, peer: u32) -> Effects {
-        self.hear(peer, vec![signed(PeerId(peer))])
+        self.hear(peer, vec![signed(PeerId(peer), self)])
     }
 
     fn tend_at(&mut self, after: Duration) -> Effects {
@@ -88,7 +87,7 @@ fn the_proposer_strangers_repeats_and_validators_without_stake_count_for_nothing
     let mut list = validators(0..4);
     list[1].stake = 0;
     let mut rig = Rig::new(list, 3);
-    let receipts = [0, 99, 1, 2, 2].map(|peer| signed(PeerId(peer))).to_vec();
+    let receipts = [0, 99, 1, 2, 2].map(|peer| signed(PeerId(peer), &rig)).to_vec();
     let effects = rig.hear(1, receipts);
     assert!(certificates(&effects).is_empty() && effects.offences().is_empty());
     assert_eq!(certificates(&rig.sign(3))[0].receipts.len(), 2);
@@ -97,8 +96,35 @@ fn the_proposer_strangers_repeats_and_validators_without_stake_count_for_nothing
 #[test]
 fn a_forged_receipt_is_the_offence_of_whoever_passed_it_on() {
     let mut rig = Rig::new(validators(0..4), 3);
-    let forged = (signed(PeerId(2)).0, signed(PeerId(3)).1);
-    assert_eq!(rig.hear(1, vec![forged]).offences(), [(PeerId(1), Offence::BadReceipt)]);
+    let (good, other) = (signed(PeerId(2), &rig), signed(PeerId(3), &rig));
+    let forgeries = [
+        SignedReceipt { signature: other.signature, ..good },
+        SignedReceipt { set: (0, 0), ..good },
+        SignedReceipt { set_signature: None, ..good },
+    ];
+    for forged in forgeries {
+        assert_eq!(rig.hear(1, vec![forged]).offences(), [(PeerId(1), Offence::BadReceipt)]);
+    }
+}
+
+#[test]
+fn signers_that_have_a_later_set_count_only_once_the_proposer_has_it_too() {
+    for is_collected in [false, true] {
+        let (mut rig, mut others) = (Rig::new(validators(0..4), 3), World::new(4));
+        let later = others.add_epoch(MY_SLOT, validators(0..4), 0);
+        for signer in 1..=3 {
+            let [old, new] = [&rig.world.epoch, &later]
+                .map(|it| receipt_by(PeerId(signer), &header(MY_SLOT), it));
+            assert!(
+                certificates(&rig.hear(if is_collected { 1 } else { signer }, vec![new, old]))
+                    .is_empty()
+            );
+        }
+        assert!(certificates(&rig.tend_at(PATIENCE)).is_empty());
+        rig.world.add_epoch(MY_SLOT, validators(0..4), 0);
+        rig.dispersal.on_epoch(rig.world.now(), MY_SLOT, &rig.world.peers);
+        assert_eq!(certificates(&rig.tend_at(PATIENCE))[0].receipts.len(), 3);
+    }
 }
 
 #[test]
@@ -106,13 +132,13 @@ fn a_block_has_spread_when_over_two_thirds_of_the_contacts_have_signed_for_thems
     let mut rig = Rig::new(validators(0..13), 12);
     assert!(!(1..=8).any(|peer| has_spread(&rig.sign(peer))));
     assert!(!rig.dispersal.is_needed());
-    assert!(rig.hear(1, vec![signed(PeerId(9))]).is_empty());
+    assert!(rig.hear(1, vec![signed(PeerId(9), &rig)]).is_empty());
     assert!(has_spread(&rig.sign(9)) && !has_spread(&rig.sign(10)));
 
     let mut rig = Rig::new(validators(0..12), 3);
     assert_eq!((1..=3).filter(|&peer| has_spread(&rig.sign(peer))).count(), 1);
     assert!(!has_spread(&rig.tend_at(NANO)));
-    let rest = [4, 5].map(|peer| signed(PeerId(peer))).to_vec();
+    let rest = [4, 5].map(|peer| signed(PeerId(peer), &rig)).to_vec();
     assert_eq!(certificates(&rig.hear(1, rest)).len(), 1, "receipts still count after that");
 }
 

@@ -141,7 +141,7 @@ fn probes_back_off_and_silence_takes_both_several_of_them_and_some_time() {
 #[test]
 fn messages_fill_packets_without_overfilling_them() {
     let large = Message::Announce(1, Box::new(header(1)));
-    let huge = Message::Optional(200, vec![0; 3000].into());
+    let huge = Message::Holding(header(1).id(), (0..24_000).step_by(2).collect());
     for (message, packet_bytes) in (400..600).map(|bytes| (&large, bytes)).chain([(&huge, 500)]) {
         let mut link = Link::new(START, packet_bytes);
         receive(&mut link, START, 300, 100);

@@ -2,6 +2,7 @@
 
 use super::scripted::*;
 use crate::fixture::*;
+use crate::router::tests::node::{Job, News, Node};
 use crate::wire::{Hop, Message};
 use crate::{Input, PeerId, Purpose};
 
@@ -84,7 +85,7 @@ fn is_capped_after_start(
     node.connect(PROPOSER);
     on_link(&mut node);
     node.run(ms(4000));
-    assert!(node.swarm().is_caught_up());
+    assert!(node.swarm().witnesses.is_complete);
     node.swarm().affordable_handshakes().is_some()
 }
 
@@ -92,7 +93,7 @@ fn is_capped_after_start(
 fn a_restarted_node_stays_capped_if_its_disk_or_a_peer_shows_that_it_has_just_published() {
     let own = header(MY_SLOT);
     let restore =
-        |n: &mut Scripted| n.handle(Input::Restored { header: Box::new(own), chunks: set(0..64) });
+        |n: &mut Scripted| n.handle(News::Restored { header: Box::new(own), chunks: set(0..64) });
     assert!(!is_capped_after_start(|_| (), |_| ()));
     assert!(is_capped_after_start(restore, |_| ()));
     assert!(is_capped_after_start(|_| (), |node| node.say(PROPOSER, Message::Headers(vec![own]))));
@@ -104,9 +105,9 @@ fn only_the_age_on_its_disk_ends_the_cap_of_a_restarted_nodes_last_block() {
     let is_capped = |age_ms, run_ms| {
         let config = crate::Config { last_signed: Some(MY_SLOT), ..config(ME) };
         let mut node = Scripted::with(config, epoch(validators(0..2)), MY_SLOT + 21);
-        node.handle(Input::Restored { header: Box::new(own), chunks: set(0..64) });
-        let age = crate::Age { time: ms(age_ms), heights: 0 };
-        node.handle(Input::Aged { block: own.id(), age, has_other_header: false });
+        node.handle(News::Restored { header: Box::new(own), chunks: set(0..64) });
+        let header = Box::new(crate::Checked::header(own, &node.swarm().config.chain).unwrap());
+        node.handle(crate::seam::Command::Header { header, age: Some(ms(age_ms)) });
         node.connect(PROPOSER);
         node.run(ms(run_ms));
         let said = node.during(ms(300), |node| node.say(PROPOSER, Message::Query(own.id())));

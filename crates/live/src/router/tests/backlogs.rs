@@ -1,5 +1,6 @@
 //! A client gets the blocks that it waits for, however many they are and whatever the slot does.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::collections::BTreeMap;
 
 use super::chains::{PEER, ask_for, fetches_under, stand_in};
@@ -24,7 +25,7 @@ impl<'a> Holder<'a> {
 
     fn hear(&mut self, node: &mut Scripted, message: Message) {
         let root = match &message {
-            Message::Find(root) => *root,
+            Message::WatchRoot(root) => *root,
             Message::Watch(header) => header.id().root,
             Message::Want { block, .. } | Message::Stop(block) => block.root,
             _ => return,
@@ -32,8 +33,9 @@ impl<'a> Holder<'a> {
         let Some(nth) = self.blocks.iter().position(|it| it.id().root == root) else { return };
         let block = &self.blocks[nth];
         let answer = match message {
-            Message::Find(_) => Message::Headers(vec![block.header]),
-            Message::Watch(_) => Message::Holding(block.id(), set(0..block.layout().k())),
+            Message::Watch(_) | Message::WatchRoot(_) => {
+                Message::Holding(block.id(), set(0..block.layout().k()))
+            }
             Message::Want { proofs, chunks, .. } => {
                 let owed = self.owed.entry(nth).or_default();
                 owed.0.add_all(&proofs);
@@ -74,13 +76,13 @@ fn come(
     let (end, mut come) = (node.now + limit, Vec::new());
     node.seen = Seen::default();
     for block in wanted {
-        node.handle(Input::Fetch(block.id().root, end));
+        node.handle(News::Fetch(block.id().root, end));
         node.run(ms(2));
     }
     while node.now < end && come.len() < wanted.len() {
         node.run(STEP);
         let seen = std::mem::take(&mut node.seen);
-        come.extend(pick!(seen.outputs, Output::Answer(root, Answer::Available(_)) => *root));
+        come.extend(pick!(seen.outputs, Job::Answer(root, Answer::Available(_)) => *root));
         step(node, &seen);
     }
     come
@@ -119,29 +121,6 @@ fn a_backlog_comes_at_its_holders_pace_within_its_room_and_nothing_is_fetched_tw
     }
 }
 
-/// Each takes 5 s, and the follower asks for one of them in every 250 ms.
-#[test]
-fn the_blocks_that_a_follower_asks_for_do_not_push_each_other_out() {
-    let (mut node, blocks) = (with_little_room(), old_blocks(7));
-    let (follower, mut holder) = (crate::FollowerId(0).connection(), Holder::new(PEER, &blocks, 1));
-    node.say(PEER, Message::Headers(blocks.iter().map(|it| it.header).collect()));
-    node.connect(follower);
-    for step in 0..7 * 256 * 3 / 2 {
-        if step % 13 == 0 {
-            node.say(follower, Message::Find(blocks[step / 13 % 7].id().root));
-        }
-        node.run(STEP);
-        let seen = std::mem::take(&mut node.seen);
-        holder.step(&mut node, &seen);
-        for (id, chunks) in pick!(seen.outputs, Output::Load(id, chunks) => (*id, chunks)) {
-            let block = blocks.iter().find(|it| it.id() == id).unwrap();
-            node.handle(Input::Loaded(id, Ok(block.pieces(chunks))));
-        }
-    }
-    assert!(blocks.iter().all(|it| node.swarm().has_verdict(it.id().root)));
-    assert!(holder.sent < 8 * 256, "{} chunks", holder.sent);
-}
-
 #[test]
 fn decoys_that_are_dripped_give_up_a_place() {
     let (mut node, blocks) = (with_little_room(), old_blocks(3));
@@ -165,72 +144,11 @@ fn live_blocks_do_not_push_a_missed_one_out_of_memory() {
     let come = come(&mut node, &blocks, ms(12_000), |node, seen| {
         holder.step(node, seen);
         if steps.next().unwrap() % 40 == 0 {
-            let live = Sample::new(node.swarm().slot() + 1, 256);
-            node.handle(Input::Slot(live.header.slot));
+            let live = Sample::new(node.swarm().members().slot() + 1, 256);
+            node.handle(News::Slot(live.header.slot));
             node.announce(PROPOSER, &live);
             node.send_chunks(PROPOSER, &live, &set(0..256), Hop::Seed);
         }
     });
     assert_eq!((come.len(), node.swarm().counters().dropped.get(Dropped::Transfer)), (1, 0));
-}
-
-#[test]
-fn a_fetch_outlasts_its_slot_and_its_record_goes_once_no_client_waits() {
-    for (slot, per_step) in [(SLOT - 100, 2), (3, 2), (3, 0)] {
-        let (mut node, blocks) = (with_little_room(), [Sample::new(slot, 256)]);
-        let mut holder = Holder::new(PEER, &blocks, per_step);
-        let come = come(&mut node, &blocks, ms(8000), |node, seen| {
-            holder.step(node, seen);
-            node.handle(Input::Slot(node.swarm().slot() + 10));
-        });
-        assert_eq!((come.len(), holder.sent), (per_step / 2, 128 * per_step), "of slot {slot}");
-        node.run(ms(2000));
-        node.handle(Input::Slot(node.swarm().slot() + 200));
-        assert!(per_step > 0 || node.swarm().commitment(blocks[0].id().root).is_none());
-    }
-}
-
-/// A node whose chain stands still, and whose disk has so many stand-ins with these of their 64 chunks.
-fn restarted_with(count: u64, chunks: IndexSet) -> Scripted {
-    let mut node = with_little_room();
-    for number in 0..count {
-        let commitment = header_by(ME, 0, 45_000 - number / 200, (number % 200) as u8).commitment;
-        let header = Header::stand_in(&config(ME).chain, &key(ME), SLOT, commitment);
-        node.handle(Input::Restored { header: header.into(), chunks: chunks.clone() });
-    }
-    node
-}
-
-#[test]
-fn no_count_of_blocks_that_were_fetched_before_stops_the_next() {
-    let (mut node, block) = (restarted_with(4300, set(0..1)), Sample::new(3, 32));
-    assert!(fetches_under(&mut node, stand_in(PEER, SLOT, &block), &block));
-}
-
-#[test]
-fn after_a_restart_only_supplied_blocks_take_the_room_for_them() {
-    let block = Sample::new(3, 32);
-    // It is in no set, and so has no lane.
-    let mut node = Scripted::with(config(PeerId(9)), epoch(validators(0..4)), SLOT);
-    node.during(ms(1000), |node| node.connect(PEER));
-    assert!(fetches_under(&mut node, stand_in(PEER, SLOT, &block), &block));
-    let fetched = node.swarm().custody.held_of(block.id().root);
-    for (chunks, has_room) in [(fetched, true), (set(0..32), false)] {
-        let node = restarted_with(420, chunks);
-        assert_eq!(node.swarm().stand_in(block.header.commitment).is_some(), has_room);
-    }
-}
-
-#[test]
-fn a_block_over_the_limit_is_fetched_only_once_an_honest_peer_must_have_it() {
-    let blocks = [Sample::new(SLOT - 9, 64)];
-    for witnesses in [vec![PEER], vec![PEER, PeerId(3)]] {
-        let config = Config { max_block_bytes: 50_000, ..config(ME) };
-        let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
-        let mut holders = Vec::from_iter(witnesses.iter().map(|&it| Holder::new(it, &blocks, 8)));
-        let come = come(&mut node, &blocks, ms(12_000), |node, seen| {
-            holders.iter_mut().for_each(|holder| holder.step(node, seen));
-        });
-        assert_eq!(come.len(), witnesses.len() - 1);
-    }
 }

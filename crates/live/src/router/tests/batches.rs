@@ -1,12 +1,13 @@
 //! Inputs that come together: the headers of one message, and announcements that are tried again.
 
 use super::*;
+use crate::router::tests::node::{Job, News, Node};
 
 /// A node whose memory one chunk has filled. It has some of `stored` on its disk, and that block is
 /// the next to leave memory.
 fn short_of_memory(stored: &Sample) -> Lone {
     let mut lone = Lone::with(Config { max_memory_bytes: 1.try_into().ok(), ..config(ME) });
-    let restored = Input::Restored { header: Box::new(stored.header), chunks: set(0..4) };
+    let restored = News::Restored { header: Box::new(stored.header), chunks: set(0..4) };
     lone.swarm.handle(START, restored);
     let want = Message::Want { block: stored.id(), proofs: set(0..0), chunks: set(0..0) };
     let filler = Sample::new(SLOT + 1, 32);
@@ -17,7 +18,7 @@ fn short_of_memory(stored: &Sample) -> Lone {
     lone
 }
 
-fn outputs(lone: &mut Lone) -> Vec<Output> {
+fn outputs(lone: &mut Lone) -> Vec<Job> {
     std::iter::from_fn(|| lone.swarm.poll_output()).collect()
 }
 
@@ -26,7 +27,7 @@ fn a_block_that_leaves_memory_and_comes_back_within_one_message_is_read_once() {
     let stored = Sample::new(SLOT, 32);
     let mut lone = short_of_memory(&stored);
     lone.send(vec![Message::Headers(vec![stored.header, header(SLOT + 2), stored.header])], None);
-    assert_eq!(pick!(outputs(&mut lone), Output::Load(id, _) => *id), [stored.id()]);
+    assert_eq!(pick!(outputs(&mut lone), Job::Load(id, _) => *id), [stored.id()]);
     assert!(lone.swarm.transfers.live_alias(stored.id()).is_some());
 }
 
@@ -45,7 +46,7 @@ fn a_ban_ends_the_announcements_that_were_held_for_their_slot() {
     let forged = Header { signature: header(1).signature, ..header(SLOT + 4) };
     let announce = |alias, header| Message::Announce(alias, Box::new(header));
     lone.send(vec![announce(1, forged), announce(2, early)], None);
-    lone.swarm.handle(START, Input::Slot(SLOT + 5));
+    lone.swarm.handle(START, News::Slot(SLOT + 5));
     lone.swarm.check_invariants();
     assert_eq!(lone.swarm.counters().offences.get(Offence::BadHeader), 1);
     assert!(lone.swarm.status().blocks.is_empty());
@@ -58,17 +59,13 @@ fn no_signal_takes_for_granted_what_its_part_saw() {
     let unknown = header(SLOT + 2).id();
     let seek = crate::signal::Seek { is_urgent: true, is_short: true };
     for _ in 0..2 {
-        let to_save = crate::ToSave::FromBlock(block.encoded.clone(), set(4..8));
-        lone.swarm.cx.raise(Signal::Save(Box::new(block.header), to_save));
-        lone.swarm.cx.raise(Signal::Load(block.id(), set(0..4)));
+        lone.swarm.cx.raise(Signal::Load(block.id().root, set(0..4)));
     }
-    lone.swarm.cx.raise(Signal::Load(unknown, set(0..4)));
+    lone.swarm.cx.raise(Signal::Load(unknown.root, set(0..4)));
     lone.swarm.cx.raise(Signal::Seek(unknown, seek));
-    lone.swarm.cx.raise(Signal::Fetch(unknown, crate::signal::Goal::Block));
-    lone.swarm.cx.raise(Signal::KeptWhole(unknown));
+    lone.swarm.cx.raise(Signal::Fetch(unknown.root, crate::signal::Goal::Block));
     lone.swarm.route();
     lone.swarm.check_invariants();
     let outputs = outputs(&mut lone);
-    assert_eq!(pick!(outputs, Output::Save(header, _) => header.id()), [block.id()]);
-    assert_eq!(pick!(outputs, Output::Load(id, _) => *id), [block.id()]);
+    assert_eq!(pick!(outputs, Job::Load(id, _) => *id), [block.id()]);
 }

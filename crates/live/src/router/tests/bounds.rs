@@ -1,5 +1,6 @@
 //! What bounds the things that all peers share, over all rounds and slots.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::num::NonZeroU64;
 
 use swell_codec::Commitment;
@@ -28,8 +29,8 @@ fn with_rounds_among(size: u32, config: Config) -> Scripted {
 }
 
 fn begin(node: &mut Scripted, slot: Slot, proposer: PeerId) {
-    node.handle(Input::Slot(slot));
-    node.handle(Input::Proposer(slot, key(proposer).public()));
+    node.handle(News::Slot(slot));
+    node.handle(News::Proposer(slot, key(proposer).public()));
 }
 
 /// A message that has got past the link, whose rate limit would only make the test slow.
@@ -96,61 +97,27 @@ fn blobs_leave_as_the_rounds_of_one_height_pass() {
 fn a_disk_with_more_blocks_than_aliases_is_restored_and_served_and_live_blocks_still_come() {
     let mut node = with_rounds();
     let first = Sample::new(HEIGHT - 99 * ROUNDS + 1, 32);
-    node.handle(Input::Restored { header: first.header.into(), chunks: set(0..32) });
+    node.handle(News::Restored { header: first.header.into(), chunks: set(0..32) });
     let slots = first.header.slot + 1..first.header.slot + 67_200;
     for slot in slots.clone() {
         let header = signed(PROPOSER, slot, junk(slot)).into();
-        node.handle(Input::Restored { header, chunks: set(0..64) });
+        node.handle(News::Restored { header, chunks: set(0..64) });
     }
     assert!(takes_a_live_block(&mut node, HEIGHT + 1));
-    assert!(slots.clone().all(|slot| node.swarm().commitment(junk(slot).root()).is_some()));
 
-    // The first has given its alias back.
     let want = Message::Want { block: first.id(), proofs: IndexSet::EMPTY, chunks: set(0..4) };
-    let is_read = |seen: scripted::Seen| {
-        pick!(seen.outputs, Output::Load(id, _) => *id).contains(&first.id())
-    };
+    let is_read =
+        |seen: scripted::Seen| pick!(seen.outputs, Job::Load(id, _) => *id).contains(&first.id());
     assert!(is_read(node.during(ms(400), |node| node.say(LIAR, want))));
-    let loaded = Input::Loaded(first.id(), Ok(first.pieces(&set(0..4))));
+    let loaded = News::Loaded(first.id(), Ok(first.pieces(&set(0..4))));
     assert_eq!(node.during(ms(50), |node| node.handle(loaded)).chunks(LIAR), set(0..4));
-}
-
-#[test]
-fn headers_of_failed_rounds_make_way_for_new_ones_while_no_height_passes() {
-    let mut node = with_rounds();
-    let slots = HEIGHT - 40 * ROUNDS..HEIGHT - 10 * ROUNDS;
-    let liar = key(LIAR).public();
-    slots.clone().for_each(|slot| node.handle(Input::Proposer(slot, liar)));
-    let [first, saved, last] = [0, 1, ROUNDS - 1].map(|round| slots.start + round);
-    let header = |slot| signed(LIAR, slot, junk(2 * slot));
-    node.handle(Input::Restored { header: header(saved).into(), chunks: set(0..64) });
-    for slot in slots {
-        let twin = signed(LIAR, slot, junk(2 * slot + 1));
-        // Unasked, so many would take a minute.
-        node.swarm_mut().catalog.checks.on_sync(LIAR, &IndexSet::EMPTY);
-        hear(&mut node, LIAR, Message::Headers(vec![header(slot), twin]));
-        // The evidence would fill the links, since no time passes.
-        for peer in (1..4).map(PeerId).filter(|_| slot % 100 == 99) {
-            node.connect(peer);
-        }
-    }
-    assert!(node.swarm().catalog.iter().count() < 54_000);
-    assert!(takes_a_live_block(&mut node, HEIGHT + 1));
-
-    let knows = |node: &Scripted, slot| node.swarm().catalog.get(header(slot).id()).is_some();
-    assert!(knows(&node, saved) && knows(&node, last), "custody and a height's last round stay");
-    node.say(LIAR, Message::Headers(vec![header(first)]));
-    assert!(!knows(&node, first), "what has made way cannot push out others");
-    node.handle(Input::Fetch(header(first).id().root, node.now + ms(1000)));
-    node.say(LIAR, Message::Announce(ALIAS, header(first).into()));
-    assert!(knows(&node, first), "but a client can have it");
 }
 
 #[test]
 fn a_chain_can_name_a_proposer_however_many_rounds_are_retained() {
     let (mut node, liar) = (with_rounds(), key(LIAR).public());
-    (HEIGHT - 66 * ROUNDS..HEIGHT).for_each(|slot| node.handle(Input::Proposer(slot, liar)));
-    assert_eq!(node.swarm().may_name_proposer(HEIGHT + 1, liar), Ok(()));
+    (HEIGHT - 66 * ROUNDS..HEIGHT).for_each(|slot| node.handle(News::Proposer(slot, liar)));
+    assert_eq!(node.swarm().members().may_name(HEIGHT + 1, liar), Ok(()));
     assert!(takes_a_live_block(&mut node, HEIGHT + 1));
 }
 
@@ -195,7 +162,7 @@ fn receipts_for_old_blocks_are_signed_within_the_same_bound() {
     let headers = (1..=1000).map(|back| signed(PROPOSER, HEIGHT - 9 * ROUNDS - back, junk(back)));
     let headers = Vec::from_iter(headers);
     for &header in &headers {
-        node.handle(Input::Restored { header: header.into(), chunks: set(0..64) });
+        node.handle(News::Restored { header: header.into(), chunks: set(0..64) });
     }
     for header in &headers {
         hear(&mut node, LIAR, Message::WantReceipts { block: header.id(), lane: false });
@@ -227,7 +194,7 @@ fn share_paid_for_answers(askers: &[PeerId], ask: impl Fn(&mut Scripted, PeerId,
 fn a_block_pays_little_for_what_followers_provoke() {
     let followers = Vec::from_iter((0..18).map(|id| crate::FollowerId(id).connection()));
     let finds = share_paid_for_answers(&followers, |node, follower, block| {
-        node.say(follower, Message::Find(block.id().root))
+        node.say(follower, Message::WatchRoot(block.id().root))
     });
     let dials = share_paid_for_answers(&followers, |node, follower, _| node.connect(follower));
     assert!(finds < 0.05 && dials < 0.05, "{finds} and {dials}");
@@ -247,7 +214,7 @@ fn a_removed_validator_loses_its_link_when_its_last_epoch_expires() {
     let config = Config { slots_follow_clock: false, retained_slots: Some(100), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
     node.add_epoch(SLOT + 1, 3, PROPOSER);
-    let mut closed_at = |slot| node.during(ms(0), |node| node.handle(Input::Slot(slot))).closed();
+    let mut closed_at = |slot| node.during(ms(0), |node| node.handle(News::Slot(slot))).closed();
     assert_eq!(closed_at(SLOT + crate::RETAINED_SLOTS), []);
     assert_eq!(closed_at(SLOT + crate::RETAINED_SLOTS + 10), [PeerId(3)]);
 }
@@ -278,7 +245,7 @@ fn headers_for_a_liars_past_rounds_do_not_push_the_current_block_out_of_memory()
 fn headers_of_items_that_never_come_do_not_push_out_another_slots_finished_blob() {
     let mut node = with_rounds();
     let (bytes, next) = (Sample::new(HEIGHT, 32), HEIGHT + ROUNDS);
-    node.handle(Input::Proposer(next, key(PROPOSER).public()));
+    node.handle(News::Proposer(next, key(PROPOSER).public()));
     (1..=6).for_each(|round| begin(&mut node, HEIGHT + round, LIAR));
     let honest = items(PROPOSER, next, bytes.header.commitment);
     node.say(PROPOSER, Message::AnnounceBlob(ALIAS, honest.clone()));
@@ -316,19 +283,13 @@ fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_retained_block_t
     let mut node =
         with_rounds_among(4, Config { max_memory_bytes: NonZeroU64::new(1), ..config(ME) });
     let (old, new) = (Sample::new(HEIGHT - 9 * ROUNDS + 1, 32), Sample::new(HEIGHT + 1, 32));
-    let idle = signed(PROPOSER, HEIGHT - 8 * ROUNDS, junk(0));
-    for header in [old.header, idle] {
-        node.handle(Input::Restored { header: header.into(), chunks: set(0..64) });
-    }
+    node.handle(News::Restored { header: old.header.into(), chunks: set(0..64) });
     let want = Message::Want { block: old.id(), proofs: IndexSet::EMPTY, chunks: set(0..1) };
     let said = node.during(ms(400), |node| node.say(LIAR, want)).messages(LIAR);
-    let alias = pick!(said, Message::Announce(alias, _) => *alias)[0];
-    node.handle(Input::Loaded(old.id(), Ok(old.pieces(&set(0..1)))));
+    let alias = pick!(said, Message::AnnounceRoot(alias, _) => *alias)[0];
+    node.handle(News::Loaded(old.id(), Ok(old.pieces(&set(0..1)))));
     node.run(ms(5000));
-    let swarm = node.swarm_mut();
-    while swarm.catalog.give_alias(idle.id()).unwrap().alias != alias - 1 {
-        swarm.route();
-    }
+    cycle_to(&mut node, alias);
 
     begin(&mut node, new.header.slot, PROPOSER);
     let seen = node.during(ms(10), |node| {
@@ -338,19 +299,6 @@ fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_retained_block_t
     assert_eq!(pick!(seen.messages(LIAR), Message::Announce(alias, _) => *alias), [alias]);
     assert!(seen.chunks(LIAR).is_empty() && !seen.chunks(PeerId(3)).is_empty());
     assert_eq!(node.watch(ms(300)).chunks(LIAR), set(0..16));
-}
-
-#[test]
-fn a_forgery_in_the_nodes_own_name_is_not_checked_for_nothing_once_the_bound_is_reached() {
-    let mut node = with_rounds();
-    begin(&mut node, HEIGHT, PROPOSER);
-    let replayed = Header::stand_in(&config(ME).chain, &key(PROPOSER), HEIGHT, junk(0));
-    let forged = Header { proposer: key(ME).public(), ..signed(LIAR, HEIGHT, junk(1)) };
-    hear(&mut node, LIAR, Message::Headers(vec![replayed; 200]));
-    assert!(node.swarm().counters().dropped.get(Dropped::UncheckedHeader) > 0);
-    let before = crate::header::CHECKS.get();
-    hear(&mut node, LIAR, Message::Headers(vec![forged; 100]));
-    assert!(crate::header::CHECKS.get() - before <= 2);
 }
 
 #[test]
@@ -372,18 +320,25 @@ fn a_recipe_whose_block_has_a_false_signature_is_not_passed_on_though_the_checks
     }
 }
 
-/// A node that gives back every idle alias, and a block whose record can turn its counter.
-fn short_of_aliases() -> (Scripted, BlockId) {
-    let mut node = with_rounds();
-    node.swarm_mut().catalog.cramp();
-    let idle = signed(PROPOSER, HEIGHT - 8 * ROUNDS, junk(0));
-    node.handle(Input::Restored { header: idle.into(), chunks: set(0..64) });
-    (node, idle.id())
+/// Has the aliases go round at once, as peers can by asking for old blocks, until this one is next.
+fn cycle_to(node: &mut Scripted, alias: u16) {
+    let live = &mut **node.swarm_mut();
+    let label = |nth| crate::label::Label::of_root(junk(nth), None);
+    for nth in 0.. {
+        let is_last =
+            live.catalog.add_root(&mut live.cx, label(nth)).alias == alias.wrapping_sub(1);
+        live.route();
+        if is_last {
+            return;
+        } else if !live.catalog.has_room() {
+            live.prune_catalog();
+        }
+    }
 }
 
 #[test]
 fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_blob_to_its_own() {
-    let (mut node, idle) = short_of_aliases();
+    let mut node = with_rounds();
     let (bytes, new) = (Sample::new(HEIGHT, 32), Sample::new(HEIGHT + 30, 32));
     begin(&mut node, HEIGHT + 1, PROPOSER);
     let seen = node.during(ms(100), |node| {
@@ -393,10 +348,7 @@ fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_blob_to_its_own(
     });
     let alias = pick!(seen.messages(LIAR), Message::AnnounceBlob(alias, _) => *alias)[0];
     (2..=30).for_each(|round| begin(&mut node, HEIGHT + round, PROPOSER));
-    let swarm = node.swarm_mut();
-    while swarm.catalog.give_alias(idle).unwrap().alias != alias - 1 {
-        swarm.route();
-    }
+    cycle_to(&mut node, alias);
 
     let seen = node.during(ms(10), |node| {
         node.announce(PROPOSER, &new);
@@ -408,102 +360,20 @@ fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_blob_to_its_own(
 }
 
 #[test]
-fn a_holder_need_not_announce_a_block_again_that_has_given_its_alias_back_here() {
-    let (mut node, idle) = short_of_aliases();
-    let block = Sample::new(HEIGHT - 9 * ROUNDS + 1, 32);
-    node.handle(Input::Proposer(block.header.slot, key(PROPOSER).public()));
-    node.announce(PROPOSER, &block);
-    node.swarm_mut().catalog.give_alias(idle);
-    node.swarm_mut().route();
-    assert_eq!(node.swarm().catalog.get(block.id()).unwrap().alias, crate::catalog::NO_ALIAS);
-
-    node.handle(Input::Fetch(block.id().root, node.now + ms(5000)));
-    node.run(ms(100));
-    let seen = node.during(ms(100), |node| {
-        node.say(PROPOSER, Message::Holding(block.id(), set(0..64)));
-    });
-    assert!(seen.told(|message| matches!(message, Message::Want { .. })).contains(&PROPOSER));
-    let seen = node.during(ms(10), |n| n.send_chunks(PROPOSER, &block, &set(0..32), Hop::Relay));
-    assert!(seen.has(&block));
-}
-
-#[test]
 fn true_headers_that_liars_have_saved_up_are_not_all_checked_at_once() {
     let mut node = with_rounds_among(16, config(ME));
     let mut slots = HEIGHT - 9 * ROUNDS..;
-    let before = crate::header::CHECKS.get();
+    let before = crate::catalog::CHECKS.get();
     for liar in (2..7).map(PeerId) {
         let slots = Vec::from_iter(slots.by_ref().take(350));
-        slots.iter().for_each(|&slot| node.handle(Input::Proposer(slot, key(liar).public())));
+        slots.iter().for_each(|&slot| node.handle(News::Proposer(slot, key(liar).public())));
         for batch in slots.chunks(Message::MAX_BATCH) {
             let headers = batch.iter().map(|&slot| signed(liar, slot, junk(slot)));
             node.say(liar, Message::Headers(headers.collect()));
         }
     }
-    let checked = crate::header::CHECKS.get() - before;
+    let checked = crate::catalog::CHECKS.get() - before;
     assert!(checked < 1000, "{checked} headers of five liars were checked at one instant");
-}
-
-#[test]
-fn no_message_goes_through_all_the_slots_that_one_root_was_signed_for() {
-    let mut node = with_rounds();
-    for slot in HEIGHT - 9 * ROUNDS..HEIGHT - 8 * ROUNDS {
-        node.handle(Input::Proposer(slot, key(LIAR).public()));
-        hear(&mut node, LIAR, Message::Headers(vec![signed(LIAR, slot, junk(0))]));
-    }
-    let stale = signed(LIAR, 5, junk(0));
-    for message in [
-        Message::Find(junk(0).root()),
-        Message::Headers(vec![stale]),
-        Message::Announce(ALIAS, stale.into()),
-        Message::Watch(stale.into()),
-        Message::Query(stale.id()),
-    ] {
-        let before = crate::catalog::LOOKUPS.get();
-        hear(&mut node, LIAR, message.clone());
-        assert!(crate::catalog::LOOKUPS.get() - before < 100, "{message:?}");
-    }
-}
-
-#[test]
-fn a_new_slot_does_not_look_at_every_retained_block() {
-    let mut node = with_rounds();
-    for round in 1..200 {
-        let block = swell_codec::encode(Vec::from(u64::to_be_bytes(round)).into()).unwrap();
-        begin(&mut node, HEIGHT + round, ME);
-        node.handle(Input::Publish(HEIGHT + round, block.into()));
-        node.run(ms(50));
-    }
-    begin(&mut node, HEIGHT + 9 * ROUNDS, PROPOSER);
-    node.run(ms(60_000));
-    let before = crate::catalog::LOOKUPS.get();
-    begin(&mut node, HEIGHT + 10 * ROUNDS, PROPOSER);
-    let lookups = crate::catalog::LOOKUPS.get() - before;
-    assert!(lookups < 100, "{lookups} of 199 blocks were looked at");
-}
-
-#[test]
-fn saved_up_headers_keep_out_no_answer_to_sync_no_live_header_and_none_that_a_client_waits_for() {
-    let mut node = with_rounds();
-    let old = |height| signed(PROPOSER, HEIGHT - height * ROUNDS, junk(height));
-    let flood = HEIGHT - 60 * ROUNDS..HEIGHT - 59 * ROUNDS;
-    flood.clone().for_each(|slot| node.handle(Input::Proposer(slot, key(LIAR).public())));
-    (1..=51).for_each(|height| node.handle(Input::Proposer(old(height).slot, old(1).proposer)));
-    let is_question = |it: &Message| matches!(it, Message::Sync { known, .. } if known.len() < 256);
-    while !node.watch(ms(250)).told(is_question).contains(&PROPOSER) {}
-
-    let flood = flood.map(|slot| signed(LIAR, slot, junk(slot)));
-    hear(&mut node, LIAR, Message::Headers(flood.collect()));
-    assert!(node.swarm().counters().dropped.get(Dropped::UncheckedHeader) > 0);
-    hear(&mut node, PROPOSER, Message::Headers((1..=50).map(old).collect()));
-    node.handle(Input::Fetch(old(51).id().root, node.now + ms(1000)));
-    hear(&mut node, LIAR, Message::Headers(vec![old(51)]));
-    let live = signed(PROPOSER, HEIGHT + 1, junk(0));
-    begin(&mut node, live.slot, PROPOSER);
-    hear(&mut node, LIAR, Message::Announce(ALIAS, live.into()));
-    for header in (1..=51).map(old).chain([live]) {
-        assert!(node.swarm().catalog.get(header.id()).is_some_and(|it| it.header == header));
-    }
 }
 
 #[test]
@@ -524,59 +394,6 @@ fn followers_messages_have_one_bound_for_all_of_them() {
     }
     let taken = sent - node.swarm().counters().dropped.get(Dropped::FloodMessage);
     assert!(taken < 70_000, "{taken} were taken");
-}
-
-#[test]
-fn a_record_that_has_expired_and_is_not_yet_deleted_does_not_hide_its_block_from_a_client() {
-    for is_announced_before in [false, true] {
-        let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT - 50, 32));
-        match is_announced_before {
-            true => node.announce(PROPOSER, &block),
-            false => node.say(PROPOSER, Message::Headers(vec![block.header])),
-        }
-        node.handle(Input::Slot(SLOT + 60));
-        assert!(node.swarm().catalog.get(block.id()).is_some());
-
-        node.handle(Input::Fetch(block.id().root, node.now + ms(5000)));
-        let seen = node.during(ms(100), |n| n.say(PROPOSER, Message::Headers(vec![block.header])));
-        let watched = pick!(seen.messages(PROPOSER), Message::Watch(header) => header.id());
-        let id = *watched.first().expect("it seeks the holders");
-        node.during(ms(100), |node| node.say(PROPOSER, Message::Holding(id, set(0..64))));
-        let seen = node.during(ms(10), |node| {
-            if !is_announced_before {
-                node.announce(PROPOSER, &block);
-            }
-            node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Relay);
-        });
-        assert!(seen.outputs.iter().any(|it| matches!(it, Output::Answer(..))));
-    }
-}
-
-#[test]
-fn neither_a_new_twin_nor_a_question_about_own_headers_goes_through_all_the_records() {
-    let mut node = with_rounds();
-    let own = Sample::new(HEIGHT + 1, 32);
-    let twin = |slot| signed(LIAR, slot, own.header.commitment);
-    for slot in HEIGHT - 9 * ROUNDS..=HEIGHT - 8 * ROUNDS {
-        node.handle(Input::Proposer(slot, key(LIAR).public()));
-    }
-    for slot in HEIGHT - 9 * ROUNDS..HEIGHT - 8 * ROUNDS {
-        node.handle(Input::Restored { header: twin(slot).into(), chunks: set(0..4) });
-    }
-    begin(&mut node, own.header.slot, ME);
-    node.publish(&own);
-    node.connect(PROPOSER);
-
-    let new = twin(HEIGHT - 8 * ROUNDS);
-    let question = Message::Sync { first: HEIGHT, known: set(0..256), own: true };
-    let looks = [(LIAR, Message::Headers(vec![new])), (PROPOSER, question)].map(|(peer, it)| {
-        let before = crate::catalog::LOOKUPS.get();
-        hear(&mut node, peer, it);
-        crate::catalog::LOOKUPS.get() - before
-    });
-    assert!(looks.iter().all(|&looks| looks < 100), "{looks:?}");
-    let alias = node.swarm().catalog.get(new.id()).unwrap().alias;
-    assert!(node.swarm().egress.shut_until(alias) > node.now, "it is shut as its twins are");
 }
 
 /// How many of its 150 messages a second a validator has taken in 20 s, while five liars dial again and again.
@@ -621,10 +438,10 @@ fn beside_unfinished_blocks(are_requested: bool) -> Network {
     network.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
     for slot in HEIGHT - 1000..HEIGHT {
         let header = signed(LIAR, slot, junk(slot));
-        network.handle(0, Input::Proposer(slot, key(LIAR).public()));
-        network.handle(0, Input::Restored { header: header.into(), chunks: IndexSet::EMPTY });
+        network.handle(0, News::Proposer(slot, key(LIAR).public()));
+        network.handle(0, News::Restored { header: header.into(), chunks: IndexSet::EMPTY });
         if are_requested {
-            network.handle(0, Input::Fetch(header.id().root, network.now + ms(60_000)));
+            network.handle(0, News::Fetch(header.id().root, network.now + ms(60_000)));
         }
     }
     network.run(ms(5000));
@@ -642,6 +459,5 @@ fn questions_about_unfinished_blocks_leave_room_on_a_link_in_both_directions() {
         let closed = dropped(0, Dropped::ClogLink);
         assert_eq!((declined, closed), ([0, 0], 0), "requested: {are_requested}");
         assert!(dropped(1, Dropped::FutureHeader) > 500, "the questions go on");
-        assert!(network.swarm(1).sync.has_heard_enough(&network.swarm(1).peers.members));
     }
 }

@@ -1,5 +1,6 @@
 //! What a chain tells its node: rounds, proposers, the retention, and blocks of its own history.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::num::NonZeroU64;
 
 use super::epochs::DEFAULT_LEASE;
@@ -37,8 +38,8 @@ fn with_rounds_among(size: u32, retained_slots: Option<u64>) -> Scripted {
 }
 
 pub(super) fn begin(node: &mut Scripted, slot: Slot, proposer: PeerId) {
-    node.handle(Input::Slot(slot));
-    node.handle(Input::Proposer(slot, key(proposer).public()));
+    node.handle(News::Slot(slot));
+    node.handle(News::Proposer(slot, key(proposer).public()));
 }
 
 pub(super) fn seed(node: &mut Scripted, block: &Sample) {
@@ -81,7 +82,7 @@ pub(super) fn stand_in(signer: PeerId, slot: Slot, block: &Sample) -> Header {
 }
 
 pub(super) fn ask_for(node: &mut Scripted, block: &Sample) {
-    node.handle(Input::Fetch(block.id().root, node.now + ms(10_000)));
+    node.handle(News::Fetch(block.id().root, node.now + ms(10_000)));
 }
 
 /// A peer has all of the block under `header`, and serves it. Says whether the client then gets it.
@@ -97,7 +98,7 @@ pub(super) fn fetches_under(node: &mut Scripted, header: Header, block: &Sample)
         node.send_chunks(PEER, block, &chunks, Hop::Relay);
     });
     assert!(!seen.has(block) && seen.closed().is_empty(), "it is no slot's block, and no forgery");
-    pick!(seen.outputs, Output::Answer(root, Answer::Available(_)) => *root) == [id.root]
+    pick!(seen.outputs, Job::Answer(root, Answer::Available(_)) => *root) == [id.root]
 }
 
 #[test]
@@ -129,7 +130,10 @@ fn a_node_that_has_refused_a_block_asks_for_it_as_soon_as_its_proposer_is_named(
     assert_eq!(pick!(asked, Message::Want { chunks, .. } => chunks.clone()), [chunks]);
 
     let seen = refuse_and_learn(&mut by_default(), PEER);
-    assert!(seen.told(|message| matches!(message, Message::Watch(_))).contains(&PEER));
+    assert!(
+        seen.told(|message| matches!(message, Message::Watch(_) | Message::WatchRoot(_)))
+            .contains(&PEER)
+    );
 }
 
 #[test]
@@ -144,8 +148,9 @@ fn a_node_a_few_heights_behind_does_not_wait_for_lanes_that_have_moved_on() {
             ask_for(node, &block);
             node.say(PEER, Message::Headers(vec![block.header]));
         });
-        let asked =
-            seen.told(|message| matches!(message, Message::Want { .. } | Message::Watch(_)));
+        let asked = seen.told(|message| {
+            matches!(message, Message::Want { .. } | Message::Watch(_) | Message::WatchRoot(_))
+        });
         assert_eq!(asked.len() > 1, asks_by_name, "{overtakers} among {size}");
     }
 }
@@ -159,7 +164,7 @@ fn no_train_fills_the_uplink_just_as_a_height_is_due_unless_its_proposer_is_anot
         node.during(elapsed, |node| {
             begin(node, HEIGHT + ROUNDS, PROPOSER);
             if is_named {
-                node.handle(Input::Proposer(HEIGHT + 2 * ROUNDS, key(PEER).public()));
+                node.handle(News::Proposer(HEIGHT + 2 * ROUNDS, key(PEER).public()));
             }
         });
         let ask = Message::WantTrain { kb_per_s: 1000, wait_ms: 0, span_ms: 200 };
@@ -174,96 +179,31 @@ fn any_round_of_a_near_height_is_live_and_only_its_named_proposer_has_it() {
     let mut node = by_default();
     for (slot, k) in [(HEIGHT + 7, 32), (HEIGHT + ROUNDS + 40, 33), (HEIGHT - ROUNDS + 3, 34)] {
         let block = Sample::new(slot, k);
-        node.handle(Input::Proposer(slot, key(PROPOSER).public()));
+        node.handle(News::Proposer(slot, key(PROPOSER).public()));
         assert!(node.during(ms(20), |node| seed(node, &block)).has(&block));
     }
     for (slot, named) in [(HEIGHT + 8, PEER), (HEIGHT + 3 * ROUNDS, PROPOSER)] {
         let block = Sample::new(slot, 35);
-        node.handle(Input::Proposer(slot, key(named).public()));
+        node.handle(News::Proposer(slot, key(named).public()));
         assert!(!node.during(ms(500), |node| seed(node, &block)).has(&block));
     }
 }
 
 #[test]
-fn a_node_may_publish_and_send_ahead_once_it_is_named_and_a_name_stands() {
+fn a_node_may_send_ahead_once_it_is_named_and_a_name_stands() {
     let (mut node, slot) = (by_default(), HEIGHT + ROUNDS);
-    assert_eq!(node.swarm().may_publish(slot, 1, None), Err(PublishError::OutOfTurn(slot)));
-    node.handle(Input::Proposer(slot, key(ME).public()));
-    node.handle(Input::Proposer(slot, key(PEER).public()));
+    assert_eq!(node.swarm().may_send_ahead(slot, 1), Err(crate::AheadError::OutOfTurn(slot)));
+    node.handle(News::Proposer(slot, key(ME).public()));
+    node.handle(News::Proposer(slot, key(PEER).public()));
     let swarm = node.swarm();
-    assert_eq!((swarm.may_publish(slot, 1, None), swarm.may_send_ahead(slot, 1)), (Ok(()), Ok(())));
-    assert_eq!(swarm.next_turn(), Some(slot));
-    let may_name = |slot, peer| swarm.may_name_proposer(slot, key(peer).public());
+    assert_eq!(swarm.may_send_ahead(slot, 1), Ok(()));
+    assert_eq!(swarm.members().next_turn(|_| false), Some(slot));
+    let may_name = |slot, peer| swarm.members().may_name(slot, key(peer).public());
     assert_eq!(may_name(slot, ME), Ok(()));
     assert_eq!(may_name(slot, PEER), Err(ProposerError::Taken(slot)));
     assert_eq!(may_name(HEIGHT, PeerId(9)), Err(ProposerError::Stranger(HEIGHT)));
-    let scheduled = Scripted::new(4, SLOT).swarm().may_name_proposer(SLOT, key(PEER).public());
+    let scheduled = Scripted::new(4, SLOT).swarm().members().may_name(SLOT, key(PEER).public());
     assert_eq!(scheduled, Err(ProposerError::Scheduled(SLOT)));
-}
-
-#[test]
-fn a_block_is_kept_for_a_hundred_heights_and_is_then_known_to_have_expired() {
-    is_kept_and_then_expires(with_rounds(), None);
-    is_kept_and_then_expires(by_default(), Some(DEFAULT_LEASE));
-}
-
-fn is_kept_and_then_expires(mut node: Scripted, lease: Option<Duration>) {
-    let block = Sample::new(HEIGHT + 2, 32);
-    let root = block.id().root;
-    begin(&mut node, HEIGHT + 2, PROPOSER);
-    node.during(ms(20), |node| seed(node, &block));
-    for (age, is_past) in [(100, false), (101, true), (104, true)] {
-        node.handle(Input::Slot(HEIGHT + (age + 1) * ROUNDS - 1));
-        assert!(node.swarm().header(root).is_some());
-        let told = [None, Some(HEIGHT + 2)].map(|slot| node.swarm().has_expired(root, slot));
-        assert_eq!(told, [is_past; 2], "{age} heights old");
-    }
-    node.handle(Input::Slot(HEIGHT + 105 * ROUNDS));
-    lease.into_iter().for_each(|lease| node.run(lease));
-    let swarm = node.swarm();
-    assert!(swarm.header(root).is_none() && swarm.has_expired(root, None));
-    let unseen = crate::fixture::root(1);
-    let told =
-        [None, Some(HEIGHT), Some(HEIGHT + 6 * ROUNDS)].map(|s| swarm.has_expired(unseen, s));
-    assert_eq!(told, [false, true, false]);
-    for (root, slot) in [(root, None), (root, Some(HEIGHT + 2)), (unseen, Some(HEIGHT))] {
-        assert_eq!(node.answer_to_get(root, slot), Absence::Expired, "{slot:?}");
-    }
-}
-
-#[test]
-fn a_block_has_still_expired_when_a_peer_turns_out_to_have_it() {
-    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT, 32));
-    let root = block.id().root;
-    node.during(ms(20), |node| seed(node, &block));
-    node.handle(Input::Slot(SLOT + 105));
-    node.handle(Input::Fetch(root, node.now + ms(1000)));
-    node.say(PEER, Message::Headers(vec![stand_in(PEER, SLOT + 105, &block)]));
-    assert!(node.swarm().commitment(root).is_some());
-    assert_eq!([None, Some(SLOT)].map(|slot| node.swarm().has_expired(root, slot)), [true; 2]);
-    // A client is given the block for as long as its lease lasts.
-    assert_eq!(node.answer_to_get(root, None), Absence::Held);
-    node.run(DEFAULT_LEASE);
-    node.handle(Input::Fetch(root, node.now + ms(1000)));
-    node.say(PEER, Message::Headers(vec![stand_in(PEER, SLOT + 105, &block)]));
-    assert!(node.swarm().commitment(root).is_some());
-    let told = [None, Some(SLOT)].map(|slot| node.answer_to_get(root, slot));
-    assert_eq!(told, [Absence::Expired; 2]);
-}
-
-#[test]
-fn a_node_that_is_far_behind_learns_from_its_peers_that_a_slot_has_expired() {
-    let mut node = Scripted::new(4, SLOT);
-    node.answers_sync = false;
-    (1..4).for_each(|peer| node.connect(PeerId(peer)));
-    node.run(ms(600));
-    for peer in (1..4).map(PeerId) {
-        node.say(peer, Message::Synced { slot: SLOT + 200, has_blocks: true });
-    }
-    let told = [SLOT, SLOT + 150].map(|slot| node.swarm().has_expired(root(1), Some(slot)));
-    assert_eq!(told, [true, false]);
-    let told = [SLOT, SLOT + 150].map(|slot| node.answer_to_get(root(1), Some(slot)));
-    assert_eq!(told, [Absence::Expired, Absence::CatchingUp]);
 }
 
 #[test]
@@ -275,111 +215,11 @@ fn a_client_gets_a_block_whose_proposer_was_never_named_however_far_behind_the_n
 }
 
 #[test]
-fn a_client_gets_a_block_under_any_header_and_one_that_was_signed_out_of_turn_has_no_slot() {
-    let block = Sample::new(SLOT, 32);
-    for slot in [0, SLOT, Slot::MAX] {
-        let mut node = Scripted::ready(4, SLOT);
-        assert!(fetches_under(&mut node, stand_in(PEER, slot, &block), &block));
-        assert_eq!(Vec::from_iter(node.swarm().catalog.iter().map(|it| it.header.slot)), [SLOT]);
-    }
-    let usurped = Header::sign(&config(PEER).chain, &key(PEER), SLOT, block.header.commitment);
-    let mut node = Scripted::ready(4, SLOT);
-    assert!(fetches_under(&mut node, usurped, &block));
-    assert_eq!(node.swarm().header(block.id().root), None);
-    assert_eq!(node.swarm().catalog.blocks_of(SLOT).count(), 0);
-    let asked = Message::WantReceipts { block: block.id(), lane: false };
-    let seen = node.during(ms(1000), |node| node.say(PEER, asked));
-    assert_eq!(seen.told(|message| matches!(message, Message::Receipts(..))), []);
-}
-
-#[test]
-fn a_stand_in_is_not_its_signers_block_even_in_that_signers_slot() {
-    let mut node = Scripted::ready(4, SLOT);
-    let [block, old] = [32, 33].map(|k| Sample::new(SLOT, k));
-    let seen = node.during(ms(20), |node| {
-        node.say(PROPOSER, Message::Headers(vec![stand_in(PROPOSER, SLOT, &old)]));
-        seed(node, &block);
-    });
-    assert!(seen.has(&block) && seen.closed().is_empty());
-    assert_eq!(node.status().blocks.len(), 1);
-}
-
-#[test]
-fn the_chain_hears_what_a_peer_wants_and_what_it_supplies_is_offered_and_takes_no_turn() {
-    let (mut node, old) = (Scripted::ready(4, MY_SLOT), Sample::new(3, 32));
-    let (root, chunks) = (old.id().root, set(0..32));
-    let seen = node.during(ms(300), |node| node.say(PEER, Message::Find(root)));
-    assert_eq!(pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root), [root]);
-
-    let header = node.swarm().stand_in(old.header.commitment).unwrap();
-    let supplied = Input::Supplied(header.into(), chunks.clone());
-    let seen = node.during(ms(50), |node| node.handle(supplied));
-    assert_eq!(seen.told(|message| *message == Message::Headers(vec![header])), [PEER]);
-
-    let mut restarted = Scripted::new(4, MY_SLOT);
-    restarted.handle(Input::Restored { header: header.into(), chunks: chunks.clone() });
-    for mut node in [node, restarted.settled()] {
-        let watch = Message::Watch(stand_in(PEER, 3, &old).into());
-        let seen = node.during(ms(50), |node| node.say(PEER, watch));
-        assert!(seen.messages(PEER).contains(&Message::Holding(header.id(), chunks.clone())));
-        assert_eq!(node.swarm().may_publish(MY_SLOT, 1, Some(crate::fixture::root(1))), Ok(()));
-        assert!(node.swarm().header(root).is_none());
-    }
-}
-
-#[test]
-fn a_client_that_waits_for_a_block_has_it_as_soon_as_its_own_chain_supplies_it() {
-    at_any_time(|offset| {
-        let (mut node, old) = (Scripted::ready(4, SLOT), Sample::new(3, 32));
-        node.during(offset, |node| node.handle(Input::Fetch(old.id().root, node.now + ms(2000))));
-        let header = node.swarm().stand_in(old.header.commitment).unwrap();
-        let seen =
-            node.during(ms(10), |node| node.handle(Input::Supplied(header.into(), set(0..32))));
-        assert_eq!(pick!(seen.outputs, Output::Load(id, _) => *id), [header.id()]);
-    });
-}
-
-#[test]
-fn a_peer_that_makes_up_roots_cannot_flood_the_chain_or_crowd_out_another_peer() {
-    let mut node = Scripted::ready(4, SLOT);
-    let seen = node.during(ms(1000), |node| {
-        (1..100).for_each(|number| node.say(PROPOSER, Message::Find(root(number))));
-        node.say(PEER, Message::Find(root(0)));
-        node.say(PeerId(3), Message::Find(root(100)));
-        node.disconnect(PeerId(3));
-    });
-    let wanted = pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root);
-    assert!(wanted.len() <= 16 && wanted[..4].contains(&root(0)) && !wanted.contains(&root(100)));
-}
-
-#[test]
-fn the_chain_may_supply_a_few_blocks_for_each_retained_slot() {
-    let mut node = Scripted::ready(4, SLOT);
-    let mut supplied = 0;
-    while let Some(header) = node.swarm().stand_in(header_by(ME, 0, supplied, 0).commitment) {
-        node.handle(Input::Supplied(header.into(), IndexSet::EMPTY));
-        supplied += 1;
-    }
-    assert_eq!(supplied, 400);
-    node.handle(Input::Slot(SLOT + 105));
-    assert!(node.swarm().stand_in(header(0).commitment).is_some());
-}
-
-#[test]
-fn a_block_whose_slot_turns_out_to_be_anothers_is_no_longer_that_slots_block() {
-    let (mut node, header) = (by_default(), header(HEIGHT));
-    node.handle(Input::Restored { header: header.into(), chunks: IndexSet::EMPTY });
-    assert_eq!(node.swarm().header(header.id().root), Some(header));
-    begin(&mut node, HEIGHT, PEER);
-    assert_eq!(node.swarm().header(header.id().root), None);
-}
-
-#[test]
 fn items_are_taken_for_no_more_coming_rounds_than_a_cache_has_room_for() {
     let block = Sample::new(HEIGHT, 32);
     let is_taken = |slot: Slot| {
         let (mut node, signer) = (by_default(), config(PEER));
-        node.handle(Input::Proposer(slot, signer.key.public()));
+        node.handle(News::Proposer(slot, signer.key.public()));
         let (commitment, items) = (block.header.commitment, crate::Content::Items);
         let header = crate::BlobHeader::sign(&signer.chain, &signer.key, slot, commitment, items);
         let id = header.id();
@@ -398,7 +238,7 @@ fn a_node_that_has_twice_refused_a_header_gets_its_block_by_name_from_the_same_h
         net.set_rounds(NonZeroU64::new(ROUNDS).unwrap(), HEIGHT);
         net.run(ms(5000));
         let (proposer, block) = (PROPOSER.0 as usize, Sample::new(HEIGHT, 64));
-        net.handle(proposer, Input::Proposer(HEIGHT, key(PROPOSER).public()));
+        net.handle(proposer, News::Proposer(HEIGHT, key(PROPOSER).public()));
         net.publish(proposer, &block);
         net.run(ms(1000));
         // The second announcement is held as the first was, and its sender is not told again.
@@ -417,7 +257,7 @@ fn a_block_comes_under_an_alias_that_was_announced_before_its_record_expired() {
     begin(&mut node, HEIGHT + 1, PROPOSER);
     node.during(ms(1000), |node| node.announce(PEER, &block));
     for height in (10..=300).step_by(10) {
-        node.during(ms(500), |node| node.handle(Input::Slot(HEIGHT + height * ROUNDS)));
+        node.during(ms(500), |node| node.handle(News::Slot(HEIGHT + height * ROUNDS)));
     }
     assert!(node.swarm().catalog.get(block.id()).is_none());
     let chunks = set(0..block.layout().k());
@@ -425,6 +265,6 @@ fn a_block_comes_under_an_alias_that_was_announced_before_its_record_expired() {
     node.during(ms(50), |node| node.say(PEER, Message::Headers(vec![block.header])));
     node.during(ms(50), |node| node.say(PEER, Message::Holding(block.id(), chunks.clone())));
     let seen = node.during(ms(50), |node| node.send_chunks(PEER, &block, &chunks, Hop::Relay));
-    let answered = pick!(seen.outputs, Output::Answer(root, crate::Answer::Available(_)) => *root);
+    let answered = pick!(seen.outputs, Job::Answer(root, crate::Answer::Available(_)) => *root);
     assert_eq!(answered, [block.id().root], "its pieces were dropped");
 }

@@ -2,6 +2,7 @@
 
 use super::scripted::{Scripted, Seen};
 use super::*;
+use crate::router::tests::node::{Job, News, Node};
 
 fn backlog(node: &Scripted, peer: PeerId) -> usize {
     node.swarm().peers.links.get(peer).unwrap().backlog()
@@ -25,7 +26,7 @@ fn known_issue_n_core4_old_blocks_leave_a_capped_nodes_links_to_live_ones() {
     node.publish(&Sample::new(MY_SLOT, 1));
     for tag in 0..250 {
         let header = header_by(PROPOSER, MY_SLOT - 9, 9, tag);
-        node.handle(Input::Restored { header: header.into(), chunks: set(0..32) });
+        node.handle(News::Restored { header: header.into(), chunks: set(0..32) });
         for peer in (1..16).map(PeerId) {
             let (block, proofs, chunks) = (header.id(), set(0..1), set(0..1));
             node.say(peer, Message::Watch(header.into()));
@@ -107,7 +108,7 @@ fn pieces_of_blocks_that_are_over_bring_one_stop_for_each() {
 #[test]
 fn nothing_of_an_old_block_is_asked_on_a_link_that_has_a_window_of_messages_waiting() {
     let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT - 9, 32));
-    node.handle(Input::Fetch(block.id().root, node.now + ms(9000)));
+    node.handle(News::Fetch(block.id().root, node.now + ms(9000)));
     node.say(PeerId(2), Message::Headers(vec![block.header]));
     let seen = node.during(ms(15), |node| {
         (0..32).for_each(|_| node.swarm_mut().cx.send(PeerId(2), Message::LimitTrains(1000)));

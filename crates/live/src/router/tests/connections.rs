@@ -2,6 +2,7 @@
 
 use super::scripted::*;
 use crate::fixture::*;
+use crate::router::tests::node::{Job, News, Node};
 use crate::wire::Message;
 use crate::{Input, PeerId};
 
@@ -53,31 +54,6 @@ fn a_peer_that_finds_a_use_for_its_link_again_is_told_the_load() {
         pick!(seen.messages(PROPOSER), Message::Load(_) => ()).len()
     });
     assert_eq!(reports, [0, 1]);
-}
-
-#[test]
-fn a_peer_whose_link_ended_before_it_answered_is_asked_again_for_headers() {
-    let mut node = Scripted::new(2, SLOT);
-    node.answers_sync = false;
-    node.during(ms(500), |node| node.connect(PROPOSER));
-    node.disconnect(PROPOSER);
-    assert!(!node.swarm().is_ready());
-    node.answers_sync = true;
-    node.during(ms(500), |node| node.connect(PROPOSER));
-    assert!(node.swarm().is_ready());
-}
-
-#[test]
-fn a_node_whose_peers_all_send_blocks_of_a_far_later_slot_is_not_ready() {
-    let mut node = Scripted::ready(4, SLOT);
-    node.answers_sync = false;
-    let seen = node.during(ms(1750), |node| {
-        (1..4).for_each(|peer| node.announce(PeerId(peer), &Sample::new(SLOT + 10, 32)));
-    });
-    for peer in seen.told(|message| matches!(message, Message::Sync { .. })) {
-        node.say(peer, Message::Synced { slot: SLOT + 10, has_blocks: true });
-    }
-    assert!(!node.swarm().is_ready());
 }
 
 #[test]

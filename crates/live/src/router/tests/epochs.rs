@@ -1,5 +1,6 @@
 //! What a new epoch changes, and what is forgotten as slots pass.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::time::Duration;
 
 use super::scripted::*;
@@ -19,7 +20,7 @@ fn trusting(size: u32, test: impl Fn(Scripted, &dyn Fn(&mut Scripted, Slot))) {
         let config = Config { slots_follow_clock: false, retained_slots, ..config(ME) };
         let node = Scripted::with(config, epoch(validators(0..size)), SLOT).settled();
         test(node, &|node, slot| {
-            node.handle(Input::Slot(slot));
+            node.handle(News::Slot(slot));
             lease.into_iter().for_each(|lease| node.run(lease));
         });
     }
@@ -31,25 +32,6 @@ fn receive(node: &mut Scripted, block: &Sample) {
         node.send_chunks(PROPOSER, block, &set(0..32), Hop::Seed);
     });
     assert!(seen.has(block));
-}
-
-#[test]
-fn a_deleted_block_is_given_to_no_client_and_is_unknown_to_peers() {
-    trusting(4, |mut node, jump| {
-        let block = Sample::new(SLOT, 32);
-        receive(&mut node, &block);
-        let ask = |node: &mut Scripted| {
-            let seen = node.during(ms(0), |node| {
-                node.handle(Input::Fetch(block.id().root, node.now));
-                node.say(PROPOSER, Message::Query(block.id()));
-            });
-            let answers = pick!(seen.outputs, Output::Answer(..) => ()).len();
-            (answers, seen.told(|message| matches!(message, Message::Holding(..))).len())
-        };
-        assert_eq!(ask(&mut node), (1, 1));
-        jump(&mut node, MUCH_LATER);
-        assert_eq!(ask(&mut node), (0, 0));
-    });
 }
 
 /// An account shows from outside only when its alias is used again, 65,536 blocks later.
@@ -92,33 +74,6 @@ fn nobody_can_subscribe_for_an_epoch_that_has_been_deleted() {
             assert!(seen.messages(peer).contains(&Message::Subscribed { epoch: 0, accepted }));
         }
     });
-}
-
-#[test]
-fn a_block_whose_slot_a_late_epoch_gives_to_another_is_no_longer_listed_to_peers() {
-    let mut node = Scripted::ready(4, SLOT);
-    node.say(PROPOSER, Message::Headers(vec![header(SLOT - 9)]));
-    let is_listed = |node: &mut Scripted| {
-        let sync = Message::Sync { first: SLOT - 50, known: IndexSet::EMPTY, own: false };
-        let seen = node.during(ms(100), |node| node.say(PROPOSER, sync));
-        seen.messages(PROPOSER).contains(&Message::Headers(vec![header(SLOT - 9)]))
-    };
-    assert!(is_listed(&mut node));
-    node.add_epoch(SLOT - 20, 4, PeerId(2));
-    assert!(!is_listed(&mut node));
-}
-
-#[test]
-fn a_late_epoch_that_gives_this_node_more_to_keep_makes_it_look_for_that() {
-    let mut node = Scripted::new(16, SLOT);
-    let block = Sample::new(SLOT - 9, 32);
-    let chunks = node.lane_chunks(node.my_lane(), &block);
-    node.handle(Input::Restored { header: Box::new(block.header), chunks });
-    let mut node = node.settled();
-    let is_watch = |message: &Message| matches!(message, Message::Watch(_));
-    assert_eq!(node.seen.told(is_watch), []);
-    let seen = node.during(ms(2000), |node| node.add_epoch(SLOT - 20, 4, PROPOSER));
-    assert_ne!(seen.told(is_watch), []);
 }
 
 #[test]

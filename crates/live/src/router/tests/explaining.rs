@@ -4,14 +4,14 @@ use super::network::Network;
 use super::scripted::*;
 use crate::explain::{Bound, Explanation, Origin, Phase, Step, Trouble};
 use crate::fixture::*;
+use crate::router::tests::node::{Job, News, Node};
 use crate::wire::{Hop, Message};
 use crate::{BYTES_PER_MBIT, BlockState, Config, Input, Live, PeerId, Recipe};
 
 const K: usize = 512;
 
-fn explain(swarm: &Live, block: &Sample) -> Explanation {
+fn explain(swarm: &Node, block: &Sample) -> Explanation {
     let [by_root] = swarm.explain_root(block.id().root).try_into().unwrap();
-    assert_eq!(swarm.explain_slot(block.id().slot)[0].block.root, block.id().root);
     let total: f64 = by_root.phases.iter().map(|phase| phase.ms).sum();
     if let (Origin::Live, Some(verdict_ms)) = (by_root.origin, by_root.block.verdict_ms) {
         assert!((total - verdict_ms).abs() < 0.01, "the phases add up: {by_root:?}");
@@ -50,7 +50,7 @@ fn flow(
 fn announced() -> (Scripted, Sample) {
     let config = Config { max_down: Some(10.0 * BYTES_PER_MBIT), ..config(ME) };
     let mut node = Scripted::with(config, epoch(validators(0..16)), SLOT - 1).settled();
-    node.during(ms(100), |node| node.handle(Input::Slot(SLOT)));
+    node.during(ms(100), |node| node.handle(News::Slot(SLOT)));
     let block = Sample::new(SLOT, K);
     for peer in sorted([node.providers(), vec![PROPOSER]].concat()) {
         node.announce(peer, &block);
@@ -186,8 +186,10 @@ fn a_record_ends(takes: std::time::Duration) {
 
     network.now += takes;
     network.begin_slot(SLOT + 200);
-    assert!(network.swarm(4).explain_slot(SLOT).is_empty());
-    assert!(network.swarm(4).explain_root(block.id().root).is_empty(), "the record is still there");
+    assert!(
+        explain(network.swarm(4), &block).origin == Origin::Unknown,
+        "the record is still there"
+    );
 }
 
 #[test]
@@ -202,17 +204,21 @@ fn peers_cannot_make_a_record_grow_or_crowd_out_its_verdict() {
     }
     cx.note(block.id(), Step::Verdict);
     let status = node.swarm().explain_root(block.id().root).remove(0).block;
-    let it = cx.records.explain(START, (&block.header, status), |_| None);
+    let it = cx.records.explain(START, (Some(&block.header), status), |_| None);
     assert!(it.steps.len() <= 65 && it.by_name.peers.len() == 4 && has(&it, Step::Verdict));
     assert_eq!((it.steps.len() as u32 + it.unlisted_steps, it.by_name.chunks), (2001, 1000));
 }
 
 #[test]
 fn a_proposer_that_fetches_its_own_block_again_still_tells_how_it_left() {
-    let (mut network, blocks) = super::refill::with_blocks(4, 9);
-    let (block, before) = (&blocks[8], explain(network.swarm(1), &blocks[8]));
+    let (mut network, block) = (Network::ready(4), &Sample::new(SLOT, 32));
+    network.publish(1, block);
+    network.run(ms(1000));
+    network.begin_slot(SLOT + 10);
+    network.run(ms(40_000));
+    let before = explain(network.swarm(1), block);
     let (_, saved) = network.disks[1].remove(&block.id()).unwrap();
-    network.handle(1, Input::Lost(block.id(), saved.into_keys().collect()));
+    network.handle(1, News::Lost(block.id(), saved.into_keys().collect()));
     network.run(ms(5000));
     assert!(network.disks[1].contains_key(&block.id()));
     assert_eq!(explain(network.swarm(1), block).carried_mbps, before.carried_mbps);

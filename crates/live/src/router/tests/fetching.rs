@@ -1,5 +1,6 @@
 //! Old blocks: finding who holds one, fetching it, and answering others who look for one.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::sync::Arc;
 
 use super::scripted::*;
@@ -11,7 +12,7 @@ const OLD_SLOT: u64 = SLOT - 9;
 const HOLDER: PeerId = PeerId(2);
 
 fn is_watch(message: &Message) -> bool {
-    matches!(message, Message::Watch(_))
+    matches!(message, Message::Watch(_) | Message::WatchRoot(_))
 }
 
 fn is_want(message: &Message) -> bool {
@@ -19,11 +20,11 @@ fn is_want(message: &Message) -> bool {
 }
 
 fn fetch(node: &mut Scripted, header: &Header, timeout_ms: u64) {
-    node.handle(Input::Fetch(header.id().root, node.now + ms(timeout_ms)));
+    node.handle(News::Fetch(header.id().root, node.now + ms(timeout_ms)));
 }
 
 fn restore(node: &mut Scripted, header: Header, chunks: IndexSet) {
-    node.handle(Input::Restored { header: Box::new(header), chunks });
+    node.handle(News::Restored { header: Box::new(header), chunks });
 }
 
 /// A client waits for the block, and the holder has been asked what it has of it.
@@ -37,25 +38,6 @@ fn seek(node: &mut Scripted, block: &Sample) {
 
 fn claim(node: &mut Scripted, block: &Sample) {
     node.say(HOLDER, Message::Holding(block.id(), set(0..block.layout().n())));
-}
-
-#[test]
-fn a_root_with_no_header_is_asked_of_the_peers_and_at_once_of_a_new_one() {
-    let mut node = Scripted::ready(4, SLOT);
-    let is_find = |message: &Message| *message == Message::Find(header(OLD_SLOT).id().root);
-    node.disconnect(HOLDER);
-    let seen = node.during(ms(1000), |node| fetch(node, &header(OLD_SLOT), 20_000));
-    assert_eq!(seen.told(is_find), [1, 3].map(PeerId));
-    assert_eq!(node.during(ms(0), |node| node.connect(HOLDER)).told(is_find), [HOLDER]);
-}
-
-#[test]
-fn a_peer_that_asks_for_a_root_gets_its_header() {
-    let mut node = Scripted::ready(4, SLOT);
-    let old = header(OLD_SLOT);
-    node.say(PROPOSER, Message::Headers(vec![old]));
-    let seen = node.during(ms(100), |node| node.say(HOLDER, Message::Find(old.id().root)));
-    assert!(seen.messages(HOLDER).contains(&Message::Headers(vec![old])));
 }
 
 #[test]
@@ -123,10 +105,10 @@ fn a_read_starts_as_soon_as_one_that_failed_leaves_it_memory() {
             headers.clone().for_each(|h| restore(node, h, set(0..h.commitment.layout().n())));
             headers.clone().for_each(|header| fetch(node, &header, 20_000));
         });
-        let reads = |seen: &Seen| pick!(seen.outputs, Output::Load(id, _) => *id);
+        let reads = |seen: &Seen| pick!(seen.outputs, Job::Load(id, _) => *id);
         let first = reads(&seen);
         assert!((1..20).contains(&first.len()));
-        let seen = node.during(ms(50), |node| node.handle(Input::Loaded(first[0], Err(DiskError))));
+        let seen = node.during(ms(50), |node| node.handle(News::Loaded(first[0], Err(DiskError))));
         assert!(reads(&seen).iter().any(|id| !first.contains(id)));
     });
 }
@@ -189,7 +171,7 @@ fn an_old_block_is_served_below_the_uplinks_rate_and_far_below_if_it_meets_a_que
             Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..4096) },
         );
         node.run(ms(50));
-        node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..4096)))));
+        node.handle(News::Loaded(block.id(), Ok(block.pieces(&set(0..4096)))));
         node.run(ms(1000));
         let sent = node.watch(ms(500)).piece_bytes() as f64;
         sent / 0.5 / BYTES_PER_MBIT / node.status().up_mbps
@@ -224,22 +206,4 @@ fn fewer_old_chunks_are_asked_for_if_they_queue_in_front_of_the_downlink() {
     };
     let [free, queued] = [0, 400].map(ms).map(asked);
     assert!(queued > 0.0 && queued < free / 3.0, "{free}, {queued}");
-}
-
-#[test]
-fn thousands_of_headers_with_no_block_do_not_keep_an_older_gap_from_being_sought() {
-    let (liar, now) = (PeerId(3), 20_000);
-    let config = Config { retained_slots: Some(20_000), ..config(ME) };
-    let roster = crate::Roster::new(validators(0..40)).unwrap();
-    let turns = (0..=now).map(|slot| if slot < 100 { PROPOSER } else { liar }.index());
-    let schedule = Arc::new(crate::Listed(turns.collect()));
-    let epoch = Arc::new(crate::Epoch::first(0, roster, [1; 32], schedule));
-    let mut node = Scripted::with(config, epoch, now).settled();
-    let real = header_by(PROPOSER, 50, 9, 0);
-    for header in (100..3100).map(|slot| header_by(liar, slot, slot, 1)).chain([real]) {
-        node.handle(Input::Restored { header: header.into(), chunks: IndexSet::EMPTY });
-    }
-    let is_about_it = |it: &Message| matches!(it, Message::Watch(header) if **header == real);
-    let asked = node.watch(ms(15_000)).told(is_about_it);
-    assert_eq!(asked.len(), 39, "a real gap waits");
 }

@@ -3,6 +3,7 @@
 //! Node `i` has validator `i`'s key. The lab's simulator is the real thing; this one is small enough
 //! to run for every mutant.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -16,7 +17,7 @@ use swell_codec::{Chunk, Encoded, Root, rebuild};
 
 use crate::fixture::*;
 use crate::wire::{Message, Packet};
-use crate::{Answer, BlockId, DiskError, Engine, Epoch, Event, Header, Input, Listed, Output};
+use crate::{Answer, BlockId, DiskError, Epoch, Event, Header, Input, Listed, Output};
 use crate::{Config, Live, PeerId, Roster, Slot, Time, ToSave};
 
 const DELAY: Duration = ms(10);
@@ -36,8 +37,6 @@ pub struct Network {
     pub cut_off: Option<usize>,
     /// Further such nodes.
     pub down: BTreeSet<usize>,
-    /// The blocks of expired slots that each disk was last told to keep.
-    pub spared: Vec<Vec<BlockId>>,
     /// How long the codec and the disk take, and how often the disk fails.
     pub work_time: Duration,
     pub disk_errors: f64,
@@ -48,10 +47,6 @@ pub struct Network {
     pub disks: Vec<Disk>,
     /// The nodes whose reads never end, so that they claim chunks and send none.
     pub withholders: BTreeSet<usize>,
-    /// A node that [garbles](super::liars::garble) its optional messages, and may be banned.
-    pub liar: Option<usize>,
-    /// The optional messages that all have sent since there has been one.
-    pub overheard: Vec<(u8, Bytes)>,
     /// For each node, the parity that its drafts need, and the block that they then give.
     pub drafts: Vec<(Option<u32>, Option<Arc<Encoded>>)>,
     /// Whether proposers never hear that a peer has their blob.
@@ -64,18 +59,14 @@ pub struct Network {
     pub received_bytes: Vec<u64>,
     /// Changes the settings of each node that restarts.
     pub settings: fn(&mut Config),
-    /// The nodes that have told their disks of a refill.
-    pub refilled: Vec<usize>,
-    /// Those that have taken it back.
-    pub depleted: Vec<usize>,
     /// The rounds of a height, if the chain tells the slots.
     rounds: Option<NonZeroU64>,
-    swarms: Vec<Live>,
+    swarms: Vec<Node>,
     answers: BTreeMap<(usize, Root), Answer>,
     /// Each connection, in both directions.
     links: BTreeSet<(usize, usize)>,
     /// The inputs that are on their way, by time and in order of posting.
-    queue: BTreeMap<(Time, usize), (usize, Input)>,
+    queue: BTreeMap<(Time, usize), (usize, News)>,
     posted: usize,
     rng: ChaCha8Rng,
 }
@@ -86,7 +77,7 @@ fn peer(node: usize) -> PeerId {
 
 impl Network {
     pub fn with(size: usize, epoch: Arc<Epoch>) -> Self {
-        let swarm = |node| Live::new(config(peer(node)), epoch.clone(), SLOT, START);
+        let swarm = |node| Node::new(config(peer(node)), epoch.clone(), SLOT, START);
         Self {
             now: START,
             slot: SLOT,
@@ -94,15 +85,12 @@ impl Network {
             delay: DELAY,
             cut_off: None,
             down: BTreeSet::new(),
-            spared: vec![Vec::new(); size],
             work_time: ms(5),
             disk_errors: 0.0,
             full: None,
             slow_reader: None,
             disks: vec![Disk::new(); size],
             withholders: BTreeSet::new(),
-            liar: None,
-            overheard: Vec::new(),
             drafts: vec![(None, None); size],
             loses_confirmations: false,
             waiting: Bytes::new(),
@@ -111,8 +99,6 @@ impl Network {
             sent_bytes: vec![0; size],
             received_bytes: vec![0; size],
             settings: |_| (),
-            refilled: Vec::new(),
-            depleted: Vec::new(),
             rounds: None,
             swarms: (0..size).map(swarm).collect(),
             epochs: vec![epoch],
@@ -127,17 +113,17 @@ impl Network {
     /// A network that has had the time to settle.
     pub fn ready(size: usize) -> Self {
         let mut network = Self::with(size, epoch(validators(0..size as u32)));
-        assert!(size == 1 || !network.swarm(0).is_ready());
+        assert!(size == 1 || !network.swarm(0).has_sources());
         network.run(ms(4100));
-        assert!(network.swarms.iter().all(Live::is_ready));
+        assert!(network.swarms.iter().all(|it| it.has_sources()));
         network
     }
 
-    pub fn swarm(&self, node: usize) -> &Live {
-        self.swarms[node].swarm()
+    pub fn swarm(&self, node: usize) -> &Node {
+        &self.swarms[node]
     }
 
-    pub fn swarm_mut(&mut self, node: usize) -> &mut Live {
+    pub fn swarm_mut(&mut self, node: usize) -> &mut Node {
         &mut self.swarms[node]
     }
 
@@ -145,9 +131,22 @@ impl Network {
         pick!(self.events[node], Event::Available(id, _) => *id).contains(&block.id())
     }
 
-    pub fn handle(&mut self, node: usize, input: Input) {
-        self.swarms[node].handle(self.now, input);
+    pub fn handle(&mut self, node: usize, input: impl Into<News>) {
+        let news = input.into();
+        if let News::Fetch(root, _) = news {
+            self.list(node, |id| id.root == root);
+        }
+        self.swarms[node].handle(self.now, news);
         self.perform_all(node);
+    }
+
+    /// Gives a node the headers on its peers' disks, as its custody would find them.
+    pub fn list(&mut self, node: usize, is_sought: impl Fn(&BlockId) -> bool) {
+        let disks = self.disks.iter().enumerate().filter(|&(other, _)| self.has_path(node, other));
+        let saved = disks.flat_map(|(_, disk)| disk).filter(|(id, _)| is_sought(id));
+        for header in BTreeMap::from_iter(saved.map(|(&id, it)| (id, it.0))).into_values() {
+            self.swarms[node].handle(self.now, News::Listed(Box::new(header)));
+        }
     }
 
     pub fn publish(&mut self, node: usize, block: &Sample) {
@@ -168,7 +167,7 @@ impl Network {
 
     pub fn fetch_root(&mut self, node: usize, root: Root) -> Option<Answer> {
         self.answers.clear();
-        self.handle(node, Input::Fetch(root, self.now + ms(2000)));
+        self.handle(node, News::Fetch(root, self.now + ms(2000)));
         (0..20).find_map(|_| {
             self.run(ms(100));
             self.answers.remove(&(node, root))
@@ -177,7 +176,7 @@ impl Network {
 
     pub fn begin_slot(&mut self, slot: Slot) {
         self.slot = slot;
-        (0..self.swarms.len()).for_each(|node| self.handle(node, Input::Slot(slot)));
+        (0..self.swarms.len()).for_each(|node| self.handle(node, News::Slot(slot)));
     }
 
     /// Announces an epoch in which one validator has every slot, unless a later one is known.
@@ -189,7 +188,7 @@ impl Network {
         if first_slot > newest.first_slot() {
             self.epochs.push(epoch.clone());
         }
-        (0..self.swarms.len()).for_each(|node| self.handle(node, Input::Epoch(epoch.clone())));
+        (0..self.swarms.len()).for_each(|node| self.handle(node, News::Epoch(epoch.clone())));
     }
 
     /// Starts all again in this slot, on a chain that has rounds.
@@ -206,20 +205,20 @@ impl Network {
             (config.rounds_per_height, config.slots_follow_clock) = (rounds, false);
         }
         (self.settings)(&mut config);
-        self.swarms[node] = Live::new(config, self.epochs[0].clone(), self.slot, self.now);
+        self.swarms[node] = Node::new(config, self.epochs[0].clone(), self.slot, self.now);
         for epoch in self.epochs.clone() {
-            self.handle(node, Input::Epoch(epoch));
+            self.handle(node, News::Epoch(epoch));
         }
         for (header, chunks) in self.disks[node].clone().into_values() {
             let chunks = chunks.into_keys().collect();
-            self.handle(node, Input::Restored { header: Box::new(header), chunks });
+            self.handle(node, News::Restored { header: Box::new(header), chunks });
         }
     }
 
     pub fn disconnect(&mut self, one: usize, other: usize) {
         for (from, to) in [(one, other), (other, one)] {
             self.queue.retain(|_, (node, input)| {
-                !matches!(input, Input::Packet(sender, _) if (*node, *sender) == (to, peer(from)))
+                !matches!(input, News::Live(Input::Packet(sender, _)) if (*node, *sender) == (to, peer(from)))
             });
             if self.links.remove(&(from, to)) {
                 self.handle(to, Input::Disconnected(peer(from)));
@@ -233,7 +232,7 @@ impl Network {
         loop {
             while let Some(due) = self.queue.first_entry().filter(|due| due.key().0 <= self.now) {
                 let (node, input) = due.remove();
-                if let Input::Packet(_, packet) = &input {
+                if let News::Live(Input::Packet(_, packet)) = &input {
                     self.received_bytes[node] += packet.wire_bytes() as u64;
                 }
                 self.handle(node, input);
@@ -248,7 +247,7 @@ impl Network {
                 return;
             }
             let arrival = self.queue.keys().next().map_or(end, |&(at, _)| at);
-            let next = self.swarms.iter().map(Live::deadline).fold(arrival, Time::min);
+            let next = self.swarms.iter().map(|it| it.deadline()).fold(arrival, Time::min);
             self.now = next.max(self.now + STEP).min(end);
         }
     }
@@ -261,14 +260,6 @@ impl Network {
             for (_, message) in packet.messages.iter_mut().filter(|_| loses) {
                 if matches!(message, Message::Holding(_, chunks) if chunks.len() == chunks.end()) {
                     *message = Message::Keep(true);
-                }
-            }
-            for (_, message) in packet.messages.iter_mut().filter(|_| self.liar.is_some()) {
-                let Message::Optional(tag, bytes) = message else { continue };
-                if self.liar != Some(node) {
-                    self.overheard.push((*tag, bytes.clone()));
-                } else if self.rng.random_bool(0.5) && bytes.len() < 1000 {
-                    *bytes = super::liars::garble(bytes, &mut self.rng);
                 }
             }
             self.sent_bytes[node] += packet.wire_bytes() as u64;
@@ -293,9 +284,9 @@ impl Network {
             && self.cut_off.iter().chain(&self.down).all(|&node| node != one && node != other)
     }
 
-    fn post(&mut self, after: Duration, node: usize, input: Input) {
+    fn post(&mut self, after: Duration, node: usize, input: impl Into<News>) {
         self.posted += 1;
-        self.queue.insert((self.now + after, self.posted), (node, input));
+        self.queue.insert((self.now + after, self.posted), (node, input.into()));
     }
 
     fn perform_all(&mut self, node: usize) {
@@ -304,45 +295,47 @@ impl Network {
         }
     }
 
-    fn perform(&mut self, node: usize, output: Output) {
+    fn perform(&mut self, node: usize, output: Job) {
         match output {
-            Output::Dial(to) => self.dial(node, to.index()),
-            Output::Close(to) => self.disconnect(node, to.index()),
-            Output::Rebuild(id, commitment, pieces) => {
+            Job::Live(Output::Dial(to)) => self.dial(node, to.index()),
+            Job::Live(Output::Close(to)) => self.disconnect(node, to.index()),
+            Job::Live(Output::Rebuild(id, commitment, pieces)) => {
                 let verdict = rebuild(&commitment, pieces).unwrap();
                 self.post(self.work_time, node, Input::Rebuilt(id, verdict));
             }
-            Output::Pack(slot, most) => {
+            Job::Live(Output::Pack(slot, most)) => {
                 let items = self.waiting.split_to(most.min(self.waiting.len()));
                 let item_bytes = items.len() as u64;
                 let blob = Arc::new(swell_codec::encode(items).unwrap());
                 self.post(self.work_time, node, Input::Ahead { slot, blob, item_bytes });
             }
-            Output::Items(blob, bytes) => {
+            Job::Live(Output::Items(blob, bytes)) => {
                 self.items[node].push((blob.slot, bytes));
                 self.post(Duration::ZERO, node, Input::Kept(blob));
             }
-            Output::Recipe(header, _) => {
+            Job::Live(Output::Recipe(header, _)) => {
                 self.post(self.work_time, node, Input::Drafted(header.id(), self.drafts[node].0))
             }
-            Output::Mend(id, parity) => {
+            Job::Live(Output::Mend(id, parity)) => {
                 let (need, block) = self.drafts[node].clone();
                 let k = block.as_ref().map_or(0, |block| block.commitment().layout().k());
                 let usable = parity.chunks.iter().filter(|chunk| chunk.index() >= k).count();
                 assert!(need.is_some_and(|need| usable >= need as usize));
                 self.post(self.work_time, node, Input::Assembled(id, block));
             }
-            Output::Save(header, _) if self.full == Some(node) => {
-                self.post(self.work_time, node, Input::Saved(header.id(), Err(DiskError)));
+            Job::Save(header, _) if self.full == Some(node) => {
+                self.post(self.work_time, node, News::Saved(header.id(), Err(DiskError)));
             }
-            Output::Save(header, chunks) => {
+            Job::Save(header, chunks) => {
                 let result = self.use_disk().map(|()| save(&mut self.disks[node], *header, chunks));
-                self.post(self.work_time, node, Input::Saved(header.id(), result));
+                self.post(self.work_time, node, News::Saved(header.id(), result));
             }
-            Output::Load(..) if self.withholders.contains(&node) => {}
-            Output::Load(id, asked) => {
+            Job::Load(..) if self.withholders.contains(&node) => {}
+            Job::Load(id, asked) => {
                 let result = self.use_disk().map(|()| {
-                    let chunk = |index| self.disks[node].get(&id)?.1.get(&index).cloned();
+                    let saved = || self.disks[node].iter().filter(|it| it.0.root == id.root);
+                    let chunk =
+                        |index| saved().find_map(|(_, (_, chunks))| chunks.get(&index).cloned());
                     asked.iter().filter_map(chunk).collect()
                 });
                 let mut time = self.work_time;
@@ -352,21 +345,13 @@ impl Network {
                     *ends_at = self.now.max(*ends_at) + *each * (2 + asked.len() / 32);
                     time = *ends_at - self.now;
                 }
-                self.post(time, node, Input::Loaded(id, result));
+                self.post(time, node, News::Loaded(id, result));
             }
-            Output::Delete { before, spared } => {
-                self.disks[node].retain(|id, _| id.slot >= before || spared.contains(id));
-                self.spared[node] = spared;
-            }
-            Output::Discard(blocks) => self.disks[node].retain(|id, _| !blocks.contains(id)),
-            Output::Look => self.swarms[node].handle(self.now, Input::Looked),
-            Output::Refilled => self.refilled.push(node),
-            Output::Depleted => self.depleted.push(node),
-            Output::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
-            Output::Event(Event::Banned(peer, offence)) if self.liar != Some(peer.index()) => {
+            Job::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
+            Job::Event(Event::Banned(peer, offence)) => {
                 panic!("{peer:?} is honest: {offence:?}")
             }
-            Output::Event(event) => self.events[node].push(event),
+            Job::Event(event) => self.events[node].push(event),
             _ => {}
         }
     }

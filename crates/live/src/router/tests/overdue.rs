@@ -1,5 +1,6 @@
 //! The backstop: a block that a client waits for, and that a linked peer holds, comes whatever else goes on.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::time::Duration;
 
 use super::scripted::*;
@@ -28,12 +29,12 @@ fn comes_within(
     let end = node.now + limit;
     let (mut owed, mut proofs) = (IndexSet::EMPTY, IndexSet::EMPTY);
     let (mut grant, mut saved) = (0.0, 0.0_f64);
-    node.handle(Input::Fetch(block.id().root, end));
+    node.handle(News::Fetch(block.id().root, end));
     node.say(HOLDER, Message::Headers(vec![block.header]));
     while node.now < end {
         node.run(STEP);
         let seen = std::mem::take(&mut node.seen);
-        if seen.outputs.iter().any(|output| matches!(output, Output::Answer(..))) {
+        if seen.outputs.iter().any(|output| matches!(output, Job::Answer(..))) {
             return true;
         }
         for message in seen.messages(HOLDER) {
@@ -110,7 +111,7 @@ fn liars_that_take_turns_and_new_links_are_not_waited_out() {
     let liars = Vec::from_iter((10..43).map(PeerId));
     let mut asked = std::collections::BTreeMap::new();
     // The holder has been late with some other block, as anybody can be made to be.
-    node.handle(Input::Fetch(block.id().root, node.now + ms(100)));
+    node.handle(News::Fetch(block.id().root, node.now + ms(100)));
     node.say(HOLDER, Message::Headers(vec![block.header]));
     node.say(HOLDER, Message::Holding(block.id(), set(0..512)));
     node.run(ms(900));
@@ -118,7 +119,9 @@ fn liars_that_take_turns_and_new_links_are_not_waited_out() {
         for &liar in &liars {
             for message in seen.messages(liar) {
                 match message {
-                    Message::Watch(_) => node.say(liar, Message::Holding(block.id(), set(0..1024))),
+                    Message::Watch(_) | Message::WatchRoot(_) => {
+                        node.say(liar, Message::Holding(block.id(), set(0..1024)))
+                    }
                     Message::Want { .. } => _ = asked.entry(liar).or_insert(node.now),
                     _ => {}
                 }
@@ -147,24 +150,11 @@ fn old_blocks_that_wait_for_a_clear_uplink_have_its_estimate_checked() {
     node.run(ms(6000));
     node.handle(Input::Falsify { up: 0.5 / node.status().up_mbps, down: 1.0 });
     let block = Sample::new(OLD_SLOT, 4096);
-    node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..4096) });
+    node.handle(News::Restored { header: Box::new(block.header), chunks: set(0..4096) });
     node.say(HOLDER, Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..4096) });
     node.run(ms(50));
-    node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..4096)))));
+    node.handle(News::Loaded(block.id(), Ok(block.pieces(&set(0..4096)))));
     assert_eq!(node.watch(LIMIT).chunks(HOLDER).len() / 4000, 1);
-}
-
-#[test]
-fn a_root_that_no_link_knows_has_strangers_dialled() {
-    let dials = |asks: bool| {
-        let mut node = Scripted::new(1000, SLOT);
-        if asks {
-            node.handle(Input::Fetch(root(1), node.now + LIMIT));
-        }
-        pick!(node.watch(ms(4000)).outputs, Output::Dial(peer) => *peer).len()
-    };
-    let (idle, searching) = (dials(false), dials(true));
-    assert!(searching > idle + 200, "{idle}, {searching}");
 }
 
 /// What a follower and a validator are sent, while the validator keeps the disk and the uplink busy.
@@ -176,19 +166,19 @@ fn chunks_for_a_follower_and_a_validator() -> (u32, u32) {
     node.connect(follower);
     for block in [&large, &unread, &small] {
         let chunks = set(0..block.layout().n());
-        node.handle(Input::Restored { header: Box::new(block.header), chunks });
+        node.handle(News::Restored { header: Box::new(block.header), chunks });
     }
     for block in [&large, &unread] {
         let chunks = set(0..block.layout().k());
         node.say(HOLDER, Message::Want { block: block.id(), proofs: set(0..0), chunks });
     }
     node.run(ms(50));
-    node.handle(Input::Loaded(large.id(), Ok(large.pieces(&set(0..4096)))));
+    node.handle(News::Loaded(large.id(), Ok(large.pieces(&set(0..4096)))));
     let stripe = crate::wire::Stripe { index: 0, count: 1 };
     let seen = node.during(ms(300), |node| node.say(follower, Message::Follow(small.id(), stripe)));
-    let read = pick!(seen.outputs, Output::Load(id, chunks) if *id == small.id() => chunks.clone());
+    let read = pick!(seen.outputs, Job::Load(id, chunks) if *id == small.id() => chunks.clone());
     assert_eq!(read.len(), 1);
-    let loaded = Input::Loaded(small.id(), Ok(small.pieces(&read[0])));
+    let loaded = News::Loaded(small.id(), Ok(small.pieces(&read[0])));
     let seen = node.during(ms(500), |node| node.handle(loaded));
     (seen.chunks(follower).len(), seen.chunks(HOLDER).len())
 }
@@ -246,7 +236,7 @@ fn comes_after_within(limit: Duration, decoys: &[(&Sample, usize)], block: &Samp
     node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
     let mut liars = Vec::new();
     for (&(decoy, per_step), nth) in decoys.iter().zip(0..) {
-        node.handle(Input::Fetch(decoy.id().root, node.now + ms(60_000)));
+        node.handle(News::Fetch(decoy.id().root, node.now + ms(60_000)));
         node.say(PROPOSER, Message::Announce(ALIAS + 1 + nth, Box::new(decoy.header)));
         liars.push(feed(PeerId(3 + u32::from(nth)), decoy, per_step));
     }
@@ -297,7 +287,7 @@ fn live_decoys_that_follow_each_other_do_not_keep_an_old_block_for_12_s() {
             let mut node = Scripted::ready(25, SLOT);
             node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
             if has_old_decoy {
-                node.handle(Input::Fetch(old.id().root, node.now + ms(60_000)));
+                node.handle(News::Fetch(old.id().root, node.now + ms(60_000)));
                 node.say(PROPOSER, Message::Headers(vec![old.header]));
             }
             let (mut liar, mut steps) = (feed(PeerId(3), &old, 8), 0_u32..);
@@ -309,7 +299,7 @@ fn live_decoys_that_follow_each_other_do_not_keep_an_old_block_for_12_s() {
                 let (nth, step) = (step / (100 + pause), step % (100 + pause));
                 let (live, alias) = (&lives[nth as usize], ALIAS + 2 + nth as u16);
                 if step == 0 {
-                    node.handle(Input::Slot(live.header.slot));
+                    node.handle(News::Slot(live.header.slot));
                     node.say(PROPOSER, Message::Announce(alias, Box::new(live.header)));
                 }
                 for index in (6 * step..6 * step + 6).filter(|_| step < 100) {
@@ -337,7 +327,7 @@ fn comes_among_decoys(
 ) -> bool {
     let mut node = Scripted::ready(25, SLOT);
     node.handle(Input::Falsify { up: 1.0, down: 4.0 / node.status().down_mbps });
-    node.handle(Input::Fetch(old.id().root, node.now + ms(60_000)));
+    node.handle(News::Fetch(old.id().root, node.now + ms(60_000)));
     node.say(PROPOSER, Message::Headers(vec![old.header]));
     let (mut feeder, mut steps) = (feed(PeerId(3), old, per_step), 0_u32..);
     let mut asked = std::collections::BTreeMap::new();
@@ -365,7 +355,7 @@ fn comes_among_decoys(
         let (nth, step) = (step / (100 + pause), step % (100 + pause));
         let (live, alias) = (&lives[nth as usize], ALIAS + 2 + nth as u16);
         if step == 0 {
-            node.handle(Input::Slot(live.header.slot));
+            node.handle(News::Slot(live.header.slot));
             node.say(PROPOSER, Message::Announce(alias, Box::new(live.header)));
         }
         for index in (6 * step..6 * step + 6).filter(|_| step < 100) {
@@ -408,11 +398,11 @@ fn known_issue_m7_leeches_make_the_block_of_a_lone_holder_late() {
     let block = Sample::new(OLD_SLOT, k as usize);
     let is_in_time = |leeches: u32| {
         let mut node = Scripted::ready(31, SLOT);
-        node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..k) });
+        node.handle(News::Restored { header: Box::new(block.header), chunks: set(0..k) });
         let want = Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..k) };
         (0..=leeches).for_each(|nth| node.say(PeerId(HOLDER.0 + nth), want.clone()));
         node.run(ms(50));
-        node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..k)))));
+        node.handle(News::Loaded(block.id(), Ok(block.pieces(&set(0..k)))));
         node.watch(ms(12_000)).chunks(HOLDER).len() == k
     };
     assert!(is_in_time(0));
@@ -426,11 +416,11 @@ fn a_crowd_that_dials_in_leaves_a_holders_contacts_most_of_its_uplink() {
     let contacts = node.swarm().overlays.of(&node.epoch).contacts();
     let (known, crowd): (Vec<_>, Vec<_>) =
         (2..250).map(PeerId).partition(|&it| contacts.contains(it));
-    node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..512) });
+    node.handle(News::Restored { header: Box::new(block.header), chunks: set(0..512) });
     let want = Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..512) };
     crowd[..60].iter().chain(&known[..1]).for_each(|&peer| node.say(peer, want.clone()));
     node.run(ms(50));
-    node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..512)))));
+    node.handle(News::Loaded(block.id(), Ok(block.pieces(&set(0..512)))));
     assert_eq!(node.watch(ms(1000)).chunks(known[0]).len(), 512);
 }
 
@@ -438,7 +428,7 @@ fn a_crowd_that_dials_in_leaves_a_holders_contacts_most_of_its_uplink() {
 fn a_key_that_dials_again_has_no_new_quota() {
     let mut node = Scripted::ready(4, SLOT);
     let block = Sample::new(OLD_SLOT, 64);
-    node.handle(Input::Restored {
+    node.handle(News::Restored {
         header: Box::new(block.header),
         chunks: set(0..block.layout().n()),
     });
@@ -456,8 +446,8 @@ fn a_key_that_dials_again_has_no_new_quota() {
             node.run(STEP);
             let seen = std::mem::take(&mut node.seen);
             count += seen.chunks(HOLDER).len();
-            for chunks in pick!(seen.outputs, Output::Load(_, chunks) => chunks.clone()) {
-                node.handle(Input::Loaded(block.id(), Ok(block.pieces(&chunks))));
+            for chunks in pick!(seen.outputs, Job::Load(_, chunks) => chunks.clone()) {
+                node.handle(News::Loaded(block.id(), Ok(block.pieces(&chunks))));
             }
         }
         count
@@ -470,12 +460,12 @@ fn a_key_that_dials_again_has_no_new_quota() {
 fn a_quota_outlasts_the_blocks_stay_in_memory_and_is_renewed_in_time() {
     let mut node = Scripted::ready(4, SLOT);
     let block = Sample::new(OLD_SLOT, 64);
-    node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..64) });
+    node.handle(News::Restored { header: Box::new(block.header), chunks: set(0..64) });
     let want = Message::Want { block: block.id(), proofs: set(0..0), chunks: set(0..64) };
     let sent = [(); 3].map(|()| {
         node.say(HOLDER, want.clone());
         node.run(ms(50));
-        node.handle(Input::Loaded(block.id(), Ok(block.pieces(&set(0..64)))));
+        node.handle(News::Loaded(block.id(), Ok(block.pieces(&set(0..64)))));
         node.watch(ms(2500)).chunks(HOLDER).len()
     });
     assert!(sent[0] == 64 && sent[1] < 64 && sent[2] == 64, "{sent:?}");
@@ -485,14 +475,16 @@ fn a_quota_outlasts_the_blocks_stay_in_memory_and_is_renewed_in_time() {
 fn a_holder_that_has_dropped_a_request_is_soon_asked_again() {
     let mut node = Scripted::ready(4, SLOT);
     let block = Sample::new(OLD_SLOT, 64);
-    node.handle(Input::Fetch(block.id().root, node.now + ms(20_000)));
+    node.handle(News::Fetch(block.id().root, node.now + ms(20_000)));
     node.say(HOLDER, Message::Headers(vec![block.header]));
     let mut wants = 0;
     for step in 0..500 {
         node.run(STEP);
         for message in std::mem::take(&mut node.seen).messages(HOLDER) {
             match message {
-                Message::Watch(_) => node.say(HOLDER, Message::Holding(block.id(), set(0..64))),
+                Message::Watch(_) | Message::WatchRoot(_) => {
+                    node.say(HOLDER, Message::Holding(block.id(), set(0..64)))
+                }
                 Message::Want { .. } => wants += u32::from(step >= 200),
                 _ => {}
             }
@@ -519,7 +511,7 @@ fn known_issue_m3_a_lasting_backlog_passes_the_bound_on_padding() {
         let mut node = Scripted::ready(16, SLOT);
         node.run(ms(20_000));
         let block = Sample::new(OLD_SLOT, 4096);
-        node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..4096) });
+        node.handle(News::Restored { header: Box::new(block.header), chunks: set(0..4096) });
         let mut padding = 0;
         for step in 0..600 {
             for peer in (2..2 + leeches).filter(|_| step % 10 == 0) {
@@ -529,8 +521,8 @@ fn known_issue_m3_a_lasting_backlog_passes_the_bound_on_padding() {
             let seen = node.watch(ms(100));
             padding += (1..16).map(|peer| seen.padding_bytes(PeerId(peer))).sum::<usize>();
             for output in seen.outputs {
-                if let Output::Load(id, chunks) = output {
-                    node.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
+                if let Job::Load(id, chunks) = output {
+                    node.handle(News::Loaded(id, Ok(block.pieces(&chunks))));
                 }
             }
         }

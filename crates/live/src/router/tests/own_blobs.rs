@@ -1,5 +1,6 @@
 //! When a proposer's blobs stop, who pays for them, and what is left of them.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::sync::Arc;
 
 use super::scripted::*;
@@ -115,7 +116,7 @@ fn nothing_is_left_of_a_slots_items_when_it_has_expired() {
     let mut node = Scripted::ready(4, MY_SLOT);
     let blob = send_ahead(&mut node, &Sample::new(1, 32));
     node.run(ms(20));
-    node.handle(Input::Slot(MY_SLOT + 105));
+    node.handle(News::Slot(MY_SLOT + 105));
     let swarm = node.swarm();
     assert!(swarm.catalog.blob(blob.id()).is_none() && swarm.status().ahead.is_empty());
     assert_eq!(swarm.ahead.taken_bytes(MY_SLOT), 0);
@@ -131,12 +132,10 @@ fn a_recipe_is_given_up_when_its_block_is_certified() {
     let recipe = node.swarm().catalog.recipe_of(MY_SLOT).unwrap().clone();
     let seen = node.during(ms(1000), |node| {
         for peer in (1..4).map(PeerId) {
-            let chunks = set(0..block.layout().k());
-            let it = crate::Receipt::sign(&config(peer).chain, &key(peer), block.id(), chunks);
-            node.say(peer, Message::Receipts(block.id(), vec![(it.signer, it.signature)]));
+            node.sign(peer, &block);
         }
     });
-    assert!(seen.outputs.iter().any(|it| matches!(it, Output::Event(crate::Event::Dispersed(_)))));
+    assert!(seen.outputs.iter().any(|it| matches!(it, Job::Event(crate::Event::Dispersed(_)))));
     assert_eq!(pieces_of(&node, &seen, &recipe), 0);
 }
 

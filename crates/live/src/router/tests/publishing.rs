@@ -1,19 +1,14 @@
 //! This node's own block: its seeds, and the receipts for it.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::scripted::*;
-use crate::egress::{REACHED, Reach, WHOM};
+use crate::egress::Reach;
 use crate::fixture::*;
 use crate::wire::{Hop, Message, Packet, PieceId, Stripe};
 use crate::{Dropped, Event, FollowerId, Incident, IndexSet, Input, Output, PeerId, Receipt};
-
-fn sign(node: &mut Scripted, peer: PeerId, block: &Sample) {
-    let chunks = set(0..block.layout().k());
-    let receipt = Receipt::sign(&config(peer).chain, &key(peer), block.id(), chunks);
-    node.say(peer, Message::Receipts(block.id(), vec![(receipt.signer, receipt.signature)]));
-}
 
 fn is_request_for_receipts(message: &Message) -> bool {
     matches!(message, Message::WantReceipts { .. })
@@ -25,7 +20,7 @@ fn seeds_stop_once_the_contacts_have_signed_for_the_block() {
     let block = Sample::new(MY_SLOT, 1024);
     node.publish(&block);
     assert!(node.watch(ms(100)).piece_bytes() > 0);
-    let seen = node.during(ms(500), |node| (1..4).for_each(|p| sign(node, PeerId(p), &block)));
+    let seen = node.during(ms(500), |node| (1..4).for_each(|p| node.sign(PeerId(p), &block)));
     assert_eq!(seen.piece_bytes(), 0);
 }
 
@@ -37,25 +32,6 @@ fn alone(block: &Sample, prepare: fn(&mut Scripted)) -> Scripted {
     prepare(&mut node);
     node.during(ms(250), |node| node.publish(block));
     node
-}
-
-#[test]
-fn the_only_validator_is_needed_until_its_disk_has_its_block() {
-    let block = Sample::new(MY_SLOT, 32);
-    assert!(!alone(&block, |_| {}).swarm().is_needed());
-    assert!(alone(&block, |node| node.is_disk_stalled = true).swarm().is_needed());
-    let mut node = alone(&block, |node| node.is_disk_full = true);
-    assert!(node.swarm().is_needed());
-    node.is_disk_full = false;
-    node.run(ms(2000));
-    assert!(!node.swarm().is_needed());
-}
-
-#[test]
-fn also_if_its_slot_has_leapt_by_a_retention_meanwhile() {
-    let mut node = alone(&Sample::new(MY_SLOT, 32), |node| node.is_disk_stalled = true);
-    node.during(ms(500), |node| node.handle(Input::Slot(MY_SLOT + 1000)));
-    assert!(node.swarm().is_needed());
 }
 
 #[test]
@@ -73,8 +49,8 @@ fn a_block_that_has_spread_is_not_seeded_when_it_is_published_again() {
     let mut node = Scripted::ready(4, MY_SLOT);
     let block = Sample::new(MY_SLOT, 1024);
     node.during(ms(100), |node| node.publish(&block));
-    node.during(ms(6000), |node| (1..4).for_each(|p| sign(node, PeerId(p), &block)));
-    node.during(ms(3000), |node| node.handle(Input::Slot(MY_SLOT + 1)));
+    node.during(ms(6000), |node| (1..4).for_each(|p| node.sign(PeerId(p), &block)));
+    node.during(ms(3000), |node| node.handle(News::Slot(MY_SLOT + 1)));
     let seen = node.during(ms(500), |node| node.publish(&block));
     assert_eq!(seen.piece_bytes(), 0);
 }
@@ -116,33 +92,24 @@ fn receipts_that_are_overdue_are_asked_for_and_again_of_a_peer_that_has_reconnec
     let mut node = Scripted::ready(4, MY_SLOT);
     let seen = node.during(ms(5000), |node| node.publish(&Sample::new(MY_SLOT, 32)));
     assert_eq!(seen.told(is_request_for_receipts), [1, 2, 3].map(PeerId));
-    sign(&mut node, PeerId(3), &Sample::new(MY_SLOT, 32));
+    node.sign(PeerId(3), &Sample::new(MY_SLOT, 32));
     node.disconnect(PROPOSER);
     let seen = node.during(ms(1000), |node| node.connect(PROPOSER));
     assert_eq!(seen.told(is_request_for_receipts), [PROPOSER, PeerId(2)]);
 }
 
 #[test]
-fn the_same_block_may_be_published_again_for_its_certificate_until_it_expires() {
+fn the_same_block_may_be_published_again_for_its_certificate() {
     let (mut node, block) = (Scripted::ready(4, MY_SLOT), Sample::new(MY_SLOT, 32));
-    let root = block.id().root;
     node.during(ms(40_000), |node| node.publish(&block));
-    node.handle(Input::Slot(MY_SLOT + 7));
-    let may = |node: &Scripted, root| node.swarm().may_publish(MY_SLOT, 1, root);
-    assert_eq!([None, Some(root)].map(|root| may(&node, root)), [Ok(()), Ok(())]);
-    assert!(may(&node, Some(crate::fixture::root(1))).is_err());
+    node.handle(News::Slot(MY_SLOT + 7));
     let seen = node.during(ms(4000), |node| node.publish(&block));
     assert_eq!(seen.told(is_request_for_receipts), [1, 2, 3].map(PeerId));
     assert_eq!(seen.piece_bytes(), 0, "the lanes have moved on");
-    let seen = node.during(ms(50), |node| (1..4).for_each(|p| sign(node, PeerId(p), &block)));
-    assert_eq!(
-        pick!(seen.outputs, Output::Event(Event::Dispersed(it)) => it.header),
-        [block.header]
-    );
-    node.handle(Input::Slot(MY_SLOT + 100));
-    assert!(may(&node, Some(root)).is_ok());
-    node.handle(Input::Slot(MY_SLOT + 101));
-    assert!(may(&node, Some(root)).is_err());
+    let seen = node.during(ms(50), |node| (1..4).for_each(|p| node.sign(PeerId(p), &block)));
+    assert_eq!(pick!(seen.outputs, Job::Event(Event::Dispersed(it)) => it.header), [block.header]);
+    node.handle(News::Slot(MY_SLOT + 100));
+    node.handle(News::Slot(MY_SLOT + 101));
 }
 
 #[test]
@@ -212,8 +179,8 @@ fn draw(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 
             pieces += seen.pieces(peer).len();
             seen = node.during(ms(100), |node| {
                 for output in &seen.outputs {
-                    if let Output::Load(id, chunks) = output {
-                        node.handle(Input::Loaded(*id, Ok(block.pieces(chunks))));
+                    if let Job::Load(id, chunks) = output {
+                        node.handle(News::Loaded(*id, Ok(block.pieces(chunks))));
                     }
                 }
             });
@@ -253,7 +220,7 @@ fn signing_a_root_again_draws_nothing_beside_its_cap() {
 
 /// These peers sign for a block, and are linked to those that they have `reached`.
 fn hold(node: &mut Scripted, holders: Range<u32>, reached: Range<u32>, block: &Sample) {
-    holders.clone().for_each(|peer| sign(node, PeerId(peer), block));
+    holders.clone().for_each(|peer| node.sign(PeerId(peer), block));
     node.holders = (holders.map(PeerId).collect(), reached.map(PeerId).collect());
 }
 
@@ -346,9 +313,9 @@ fn a_holder_tells_a_proposer_whom_it_reaches_and_finds_out_the_dead() {
     let (mut node, block) = (Scripted::ready(7, SLOT), Sample::new(SLOT, 32));
     let root = block.id().root;
     let reached = |node: &mut Scripted| {
-        let question = Reach { root, peers: set(5..6) }.message(WHOM, &node.epoch);
+        let question = Message::Whom(Reach { root, peers: set(5..6) }.write(&node.epoch));
         let said = node.during(ms(2000), |node| node.say(PROPOSER, question)).messages(PROPOSER);
-        let answer = pick!(said, Message::Optional(REACHED, bytes) => bytes.clone()).remove(0);
+        let answer = pick!(said, Message::Reached(reach) => reach.clone()).remove(0);
         Reach::read(&answer, &node.swarm().peers).unwrap().0.peers
     };
     node.announce(PROPOSER, &block);
@@ -367,9 +334,10 @@ fn a_holder_tells_a_proposer_whom_it_reaches_and_finds_out_the_dead() {
 fn a_holder_does_not_say_that_it_reaches_one_whom_it_has_been_serving_for_seconds() {
     let (mut node, block) = (Scripted::ready(7, SLOT), Sample::new(SLOT, 32));
     let reached = |node: &mut Scripted| {
-        let question = Reach { root: block.id().root, peers: set(5..6) }.message(WHOM, &node.epoch);
+        let question =
+            Message::Whom(Reach { root: block.id().root, peers: set(5..6) }.write(&node.epoch));
         let said = node.during(ms(500), |node| node.say(PROPOSER, question)).messages(PROPOSER);
-        let answer = pick!(said, Message::Optional(REACHED, bytes) => bytes.clone()).remove(0);
+        let answer = pick!(said, Message::Reached(reach) => reach.clone()).remove(0);
         Reach::read(&answer, &node.swarm().peers).unwrap().0.peers
     };
     node.announce(PROPOSER, &block);
@@ -393,7 +361,7 @@ fn signers_that_may_all_be_liars_do_not_strand_a_block_at_its_proposer() {
     liars().for_each(|liar| node.connect(liar));
     node.run(ms(8000));
     node.publish(&block);
-    liars().for_each(|liar| sign(&mut node, liar, &block));
+    liars().for_each(|liar| node.sign(liar, &block));
     assert!(draw(&mut node, asker, &block, 10) >= 1.4);
     let drawn = draw_bytes(&mut node, asker, &block, 10);
     assert!((1.4..1.7).contains(&drawn), "it is bounded all the same: {drawn}");
@@ -415,7 +383,7 @@ fn draw_a_repeated_root(asker: PeerId) {
         bytes.total() - bytes.get(crate::Purpose::Train)
     };
     let before = sent(&node);
-    node.handle(Input::Slot(MY_SLOT + 1));
+    node.handle(News::Slot(MY_SLOT + 1));
     node.publish(&Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
     draw(&mut node, asker, &block, 6);
     let sent = sent(&node) - before;
@@ -430,16 +398,16 @@ fn a_follower_that_asks_under_the_earlier_slot_of_a_repeated_root_draws_on_the_l
     node.add_epoch(MY_SLOT + 1, 4, ME);
     let block = Sample::new(MY_SLOT, 256);
     node.publish(&block);
-    (1..4).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    (1..4).for_each(|peer| node.sign(PeerId(peer), &block));
     node.run(ms(6500));
     let sent = |node: &Scripted| {
         let bytes = &node.swarm().counters().sent_bytes;
         bytes.total() - bytes.get(crate::Purpose::Train)
     };
     let (before, again) = (sent(&node), Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
-    node.handle(Input::Slot(MY_SLOT + 1));
+    node.handle(News::Slot(MY_SLOT + 1));
     node.publish(&again);
-    (1..4).for_each(|peer| sign(&mut node, PeerId(peer), &again));
+    (1..4).for_each(|peer| node.sign(PeerId(peer), &again));
     let drawn = draw(&mut node, FollowerId(0).connection(), &block, 3)
         + draw(&mut node, FollowerId(1).connection(), &block, 3);
     assert!(drawn >= 1.0, "{drawn} times the block");
@@ -454,9 +422,9 @@ fn a_follower_waits_for_a_blocks_certificate_and_not_for_that_of_the_next() {
     let (block, next) =
         (Sample::new(MY_SLOT, 32), Sample::new(MY_SLOT, 33).signed_for(MY_SLOT + 1));
     node.publish(&block);
-    node.handle(Input::Slot(MY_SLOT + 1));
+    node.handle(News::Slot(MY_SLOT + 1));
     node.publish(&next);
-    (1..4).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    (1..4).for_each(|peer| node.sign(PeerId(peer), &block));
     assert!(draw(&mut node, FollowerId(0).connection(), &block, 2) >= 1.0, "it waits for the cap");
     assert_eq!(draw(&mut node, FollowerId(1).connection(), &next, 2), 0.0);
 }
@@ -470,9 +438,9 @@ fn repeat_a_root(gap_ms: u64, is_signed: bool) -> (Scripted, Vec<Sample>, u64) {
         node.run(ms(gap_ms));
         let block = Sample::new(MY_SLOT, 256).signed_for(slot);
         before = capped_bytes(&node);
-        node.handle(Input::Slot(slot));
+        node.handle(News::Slot(slot));
         node.publish(&block);
-        (1..4).filter(|_| is_signed).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+        (1..4).filter(|_| is_signed).for_each(|peer| node.sign(PeerId(peer), &block));
         blocks.push(block);
     }
     (node, blocks, before)
@@ -489,11 +457,11 @@ fn bytes_that_are_proposed_again_leave_allowance_for_a_validator_that_is_behind(
         let slot = MY_SLOT + round;
         block.header =
             crate::Header::sign(&config(ME).chain, &key(ME), slot, block.header.commitment);
-        node.handle(Input::Slot(slot));
+        node.handle(News::Slot(slot));
         let before = capped_bytes(&node);
         node.publish(&block);
         node.run(ms(1000));
-        (1..3).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+        (1..3).for_each(|peer| node.sign(PeerId(peer), &block));
         let (proofs, chunks) = (set(0..block.layout().groups()), set(0..720).difference(&got));
         let seen = node.during(ms(1000), |node| {
             (round >= 2)
@@ -538,7 +506,7 @@ fn so_do_bytes_that_nobody_signs_for() {
             MY_SLOT + round,
             block.header.commitment,
         );
-        node.handle(Input::Slot(MY_SLOT + round));
+        node.handle(News::Slot(MY_SLOT + round));
         node.publish(&block);
         let refuse = |node: &mut Scripted| {
             (2..4).for_each(|peer| node.say(PeerId(peer), Message::Refuse(block.id())));
@@ -580,7 +548,7 @@ fn so_do_bytes_that_every_peer_refuses() {
             MY_SLOT + round,
             block.header.commitment,
         );
-        node.handle(Input::Slot(MY_SLOT + round));
+        node.handle(News::Slot(MY_SLOT + round));
         node.publish(&block);
         (1..4).for_each(|peer| node.say(PeerId(peer), Message::Refuse(block.id())));
         let (proofs, chunks) = (set(0..block.layout().groups()), set(0..720).difference(&got));
@@ -681,7 +649,7 @@ fn a_follower_draws_a_block_only_in_portions() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.publish(&block);
-    (1..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    (1..7).for_each(|peer| node.sign(PeerId(peer), &block));
     let drawn = draw(&mut node, FollowerId(0).connection(), &block, 14);
     assert!(drawn < 4.4, "{drawn} times the block");
     assert!(draw(&mut node, FollowerId(0).connection(), &block, 10) >= 1.0, "it may have lost it");
@@ -694,7 +662,7 @@ fn known_issue_t5_a_follower_draws_under_four_times_the_block_in_14_s() {
     let mut node = Scripted::ready(7, MY_SLOT);
     let block = Sample::new(MY_SLOT, 256);
     node.publish(&block);
-    (1..7).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    (1..7).for_each(|peer| node.sign(PeerId(peer), &block));
     let drawn = draw(&mut node, FollowerId(0).connection(), &block, 14);
     assert!(drawn < 4.0, "it draws four blocks or more: {drawn}");
 }
@@ -702,7 +670,7 @@ fn known_issue_t5_a_follower_draws_under_four_times_the_block_in_14_s() {
 #[test]
 fn a_block_that_is_published_again_after_a_restart_brings_askers_no_new_allowance() {
     let (mut node, block) = (Scripted::new(7, MY_SLOT), Sample::new(MY_SLOT, 256));
-    node.handle(Input::Restored { header: Box::new(block.header), chunks: set(0..256) });
+    node.handle(News::Restored { header: Box::new(block.header), chunks: set(0..256) });
     let mut node = node.settled();
     node.run(ms(7000));
     node.publish(&block);
@@ -715,9 +683,9 @@ fn a_block_that_is_published_again_after_a_restart_brings_askers_no_new_allowanc
 fn beside_a_cap(mut node: Scripted, provoke: impl Fn(&mut Scripted)) -> Seen {
     let block = Sample::new(MY_SLOT + 2, 32);
     node.add_epoch(MY_SLOT + 2, 100, ME);
-    node.handle(Input::Slot(MY_SLOT + 2));
+    node.handle(News::Slot(MY_SLOT + 2));
     node.publish(&block);
-    (1..100).for_each(|peer| sign(&mut node, PeerId(peer), &block));
+    (1..100).for_each(|peer| node.sign(PeerId(peer), &block));
     node.run(ms(1000));
     assert!(node.swarm().affordable_handshakes().is_some());
     node.during(ms(0), |node| {
@@ -738,7 +706,7 @@ fn an_asker_cannot_spend_a_capped_proposers_overhead_on_questions_to_others() {
     let seen = beside_a_cap(node, |node| {
         old.iter().for_each(|it| node.say(PeerId(1), Message::NeedProof(it.id(), 0)));
     });
-    let is_question = |it: &&Message| matches!(it, Message::Optional(WHOM, _));
+    let is_question = |it: &&Message| matches!(it, Message::Whom(_));
     let asked = (1..100).map(|it| seen.messages(PeerId(it)).iter().filter(is_question).count());
     let questions: usize = asked.sum();
     assert!((1..200).contains(&questions), "{questions}");
@@ -752,7 +720,8 @@ fn a_question_cannot_spend_a_capped_proposers_overhead_on_probes() {
         node.announce(PROPOSER, &old);
         node.send_chunks(PROPOSER, &old, &set(0..32), Hop::Seed);
         node.run(ms(8000));
-        let question = Reach { root: old.id().root, peers: set(askers) }.message(WHOM, &node.epoch);
+        let question =
+            Message::Whom(Reach { root: old.id().root, peers: set(askers) }.write(&node.epoch));
         beside_a_cap(node, |node| node.say(PROPOSER, question.clone())).packets.len()
     };
     let (calm, asked) = (packets(0..0), packets(0..100));

@@ -2,6 +2,7 @@
 
 use super::scripted::*;
 use crate::fixture::*;
+use crate::router::tests::node::{Job, News, Node};
 use crate::wire::{Hop, Message};
 use crate::{BYTES_PER_MBIT, Confidence, Config, Input, Output, PeerId};
 
@@ -31,7 +32,7 @@ fn confidence_under(proposer: usize, slots: u32) -> Confidence {
     let mut node = Scripted::with(config, epoch.into(), SLOT);
     (1..4).for_each(|it| node.connect(PeerId(it)));
     for slot in (SLOT..).take(slots as usize) {
-        node.handle(Input::Slot(slot));
+        node.handle(News::Slot(slot));
         node.run(ms(20_000) / slots);
     }
     node.status().up_confidence
@@ -76,7 +77,7 @@ fn an_idle_node_measures_its_uplink_and_has_the_driver_remember_it() {
     let status = node.status();
     assert!(is_near(status.up_mbps, UPLINK_MBPS), "{}", status.up_mbps);
     assert_eq!(status.up_confidence, Confidence::Measured);
-    let remembered = pick!(node.seen.outputs, Output::Remember(rates) => rates.up);
+    let remembered = pick!(node.seen.outputs, Job::Live(Output::Remember(rates)) => rates.up);
     assert!(is_near(remembered.last().unwrap() / BYTES_PER_MBIT, UPLINK_MBPS));
 }
 

@@ -2,6 +2,7 @@
 
 use super::scripted::*;
 use crate::fixture::*;
+use crate::router::tests::node::{Job, News, Node};
 use crate::wire::{Hop, Message, PieceId};
 use crate::{IndexSet, Input, Output, PeerId, Receipt};
 
@@ -82,7 +83,7 @@ fn a_proposer_is_told_of_its_grant_before_its_turn() {
     let mut node = Scripted::ready(16, SLOT);
     let (next, turn) = (node.add_subscriber(), SLOT + 10);
     node.add_epoch(turn, 16, next);
-    let seen = node.during(ms(10), |node| node.handle(Input::Slot(turn - 1)));
+    let seen = node.during(ms(10), |node| node.handle(News::Slot(turn - 1)));
     assert!(seen.grant(next).unwrap() > 1e6);
 }
 
@@ -249,16 +250,16 @@ fn a_peer_that_asks_for_a_receipt_gets_it() {
     let (block, peer) = (Sample::new(SLOT, 32), PeerId(2));
     let ask = Message::WantReceipts { block: block.id(), lane: false };
     let seen = holding(&block).during(ms(100), |node| node.say(peer, ask));
-    let receipt = Receipt::sign(&config(ME).chain, &key(ME), block.id(), set(0..32));
-    let answer = Message::Receipts(block.id(), vec![(receipt.signer, receipt.signature)]);
+    let receipt = receipt_by(ME, &block.header, &holding(&block).epoch);
+    let answer = Message::Receipts(block.id(), crate::wire::List(vec![receipt]));
     assert!(seen.messages(peer).contains(&answer));
 }
 
 #[test]
 fn chunks_that_the_disk_loses_are_saved_again_from_memory() {
     let block = Sample::new(SLOT, 32);
-    let seen = holding(&block).during(ms(500), |n| n.handle(Input::Lost(block.id(), set(3..9))));
-    assert_eq!(pick!(seen.outputs, Output::Save(_, chunks) => chunks.indexes()), [set(3..9)]);
+    let seen = holding(&block).during(ms(500), |n| n.handle(News::Lost(block.id(), set(3..9))));
+    assert_eq!(pick!(seen.outputs, Job::Save(_, chunks) => chunks.indexes()), [set(3..9)]);
 }
 
 /// The proposer seeds a node's whole lane, after a lane-mate has perhaps sent one chunk. Gives how many

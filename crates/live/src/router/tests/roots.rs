@@ -1,5 +1,6 @@
 //! A client gets any root whose chunks honest nodes hold, whatever proposers have signed.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::ops::Range;
 
 use super::network::Network;
@@ -22,7 +23,7 @@ fn signed_for(slot: Slot, block: &Sample) -> Sample {
 fn give(network: &mut Network, node: usize, block: &Sample, chunks: Range<u32>) {
     let saved = chunks.clone().map(|index| (index, block.encoded.chunk(index))).collect();
     network.disks[node].insert(block.id(), (block.header, saved));
-    network.handle(node, Input::Restored { header: Box::new(block.header), chunks: set(chunks) });
+    network.handle(node, News::Restored { header: Box::new(block.header), chunks: set(chunks) });
 }
 
 fn tell(network: &mut Network, node: usize, headers: impl IntoIterator<Item = Header>) {
@@ -40,7 +41,7 @@ fn crowd(network: &mut Network, slot: Slot) {
 }
 
 fn ask(network: &mut Network, block: &Sample) {
-    network.handle(CLIENT, Input::Fetch(block.id().root, network.now + ms(2000)));
+    network.handle(CLIENT, News::Fetch(block.id().root, network.now + ms(2000)));
 }
 
 #[track_caller]
@@ -115,7 +116,7 @@ fn a_root_that_is_signed_for_a_slot_about_to_expire_is_fetched_again_under_a_lat
     // The fetch is cut short, and the one holder sends a block only once in 4 s.
     assert!((0..3).any(|_| network.fetch(CLIENT, &block).is_some()));
     network.run(ms(100));
-    assert!(network.swarm(CLIENT).custody.held_of(block.id().root).len() >= 32);
+    assert!(network.swarm(CLIENT).stock.chunks(block.id().root).len() >= 32);
 }
 
 #[test]
@@ -135,7 +136,7 @@ fn a_live_block_loses_nothing_when_its_root_is_signed_for_the_slots_around_it() 
     network.begin_slot(slot);
     network.run(ms(1000));
     for node in 2..8 {
-        network.handle(node, Input::Fetch(block.id().root, network.now + ms(2000)));
+        network.handle(node, News::Fetch(block.id().root, network.now + ms(2000)));
         let other = [slot - 1, slot + 1, OLD][node % 3];
         tell(&mut network, node, [signed_for(other, &block).header]);
     }

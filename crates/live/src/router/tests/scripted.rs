@@ -1,20 +1,19 @@
-//! One swarm, seen only through [`Engine`], among peers that a test speaks for.
+//! One node among peers that a test speaks for.
 //!
 //! A peer is the far end of a link and little more. It acknowledges, and gives the routine answers
 //! that let the node settle. The node's uplink has a rate and a queue; its downlink has no limit.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::capacity::Intake;
-use crate::catalog::Tip;
-use crate::egress::{REACHED, Reach, WHOM};
+use crate::egress::Reach;
 use crate::fixture::*;
 use crate::links::Link;
-use crate::recovery::{CONFIRM, CONFIRMED};
 use crate::wire::{Hop, Load, Message, Packet, Piece, PieceId, VERSIONS};
-use crate::{BYTES_PER_MBIT, Config, Engine, Epoch, Event, IndexSet, Input, Listed, Output};
+use crate::{BYTES_PER_MBIT, Config, Epoch, Event, IndexSet, Input, Listed, Output};
 use crate::{Live, PeerId, Roster, Slot, Status, Time};
 
 pub const UPLINK_MBPS: f64 = 20.0;
@@ -41,19 +40,14 @@ pub struct Scripted {
     /// How long the node's packets wait behind other flows' in front of its uplink.
     pub uplink_queue: Duration,
     pub answers_dials: bool,
-    pub answers_sync: bool,
     /// Peers then take no packet with such a question, as when they are over their limits.
     pub declines_watches: bool,
-    /// Peers say that they are in this slot, or in the node's if that is later.
-    pub peers_slot: Slot,
-    /// What they say of the chain. Those of an earlier release say nothing.
-    pub peers_tip: Option<Tip>,
     pub is_disk_full: bool,
     /// The peers that hold the node's own blocks, and those that they are linked to.
     pub holders: (Vec<PeerId>, Vec<PeerId>),
     /// Saves are then left to the test.
     pub is_disk_stalled: bool,
-    swarm: Live,
+    swarm: Node,
     links: BTreeMap<PeerId, Link>,
     on_the_way: VecDeque<(Time, PeerId, Packet)>,
     uplink_free_at: Time,
@@ -63,7 +57,7 @@ pub struct Scripted {
 pub struct Seen {
     /// Every packet, as it left the node.
     pub packets: Vec<(PeerId, Packet)>,
-    pub outputs: Vec<Output>,
+    pub outputs: Vec<Job>,
 }
 
 impl Seen {
@@ -114,32 +108,15 @@ impl Seen {
     }
 
     pub fn dials(&self) -> Vec<PeerId> {
-        pick!(self.outputs, Output::Dial(peer) => *peer)
+        pick!(self.outputs, Job::Live(Output::Dial(peer)) => *peer)
     }
 
     pub fn closed(&self) -> Vec<PeerId> {
-        pick!(self.outputs, Output::Close(peer) => *peer)
+        pick!(self.outputs, Job::Live(Output::Close(peer)) => *peer)
     }
 
     pub fn has(&self, block: &Sample) -> bool {
-        pick!(self.outputs, Output::Event(Event::Available(id, _)) => *id).contains(&block.id())
-    }
-}
-
-impl Live {
-    /// Whether all that it knows of a root is past retention. To say so takes more evidence.
-    pub(super) fn has_expired(&self, root: swell_codec::Root, slot: Option<Slot>) -> bool {
-        self.is_old(root, slot, self.slot())
-    }
-}
-
-impl Scripted {
-    /// What a client is told whose get has waited in vain for two seconds.
-    pub fn answer_to_get(&mut self, root: swell_codec::Root, slot: Option<Slot>) -> crate::Absence {
-        self.handle(Input::Fetch(root, self.now + ms(2000)));
-        self.handle(Input::Asked(root, slot));
-        self.run(ms(2000));
-        self.swarm.absence(root, slot, self.swarm.slot())
+        pick!(self.outputs, Job::Event(Event::Available(id, _)) => *id).contains(&block.id())
     }
 }
 
@@ -149,7 +126,7 @@ impl Scripted {
     pub fn with(config: Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
         Self {
             now: START,
-            swarm: Live::new(config, epoch.clone(), slot, START),
+            swarm: Node::new(config, epoch.clone(), slot, START),
             epoch,
             seen: Seen::default(),
             unreachable: Vec::new(),
@@ -158,10 +135,7 @@ impl Scripted {
             downlink_queue: Duration::ZERO,
             uplink_queue: Duration::ZERO,
             answers_dials: false,
-            answers_sync: true,
             declines_watches: false,
-            peers_slot: 0,
-            peers_tip: None,
             is_disk_full: false,
             holders: Default::default(),
             is_disk_stalled: false,
@@ -186,18 +160,18 @@ impl Scripted {
             self.connect(PeerId(peer as u32));
         }
         self.run(ms(8000));
-        assert!(self.swarm().is_ready());
+        assert!(self.swarm().has_sources());
         self
     }
 }
 
 /// Questions.
 impl Scripted {
-    pub fn swarm(&self) -> &Live {
-        self.swarm.swarm()
+    pub fn swarm(&self) -> &Node {
+        &self.swarm
     }
 
-    pub fn swarm_mut(&mut self) -> &mut Live {
+    pub fn swarm_mut(&mut self) -> &mut Node {
         &mut self.swarm
     }
 
@@ -247,14 +221,14 @@ impl Scripted {
         self.during(span, |_| ())
     }
 
-    pub fn handle(&mut self, input: Input) {
+    pub fn handle(&mut self, input: impl Into<News>) {
         self.swarm.handle(self.now, input);
     }
 
     /// The answer that a client has before any timer runs.
     pub fn take_answer(&mut self) -> Option<crate::Answer> {
         let outputs = Vec::from_iter(std::iter::from_fn(|| self.swarm.poll_output()));
-        pick!(outputs, Output::Answer(_, answer) => answer.clone()).pop()
+        pick!(outputs, Job::Answer(_, answer) => answer.clone()).pop()
     }
 
     pub fn connect(&mut self, peer: PeerId) {
@@ -294,6 +268,12 @@ impl Scripted {
         peer
     }
 
+    /// A peer sends its receipt.
+    pub fn sign(&mut self, peer: PeerId, block: &Sample) {
+        let receipt = receipt_by(peer, &block.header, &self.epoch);
+        self.say(peer, Message::Receipts(block.id(), crate::wire::List(vec![receipt])));
+    }
+
     pub fn announce(&mut self, peer: PeerId, block: &Sample) {
         self.say(peer, Message::Announce(ALIAS, Box::new(block.header)));
     }
@@ -325,7 +305,7 @@ impl Scripted {
         let roster = Roster::new(validators(0..size)).unwrap();
         let schedule = Arc::new(Listed(vec![proposer.index()]));
         self.epoch = Arc::new(self.epoch.next(first_slot, roster, [1; 32], schedule));
-        self.handle(Input::Epoch(self.epoch.clone()));
+        self.handle(News::Epoch(self.epoch.clone()));
     }
 }
 
@@ -381,19 +361,18 @@ impl Scripted {
     }
 
     /// Rebuilding and saving take no time. Reads are left to the test.
-    fn perform(&mut self, output: Output) {
+    fn perform(&mut self, output: Job) {
         match output {
-            Output::Dial(peer) if self.answers_dials => self.connect(peer),
-            Output::Close(peer) => _ = self.links.remove(&peer),
-            Output::Rebuild(id, commitment, pieces) => {
+            Job::Live(Output::Dial(peer)) if self.answers_dials => self.connect(peer),
+            Job::Live(Output::Close(peer)) => _ = self.links.remove(&peer),
+            Job::Live(Output::Rebuild(id, commitment, pieces)) => {
                 self.handle(Input::Rebuilt(id, swell_codec::rebuild(&commitment, pieces).unwrap()))
             }
-            Output::Look => self.handle(Input::Looked),
-            Output::Save(..) if self.is_disk_stalled => {}
-            Output::Save(header, _) if self.is_disk_full => {
-                self.handle(Input::Saved(header.id(), Err(crate::DiskError)))
+            Job::Save(..) if self.is_disk_stalled => {}
+            Job::Save(header, _) if self.is_disk_full => {
+                self.handle(News::Saved(header.id(), Err(crate::DiskError)))
             }
-            Output::Save(header, _) => self.handle(Input::Saved(header.id(), Ok(()))),
+            Job::Save(header, _) => self.handle(News::Saved(header.id(), Ok(()))),
             _ => {}
         }
     }
@@ -407,27 +386,24 @@ impl Scripted {
         }
         let Some(stamp) = packet.stamp else { return };
         if self.declines_watches
-            && packet.messages.iter().any(|(_, it)| matches!(it, Message::Watch(_)))
+            && packet
+                .messages
+                .iter()
+                .any(|(_, it)| matches!(it, Message::Watch(_) | Message::WatchRoot(_)))
         {
             return;
         }
         let (_, messages) = link.receive(self.now, stamp, wire_bytes, packet.messages).unwrap();
         for message in messages {
-            if let (Message::Sync { .. }, Some(tip)) = (&message, self.peers_tip) {
-                self.say(peer, tip.message());
-            }
             let answer = match message {
-                Message::Sync { .. } if self.answers_sync => Message::Synced {
-                    slot: self.swarm().slot().max(self.peers_slot),
-                    has_blocks: true,
-                },
                 Message::Subscribe { epoch, .. } => Message::Subscribed { epoch, accepted: true },
-                Message::Optional(CONFIRM, root) => Message::Optional(CONFIRMED, root),
-                Message::Optional(WHOM, bytes) => {
+                Message::Whom(reach) => {
                     let (Reach { root, .. }, epoch) =
-                        Reach::read(&bytes, &self.swarm.peers).unwrap();
+                        Reach::read(&reach, &self.swarm.peers).unwrap();
                     let reached = self.holders.1.iter().filter(|_| self.holders.0.contains(&peer));
-                    Reach { root, peers: reached.map(|it| it.0).collect() }.message(REACHED, epoch)
+                    Message::Reached(
+                        Reach { root, peers: reached.map(|it| it.0).collect() }.write(epoch),
+                    )
                 }
                 _ => continue,
             };

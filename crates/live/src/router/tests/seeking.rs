@@ -1,5 +1,6 @@
 //! Liars must not keep a node from finding a block's holders, nor a holder from hearing of it.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,7 +8,6 @@ use swell_codec::Root;
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::recovery::Wanted;
 use crate::wire::{Hop, Message, PieceId};
 use crate::{Event, Header, IndexSet, Input, Output, PeerId};
 
@@ -38,13 +38,13 @@ fn comes(
     while node.now < end {
         node.run(STEP);
         let seen = std::mem::take(&mut node.seen);
-        if seen.outputs.iter().any(|output| matches!(output, Output::Rebuild(..))) {
+        if seen.outputs.iter().any(|output| matches!(output, Job::Live(Output::Rebuild(..)))) {
             return true;
         }
         for (holder, held) in holders {
             for message in seen.messages(*holder) {
                 match message {
-                    Message::Watch(_) => {
+                    Message::Watch(_) | Message::WatchRoot(_) => {
                         node.say(*holder, Message::Holding(block.id(), held.clone()))
                     }
                     Message::Want { chunks, .. } => {
@@ -61,23 +61,8 @@ fn comes(
 }
 
 fn ask_for(node: &mut Scripted, block: &Sample) {
-    node.handle(Input::Fetch(block.id().root, node.now + 2 * LIMIT));
+    node.handle(News::Fetch(block.id().root, node.now + 2 * LIMIT));
     node.say(PROPOSER, Message::Headers(vec![block.header]));
-}
-
-#[test]
-fn keys_that_keep_dialling_do_not_call_off_the_search_among_strangers() {
-    for keys in [1, 83] {
-        let mut node = Scripted::new(1000, SLOT);
-        (1..20).for_each(|peer| node.connect(PeerId(peer)));
-        ask_for(&mut node, &Sample::new(OLD_SLOT, 64));
-        for liar in liars().take(keys).cycle().take(24) {
-            redial(&mut node, liar);
-            node.run(ms(250));
-        }
-        let dials = node.seen.dials().len();
-        assert!(dials > 300, "{dials} dials beside {keys} such keys");
-    }
 }
 
 #[test]
@@ -104,12 +89,18 @@ fn a_holder_that_was_once_late_is_asked_again_though_liars_are_always_new() {
     let mut node = Scripted::ready(250, SLOT);
     let block = Sample::new(OLD_SLOT, 64);
     ask_for(&mut node, &block);
-    while !node.watch(STEP).messages(HOLDER).iter().any(|it| matches!(it, Message::Watch(_))) {}
+    while !node
+        .watch(STEP)
+        .messages(HOLDER)
+        .iter()
+        .any(|it| matches!(it, Message::Watch(_) | Message::WatchRoot(_)))
+    {}
     node.say(HOLDER, Message::Holding(block.id(), set(0..64)));
     while !node.watch(STEP).messages(HOLDER).contains(&Message::Stop(block.id())) {}
     liars().for_each(|liar| redial(&mut node, liar));
     assert!(comes(&mut node, &block, &[(HOLDER, set(0..64))], |node, seen| {
-        let asked = seen.told(|message| matches!(message, Message::Watch(_)));
+        let asked =
+            seen.told(|message| matches!(message, Message::Watch(_) | Message::WatchRoot(_)));
         liars().filter(|liar| asked.contains(liar)).for_each(|liar| redial(node, liar));
     }));
 }
@@ -128,7 +119,9 @@ fn false_claims_that_seem_rare_do_not_keep_out_the_holders_of_parts() {
         node.say(liar, Message::Holding(block.id(), claim.clone()));
     }
     assert!(comes(&mut node, &block, &holders, |node, seen| {
-        for liar in seen.told(|it| matches!(it, Message::Stop(_) | Message::Watch(_))) {
+        for liar in seen
+            .told(|it| matches!(it, Message::Stop(_) | Message::Watch(_) | Message::WatchRoot(_)))
+        {
             if let Some(claim) = claims.get(&liar) {
                 node.say(liar, Message::Holding(block.id(), claim.clone()));
             }
@@ -182,7 +175,7 @@ fn an_overdue_fetch_does_not_wait_until_neighbours_have_the_whole_block() {
 fn a_part_of_a_block_that_has_stopped_growing_is_not_fetched_again_and_again() {
     let mut node = Scripted::ready(31, SLOT);
     let block = Sample::new(OLD_SLOT, 640);
-    node.handle(Input::Fetch(block.id().root, node.now + 10 * LIMIT));
+    node.handle(News::Fetch(block.id().root, node.now + 10 * LIMIT));
     node.say(PROPOSER, Message::Headers(vec![block.header]));
     let mut is_asked = |held: u32| {
         let mut is_asked = false;
@@ -200,10 +193,10 @@ fn a_part_of_a_block_that_has_stopped_growing_is_not_fetched_again_and_again() {
 fn a_part_of_a_block_that_all_seek_is_fetched_once_where_there_are_strangers() {
     let asks = |size: u32, do_all_seek: bool| {
         let (mut node, block) = (Scripted::ready(size, SLOT), Sample::new(OLD_SLOT, 640));
-        node.handle(Input::Fetch(block.id().root, node.now + 10 * LIMIT));
+        node.handle(News::Fetch(block.id().root, node.now + 10 * LIMIT));
         node.say(PROPOSER, Message::Headers(vec![block.header]));
         for peer in Vec::from_iter(node.swarm().peers.links.live().filter(|_| do_all_seek)) {
-            node.say(peer, Message::Find(block.id().root));
+            node.say(peer, Message::WatchRoot(block.id().root));
         }
         [(); 3].map(|()| {
             let mut is_asked = false;
@@ -220,10 +213,10 @@ fn a_part_of_a_block_that_all_seek_is_fetched_once_where_there_are_strangers() {
 }
 
 fn ask_with_everybody(node: &mut Scripted, block: &Sample) {
-    node.handle(Input::Fetch(block.id().root, node.now + 10 * LIMIT));
+    node.handle(News::Fetch(block.id().root, node.now + 10 * LIMIT));
     node.say(PROPOSER, Message::Headers(vec![block.header]));
     for peer in Vec::from_iter(node.swarm().peers.links.live()) {
-        node.say(peer, Message::Find(block.id().root));
+        node.say(peer, Message::WatchRoot(block.id().root));
     }
 }
 
@@ -268,12 +261,12 @@ fn wait_behind_hopeless_blocks(count: u64, k: u32, lie: bool, steps: usize) -> D
     for step in 0..steps + 1000 {
         node.handle(Input::Falsify { up: 1.0, down: 10.0 / node.status().down_mbps });
         if step == steps {
-            node.handle(Input::Fetch(all[0].0.id().root, node.now + 10 * LIMIT));
+            node.handle(News::Fetch(all[0].0.id().root, node.now + 10 * LIMIT));
             node.say(HOLDER, Message::Headers(vec![all[0].0.header]));
         }
         node.run(STEP);
         let seen = std::mem::take(&mut node.seen);
-        if let Some(root) = pick!(seen.outputs, Output::Answer(root, _) => *root).pop() {
+        if let Some(root) = pick!(seen.outputs, Job::Answer(root, _) => *root).pop() {
             assert_eq!(root, all[0].0.id().root);
             return STEP * (step + 1 - steps) as u32;
         }
@@ -331,187 +324,20 @@ fn known_issue_n_fetch24_a_block_is_late_behind_blocks_whose_last_chunk_is_false
     assert!(wait < LIMIT, "it is late behind hopeless blocks: {wait:?}");
 }
 
-#[test]
-fn a_stranger_keeps_its_link_while_its_root_waits_behind_made_up_ones() {
-    ask_behind_made_up_roots(None);
-}
-
-#[test]
-fn a_liar_that_signs_the_root_again_does_not_end_the_strangers_wait() {
-    ask_behind_made_up_roots(Some(header(OLD_SLOT)));
-}
-
-/// Every node keeps dialling strangers for the roots that have a header and no block.
-#[test]
-fn a_stranger_that_waits_with_a_root_of_which_the_chain_has_heard_loses_its_link() {
-    let (mut node, hopeless) = (Scripted::new(250, SLOT), header(OLD_SLOT));
-    liars().for_each(|liar| node.connect(liar));
-    node.run(ms(8000));
-    node.say(PeerId(100), Message::Headers(vec![hopeless]));
-    node.say(PeerId(100), Message::Find(hopeless.id().root));
-    node.run(ms(500));
-    let (stranger, seen) = ask_as_stranger(&mut node, hopeless.id().root, ms(4000));
-    assert!(seen.closed().contains(&stranger));
-}
-
-/// The liars ask for made-up roots, and then a stranger for the `wanted` one.
-fn ask_as_stranger(node: &mut Scripted, wanted: Root, span: Duration) -> (PeerId, Seen) {
-    for (liar, nth) in liars().zip(1..) {
-        node.say(liar, Message::Find(root(nth)));
-    }
-    let contacts = node.swarm().overlays.of(&node.epoch).contacts();
-    let is_stranger = |&peer: &PeerId| {
-        !contacts.contains(peer) && node.epoch.lanes().lane_of(peer) != Some(node.my_lane())
-    };
-    let dialled = node.seen.dials();
-    let mut others = (1..100).chain(183..250).map(PeerId).filter(is_stranger);
-    let stranger = others.find(|peer| !dialled.contains(peer)).unwrap();
-    let seen = node.during(span, |node| {
-        node.connect(stranger);
-        node.say(stranger, Message::Find(wanted));
-        node.say(stranger, Message::Keep(false));
-    });
-    (stranger, seen)
-}
-
-/// A stranger asks for a root that only the chain has. A liar may have `signed` it for a slot of its own.
-fn ask_behind_made_up_roots(signed: Option<Header>) {
-    let (mut node, wanted) = (Scripted::new(250, SLOT), signed.map_or(root(0), |it| it.id().root));
-    liars().for_each(|liar| node.connect(liar));
-    node.run(ms(8000));
-    signed.into_iter().for_each(|header| node.say(PeerId(100), Message::Headers(vec![header])));
-    let (stranger, seen) = ask_as_stranger(&mut node, wanted, ms(6000));
-    let reported = pick!(seen.outputs, Output::Event(Event::Wanted(root)) => *root);
-    assert!(reported.contains(&wanted), "the chain never hears of it");
-    assert!(!seen.closed().contains(&stranger));
-    // It cannot keep the link by asking on.
-    let is_closed = (100..400).any(|nth| {
-        node.say(stranger, Message::Find(root(nth)));
-        node.watch(ms(100)).closed().contains(&stranger)
-    });
-    assert!(is_closed);
-}
-
-/// How long it is until the chains of nine in ten of the strangers have heard of a root, which a liar may have
-/// `signed`. The client has asked for so many made-up roots `before` it, and so many `after`.
-fn wait_for_strangers_chains(signed: Option<Header>, before: usize, after: usize) -> Duration {
-    let wanted = signed.map_or(root(0), |it| it.id().root);
-    wait_for_strangers_to_hear_of(wanted, |node| {
-        for root in (1..=before).map(root).chain([wanted]).chain((100..100 + after).map(root)) {
-            node.handle(Input::Fetch(root, node.now + 10 * LIMIT));
-            node.run(ms(1));
-        }
-        let liar = node.swarm().peers.links.live().next().unwrap();
-        signed.into_iter().for_each(|header| node.say(liar, Message::Headers(vec![header])));
-    })
-}
-
-/// The same for any root, with the requests that `ask` makes.
-fn wait_for_strangers_to_hear_of(wanted: Root, ask: impl FnOnce(&mut Scripted)) -> Duration {
-    let mut node = Scripted::new(135, SLOT);
-    node.answers_dials = true;
-    node.run(ms(8000));
-    let is_stranger = |&peer: &PeerId| node.swarm().peers.links.get(peer).is_none();
-    let mut unaware = BTreeSet::from_iter((1..135).map(PeerId).filter(is_stranger));
-    let (strangers, asked_at) = (unaware.len(), node.now);
-    assert!(strangers > 20, "{strangers}");
-    ask(&mut node);
-    let mut world = World::new(2);
-    while unaware.len() > strangers / 10 && node.now < asked_at + 10 * LIMIT {
-        let seen = node.watch(ms(250));
-        for peer in seen.told(|it| matches!(it, Message::Find(_))) {
-            let mut theirs = Wanted::default();
-            for root in pick!(seen.messages(peer), Message::Find(root) => *root) {
-                theirs.on_find(&mut world.cx, ME, root);
-            }
-            if theirs.take_due(node.now).contains(&(ME, wanted)) {
-                unaware.remove(&peer);
-            }
-        }
-        // Strangers do not need these links.
-        seen.dials().into_iter().for_each(|peer| node.say(peer, Message::Keep(false)));
-    }
-    node.now - asked_at
-}
-
-#[test]
-fn a_liar_that_signs_a_root_does_not_keep_it_from_strangers_chains() {
-    for before in [0, 4] {
-        let wait = wait_for_strangers_chains(Some(header(OLD_SLOT)), before, 0);
-        assert!(wait < LIMIT, "{wait:?} behind {before}");
-    }
-}
-
-#[test]
-fn made_up_roots_that_its_client_wants_too_do_not_keep_a_root_from_strangers_for_ever() {
-    for (before, after, most) in [(3, 0, 1), (0, 4, 1), (4, 0, 1), (0, 16, 6), (8, 8, 6)] {
-        let wait = wait_for_strangers_chains(None, before, after);
-        assert!(wait < most * LIMIT, "{wait:?} with {before} before it and {after} after");
-    }
-}
-
-/// The client waits for 40 roots that a liar has signed and never sent.
-fn ask_for_signed_decoys(node: &mut Scripted) {
-    let liar = node.swarm().peers.links.live().next().unwrap();
-    for nth in 0..40 {
-        let header = header_by(PROPOSER, SLOT - 10 - nth, 100_000 + nth, 1);
-        node.handle(Input::Fetch(header.id().root, node.now + 20 * LIMIT));
-        node.say(liar, Message::Headers(vec![header]));
-    }
-}
-
-/// For the first 13 s no stranger can be reached, so all these roots are forlorn by then.
-#[test]
-fn signed_decoys_do_not_take_an_unknown_roots_place_with_strangers() {
-    let wait = wait_for_strangers_to_hear_of(root(0), |node| {
-        ask_for_signed_decoys(node);
-        node.handle(Input::Fetch(root(0), node.now + 20 * LIMIT));
-        node.answers_dials = false;
-        for _ in 0..52 {
-            let dials = node.watch(ms(250)).dials();
-            dials.into_iter().for_each(|peer| node.handle(Input::Disconnected(peer)));
-        }
-        node.answers_dials = true;
-    });
-    assert!(wait < ms(13_000) + LIMIT, "{wait:?}");
-}
-
-/// A third says that it seeks the root too, and keeps dialling.
-#[test]
-fn a_new_link_is_asked_little_however_many_roots_are_forlorn() {
-    let mut node = Scripted::ready(135, SLOT);
-    ask_for_signed_decoys(&mut node);
-    (0..4200).for_each(|nth| node.handle(Input::Fetch(root(nth), node.now + 10 * LIMIT)));
-    node.run(LIMIT + ms(500));
-    for liar in (90..135).map(PeerId) {
-        node.say(liar, Message::Find(root(0)));
-        let seen = node.during(ms(4), |node| redial(node, liar));
-        let finds = pick!(seen.messages(liar), Message::Find(root) => *root);
-        // A pass of housekeeping may add four.
-        assert!((16..=20 + 4).contains(&finds.len()), "{}", finds.len());
-    }
-}
-
-#[test]
-#[should_panic(expected = "strangers hear of it too late")]
-fn known_issue_n_fetch20_a_root_behind_many_made_up_ones_reaches_strangers_late() {
-    assert!(wait_for_strangers_chains(None, 0, 16) < LIMIT, "strangers hear of it too late");
-}
-
 /// How long after its request a block's only holder is asked. The client has waited for `lead` for so many roots
 /// that have a header and no block, for which a third never answer.
 fn wait_behind(size: u32, hopeless: u64, lead: Duration) -> Duration {
     let (mut node, block) = (Scripted::ready(size, SLOT), Sample::new(OLD_SLOT, 64));
     for nth in 0..hopeless {
         let header = header_by(PROPOSER, SLOT - 10 - nth % 90, 100_000 + nth, 1);
-        node.handle(Input::Fetch(header.id().root, node.now + 100 * LIMIT));
+        node.handle(News::Fetch(header.id().root, node.now + 100 * LIMIT));
         node.say(PeerId(1 + nth as u32 % (size - 1)), Message::Headers(vec![header]));
     }
     let (asked_at, holder) = (node.now + lead, PeerId(size - 1));
     let mut answered = BTreeSet::new();
     while node.now < asked_at + 10 * LIMIT {
         if node.now == asked_at {
-            node.handle(Input::Fetch(block.id().root, node.now + 100 * LIMIT));
+            node.handle(News::Fetch(block.id().root, node.now + 100 * LIMIT));
             node.say(PROPOSER, Message::Headers(vec![block.header]));
         }
         let seen = node.watch(STEP);
@@ -558,7 +384,7 @@ fn come_from_scattered_parts(count: u64) -> usize {
     while node.now < end {
         node.run(STEP);
         let seen = std::mem::take(&mut node.seen);
-        come += pick!(seen.outputs, Output::Rebuild(..) => ()).len();
+        come += pick!(seen.outputs, Job::Live(Output::Rebuild(..)) => ()).len();
         for (peer, packet) in seen.packets {
             let nth = peer.0.checked_sub(HOLDER.0).filter(|&nth| nth < 8);
             let held = nth.map_or(IndexSet::EMPTY, |nth| set(16 * nth..16 * nth + 16));

@@ -3,6 +3,7 @@
 use super::chains::{PEER, ask_for, seed};
 use super::scripted::{ALIAS, Scripted, Seen};
 use super::*;
+use crate::router::tests::node::{Job, News, Node};
 
 fn twin_of(block: &Sample, slot: Slot) -> Sample {
     let header = Header::sign(&config(ME).chain, &key(PROPOSER), slot, block.header.commitment);
@@ -11,15 +12,15 @@ fn twin_of(block: &Sample, slot: Slot) -> Sample {
 
 /// Begins the next slot that the proposer has, in which it publishes what `block` gives. The disk answers reads.
 fn next_block(node: &mut Scripted, span: Duration, block: impl Fn(Slot) -> Sample) -> Seen {
-    let slot = (node.swarm().slot() + 1..).find(|slot| slot % 100 != 0).unwrap();
+    let slot = (node.swarm().members().slot() + 1..).find(|slot| slot % 100 != 0).unwrap();
     let block = block(slot);
     node.during(span, |node| {
-        node.handle(Input::Slot(slot));
+        node.handle(News::Slot(slot));
         seed(node, &block);
         node.run(ms(20));
-        let loads = pick!(node.seen.outputs, Output::Load(id, chunks) => (*id, chunks.clone()));
+        let loads = pick!(node.seen.outputs, Job::Load(id, chunks) => (*id, chunks.clone()));
         for (id, chunks) in loads {
-            node.handle(Input::Loaded(id, Ok(block.pieces(&chunks))));
+            node.handle(News::Loaded(id, Ok(block.pieces(&chunks))));
         }
     })
 }
@@ -30,8 +31,8 @@ fn twins_share_one_rebuilt_block_and_leave_memory_as_others_do() {
     let mut rebuilds = 0;
     for _ in 0..40 {
         let seen = next_block(&mut node, ms(500), |slot| twin_of(&block, slot));
-        assert!(seen.has(&twin_of(&block, node.swarm().slot())));
-        rebuilds += pick!(seen.outputs, Output::Rebuild(..) => ()).len();
+        assert!(seen.has(&twin_of(&block, node.swarm().members().slot())));
+        rebuilds += pick!(seen.outputs, Job::Live(Output::Rebuild(..)) => ()).len();
         assert!(node.swarm().transfers.ids().count() < 12, "they keep each other in memory");
     }
     assert_eq!(rebuilds, 1);
@@ -62,19 +63,4 @@ fn a_holder_that_announces_a_twin_is_still_understood_under_its_first_alias() {
         node.send_chunks(PEER, &block, &set(0..32), Hop::Relay);
     });
     assert!(seen.has(&block));
-}
-
-#[test]
-fn small_blocks_that_the_disk_refuses_are_bounded_by_their_number_too() {
-    let config = Config { max_memory_bytes: std::num::NonZeroU64::new(1 << 20), ..config(ME) };
-    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
-    node.is_disk_full = true;
-    let small = |slot: Slot| {
-        Sample::of(slot, swell_codec::encode(slot.to_be_bytes().to_vec().into()).unwrap())
-    };
-    for _ in 0..60 {
-        next_block(&mut node, ms(1000), small);
-    }
-    // That ceiling allows eight of each use: last copies, old blocks and live ones.
-    assert!(node.swarm().transfers.ids().count() <= 24);
 }

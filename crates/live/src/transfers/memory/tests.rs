@@ -13,8 +13,7 @@ fn slots(rig: &Rig) -> Vec<Slot> {
 }
 
 fn is_missing(effects: Effects) -> bool {
-    assert!(effects.events().is_empty(), "only the router may tell the chain");
-    let late = pick!(effects.signals, Signal::Late(id) => id.slot);
+    let late = pick!(effects.reports, Report::Late(id) => id.slot);
     assert!(late.is_empty() || late == [SLOT], "{late:?}");
     !late.is_empty()
 }
@@ -26,7 +25,7 @@ fn is_fetching(rig: &Rig, header: Header) -> bool {
 /// An old block that an asker has had read from the disk.
 fn cache(rig: &mut Rig, slot: Slot) -> Sample {
     let block = Sample::new(slot, 32);
-    rig.world.custody.restore(&block.header, set(0..32));
+    rig.world.store(&block.header, set(0..32));
     rig.want(rig.stranger, block.header, set(0..32));
     rig.tick_after(NANO);
     rig.loaded(&block, &set(0..32));
@@ -47,7 +46,6 @@ fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_l
     rig.announce(awaited.header);
     rig.give(PROPOSER, &awaited, set(0..16), Hop::Seed);
     let saved = rig.complete(SLOT);
-    rig.saved(&saved, Ok(()));
     let cached = cache(&mut rig, OLD);
     // It has no place among the last copies.
     let unsaved = rig.complete(SLOT - 1);
@@ -83,7 +81,7 @@ fn reads_share_half_of_the_memory_and_none_makes_way_however_slow_the_disk_and_t
     rig.transfers.memory.max_bytes = 4 * WHOLE;
     rig.complete(SLOT);
     let blocks = [OLD, OLD + 1, OLD + 2].map(|slot| Sample::new(slot, 32));
-    blocks.iter().for_each(|block| rig.world.custody.restore(&block.header, set(0..32)));
+    blocks.iter().for_each(|block| rig.world.store(&block.header, set(0..32)));
     for block in &blocks[..2] {
         assert_eq!(leaving_for(&mut rig, block.header, 0), Some(vec![]));
         rig.fetch(block.header, Goal::Block);
@@ -102,12 +100,13 @@ fn a_read_waits_for_the_one_before_it_and_takes_no_place_from_a_fetch_for_custod
     let mut rig = Rig::new();
     rig.transfers.memory.max_bytes = 4 * WHOLE;
     let blocks = [OLD, OLD + 1, OLD + 2, OLD + 3, OLD + 4].map(|slot| Sample::new(slot, 32));
-    blocks[2..4].iter().for_each(|block| rig.world.custody.restore(&block.header, set(0..32)));
+    blocks[2..4].iter().for_each(|block| rig.world.store(&block.header, set(0..32)));
     blocks[..3].iter().for_each(|block| _ = rig.fetch(block.header, Goal::Block));
     let mut is_placed = |header: Header| {
         rig.world.call(|cx, env| {
-            let place = Place::new(&header, &Goal::Block, env);
-            let applicant = Applicant { id: header.id(), place, is_for_client: true, attempts: 0 };
+            let place = Place::new(header.commitment, &Goal::Block, env);
+            let applicant =
+                Applicant { root: header.id().root, place, is_for_client: true, attempts: 0 };
             let is_requested = |root| root == blocks[2].id().root;
             rig.transfers.places(cx.now, is_requested).apply(&applicant, env).is_some()
         })
@@ -176,7 +175,6 @@ fn a_fetched_block_makes_way_as_soon_as_it_is_on_disk() {
     rig.fetch(block.header, Goal::Block);
     rig.verdict(&block);
     assert_eq!(leaving_for(&mut rig, header(OLD + 1), 0), None);
-    rig.saved(&block, Ok(()));
     rig.tick_after(NANO);
     assert_eq!(leaving_for(&mut rig, header(OLD + 1), 0), Some(vec![OLD]));
     assert_eq!(try_fetch(&mut rig, header(OLD + 1)), [OLD + 1]);
@@ -191,7 +189,6 @@ fn live_blocks_take_the_room_of_those_that_are_over_and_never_that_of_a_fetch() 
     rig.give(PeerId(2), &old, set(0..16), Hop::Relay);
     for slot in SLOT - 2..=SLOT + 2 {
         let live = rig.complete(slot);
-        rig.saved(&live, Ok(()));
         rig.tick_after(NANO);
     }
     assert_eq!(slots(&rig), [OLD, SLOT + 1, SLOT + 2]);
@@ -264,7 +261,6 @@ fn a_finished_block_stays_live_for_stragglers_and_in_memory_until_it_is_saved_an
     let [idle, used] = [SLOT, SLOT + 1].map(|slot| rig.complete(slot));
     rig.tick_after(LIVE_FOR);
     assert!(rig.is_live(idle.header));
-    rig.saved(&used, Ok(()));
     rig.want(PeerId(2), used.header, set(0..0));
     rig.tick_after(NANO);
     assert!(!rig.is_live(idle.header) && rig.is_live(used.header));

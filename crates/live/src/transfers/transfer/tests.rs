@@ -1,8 +1,7 @@
-use super::disk::READ_AHEAD;
+use super::stored::{HAND_OVER_AFTER, READ_AHEAD};
 use super::*;
 use crate::fixture::*;
 use crate::transfers::scheduler::{Priority, Rank};
-use crate::transfers::storage::PARTIAL_SAVE_AFTER;
 use crate::transfers::tests::{OLD, Rig, loads, saves};
 use crate::wire::PieceId::{Chunk, Proof};
 use crate::{DiskError, Purpose};
@@ -155,29 +154,6 @@ fn a_block_that_is_only_being_served_takes_no_pieces() {
 }
 
 #[test]
-fn a_verdict_saves_k_chunks_and_the_lane_until_the_disk_has_them_and_again_if_it_loses_some() {
-    for block in [Sample::new(SLOT, 32), Sample::invalid(SLOT)] {
-        let mut rig = Rig::new();
-        rig.announce(block.header);
-        let mut owed = set(0..32);
-        if matches!(block.verdict(), Verdict::Available(_)) {
-            owed.add_all(&rig.own_lane(&block));
-        }
-        assert_eq!(saves(&rig.verdict(&block)), [owed.clone()]);
-        assert_eq!(saves(&rig.tick_after(NANO)), []);
-        rig.saved(&block, Err(DiskError));
-        assert_eq!(saves(&rig.tick_after(ms(1000))), [owed]);
-        rig.saved(&block, Ok(()));
-        assert_eq!(saves(&rig.tick_after(NANO)), []);
-        assert!(!rig.get(block.header).unwrap().is_unsaved());
-
-        rig.world.custody.on_lost(&mut rig.world.cx, block.id(), &set(3..5));
-        rig.transfers.on_custody_lost(block.id());
-        assert_eq!(saves(&rig.tick_after(NANO)), [set(3..5)]);
-    }
-}
-
-#[test]
 fn an_overdue_blocks_lane_is_saved_as_far_as_it_has_come_but_only_a_few_times_until_it_is_whole() {
     let mut rig = Rig::new();
     let block = live(&mut rig);
@@ -185,10 +161,9 @@ fn an_overdue_blocks_lane_is_saved_as_far_as_it_has_come_but_only_a_few_times_un
     rig.give(PROPOSER, &block, set(0..9).difference(&own), Hop::Seed);
     let saved = [1, 2, 3, 4, 16].map(|count| {
         rig.give(PROPOSER, &block, first(&own, count), Hop::Seed);
-        let mut saved = saves(&rig.tick_after(PARTIAL_SAVE_AFTER - NANO));
+        let mut saved = saves(&rig.tick_after(HAND_OVER_AFTER - NANO));
         assert!(saved.is_empty() || count == 16);
         saved.extend(saves(&rig.tick_after(NANO)));
-        rig.saved(&block, Ok(()));
         saved.iter().map(IndexSet::len).sum::<u32>()
     });
     assert_eq!(saved, [1, 1, 0, 0, 14]);
@@ -199,8 +174,7 @@ fn a_fetch_reads_the_disk_before_it_asks_anybody_and_rebuilds_from_it_if_that_is
     for (on_disk, is_enough) in [(set(0..31), false), (set(0..32), true)] {
         let mut rig = Rig::new();
         let block = Sample::new(OLD, 32);
-        rig.world.custody.restore(&block.header, on_disk.clone());
-        rig.world.custody.on_lost(&mut rig.world.cx, block.id(), &set(0..4));
+        rig.world.store(&block.header, on_disk.clone());
         assert_eq!(loads(&rig.fetch(block.header, Goal::Block)), std::slice::from_ref(&on_disk));
         assert!(rig.tick_after(ms(9000)).is_empty());
         assert_eq!(is_rebuilt(&rig.loaded(&block, &on_disk)), is_enough);
@@ -213,7 +187,7 @@ fn a_fetch_reads_the_disk_before_it_asks_anybody_and_rebuilds_from_it_if_that_is
 fn a_fetch_that_begins_during_a_read_for_an_asker_never_has_two_reads_under_way() {
     let mut rig = Rig::new();
     let block = Sample::new(OLD, 32);
-    rig.world.custody.restore(&block.header, set(0..40));
+    rig.world.store(&block.header, set(0..40));
     rig.want(rig.stranger, block.header, set(0..32));
     assert_eq!(loads(&rig.tick_after(NANO)), [set(0..32)]);
     assert_eq!(loads(&rig.fetch(block.header, Goal::Block)), []);
@@ -240,7 +214,7 @@ fn an_asker_is_served_from_the_disk_a_little_ahead_and_is_told_if_it_wants_what_
     let block = Sample::new(OLD, 512);
     let asker = rig.stranger;
     let ahead = READ_AHEAD as u32;
-    rig.world.custody.restore(&block.header, set(0..ahead + 9));
+    rig.world.store(&block.header, set(0..ahead + 9));
     assert_eq!(announced(&rig.want(asker, block.header, set(0..512))), [asker]);
     assert_eq!(rig.drain(BACKGROUND), []);
     let effects = rig.tick_after(NANO);
@@ -257,11 +231,11 @@ fn an_asker_is_served_from_the_disk_a_little_ahead_and_is_told_if_it_wants_what_
 fn damage_that_a_read_for_an_asker_finds_has_the_rest_of_the_block_checked() {
     let mut rig = Rig::new();
     let block = Sample::new(OLD, 32);
-    rig.world.custody.restore(&block.header, set(0..32));
+    rig.world.store(&block.header, set(0..32));
     rig.want(rig.stranger, block.header, set(0..4));
     rig.tick_after(NANO);
     rig.loaded(&block, &set(0..3));
-    rig.transfers.on_custody_lost(block.id());
+    rig.transfers.on_stock_lost(block.id().root);
     assert_eq!(loads(&rig.tick_after(NANO)), [set(4..32)]);
 }
 

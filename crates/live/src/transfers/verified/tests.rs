@@ -27,7 +27,7 @@ fn a_chunk_is_kept_only_once_its_proof_has_checked_it() {
         [Proof(2), Chunk(8), Proof(999), Chunk(999)].map(|id| held.get(id)),
         [const { None }; 4]
     );
-    assert!(held.answer().is_none() && held.verdict_chunks().is_none());
+    assert!(held.verdict().is_none());
     held.check_invariants();
 }
 
@@ -55,8 +55,8 @@ fn pieces_from_the_disk_count_once_and_only_for_their_own_root() {
     held.add(&block.pieces(&set(10..14)));
     held.add(&block.pieces(&set(8..12)));
     assert_eq!((held.count(), held.chunks()), (6, &set(8..14)));
-    assert_eq!(ToSave::from(held.pieces()).indexes(), set(8..14));
-    assert_eq!(held.to_save(set(9..11)).indexes(), set(9..11));
+    assert_eq!(crate::ToSave::from(held.pieces()).indexes(), set(8..14));
+    assert_eq!(crate::ToSave::from(held.pieces_of(&set(9..11))).indexes(), set(9..11));
     let want = Message::Want { block: block.id(), proofs: set(7..9), chunks: set(13..17) };
     assert_eq!(held.want(block.id(), set(13..17)), want);
 }
@@ -68,9 +68,9 @@ fn an_available_block_has_every_piece_and_keeps_its_own_bytes() {
     assert_eq!((held.count(), held.proofs()), (128, &set(0..64)));
     assert_eq!(held.get(Chunk(127)), Some(block.bytes(Chunk(127))));
     assert_eq!([Proof(64), Chunk(128)].map(|id| held.get(id)), [None, None]);
-    assert!(matches!(held.answer(), Some(Answer::Available(b)) if b == block.encoded.block()));
-    assert_eq!(held.verdict_chunks(), Some(set(0..64)));
-    assert!(matches!(held.to_save(set(0..9)), ToSave::FromBlock(..)), "nothing is copied");
+    assert!(
+        matches!(held.verdict(), Some(Verdict::Available(b)) if b.block() == block.encoded.block())
+    );
 }
 
 #[test]
@@ -79,6 +79,6 @@ fn an_invalid_block_keeps_the_chunks_that_show_it() {
     let Verdict::Invalid(evidence) = block.verdict() else { panic!() };
     let mut held = Verified::new(block.header.commitment);
     held.condemn(evidence);
-    assert!(matches!(held.answer(), Some(Answer::Invalid(Some(_)))));
-    assert_eq!((held.verdict_chunks().as_ref(), held.count()), (Some(held.chunks()), 32));
+    assert!(matches!(held.verdict(), Some(Verdict::Invalid(_))));
+    assert_eq!(held.count(), 32);
 }

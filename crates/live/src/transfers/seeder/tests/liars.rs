@@ -121,9 +121,9 @@ fn liars_gain_no_weight_by_falling_silent_after_they_have_spoken() {
 #[test]
 fn a_peer_outside_the_sample_is_not_heard() {
     let mut rig = Rig::prepared(|world, _| {
-        let mut config = config(ME);
-        config.tuning.overlay.entries = 15.0;
-        *world = World::with(config, world.epoch.clone(), SLOT);
+        let mut all = crate::Tuning::default();
+        all.overlay.entries = 15.0;
+        *world = World::tuned(config(ME), all, world.epoch.clone(), SLOT);
         world.link(everybody());
     });
     let stranger = rig.members[0];
@@ -204,10 +204,10 @@ fn a_few_early_bursts_go_by_lot_however_cheap_one_entry_seems() {
     for samples in [0, 2] {
         let tuning = Tuning { samples: samples as f64, ..Tuning::default() };
         let mut rig = Rig::with(K, tuning, |world, members| {
-            let mut config = config(ME);
-            config.tuning.overlay.entries = 15.0;
-            config.tuning.overlay.sample_share = 2.0;
-            *world = World::with(config, world.epoch.clone(), SLOT);
+            let mut all = crate::Tuning::default();
+            all.overlay.entries = 15.0;
+            all.overlay.sample_share = 2.0;
+            *world = World::tuned(config(ME), all, world.epoch.clone(), SLOT);
             world.link(everybody());
             members[1..].iter().for_each(|&peer| world.measure(peer, ms(5000)));
             world.measure(members[0], ms(1));

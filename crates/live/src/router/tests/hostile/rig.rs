@@ -3,16 +3,17 @@
 //! Left alone, the peers acknowledge everything and serve the blocks in their library. The disk
 //! syncs every save, and has lost whatever is read back.
 
+use crate::router::tests::node::{Job, News, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_codec::{Encoded, Root, rebuild};
-use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
-use swell_protocol::{
-    Answer, ChainId, Config, Dropped, Engine, Epoch, Header, IndexSet, Input, Listed, Output,
-    PeerId, Roster, SecretKey, Slot, Swarm, Time, Validator,
+use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
+use crate::{
+    Answer, ChainId, Config, Dropped, Epoch, Header, IndexSet, Input, Listed, Live, Output, PeerId,
+    Roster, SecretKey, Slot, Time, Validator,
 };
+use swell_codec::{Encoded, Root, rebuild};
 
 /// Late enough for every bucket to have filled.
 const START: Time = Time::from_nanos(10_000_000_000);
@@ -72,7 +73,7 @@ pub struct Numbers {
 }
 
 pub struct Rig {
-    pub swarm: Swarm,
+    pub swarm: Node,
     pub epoch: Arc<Epoch>,
     pub now: Time,
     pub numbers: BTreeMap<PeerId, Numbers>,
@@ -91,7 +92,7 @@ impl Rig {
         let epoch = Arc::new(Epoch::first(0, roster(size), [0; 32], schedule(size)));
         let config = Config::new(chain(), key(0), [0; 32]);
         let mut rig = Self {
-            swarm: Swarm::new(config, epoch.clone(), slot, START),
+            swarm: Node::new(config, epoch.clone(), slot, START),
             epoch,
             now: START,
             numbers: BTreeMap::new(),
@@ -104,7 +105,7 @@ impl Rig {
         rig
     }
 
-    pub fn handle(&mut self, input: Input) {
+    pub fn handle(&mut self, input: impl Into<News>) {
         self.swarm.handle(self.now, input);
     }
 
@@ -174,7 +175,10 @@ impl Rig {
     /// What a client is told within the 12 s that are promised, if `meanwhile` happens every 100 ms.
     pub fn fetch(&mut self, root: Root, mut meanwhile: impl FnMut(&mut Self)) -> Option<Answer> {
         self.answers.remove(&root);
-        self.handle(Input::Fetch(root, self.now + Duration::from_secs(12)));
+        for header in Vec::from_iter(self.library.iter().map(|it| it.header)) {
+            self.handle(News::Listed(Box::new(header)));
+        }
+        self.handle(News::Fetch(root, self.now + Duration::from_secs(12)));
         (0..120).find_map(|_| {
             meanwhile(self);
             self.run(100);
@@ -216,10 +220,9 @@ impl Rig {
 
     fn serve(&mut self, peer: PeerId, message: &Message, block: &Block) {
         match message {
-            Message::Find(root) if *root == block.root() => {
-                self.say(peer, Message::Headers(vec![block.header]));
-            }
-            Message::Watch(header) if header.id().root == block.root() => {
+            Message::Watch(_) | Message::WatchRoot(_)
+                if message.block().is_some_and(|id| id.root == block.root()) =>
+            {
                 self.say(peer, Message::Holding(block.header.id(), block.every_chunk()));
             }
             Message::Want { block: id, chunks, .. } if id.root == block.root() => {
@@ -230,16 +233,15 @@ impl Rig {
         }
     }
 
-    fn perform(&mut self, output: Output) {
+    fn perform(&mut self, output: Job) {
         match output {
-            Output::Rebuild(id, commitment, pieces) => {
+            Job::Live(Output::Rebuild(id, commitment, pieces)) => {
                 self.handle(Input::Rebuilt(id, rebuild(&commitment, pieces).unwrap()));
             }
-            Output::Save(header, _) => self.handle(Input::Saved(header.id(), Ok(()))),
-            Output::Load(block, _) => self.handle(Input::Loaded(block, Ok(Default::default()))),
-            Output::Look => self.handle(Input::Looked),
-            Output::Dial(peer) => self.handle(Input::Disconnected(peer)),
-            Output::Answer(root, answer) => _ = self.answers.insert(root, answer),
+            Job::Save(header, _) => self.handle(News::Saved(header.id(), Ok(()))),
+            Job::Load(block, _) => self.handle(News::Loaded(block, Ok(Default::default()))),
+            Job::Live(Output::Dial(peer)) => self.handle(Input::Disconnected(peer)),
+            Job::Answer(root, answer) => _ = self.answers.insert(root, answer),
             _ => {}
         }
     }

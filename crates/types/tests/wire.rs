@@ -11,10 +11,10 @@ use proptest::option;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use swell_codec::{Commitment, MAX_BLOCK_BYTES, Root};
-use swell_protocol::wire::{
+use swell_types::wire::{
     self, Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp,
 };
-use swell_protocol::{
+use swell_types::{
     BlobHeader, BlockId, ChainId, Content, Epoch, Header, IndexSet, PublicKey, Receipt, Roster,
     Schedule, SecretKey, Signature, StakeWeighted, Validator,
 };

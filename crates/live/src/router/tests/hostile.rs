@@ -2,14 +2,13 @@
 
 mod rig;
 
+use crate::router::tests::node::{Job, News, Node};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::wire::{Ack, Hop, Message, Packet, Stamp};
+use crate::{Answer, IndexSet, Input, Output, PeerId, PublishError, Receipt, Time};
 use swell_codec::Encoded;
-use swell_protocol::wire::{Ack, Hop, Message, Packet, Stamp};
-use swell_protocol::{
-    Answer, Engine, IndexSet, Input, Output, PeerId, PublishError, Receipt, Time,
-};
 
 use self::rig::{Block, Rig, chain, key, roster, schedule};
 
@@ -40,26 +39,10 @@ fn a_first_packet_that_claims_to_be_late_is_not_answered_for_ever() {
 fn refusing_a_former_validator_ends_its_old_link_too() {
     let mut rig = Rig::new(8, 7, 0);
     let next = rig.epoch.next(4, roster(7), [0; 32], schedule(7));
-    rig.handle(Input::Epoch(Arc::new(next)));
-    rig.handle(Input::Slot(200));
+    rig.handle(News::Epoch(Arc::new(next)));
+    rig.handle(News::Slot(200));
     rig.connect(PeerId(7));
     assert!(rig.drain().iter().all(|(peer, _)| *peer != PeerId(7)));
-}
-
-#[test]
-fn peers_that_lost_their_disks_too_do_not_clear_a_node_to_sign() {
-    let (mut rig, slot) = (Rig::new(12, 11, 96), 96);
-    let (signed, other) = (rig.block(slot, 1_000), rig.block(slot, 2_000));
-    let may_sign = |rig: &Rig| rig.swarm.may_publish(slot, 2_000, Some(other.root()));
-    rig.run(1_000);
-    (1..=10).for_each(|peer| rig.say(PeerId(peer), Message::Synced { slot, has_blocks: false }));
-    rig.run(1_000);
-    assert_eq!(may_sign(&rig), Err(PublishError::CatchingUp));
-    rig.say(PeerId(11), signed.announcement());
-    rig.say(PeerId(11), Message::Synced { slot, has_blocks: true });
-    rig.run(100);
-    assert_eq!(may_sign(&rig), Err(PublishError::AlreadySigned(slot, signed.root())));
-    assert_eq!(rig.swarm.may_publish(slot, 1_000, Some(signed.root())), Ok(()));
 }
 
 #[test]
@@ -91,11 +74,6 @@ fn signing_a_root_again_without_its_chunks_does_not_hide_it_from_a_query() {
     for slot in [NOW - 16, NOW - 8] {
         rig.say(LIAR, rig.sign(slot, held.encoded.clone()).announcement());
     }
-    rig.say(PeerId(1), Message::Find(held.root()));
-    let mut said = rig.drain().into_iter().flat_map(|(_, packet)| packet.messages);
-    assert!(
-        said.any(|(_, said)| matches!(said, Message::Headers(found) if found[0] == held.header))
-    );
     rig.say(PeerId(1), Message::Query(held.header.id()));
     let mut said = rig.drain().into_iter().flat_map(|(_, packet)| packet.messages);
     let holding = Message::Holding(held.header.id(), held.every_chunk());
@@ -111,14 +89,12 @@ fn signing_a_root_again_does_not_hide_it_from_a_query_just_after_a_start() {
     for slot in [NOW - 16, NOW - 8] {
         rig.say(LIAR, rig.sign(slot, held.encoded.clone()).announcement());
     }
-    rig.say(PeerId(1), Message::Find(held.root()));
     rig.say(PeerId(1), Message::Query(held.header.id()));
     let mut said = Vec::new();
     for _ in 0..500 {
         said.extend(rig.drain().into_iter().flat_map(|(_, packet)| packet.messages).map(|m| m.1));
         rig.now += Duration::from_millis(1);
     }
-    assert!(said.iter().any(|m| matches!(m, Message::Headers(found) if found[0] == held.header)));
     assert!(said.contains(&Message::Holding(held.header.id(), held.every_chunk())));
 }
 
@@ -130,7 +106,7 @@ fn headers_without_blocks_do_not_fill_the_room_for_old_ones() {
     for slot in (2..NOW - 2).filter(|slot| matches!(slot % 8, 2 | 3)) {
         let withheld = rig.block(slot, 1_000);
         rig.say(LIAR, withheld.announcement());
-        rig.handle(Input::Fetch(withheld.root(), Time::NEVER));
+        rig.handle(News::Fetch(withheld.root(), Time::NEVER));
     }
     rig.run(7_000);
     rig.obtain(&missed, |_| {});
@@ -220,24 +196,6 @@ fn one_peer_cannot_talk_the_downlink_down() {
 }
 
 #[test]
-fn an_invalid_block_stays_invalid_when_the_disk_has_lost_it() {
-    let mut rig = eight();
-    let sound = rig.block(1, 100_000);
-    let mut chunks: Vec<_> = sound
-        .every_chunk()
-        .iter()
-        .map(|index| sound.encoded.chunk(index).bytes().clone())
-        .collect();
-    chunks[0] = vec![9; chunks[0].len()].into();
-    let crooked = rig.sign(1, Arc::new(Encoded::commit_unchecked(100_000, chunks).unwrap()));
-    rig.library.push(crooked.clone());
-    assert!(matches!(rig.fetch(crooked.root(), |_| {}), Some(Answer::Invalid(_))));
-    rig.library.clear();
-    rig.run(10_000);
-    assert!(matches!(rig.fetch(crooked.root(), |_| {}), Some(Answer::Invalid(_))));
-}
-
-#[test]
 fn liars_that_crowd_a_proposer_cannot_end_its_seeding_with_false_receipts() {
     let (honest, liars) = (80, 300);
     let mut rig = Rig::new(1_000, honest + liars, 0);
@@ -245,9 +203,8 @@ fn liars_that_crowd_a_proposer_cannot_end_its_seeding_with_false_receipts() {
     rig.handle(Input::Publish(0, block.encoded.clone()));
     let sign = |rig: &mut Rig, liar| {
         let id = block.header.id();
-        let first_k = (0..block.header.commitment.layout().k()).into();
-        let receipt = Receipt::sign(&chain(), &key(liar), id, first_k);
-        rig.say(PeerId(liar), Message::Receipts(id, vec![(receipt.signer, receipt.signature)]));
+        let receipt = crate::fixture::receipt_by(PeerId(liar), &block.header, &rig.epoch);
+        rig.say(PeerId(liar), Message::Receipts(id, crate::wire::List(vec![receipt])));
     };
     (1..=liars).for_each(|liar| sign(&mut rig, liar));
     // At first a proposer holds out for half of the stake, which would hide too low a threshold.
@@ -265,7 +222,7 @@ fn a_block_that_is_published_again_after_a_restart_waits_for_a_new_allowance() {
     let mut rig = Rig::new(8, 7, 8);
     let block = rig.block(8, 300_000);
     let (header, chunks) = (Box::new(block.header), Default::default());
-    rig.handle(Input::Restored { header, chunks });
+    rig.handle(News::Restored { header, chunks });
     rig.handle(Input::Publish(8, block.encoded));
     rig.run(6000);
     assert!(rig.delivered.is_empty());
@@ -278,7 +235,7 @@ fn a_block_that_is_published_again_after_a_restart_waits_for_a_new_allowance() {
 fn known_issue_r8_a_block_that_is_published_again_after_a_crash_is_late() {
     let mut rig = Rig::new(8, 7, 8);
     let block = rig.block(8, 300_000);
-    rig.handle(Input::Restored { header: Box::new(block.header), chunks: Default::default() });
+    rig.handle(News::Restored { header: Box::new(block.header), chunks: Default::default() });
     rig.handle(Input::Publish(8, block.encoded));
     rig.run(2000);
     assert!(!rig.delivered.is_empty(), "nothing has left in 2 s");
@@ -290,7 +247,7 @@ fn a_piece_that_is_reported_lost_after_it_has_left_memory_is_not_sent_from_there
     let block = rig.block(9, 100_000);
     let id = block.header.id();
     let chunks = IndexSet::from(0..4);
-    rig.handle(Input::Restored { header: Box::new(block.header), chunks: chunks.clone() });
+    rig.handle(News::Restored { header: Box::new(block.header), chunks: chunks.clone() });
     let lanes = rig.epoch.lanes();
     let liar = (2..8).map(PeerId).find(|&peer| lanes.lane_of(peer) != lanes.lane_of(PeerId(0)));
     let liar = liar.unwrap();
@@ -308,9 +265,9 @@ fn a_piece_that_is_reported_lost_after_it_has_left_memory_is_not_sent_from_there
                 has_sent_piece |= packet.piece.is_some();
             }
             while let Some(output) = rig.swarm.poll_output() {
-                if let Output::Load(_, wanted) = output {
+                if let Job::Load(_, wanted) = output {
                     let pieces = wanted.iter().map(|index| block.encoded.chunk(index)).collect();
-                    rig.handle(Input::Loaded(id, Ok(pieces)));
+                    rig.handle(News::Loaded(id, Ok(pieces)));
                 }
             }
         }

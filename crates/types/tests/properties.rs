@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
-use swell_protocol::{
+use swell_types::{
     BadCertificate, Certificate, ChainId, Epoch, Header, IndexSet, Listed, PeerId, PublicKey,
     Receipt, Roster, SecretKey, Validator,
 };
