@@ -30,7 +30,7 @@ mod seeking;
 mod twins;
 
 use crate::router::tests::node::{Job, News, Node};
-use crate::{BYTES_PER_MBIT, BlockId, Purpose};
+use crate::{BYTES_PER_MBIT, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swell_codec::Root;
@@ -41,7 +41,7 @@ use crate::fixture::*;
 use crate::wire::Packet;
 use crate::wire::{Hop, PieceId, Stamp};
 use crate::wire::{Message, Piece};
-use crate::{Answer, BlockState, Event, Incident, PublishError};
+use crate::{Answer, BlockState, Event, Incident};
 use crate::{Header, IndexSet};
 
 /// Nodes 2 to 7, of eight.

@@ -8,7 +8,7 @@ use crate::seam::Report;
 use crate::signal::Demand;
 use crate::wire::Message;
 use crate::wire::PieceId::{Chunk, Proof};
-use crate::{Header, Output, Slot};
+use crate::{Header, Slot};
 
 pub const OLD: Slot = SLOT - 20;
 

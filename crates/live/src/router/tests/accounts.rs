@@ -2,7 +2,7 @@
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::News;
 use crate::wire::{Hop, Message};
 use crate::{Input, PeerId, Purpose};
 

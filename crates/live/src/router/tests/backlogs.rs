@@ -1,9 +1,9 @@
 //! A client gets the blocks that it waits for, however many they are and whatever the slot does.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::collections::BTreeMap;
 
-use super::chains::{PEER, ask_for, fetches_under, stand_in};
+use super::chains::{PEER, ask_for};
 use super::scripted::{Scripted, Seen};
 use super::*;
 

@@ -1,7 +1,7 @@
 //! Inputs that come together: the headers of one message, and announcements that are tried again.
 
 use super::*;
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 
 /// A node whose memory one chunk has filled. It has some of `stored` on its disk, and that block is
 /// the next to leave memory.

@@ -1,6 +1,5 @@
 //! Items and recipes among a few swarms. The test is the driver, and says what each draft needs.
 
-use crate::router::tests::node::{Job, News, Node};
 use std::ops::Range;
 
 use bytes::Bytes;

@@ -1,6 +1,6 @@
 //! What bounds the things that all peers share, over all rounds and slots.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::num::NonZeroU64;
 
 use swell_codec::Commitment;

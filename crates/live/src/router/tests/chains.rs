@@ -1,13 +1,12 @@
 //! What a chain tells its node: rounds, proposers, the retention, and blocks of its own history.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::num::NonZeroU64;
 
-use super::epochs::DEFAULT_LEASE;
 use super::network::Network;
 use super::scripted::{Scripted, at_any_time};
 use super::*;
-use crate::{Absence, ProposerError, Roster, Told};
+use crate::{ProposerError, Roster, Told};
 
 pub(super) const ROUNDS: Slot = 1000;
 /// Round 0 of height 500.

@@ -2,7 +2,7 @@
 
 use super::scripted::{Scripted, Seen};
 use super::*;
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::News;
 
 fn backlog(node: &Scripted, peer: PeerId) -> usize {
     node.swarm().peers.links.get(peer).unwrap().backlog()

@@ -2,7 +2,6 @@
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::router::tests::node::{Job, News, Node};
 use crate::wire::Message;
 use crate::{Input, PeerId};
 

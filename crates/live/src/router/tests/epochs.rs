@@ -1,12 +1,12 @@
 //! What a new epoch changes, and what is forgotten as slots pass.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::News;
 use std::time::Duration;
 
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
-use crate::{Config, IndexSet, Input, Output, PeerId, RETAINED_SLOTS, Slot};
+use crate::{Config, RETAINED_SLOTS, Slot};
 
 const MUCH_LATER: Slot = SLOT + RETAINED_SLOTS + 10;
 

@@ -4,9 +4,9 @@ use super::network::Network;
 use super::scripted::*;
 use crate::explain::{Bound, Explanation, Origin, Phase, Step, Trouble};
 use crate::fixture::*;
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{News, Node};
 use crate::wire::{Hop, Message};
-use crate::{BYTES_PER_MBIT, BlockState, Config, Input, Live, PeerId, Recipe};
+use crate::{BYTES_PER_MBIT, BlockState, Config, Input, PeerId, Recipe};
 
 const K: usize = 512;
 

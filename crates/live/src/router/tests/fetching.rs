@@ -1,12 +1,11 @@
 //! Old blocks: finding who holds one, fetching it, and answering others who look for one.
 
-use crate::router::tests::node::{Job, News, Node};
-use std::sync::Arc;
+use crate::router::tests::node::{Job, News};
 
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message};
-use crate::{BYTES_PER_MBIT, Config, DiskError, Header, IndexSet, Input, Output, PeerId};
+use crate::{BYTES_PER_MBIT, Config, DiskError, Header, IndexSet, Input, PeerId};
 
 const OLD_SLOT: u64 = SLOT - 9;
 const HOLDER: PeerId = PeerId(2);

@@ -8,7 +8,7 @@ use crate::links::Link;
 use crate::router::tests::node::{Job, News, Node};
 use crate::serving::MAX_FEEDS;
 use crate::wire::Hop;
-use crate::wire::{Alias, Stripe};
+use crate::wire::Alias;
 
 /// The alias of [`Sample::piece`].
 const ALIAS: Alias = 7;

@@ -2,15 +2,14 @@
 
 mod rig;
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::wire::{Ack, Hop, Message, Packet, Stamp};
-use crate::{Answer, IndexSet, Input, Output, PeerId, PublishError, Receipt, Time};
-use swell_codec::Encoded;
+use crate::{IndexSet, Input, PeerId, Time};
 
-use self::rig::{Block, Rig, chain, key, roster, schedule};
+use self::rig::{Block, Rig, roster, schedule};
 
 const LIAR: PeerId = PeerId(2);
 /// The current slot in most tests. Among eight validators it is the liar's.

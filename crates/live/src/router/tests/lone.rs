@@ -2,7 +2,6 @@
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::router::tests::node::{Job, News, Node};
 use crate::wire::{Hop, Message};
 use crate::{BlobHeader, BlockId, Content, IndexSet, PeerId};
 

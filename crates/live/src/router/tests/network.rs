@@ -18,7 +18,7 @@ use swell_codec::{Chunk, Encoded, Root, rebuild};
 use crate::fixture::*;
 use crate::wire::{Message, Packet};
 use crate::{Answer, BlockId, DiskError, Epoch, Event, Header, Input, Listed, Output};
-use crate::{Config, Live, PeerId, Roster, Slot, Time, ToSave};
+use crate::{Config, PeerId, Roster, Slot, Time, ToSave};
 
 const DELAY: Duration = ms(10);
 /// The driver wakes no more often than this.

@@ -1,12 +1,12 @@
 //! The backstop: a block that a client waits for, and that a linked peer holds, comes whatever else goes on.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::time::Duration;
 
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{IndexSet, Input, Output, PeerId};
+use crate::{IndexSet, Input, PeerId};
 
 const OLD_SLOT: u64 = SLOT - 9;
 const HOLDER: PeerId = PeerId(2);

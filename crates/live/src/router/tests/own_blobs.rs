@@ -1,12 +1,12 @@
 //! When a proposer's blobs stop, who pays for them, and what is left of them.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::sync::Arc;
 
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Message, PieceId};
-use crate::{BlobHeader, Content, IndexSet, Input, Output, PeerId, Recipe};
+use crate::{BlobHeader, Content, IndexSet, Input, PeerId, Recipe};
 
 const PEER: PeerId = PeerId(2);
 const ITEM_BYTES: u64 = 8_000_000;

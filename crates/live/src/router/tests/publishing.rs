@@ -1,6 +1,6 @@
 //! This node's own block: its seeds, and the receipts for it.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use super::scripted::*;
 use crate::egress::Reach;
 use crate::fixture::*;
 use crate::wire::{Hop, Message, Packet, PieceId, Stripe};
-use crate::{Dropped, Event, FollowerId, Incident, IndexSet, Input, Output, PeerId, Receipt};
+use crate::{Dropped, Event, FollowerId, Incident, IndexSet, Input, PeerId};
 
 fn is_request_for_receipts(message: &Message) -> bool {
     matches!(message, Message::WantReceipts { .. })

@@ -2,7 +2,7 @@
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use crate::wire::{Hop, Message};
 use crate::{BYTES_PER_MBIT, Confidence, Config, Input, Output, PeerId};
 

@@ -2,9 +2,9 @@
 
 use super::scripted::*;
 use crate::fixture::*;
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use crate::wire::{Hop, Message, PieceId};
-use crate::{IndexSet, Input, Output, PeerId, Receipt};
+use crate::{IndexSet, PeerId};
 
 #[test]
 fn pieces_that_overtake_their_header_are_used_when_it_comes() {

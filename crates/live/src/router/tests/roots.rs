@@ -1,12 +1,12 @@
 //! A client gets any root whose chunks honest nodes hold, whatever proposers have signed.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::News;
 use std::ops::Range;
 
 use super::network::Network;
 use crate::fixture::*;
 use crate::wire::Message;
-use crate::{Answer, Header, Input, Slot};
+use crate::{Answer, Header, Slot};
 
 const CLIENT: usize = 0;
 const LIAR: usize = PROPOSER.0 as usize;

@@ -14,7 +14,7 @@ use crate::fixture::*;
 use crate::links::Link;
 use crate::wire::{Hop, Load, Message, Packet, Piece, PieceId, VERSIONS};
 use crate::{BYTES_PER_MBIT, Config, Epoch, Event, IndexSet, Input, Listed, Output};
-use crate::{Live, PeerId, Roster, Slot, Status, Time};
+use crate::{PeerId, Roster, Slot, Status, Time};
 
 pub const UPLINK_MBPS: f64 = 20.0;
 const QUEUE: Duration = ms(100);

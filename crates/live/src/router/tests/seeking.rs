@@ -1,15 +1,14 @@
 //! Liars must not keep a node from finding a block's holders, nor a holder from hearing of it.
 
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swell_codec::Root;
 
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message, PieceId};
-use crate::{Event, Header, IndexSet, Input, Output, PeerId};
+use crate::{IndexSet, Input, Output, PeerId};
 
 const OLD_SLOT: u64 = SLOT - 9;
 const HOLDER: PeerId = PeerId(2);

@@ -3,7 +3,7 @@
 use super::chains::{PEER, ask_for, seed};
 use super::scripted::{ALIAS, Scripted, Seen};
 use super::*;
-use crate::router::tests::node::{Job, News, Node};
+use crate::router::tests::node::{Job, News};
 
 fn twin_of(block: &Sample, slot: Slot) -> Sample {
     let header = Header::sign(&config(ME).chain, &key(PROPOSER), slot, block.header.commitment);

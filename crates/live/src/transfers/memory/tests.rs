@@ -188,7 +188,7 @@ fn live_blocks_take_the_room_of_those_that_are_over_and_never_that_of_a_fetch() 
     rig.fetch(old.header, Goal::Block);
     rig.give(PeerId(2), &old, set(0..16), Hop::Relay);
     for slot in SLOT - 2..=SLOT + 2 {
-        let live = rig.complete(slot);
+        let _live = rig.complete(slot);
         rig.tick_after(NANO);
     }
     assert_eq!(slots(&rig), [OLD, SLOT + 1, SLOT + 2]);

@@ -4,7 +4,7 @@ use crate::fixture::*;
 use crate::transfers::scheduler::{Priority, Rank};
 use crate::transfers::tests::{OLD, Rig, loads, saves};
 use crate::wire::PieceId::{Chunk, Proof};
-use crate::{DiskError, Purpose};
+use crate::Purpose;
 
 const SEED: Priority = Priority(Tier::Live, Rank::Entry);
 const COPY: Priority = Priority(Tier::Live, Rank::Mate);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
 use crate::{
-    Answer, ChainId, Config, Dropped, Epoch, Header, IndexSet, Input, Listed, Live, Output, PeerId,
+    Answer, ChainId, Config, Dropped, Epoch, Header, IndexSet, Input, Listed, Output, PeerId,
     Roster, SecretKey, Slot, Time, Validator,
 };
 use swell_codec::{Encoded, Root, rebuild};
