@@ -54,6 +54,7 @@ impl BlobHeader {
         Self::from_parts(slot, commitment, content, key.public(), signature)
     }
 
+    /// A header with this signature, which is not checked.
     pub fn from_parts(
         slot: Slot,
         commitment: Commitment,
@@ -89,6 +90,7 @@ impl BlobHeader {
         self.proposer
     }
 
+    /// The proposer's signature over the blob's name.
     pub fn signature(&self) -> Signature {
         self.signature
     }

@@ -23,10 +23,12 @@ impl<T> Deref for Checked<T> {
 }
 
 impl Checked<Header> {
+    /// Checks a header's signature against the key that it names.
     pub fn header(header: Header, chain: &ChainId) -> Option<Self> {
         header.is_signed_by(chain, &header.proposer).then_some(Self(header))
     }
 
+    /// Signs a header with this node's key.
     pub fn sign(config: &Config, slot: Slot, commitment: Commitment) -> Self {
         Self(Header::sign(&config.chain, &config.key, slot, commitment))
     }

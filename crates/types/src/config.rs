@@ -1,4 +1,4 @@
-//! What a driver must decide before it starts a [`Swarm`](crate::Swarm).
+//! What a driver must decide before it starts a node.
 
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
@@ -40,9 +40,9 @@ pub struct Config {
     /// The most that it lets peers send to it, likewise.
     pub max_down: Option<f64>,
     /// The most that blocks take in memory, if that is to be less than six of the largest. Tests
-    /// and fuzzers set it, so that a few small blocks fill the memory and the catalog.
+    /// and fuzzers set it, so that a few small blocks fill the memory .
     pub max_memory_bytes: Option<NonZeroU64>,
-    /// The last [`Output::Remember`](crate::Output::Remember) of an earlier process.
+    /// The link rates that an earlier process last asked its driver to remember.
     pub remembered: Option<LinkRates>,
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,

@@ -152,6 +152,7 @@ macro_rules! tallies {
                 self.0[kind as usize]
             }
 
+            /// Raises one count.
             pub fn add(&mut self, kind: $kind, amount: usize) {
                 self.0[kind as usize] += amount as u64;
             }
@@ -168,6 +169,7 @@ impl<K: IntoEnumIterator + Into<&'static str>> Tally<K> {
 }
 
 impl Tally<Purpose> {
+    /// The bytes of all purposes together.
     pub fn total(&self) -> u64 {
         self.0.iter().sum()
     }

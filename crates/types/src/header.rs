@@ -9,12 +9,6 @@ use crate::{PublicKey, SecretKey, Signature};
 /// outlive connections and upgrades, and this must not follow the wire's versions.
 const STATEMENT_VERSION: u8 = 1;
 
-#[cfg(test)]
-thread_local! {
-    /// How often a test has had a proposer's signature checked.
-    pub static CHECKS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
-}
-
 /// A slot's number.
 pub type Slot = u64;
 
@@ -66,41 +60,16 @@ pub struct Header {
 }
 
 const KIND: &[u8] = b"swell header";
-const STAND_IN_KIND: &[u8] = b"swell stand-in";
 
 impl Header {
     /// Signs a header. Signing two for one slot is equivocation.
     pub fn sign(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
-        Self::sign_as(KIND, chain, key, BlockId { slot, root: commitment.root() }, commitment)
-    }
-
-    /// Signs a stand-in: the header under which a node keeps a block whose own header it lacks, or
-    /// cannot judge. It claims no turn, and its slot says only how long that node keeps the block.
-    pub fn stand_in(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
-        let block = BlockId { slot, root: commitment.root() };
-        Self::sign_as(STAND_IN_KIND, chain, key, block, commitment)
-    }
-
-    fn sign_as(
-        kind: &[u8],
-        chain: &ChainId,
-        key: &SecretKey,
-        block: BlockId,
-        commitment: Commitment,
-    ) -> Self {
-        let signature = key.sign(&chain.statement(kind, block));
-        Self { slot: block.slot, commitment, proposer: key.public(), signature }
-    }
-
-    /// Whether the key that it names signed it as a stand-in.
-    pub fn is_stand_in(&self, chain: &ChainId) -> bool {
-        self.proposer.signed(&chain.statement(STAND_IN_KIND, self.id()), &self.signature)
+        let signature = key.sign(&chain.statement(KIND, BlockId { slot, root: commitment.root() }));
+        Self { slot, commitment, proposer: key.public(), signature }
     }
 
     /// Whether `proposer` signed this header for `chain`.
     pub fn is_signed_by(&self, chain: &ChainId, proposer: &PublicKey) -> bool {
-        #[cfg(test)]
-        CHECKS.set(CHECKS.get() + 1);
         self.proposer == *proposer
             && proposer.signed(&chain.statement(KIND, self.id()), &self.signature)
     }

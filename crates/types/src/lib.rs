@@ -12,6 +12,8 @@ mod counters;
 mod disk;
 mod error;
 mod event;
+#[cfg(test)]
+mod fixture;
 mod header;
 pub mod membership;
 pub mod network;

@@ -49,6 +49,7 @@ pub enum Turn {
     Next,
 }
 
+/// One node's knowledge of the validator sets, the proposers and the current slot.
 pub struct Membership {
     key: PublicKey,
     /// Absent until this node is in a roster.
@@ -78,6 +79,7 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// That of a node which starts at `now`, during `slot`, with one epoch.
     pub fn new(now: Time, config: &Config, epoch: Arc<Epoch>, slot: Slot) -> Self {
         let key = config.key.public();
         Self {
@@ -192,26 +194,22 @@ impl Membership {
         !self.is_out_of_step || self.confirmed_epoch == Some(epoch.first_slot())
     }
 
-
-
-
-
-
-
-
-
+    /// Names the epoch whose stakes are [trusted](Self::trusts_stakes) although this node is out of step.
     pub fn set_confirmed_epoch(&mut self, first_slot: Option<Slot>) {
         self.confirmed_epoch = first_slot;
     }
 
+    /// Sets what [`is_out_of_step`](Self::is_out_of_step) returns.
     pub fn set_out_of_step(&mut self, is_out_of_step: bool) {
         self.is_out_of_step = is_out_of_step;
     }
 
+    /// This node's key.
     pub fn key(&self) -> PublicKey {
         self.key
     }
 
+    /// This node's number, once it has been in a roster.
     pub fn me(&self) -> Option<PeerId> {
         self.me
     }
@@ -222,18 +220,22 @@ impl Membership {
         epochs.find_map(|epoch| epoch.validator(self.me?))
     }
 
+    /// The current slot.
     pub fn slot(&self) -> Slot {
         self.slot
     }
 
+    /// How long a slot usually lasts.
     pub fn slot_duration(&self) -> Duration {
         self.slot_duration
     }
 
+    /// How many heights a block may be early or late and still be live.
     pub fn leeway(&self) -> u64 {
         self.calendar.leeway
     }
 
+    /// What measures the distance between slots.
     pub fn calendar(&self) -> Calendar {
         self.calendar
     }
@@ -326,12 +328,6 @@ impl Membership {
         &expired[self.position(slot).unwrap_or(0).min(expired.len())..]
     }
 
-    /// The first slot of the newest epoch that is held and has this node.
-    pub fn last_own_epoch(&self) -> Option<Slot> {
-        let me = self.me?;
-        self.epochs.iter().rfind(|it| it.validator(me).is_some()).map(|it| it.first_slot())
-    }
-
     /// Whether the epoch with this first slot is still held, expired or not.
     pub fn has_epoch(&self, first_slot: Slot) -> bool {
         self.epochs.iter().any(|epoch| epoch.first_slot() == first_slot)
@@ -350,6 +346,7 @@ impl Membership {
         self.epochs[first..].iter().take(count).any(|epoch| epoch.first_slot() == first_slot)
     }
 
+    /// True if slots are read off a wall clock, and not told by the chain.
     pub fn follows_clock(&self) -> bool {
         self.slots_follow_clock
     }
@@ -402,6 +399,7 @@ impl Membership {
         peers.len() as usize
     }
 
+    /// The key of a validator of any epoch that is held.
     pub fn key_of(&self, peer: PeerId) -> Option<PublicKey> {
         self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key))
     }
@@ -439,6 +437,7 @@ impl Membership {
             || self.told.get(&slot) == Some(&key)
     }
 
+    /// True if this node is the proposer of `slot`.
     pub fn is_my_slot(&self, slot: Slot) -> bool {
         self.proposer(slot) == Some(self.key)
     }
@@ -536,6 +535,7 @@ impl Membership {
         self.calendar.before(slot, slots + self.leeway() - 1)
     }
 
+    /// Panics if the state is inconsistent.
     pub fn check_invariants(&self) {
         assert!(self.told.len() <= MAX_TOLD);
         assert!(self.epochs.is_sorted_by(|a, b| a.first_slot() < b.first_slot()));

@@ -94,6 +94,11 @@ impl Weight {
         3 * self.stake > 2 * all.stake
     }
 
+    /// The least stake that [includes an honest validator](Self::includes_honest).
+    pub fn least_honest(epoch: &Epoch) -> u128 {
+        epoch.total_stake() / 3 + 1
+    }
+
     /// True for over half of the stake.
     pub fn is_majority(self) -> bool {
         2 * self.stake > self.total

@@ -81,10 +81,12 @@ impl Confidence {
 pub struct DownlinkCeiling(Option<Bucket>);
 
 impl DownlinkCeiling {
+    /// A ceiling of so many bytes a second, or none.
     pub fn new(rate: Option<f64>) -> Self {
         Self(rate.map(|rate| Bucket::new(rate, Duration::ZERO)))
     }
 
+    /// Counts a packet against the ceiling.
     pub fn on_arrival(&mut self, now: Time, wire_bytes: usize) {
         if let Some(bucket) = self.0.as_mut().filter(|bucket| bucket.free_at() - now < MAX_DEBT) {
             bucket.spend(now, wire_bytes);
@@ -105,6 +107,7 @@ pub struct Reminder {
 }
 
 impl Reminder {
+    /// Begins with the rates that the disk has.
     pub fn new(now: Time, kept: Option<LinkRates>) -> Self {
         Self { kept, next_at: now }
     }

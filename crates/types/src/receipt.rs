@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::quorum::Weight;
 use crate::{BlockId, ChainId, Epoch, Header, IndexSet, PeerId, PublicKey, SecretKey, Signature};
 
 /// A validator's word that these chunks are synced to its disk, and will be served for the retention.
@@ -87,12 +88,13 @@ impl Certificate {
 
     /// The least stake that is more than a third of the epoch's.
     pub fn needed_stake(epoch: &Epoch) -> u128 {
-        epoch.total_stake() / 3 + 1
+        Weight::least_honest(epoch)
     }
 
     /// Whether the other validators have enough stake to certify a block of `proposer`.
     pub fn is_obtainable(epoch: &Epoch, proposer: PeerId) -> bool {
-        epoch.total_stake() - u128::from(epoch.stake(proposer)) >= Self::needed_stake(epoch)
+        let others = epoch.total_stake() - u128::from(epoch.stake(proposer));
+        Weight::of_stake(epoch, others).includes_honest()
     }
 
     /// The stake of the signers. It means something only if the certificate verifies.
@@ -117,7 +119,7 @@ impl Certificate {
             }
         }
         let signed = self.signed_stake(epoch);
-        if signed < Self::needed_stake(epoch) {
+        if !Weight::of_stake(epoch, signed).includes_honest() {
             return Err(BadCertificate::TooLittleStake { signed, total: epoch.total_stake() });
         }
         let signers = self.stakes(epoch).filter(|&stake| stake > 0).count();

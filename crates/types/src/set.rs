@@ -131,6 +131,7 @@ impl IndexSet {
         bitmap
     }
 
+    /// The set that has `i` if bit `i % 8` of byte `i / 8` is set.
     pub fn from_bitmap(bitmap: &[u8]) -> Self {
         let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
         Self(bitmap.chunks(8).map(word).collect())
@@ -147,6 +148,7 @@ impl IndexSet {
         }
     }
 
+    /// The heap memory that the set takes.
     pub fn memory_bytes(&self) -> usize {
         self.0.capacity() * size_of::<u64>()
     }

@@ -11,15 +11,18 @@ use rustc_hash::FxHashMap;
 use crate::bucket::Bucket;
 use crate::{PeerId, Time};
 
+/// A token bucket for each peer, and one that all peers share.
 pub struct Shares {
     /// The rate and the depth of a peer's own part.
     each: (f64, Duration),
     /// One for each validator and each follower's seat at most.
     own: FxHashMap<PeerId, Bucket>,
+    /// What all peers draw on beyond their own parts.
     pub common: Bucket,
 }
 
 impl Shares {
+    /// Takes the rate and the depth of each peer's part, and then of the common part.
     pub fn new(each: (f64, Duration), (rate, depth): (f64, Duration)) -> Self {
         Self { each, own: FxHashMap::default(), common: Bucket::new(rate, depth) }
     }
@@ -30,6 +33,7 @@ impl Shares {
         self.own.values_mut().for_each(|own| own.set_rate(rate));
     }
 
+    /// True if the peer could spend something now.
     pub fn allows(&self, now: Time, peer: PeerId) -> bool {
         self.common.free_at() <= now || self.own.get(&peer).is_none_or(|own| own.free_at() <= now)
     }

@@ -59,8 +59,8 @@ fn headers_are_taken_for_the_live_slots_and_up_to_the_largest_size() {
 
 #[test]
 fn a_forgery_is_refused_whether_or_not_its_block_is_known_or_is_our_own() {
-    let mut world = World::new(4);
     for slot in [SLOT, MY_SLOT] {
+        let mut world = World::with(config(ME), epoch(validators(0..4)), slot);
         assert_eq!(admit(&mut world, forged(header(slot))), Err(Refusal::Forged));
         assert_eq!(world.catalog.signed_here(slot), None);
         admit(&mut world, header(slot)).unwrap();

@@ -200,11 +200,6 @@ impl Links {
         self.free_dials().saturating_sub(is_kept.into())
     }
 
-    #[cfg(test)]
-    pub fn scouts(&self) -> usize {
-        self.scouts
-    }
-
     fn free_dials(&self) -> usize {
         let room = MAX_DIALS - (self.dials_under_way - self.scouts);
         self.dial_limit.map_or(room, |most| room.min(most.saturating_sub(self.dials_under_way)))
@@ -406,7 +401,9 @@ impl Links {
             }
         }
         let alias = match message {
-            Message::Announce(alias, _) | Message::AnnounceBlob(alias, _) => Some(alias.into()),
+            Message::Announce(alias, _)
+            | Message::AnnounceBlob(alias, _)
+            | Message::AnnounceRoot(alias, _) => Some(alias.into()),
             _ => None,
         };
         if self.with_link(peer, |link| link.send(message)) == Some(false) {
@@ -465,7 +462,7 @@ impl Links {
         self.requests.on_answered(now, peer, self.backlog_bytes(peer).saturating_sub(before));
     }
 
-    /// These aliases have been taken from blocks that have not expired. A piece that overtook the news
+    /// Peers may still know the old meanings of these aliases. A piece that overtook the news
     /// of what one means next would be checked against the old block, and get this node banned.
     pub fn on_aliases_taken(&mut self, aliases: &IndexSet) {
         for session in self.sessions.values_mut() {

@@ -138,6 +138,9 @@ impl Live {
             self.transfers.on_stock_lost(root);
             self.dispersal.on_stock_lost(root);
         }
+        if chunks.is_empty() && !earlier.is_empty() {
+            self.transfers.on_withdrawn(&mut self.cx, root, env!(self));
+        }
         if !chunks.is_subset(&earlier) {
             self.cx.note(BlockId::of_root(root), Step::Saved);
             self.transfers.on_stock_gained(&mut self.cx, root, env!(self));

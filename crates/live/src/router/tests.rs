@@ -173,7 +173,7 @@ fn a_header_that_comes_just_before_its_slot_or_its_epoch_is_taken_when_that_is_t
 }
 
 #[test]
-fn a_validator_joins_with_a_new_epoch_and_all_is_deleted_when_its_time_is_over() {
+fn a_validator_joins_with_a_new_epoch_and_the_old_one_is_forgotten_in_time() {
     let mut network = Network::with(5, epoch(validators(0..4)));
     network.run(ms(2000));
     assert_eq!(network.swarm(4).status().lane, None);
@@ -187,13 +187,8 @@ fn a_validator_joins_with_a_new_epoch_and_all_is_deleted_when_its_time_is_over()
     assert_eq!((status.epoch, status.validators, status.lane), (SLOT + 1, 5, Some(0)));
     assert!(network.swarm(4).has_sources() && network.has(4, &block));
 
-    network.begin_slot(SLOT + 1 + crate::RETAINED_SLOTS);
-    assert!(!network.disks[4].is_empty());
-    network.begin_slot(SLOT + 500);
-    assert!(network.swarm(4).status().blocks.is_empty() && !network.disks[4].is_empty());
-    network.now += config(ME).slot_duration * 500;
     network.begin_slot(SLOT + 501);
-    assert!(network.disks[4].is_empty() && !network.swarm(4).peers.members.has_epoch(0));
+    assert!(!network.swarm(4).peers.members.has_epoch(0));
     network.run(ms(500));
 }
 
@@ -218,7 +213,7 @@ fn a_certificate_is_made_again_when_a_late_epoch_changes_the_stakes() {
 }
 
 #[test]
-fn a_node_is_ready_only_with_peers_and_half_of_the_lanes_and_about_their_slot() {
+fn a_node_has_sources_only_with_peers_and_half_of_the_lanes() {
     assert!(Network::ready(1).swarm(0).has_sources());
     let mut network = Network::ready(16);
     let status = network.swarm(0).status();
@@ -233,11 +228,6 @@ fn a_node_is_ready_only_with_peers_and_half_of_the_lanes_and_about_their_slot() 
         network.handle(0, Input::Disconnected(network.epochs[0].find(&key).unwrap()));
     }
     assert!(!network.swarm(0).has_sources());
-
-    let mut network = Network::ready(4);
-    (1..4).for_each(|node| network.handle(node, News::Slot(SLOT + 10)));
-    network.run(ms(20_000));
-    assert!(!network.swarm(0).has_sources() && network.swarm(1).has_sources());
 }
 
 /// A lone swarm with a link to the proposer, which a test speaks for.
@@ -303,21 +293,18 @@ fn an_offender_loses_its_link_and_the_rest_of_its_packet_and_is_not_let_in_again
 }
 
 #[test]
-fn a_request_for_an_unknown_or_expired_block_is_dropped_and_an_unwanted_piece_is_stopped() {
-    let mut lone = Lone::new();
-    let oldest = lone.swarm.peers.members.oldest_slot();
-    let want =
-        |slot| Message::Want { block: header(slot).id(), proofs: set(0..0), chunks: set(0..1) };
-    lone.send(vec![Message::Headers(vec![header(oldest), header(oldest + 1)])], None);
-    lone.swarm.handle(START, News::Slot(SLOT + 1));
-    for (slot, dropped) in [(oldest + 1, 0), (oldest, 1), (SLOT, 2)] {
-        lone.send(vec![want(slot)], None);
+fn a_request_for_an_unknown_or_withdrawn_root_is_dropped_and_an_old_block_is_refused() {
+    let (mut lone, old) = (Lone::new(), header(SLOT - 9));
+    for (stored, dropped) in [(set(0..0), 1), (set(0..9), 1)] {
+        lone.swarm.handle(START, crate::seam::Command::Stored(old.commitment, stored));
+        lone.send(
+            vec![Message::Want { block: old.id(), proofs: set(0..0), chunks: set(0..1) }],
+            None,
+        );
         assert_eq!(lone.dropped(Dropped::Request), dropped);
     }
-    let old = Sample::new(SLOT - 9, 32);
-    let piece = old.piece(PieceId::Chunk(0), Hop::Relay);
-    lone.send(vec![Message::Announce(piece.alias, Box::new(old.header))], Some(piece));
-    assert!(lone.said().contains(&Message::Stop(old.id())));
+    lone.send(vec![Message::Announce(1, Box::new(old))], None);
+    assert!(lone.said().contains(&Message::Refuse(old.id())));
 }
 
 #[test]
@@ -339,6 +326,7 @@ fn a_block_that_a_client_has_long_waited_for_goes_live_only_if_a_peer_is_sending
     let goes_live = |waited, message| {
         let mut lone = Lone::new();
         lone.swarm.handle(START.before(ms(waited)), News::Fetch(late.id().root, Time::NEVER));
+        lone.swarm.handle(START, News::Listed(header_by(PROPOSER, SLOT - 9, SLOT, 0).into()));
         lone.send(vec![message], None);
         lone.swarm.transfers.live_alias(late.id()).is_some()
     };

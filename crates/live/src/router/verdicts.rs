@@ -68,7 +68,9 @@ impl Live {
                 || (record.may_flow(members) && record.stage != Stage::HasVerdict)
         });
         let mut ids = Vec::from_iter(records.map(|record| record.id()));
-        if ids.is_empty() {
+        if ids.is_empty() && self.transfers.verdict(commitment.root()).is_some() {
+            return self.on_verdict(BlockId::of_root(commitment.root()), verdict);
+        } else if ids.is_empty() {
             ids.push(self.open_root(Label::of_root(commitment, None)));
         }
         for id in ids {

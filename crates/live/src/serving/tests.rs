@@ -199,6 +199,7 @@ fn a_follower_that_falls_silent_loses_its_seat() {
     rig.swarm.handle(START, Input::Publish(MY_SLOT, Sample::new(MY_SLOT, 32).encoded));
     while rig.now < START + 2 * MAX_SILENCE {
         rig.now += ms(50);
+        rig.swarm.run_timers(rig.now);
         while rig.swarm.poll_transmit(rig.now).is_some() {}
     }
     let outputs = Vec::from_iter(std::iter::from_fn(|| rig.swarm.poll_output()));

@@ -558,6 +558,18 @@ impl Transfers {
         }
     }
 
+    /// Custody has no more of a root. If that is because its slots are over, memory must not go on answering for it.
+    pub fn on_withdrawn(&mut self, cx: &mut Cx, root: Root, env: &Env) {
+        let is_over = |it: &&Transfer| {
+            it.id().root == root
+                && it.held().has_verdict()
+                && it.label().slot() < env.peers.members.oldest_slot()
+        };
+        for id in Vec::from_iter(self.memory.iter().filter(is_over).map(Transfer::id)) {
+            self.memory.make_way(cx, id, env);
+        }
+    }
+
     pub fn on_repeated(&mut self, id: BlockId) {
         if let Some(seeder) = self.memory.get_mut(id).and_then(Transfer::seeder_mut) {
             seeder.seed_once();

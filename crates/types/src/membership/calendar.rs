@@ -16,8 +16,11 @@ const SPARE_HEIGHTS: u64 = 4;
 /// makes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Calendar {
+    /// The slots in one height.
     pub rounds: NonZeroU64,
+    /// How many heights a block may be early or late and still be live.
     pub leeway: u64,
+    /// For how many heights after its own a block is promised.
     pub retained: u64,
 }
 

@@ -42,6 +42,7 @@ impl SecretKey {
         blake3::derive_key("swell 1 common secret", point.unwrap_or_default().as_bytes())
     }
 
+    /// Signs a statement, which must begin with its own domain.
     pub fn sign(&self, statement: &[u8]) -> Signature {
         Signature(self.0.sign(statement).to_bytes())
     }
@@ -54,6 +55,7 @@ impl PublicKey {
         VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
     }
 
+    /// True if this key has signed the statement.
     pub fn signed(&self, statement: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)

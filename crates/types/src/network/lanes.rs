@@ -32,6 +32,7 @@ pub struct Lanes {
 /// Where one validator stands.
 #[derive(Clone, Copy, Debug)]
 pub struct Seat {
+    /// The validator's lane.
     pub lane: usize,
     /// Whether it links to every lane-mate, and so can be an entry.
     pub core: bool,
@@ -139,6 +140,7 @@ impl Lanes {
         seats.map_or(u64::MAX, |(subscriber, member)| subscriber.lot.wrapping_mul(member.lot))
     }
 
+    /// A validator's place in the deal.
     pub fn seat(&self, peer: PeerId) -> Option<&Seat> {
         self.seats.get(peer.index())?.as_ref()
     }

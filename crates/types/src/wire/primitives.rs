@@ -12,8 +12,10 @@ pub struct Malformed;
 
 /// Where encoded bytes go: a buffer, or just a count.
 pub trait Sink {
+    /// Appends bytes as they are.
     fn raw(&mut self, bytes: &[u8]);
 
+    /// Appends a value's encoding.
     fn put<T: Field>(&mut self, value: &T) -> &mut Self
     where
         Self: Sized,
@@ -41,7 +43,9 @@ impl Sink for Count {
 
 /// A value with one encoding.
 pub trait Field: Sized {
+    /// Appends the encoding to `sink`.
     fn write(&self, sink: &mut impl Sink);
+    /// Takes one value from the front of `input`.
     fn read(input: &mut Bytes) -> Result<Self, Malformed>;
 
     /// The value's bytes.

@@ -23,8 +23,9 @@ fn a_block_pays_for_the_messages_that_move_it_and_never_for_answers_that_a_peer_
 #[test]
 fn a_message_costs_its_sender_more_the_more_work_it_causes_and_never_nothing() {
     let block = header(5).id();
-    let receipts =
-        |count| Message::Receipts(block, vec![(header(5).proposer, header(5).signature); count]);
+    let Header { proposer: signer, signature, .. } = header(5);
+    let receipt = SignedReceipt { signer, signature, set: (0, 0), set_signature: None };
+    let receipts = |count| Message::Receipts(block, List(vec![receipt.clone(); count]));
     assert_eq!([receipts(0), receipts(7), Message::Headers(vec![])].map(|m| m.price()), [1, 7, 1]);
     let prices =
         [Message::Stop(block), Message::Query(block), Message::Refuse(block)].map(|m| m.price());

@@ -76,6 +76,7 @@ fn come(
     let (end, mut come) = (node.now + limit, Vec::new());
     node.seen = Seen::default();
     for block in wanted {
+        node.handle(News::Listed(block.header.into()));
         node.handle(News::Fetch(block.id().root, end));
         node.run(ms(2));
     }

@@ -233,7 +233,7 @@ fn a_recipe_and_a_little_parity_make_a_block_that_is_kept_and_certified_as_any_o
         assert!(network.disks[node][&block.id()].1.len() >= 4 * K);
     }
     assert!(network.events[P].iter().any(|event| matches!(event, Event::Dispersed(_))));
-    let sent = network.swarm(P).status().blocks[0].sent_bytes;
+    let sent = network.swarm(P).block_status(block.id()).sent_bytes;
     assert!(in_blocks(sent, &block) < 0.2 && sent > 140 * 1408, "the recipe counts with its block");
 }
 

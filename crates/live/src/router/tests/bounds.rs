@@ -97,7 +97,7 @@ fn blobs_leave_as_the_rounds_of_one_height_pass() {
 fn a_disk_with_more_blocks_than_aliases_is_restored_and_served_and_live_blocks_still_come() {
     let mut node = with_rounds();
     let first = Sample::new(HEIGHT - 99 * ROUNDS + 1, 32);
-    node.handle(News::Restored { header: first.header.into(), chunks: set(0..32) });
+    node.handle(News::Restored { header: first.header.into(), chunks: set(0..64) });
     let slots = first.header.slot + 1..first.header.slot + 67_200;
     for slot in slots.clone() {
         let header = signed(PROPOSER, slot, junk(slot)).into();
@@ -132,22 +132,27 @@ fn crowd(size: u32) -> Scripted {
 #[test]
 fn signature_checks_that_come_to_nothing_have_one_bound_for_all_peers() {
     let mut node = crowd(40);
-    let replayed = |slot| Header::stand_in(&config(ME).chain, &key(PROPOSER), slot, junk(0));
-    let batches = [SLOT - 9, SLOT].map(|slot| Message::Headers(vec![replayed(slot); 7]));
+    let mut numbers = 0..;
+    let mut batch = |slot| {
+        Message::Headers(
+            numbers.by_ref().take(7).map(|nth| signed(LIAR, slot, junk(nth))).collect(),
+        )
+    };
+    let before = crate::catalog::CHECKS.get();
     let liars = || (2..40).map(PeerId);
     for round in 0..10 {
         for liar in liars() {
             if round == 5 {
                 node.connect(liar);
             }
-            batches.iter().for_each(|batch| node.say(liar, batch.clone()));
+            [SLOT - 9, SLOT].into_iter().for_each(|slot| node.say(liar, batch(slot)));
         }
         node.run(ms(100));
     }
-    let checked = node.swarm().counters().dropped.get(Dropped::StandIn);
+    let checked = crate::catalog::CHECKS.get() - before;
     assert!(checked < 800, "{checked} of 5,320 were checked in a second");
 
-    liars().for_each(|liar| node.say(liar, batches[1].clone()));
+    liars().for_each(|liar| node.say(liar, batch(SLOT)));
     let block = Sample::new(SLOT, 32);
     let seen = node.during(ms(0), |node| {
         node.announce(PROPOSER, &block);
@@ -168,6 +173,7 @@ fn receipts_for_old_blocks_are_signed_within_the_same_bound() {
         hear(&mut node, LIAR, Message::WantReceipts { block: header.id(), lane: false });
     }
     assert!(node.swarm().counters().dropped.get(Dropped::Request) > 700);
+    node.say(PROPOSER, Message::Headers(vec![headers[999]]));
     let want = Message::WantReceipts { block: headers[999].id(), lane: false };
     let seen = node.during(ms(0), |node| node.say(PROPOSER, want));
     assert!(seen.told(|message| matches!(message, Message::Receipts(..))).contains(&PROPOSER));
@@ -304,14 +310,17 @@ fn no_piece_overtakes_the_news_that_its_alias_has_passed_from_a_retained_block_t
 #[test]
 fn a_recipe_whose_block_has_a_false_signature_is_not_passed_on_though_the_checks_are_spent() {
     let (chain, block) = (config(ME).chain, header_by(PROPOSER, HEIGHT, 10_000, 0));
-    let stand_in = Header::stand_in(&chain, &key(PROPOSER), HEIGHT, block.commitment);
     let mut forged = block;
     forged.signature.0[0] ^= 1;
-    for (shown, is_true) in [(block, true), (forged, false), (stand_in, false)] {
+    for (shown, is_true) in [(block, true), (forged, false)] {
         let mut node = with_rounds();
         begin(&mut node, HEIGHT, PROPOSER);
         hear(&mut node, LIAR, Message::Headers(vec![block]));
-        hear(&mut node, LIAR, Message::Headers(vec![stand_in; 200]));
+        hear(
+            &mut node,
+            LIAR,
+            Message::Headers((0..200).map(|nth| signed(LIAR, HEIGHT, junk(nth))).collect()),
+        );
         let content = Content::Recipe { block: shown, parity: 0 };
         let recipe = Arc::new(BlobHeader::sign(&chain, &key(PROPOSER), HEIGHT, junk(0), content));
         hear(&mut node, LIAR, Message::AnnounceBlob(ALIAS, recipe.clone()));
@@ -453,11 +462,12 @@ fn beside_unfinished_blocks(are_requested: bool) -> Network {
 fn questions_about_unfinished_blocks_leave_room_on_a_link_in_both_directions() {
     for are_requested in [false, true] {
         let mut network = beside_unfinished_blocks(are_requested);
+        let before = network.sent_bytes[0];
         network.run(ms(15_000));
         let dropped = |node, kind| network.swarm(node).counters().dropped.get(kind);
         let declined = [0, 1].map(|node| dropped(node, Dropped::FloodMessage));
         let closed = dropped(0, Dropped::ClogLink);
         assert_eq!((declined, closed), ([0, 0], 0), "requested: {are_requested}");
-        assert!(dropped(1, Dropped::FutureHeader) > 500, "the questions go on");
+        assert!(network.sent_bytes[0] - before > 500 * 35, "the questions go on");
     }
 }

@@ -76,10 +76,6 @@ fn deferred_chunks_that_lack_their_proofs_do_not_overfill_the_waiting_room() {
     assert!(dropped(&node) > 1500);
 }
 
-pub(super) fn stand_in(signer: PeerId, slot: Slot, block: &Sample) -> Header {
-    Header::stand_in(&config(signer).chain, &key(signer), slot, block.header.commitment)
-}
-
 pub(super) fn ask_for(node: &mut Scripted, block: &Sample) {
     node.handle(News::Fetch(block.id().root, node.now + ms(10_000)));
 }
@@ -258,6 +254,7 @@ fn a_block_comes_under_an_alias_that_was_announced_before_its_record_expired() {
     for height in (10..=300).step_by(10) {
         node.during(ms(500), |node| node.handle(News::Slot(HEIGHT + height * ROUNDS)));
     }
+    node.run(ms(15_000));
     assert!(node.swarm().catalog.get(block.id()).is_none());
     let chunks = set(0..block.layout().k());
     ask_for(&mut node, &block);

@@ -2,6 +2,7 @@
 
 use super::scripted::{Scripted, Seen};
 use super::*;
+use crate::BlockId;
 use crate::router::tests::node::News;
 
 fn backlog(node: &Scripted, peer: PeerId) -> usize {
@@ -88,10 +89,11 @@ fn new_blocks_are_certified_in_time_once_a_cut_has_healed() {
 #[test]
 fn pieces_of_blocks_that_are_over_bring_one_stop_for_each() {
     let mut node = Scripted::ready(4, SLOT);
-    let blocks = [0, 1].map(|age| Sample::new(SLOT - 9 - age, 32));
+    let blocks = [0, 1].map(|age| Sample::new(SLOT - age, 32));
     for (alias, block) in (0..).zip(&blocks) {
         node.say(PROPOSER, Message::Announce(alias, block.header.into()));
     }
+    node.run(ms(20_000));
     let seen = node.during(ms(2), |node| {
         for index in 0..32 {
             for (alias, block) in (0..).zip(&blocks) {
@@ -118,8 +120,15 @@ fn nothing_of_an_old_block_is_asked_on_a_link_that_has_a_window_of_messages_wait
     assert_eq!(asks(seen), []);
     assert!(!node.swarm().transfers.unfinished(block.id().root).is_empty());
     let link = node.swarm().peers.links.get(PeerId(2)).unwrap();
-    assert!(!link.has_queued(
-        &node.swarm().transfers.held(block.id().root).unwrap().want(block.id(), set(0..32))
-    ));
+    assert!(
+        !link.has_queued(
+            &node
+                .swarm()
+                .transfers
+                .held(block.id().root)
+                .unwrap()
+                .want(BlockId::of_root(block.id().root), set(0..32))
+        )
+    );
     assert_eq!(asks(node.watch(ms(200))), [PeerId(2)]);
 }

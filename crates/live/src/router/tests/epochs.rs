@@ -43,6 +43,7 @@ fn the_account_of_a_deleted_block_is_closed() {
         let alias = node.swarm().catalog.get(block.id()).unwrap().alias;
         assert!(node.swarm().egress.sent_bytes(alias) > 0);
         jump(&mut node, MUCH_LATER);
+        node.run(ms(31_000));
         assert_eq!(node.swarm().egress.sent_bytes(alias), 0);
     });
 }
@@ -52,6 +53,7 @@ fn a_peer_can_use_the_alias_of_a_deleted_block_for_pieces_that_overtake_their_he
     trusting(4, |mut node, jump| {
         receive(&mut node, &Sample::new(SLOT, 32));
         jump(&mut node, MUCH_LATER);
+        node.run(ms(31_000));
         let block = Sample::new(MUCH_LATER, 32);
         let seen = node.during(ms(100), |node| {
             node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
@@ -84,6 +86,6 @@ fn an_unfinished_block_lets_go_of_its_epoch_when_that_is_forgotten() {
         jump(&mut node, SLOT + RETAINED_SLOTS);
         assert!(!node.swarm().peers.members.has_epoch(0));
         node.run(ms(100));
-        assert_eq!(node.status().blocks.len(), 1);
+        assert_eq!(node.swarm().transfers.ids().count(), 1);
     });
 }

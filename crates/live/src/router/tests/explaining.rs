@@ -156,12 +156,6 @@ fn a_record_lasts_as_long_as_its_block_and_a_restarted_node_makes_none_up() {
     a_record_ends(config(ME).slot_duration * 200);
 }
 
-#[test]
-#[should_panic(expected = "the record is still there")]
-fn known_issue_l8_a_record_goes_when_the_slot_jumps_past_its_block() {
-    a_record_ends(ms(0));
-}
-
 /// The last step is to a slot far ahead, and `takes` so long.
 fn a_record_ends(takes: std::time::Duration) {
     let (mut network, block) = (Network::ready(8), Sample::new(SLOT, 32));

@@ -1,14 +1,15 @@
 mod proposer;
 
 use super::*;
+use crate::BlockId;
 use crate::capacity::Intake;
 use crate::fixture::*;
 use crate::follower::{GIVE_UP, MAX_DROPPED, STALLED};
 use crate::links::Link;
 use crate::router::tests::node::{Job, News, Node};
 use crate::serving::MAX_FEEDS;
-use crate::wire::Hop;
 use crate::wire::Alias;
+use crate::wire::Hop;
 
 /// The alias of [`Sample::piece`].
 const ALIAS: Alias = 7;
@@ -81,6 +82,11 @@ impl Rig {
             self.outputs.extend(std::iter::from_fn(|| self.follower.poll_output()));
         }
         self.follower.check_invariants();
+    }
+
+    fn request(&mut self, header: Header, wait: Duration) {
+        self.handle(News::Listed(header.into()));
+        self.handle(News::Fetch(header.id().root, self.now + wait));
     }
 
     fn announce(&mut self, from: usize, alias: Alias, header: Header) {
@@ -248,7 +254,7 @@ fn an_upstream_can_have_only_so_many_blocks_held_and_not_for_ever() {
     let mut rig = Rig::new();
     for alias in 0..2 * MAX_FEEDS as u16 {
         let old = header(SLOT - 10 - u64::from(alias));
-        rig.handle(News::Fetch(old.id().root, rig.now + ms(1000)));
+        rig.request(old, ms(1000));
         rig.announce(0, alias, old);
     }
     assert_eq!(rig.follower.follower.count(), MAX_FEEDS);
@@ -299,8 +305,9 @@ fn nothing_that_upstreams_do_upsets_it_or_gets_a_false_chunk_to_the_codec() {
 #[test]
 fn an_upstream_that_drips_a_block_does_not_keep_the_others_from_being_asked() {
     let (mut rig, old) = (Rig::new(), Sample::new(SLOT - 10, 32));
-    rig.handle(News::Fetch(old.id().root, rig.now + ms(9000)));
+    rig.request(old.header, ms(9000));
     rig.announce(0, ALIAS, old.header);
+    rig.heard.clear();
     for index in 0..6 {
         rig.give_chunks(0, &old, index..index + 1);
         rig.run(STALLED / 2);
@@ -390,7 +397,7 @@ fn a_gap_of_which_nothing_comes_is_asked_for_again_before_it_is_given_up() {
     };
     rig.handle(News::Slot(SLOT + 20));
 
-    rig.links[0].send(Message::Headers(vec![block.header]));
+    rig.handle(News::Listed(block.header.into()));
     assert!(is_asked_for(&mut rig));
     rig.announce(0, ALIAS, block.header);
     assert!(is_asked_for(&mut rig), "it waits for a search that the upstream never began");
@@ -464,19 +471,36 @@ fn the_one_upstream_that_works_gets_nearly_all_of_a_ceiling() {
 }
 
 #[test]
-fn the_roots_that_clients_wait_for_take_turns_to_be_asked_for_first() {
-    let mut rig = Rig::new();
-    (0..4).for_each(|it| rig.handle(News::Fetch(root(it), rig.now + ms(60_000))));
+fn roots_that_nobody_has_do_not_keep_others_from_being_asked_for() {
+    let (mut rig, headers) = (Rig::new(), Vec::from_iter((10..50).map(|age| header(SLOT - age))));
+    headers.iter().for_each(|&it| rig.request(it, ms(60_000)));
     rig.heard.clear();
-    rig.run(40 * HOUSEKEEPING);
-    let asked = pick!(rig.heard, (0, Message::WatchRoot(root)) => *root);
-    assert!((0..4).all(|it| asked.chunks(4).any(|round| round[0] == root(it))));
+    rig.run(ms(3000));
+    assert!(headers.iter().all(|it| rig.heard.contains(&(0, Message::WatchRoot(it.id().root)))));
+    assert!(rig.heard.len() < 3 * 150, "the links have room for live blocks");
+}
+
+#[test]
+fn an_ordered_root_comes_with_no_header() {
+    let (mut rig, old) = (Rig::new(), Sample::new(SLOT - 10, 32));
+    let id = BlockId::of_root(old.id().root);
+    for is_ordered in [false, true] {
+        if is_ordered {
+            rig.request(old.header, ms(9000));
+        }
+        rig.links[0].send(Message::AnnounceRoot(ALIAS, id.root));
+        rig.run(ms(4));
+        assert_eq!(rig.stripes().len(), usize::from(is_ordered));
+    }
+    rig.give_chunks(0, &old, 0..32);
+    rig.handle(Input::Rebuilt(id, old.verdict()));
+    assert_eq!(pick!(rig.outputs, Job::Answer(root, _) => *root), [id.root]);
 }
 
 #[test]
 fn a_block_that_a_client_waits_for_keeps_its_chunks_while_a_long_live_one_goes_first() {
     let (mut rig, old, live) = (Rig::new(), Sample::new(SLOT - 10, 32), Sample::new(SLOT, 256));
-    rig.handle(News::Fetch(old.id().root, rig.now + ms(60_000)));
+    rig.request(old.header, ms(60_000));
     rig.announce(0, ALIAS, old.header);
     rig.give_chunks(0, &old, 0..20);
     rig.announce(0, ALIAS + 1, live.header);

@@ -123,10 +123,6 @@ impl Network {
         &self.swarms[node]
     }
 
-    pub fn swarm_mut(&mut self, node: usize) -> &mut Node {
-        &mut self.swarms[node]
-    }
-
     pub fn has(&self, node: usize, block: &Sample) -> bool {
         pick!(self.events[node], Event::Available(id, _) => *id).contains(&block.id())
     }

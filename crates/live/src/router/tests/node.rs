@@ -30,6 +30,8 @@ pub enum News {
     Fetch(Root, Time),
     /// A peer's custody has listed this header.
     Listed(Box<Header>),
+    /// A peer's custody says that it has this root.
+    Lead(PeerId, Root),
     Restored {
         header: Box<Header>,
         chunks: IndexSet,
@@ -60,8 +62,6 @@ pub enum Job {
     Load(BlockId, IndexSet),
     Answer(Root, Answer),
     Event(Event),
-    /// One that this custody has no use for.
-    Report(Report),
 }
 
 struct Entry {
@@ -82,6 +82,7 @@ pub struct Node {
     headers: BTreeMap<Root, Header>,
     /// Since and until when a client waits for each root.
     requests: BTreeMap<Root, (Time, Time)>,
+    leads: BTreeMap<Root, PeerId>,
     orders: BTreeMap<Root, Fetch>,
     jobs: VecDeque<Job>,
 }
@@ -104,8 +105,8 @@ impl DerefMut for Node {
 impl Node {
     pub fn new(config: Config, epoch: Arc<Epoch>, slot: Slot, now: Time) -> Self {
         let live = Live::new(config, Tuning::default(), epoch, slot, now);
-        let (entries, headers, requests, orders, jobs) = Default::default();
-        Self { live, entries, headers, requests, orders, jobs }
+        let (entries, headers, requests, leads, orders, jobs) = Default::default();
+        Self { live, entries, headers, requests, leads, orders, jobs }
     }
 
     pub fn block_status(&self, id: BlockId) -> BlockStatus {
@@ -128,6 +129,14 @@ impl Node {
         };
         self.complete(&mut status);
         status
+    }
+
+    /// A root's name under its last header, if it moves by its root alone.
+    pub fn with_slot(&self, id: BlockId) -> BlockId {
+        self.headers
+            .get(&id.root)
+            .filter(|_| id == BlockId::of_root(id.root))
+            .map_or(id, Header::id)
     }
 
     pub fn explain_root(&self, root: Root) -> Vec<explain::Explanation> {
@@ -160,6 +169,13 @@ impl Node {
                 self.accept(*header, Some(Duration::MAX));
                 self.offer(&header);
             }
+            News::Lead(peer, root) if self.requests.contains_key(&root) => {
+                self.leads.insert(root, peer);
+                self.order();
+                self.leads.remove(&root);
+                self.order();
+            }
+            News::Lead(..) => {}
             News::Saved(id, result) => self.on_saved(id, result.is_ok()),
             News::Loaded(id, result) => self.command(Command::Read(id.root, result)),
             News::Lost(id, chunks) => self.on_lost(id, &chunks),
@@ -225,7 +241,7 @@ impl Node {
                     self.live.release_items(self.live.cx.now, |_, _| true);
                     self.order();
                 }
-                _ => self.jobs.push_back(Job::Report(report)),
+                _ => {}
             }
         }
     }
@@ -263,6 +279,7 @@ impl Node {
             let (id, layout) = (header.id(), header.commitment.layout());
             let mut chunks = self.members().duty(id.slot, layout);
             chunks.insert_run(0..layout.k());
+            let chunks = chunks.difference(&self.entry(header).saved);
             let (event, chunks) = match verdict {
                 Verdict::Available(block) => {
                     (Event::Available(id, timing), ToSave::FromBlock(block.clone(), chunks))
@@ -338,7 +355,8 @@ impl Node {
         let (now, members) = (self.live.cx.now, self.live.members());
         self.requests.retain(|_, (_, until)| now < *until);
         let fetch = |header: Header, goal, priority| {
-            let (commitment, holders) = (header.commitment, Vec::new());
+            let (commitment, holders) =
+                (header.commitment, Vec::from_iter(self.leads.get(&header.id().root).copied()));
             (commitment.root(), Fetch { commitment, header: Some(header), goal, holders, priority })
         };
         let arriving = self.live.links().arriving;
@@ -349,6 +367,9 @@ impl Node {
         let repairs = entries.into_iter().rev().filter_map(|entry| {
             let mut owed = members.duty(entry.header.slot, entry.header.commitment.layout());
             owed.add_all(&entry.owed);
+            if self.is_follower() {
+                owed.insert_run(0..entry.header.commitment.layout().k());
+            }
             let missing = owed.difference(&entry.saved);
             let is_done = entry.is_valid.is_some() && entry.owed.is_subset(&entry.saved);
             (!missing.is_empty() && !is_done)

@@ -1,5 +1,6 @@
 //! The backstop: a block that a client waits for, and that a linked peer holds, comes whatever else goes on.
 
+use crate::BlockId;
 use crate::router::tests::node::{Job, News};
 use std::time::Duration;
 
@@ -174,8 +175,11 @@ fn chunks_for_a_follower_and_a_validator() -> (u32, u32) {
     }
     node.run(ms(50));
     node.handle(News::Loaded(large.id(), Ok(large.pieces(&set(0..4096)))));
+    node.say(follower, Message::WatchRoot(small.id().root));
     let stripe = crate::wire::Stripe { index: 0, count: 1 };
-    let seen = node.during(ms(300), |node| node.say(follower, Message::Follow(small.id(), stripe)));
+    let seen = node.during(ms(300), |node| {
+        node.say(follower, Message::Follow(BlockId::of_root(small.id().root), stripe))
+    });
     let read = pick!(seen.outputs, Job::Load(id, chunks) if *id == small.id() => chunks.clone());
     assert_eq!(read.len(), 1);
     let loaded = News::Loaded(small.id(), Ok(small.pieces(&read[0])));

@@ -192,9 +192,10 @@ fn draw(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 
 
 /// The same in wire bytes, as a multiple of the block.
 fn draw_bytes(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 {
-    let before = node.status().blocks[0].sent_bytes;
+    let before = node.swarm().block_status(block.id()).sent_bytes;
     draw(node, peer, block, seconds);
-    (node.status().blocks[0].sent_bytes - before) as f64 / block.layout().block_bytes() as f64
+    (node.swarm().block_status(block.id()).sent_bytes - before) as f64
+        / block.layout().block_bytes() as f64
 }
 
 fn is_refused(node: &mut Scripted, peer: PeerId, block: &Sample) -> bool {
@@ -250,7 +251,8 @@ fn askers_that_holders_reach_draw_nothing_beyond_the_cap() {
         node.run(ms(1000 * pause_s));
         assert_eq!(draw(&mut node, PeerId(1), &block, 1), 0.0, "nor after a pause");
     }
-    let (sent, bytes) = (node.status().blocks[0].sent_bytes, block.layout().block_bytes());
+    let (sent, bytes) =
+        (node.swarm().block_status(block.id()).sent_bytes, block.layout().block_bytes());
     assert!(sent < bytes * 12 / 5 + 164_000, "{sent} bytes for {bytes}");
 }
 
@@ -277,7 +279,8 @@ fn known_issue_t5_an_asker_that_shuns_the_holders_draws_a_block_beyond_the_cap()
     for leech in [1, 2].repeat(6) {
         draw(&mut node, PeerId(leech), &block, 1);
     }
-    let (sent, bytes) = (node.status().blocks[0].sent_bytes, block.layout().block_bytes());
+    let (sent, bytes) =
+        (node.swarm().block_status(block.id()).sent_bytes, block.layout().block_bytes());
     assert!(sent < bytes * 12 / 5 + 256_000, "{} times the block", sent / bytes);
 }
 
@@ -387,7 +390,7 @@ fn draw_a_repeated_root(asker: PeerId) {
     node.publish(&Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
     draw(&mut node, asker, &block, 6);
     let sent = sent(&node) - before;
-    assert_eq!(node.status().blocks.len(), 2);
+    assert_eq!(node.swarm().catalog.with_root(block.id().root).count(), 2);
     assert!(sent < block.layout().block_bytes() * 12 / 5 + 164_000, "{sent}");
     assert!(draw(&mut node, asker, &block, 4) >= 1.0, "it is served when the cap has ended");
 }
@@ -736,7 +739,8 @@ fn known_issue_t5_a_block_that_has_not_spread_is_seeded_beyond_the_cap() {
     node.publish(&block);
     let [in_6_s, in_all] = [6000, 24_000].map(|span_ms| {
         node.run(ms(span_ms));
-        node.status().blocks[0].sent_bytes as f64 / block.layout().block_bytes() as f64
+        node.swarm().block_status(block.id()).sent_bytes as f64
+            / block.layout().block_bytes() as f64
     });
     assert!(in_6_s <= 2.4, "{in_6_s}");
     assert!(in_all <= 2.4, "{in_all} times the block in all, and {in_6_s} in 6 s");

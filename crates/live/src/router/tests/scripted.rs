@@ -55,7 +55,7 @@ pub struct Scripted {
 
 #[derive(Default)]
 pub struct Seen {
-    /// Every packet, as it left the node.
+    /// Every packet that left the node. A request for an old block is given the slot of that block's header.
     pub packets: Vec<(PeerId, Packet)>,
     pub outputs: Vec<Job>,
 }
@@ -225,12 +225,6 @@ impl Scripted {
         self.swarm.handle(self.now, input);
     }
 
-    /// The answer that a client has before any timer runs.
-    pub fn take_answer(&mut self) -> Option<crate::Answer> {
-        let outputs = Vec::from_iter(std::iter::from_fn(|| self.swarm.poll_output()));
-        pick!(outputs, Job::Answer(_, answer) => answer.clone()).pop()
-    }
-
     pub fn connect(&mut self, peer: PeerId) {
         self.on_the_way.retain(|(_, to, _)| *to != peer);
         self.links.insert(peer, Link::new(self.now, PACKET_BYTES));
@@ -244,9 +238,13 @@ impl Scripted {
         self.handle(Input::Disconnected(peer));
     }
 
+    /// A peer that sends the header of an awaited root is also taken to have told custody that it has the root.
     pub fn say(&mut self, peer: PeerId, message: Message) {
-        assert!(self.links.get_mut(&peer).unwrap().send(message));
+        assert!(self.links.get_mut(&peer).unwrap().send(message.clone()));
         self.flush(peer);
+        if let Message::Headers(headers) = message {
+            headers.iter().for_each(|it| self.handle(News::Lead(peer, it.id().root)));
+        }
     }
 
     pub fn offer_uplink(&mut self, peer: PeerId, mbps: f64) {
@@ -270,7 +268,11 @@ impl Scripted {
 
     /// A peer sends its receipt.
     pub fn sign(&mut self, peer: PeerId, block: &Sample) {
-        let receipt = receipt_by(peer, &block.header, &self.epoch);
+        let receipt = receipt_by(
+            peer,
+            &block.header,
+            self.swarm.members().epoch_of(block.header.slot).unwrap(),
+        );
         self.say(peer, Message::Receipts(block.id(), crate::wire::List(vec![receipt])));
     }
 
@@ -343,7 +345,13 @@ impl Scripted {
     }
 
     fn transmit(&mut self, peer: PeerId, packet: Packet) {
-        self.seen.packets.push((peer, packet.clone()));
+        let mut seen = packet.clone();
+        for (_, message) in &mut seen.messages {
+            if let Message::Want { block, .. } | Message::Stop(block) = message {
+                *block = self.swarm.with_slot(*block);
+            }
+        }
+        self.seen.packets.push((peer, seen));
         if let Some(Piece { id: PieceId::Chunk(_), .. }) = packet.piece
             && self.chunks_to_lose > 0
         {

@@ -4,7 +4,6 @@ use crate::router::tests::node::{Job, News};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-
 use super::scripted::*;
 use crate::fixture::*;
 use crate::wire::{Hop, Message, PieceId};

@@ -89,7 +89,7 @@ fn reads_share_half_of_the_memory_and_none_makes_way_however_slow_the_disk_and_t
     rig.loaded(&blocks[0], &set(0..32));
     for _ in 0..9 {
         assert_eq!(leaving_for(&mut rig, blocks[2].header, 0), None);
-        assert_eq!(try_fetch(&mut rig, blocks[2].header), [SLOT, OLD, OLD + 1]);
+        assert!(try_fetch(&mut rig, blocks[2].header).ends_with(&[OLD, OLD + 1]));
         rig.tick_after(FETCH_TURN);
     }
     assert_eq!(leaving_for(&mut rig, header(OLD + 3), 0), Some(vec![]), "peers need no disk");
@@ -168,14 +168,13 @@ fn the_only_fetch_keeps_its_place_though_whole_chunks_take_more_than_the_largest
 }
 
 #[test]
-fn a_fetched_block_makes_way_as_soon_as_it_is_on_disk() {
+fn a_fetched_block_makes_way_as_soon_as_it_has_its_verdict() {
     let mut rig = Rig::new();
     rig.transfers.memory.max_bytes = 2 * WHOLE;
     let block = Sample::new(OLD, 32);
     rig.fetch(block.header, Goal::Block);
     rig.verdict(&block);
-    assert_eq!(leaving_for(&mut rig, header(OLD + 1), 0), None);
-    rig.tick_after(NANO);
+
     assert_eq!(leaving_for(&mut rig, header(OLD + 1), 0), Some(vec![OLD]));
     assert_eq!(try_fetch(&mut rig, header(OLD + 1)), [OLD + 1]);
 }
@@ -256,7 +255,7 @@ fn an_unfinished_block_stops_being_live_only_when_both_the_slot_and_a_newer_bloc
 }
 
 #[test]
-fn a_finished_block_stays_live_for_stragglers_and_in_memory_until_it_is_saved_and_idle() {
+fn a_finished_block_stays_live_for_stragglers_and_in_memory_until_it_is_idle() {
     let mut rig = Rig::new();
     let [idle, used] = [SLOT, SLOT + 1].map(|slot| rig.complete(slot));
     rig.tick_after(LIVE_FOR);
@@ -269,13 +268,12 @@ fn a_finished_block_stays_live_for_stragglers_and_in_memory_until_it_is_saved_an
     rig.world.cx.now = START + rig.world.config.slot_duration;
     rig.want(PeerId(2), used.header, set(0..0));
     let effects = rig.tick_after(Duration::ZERO);
-    assert!(matches!(effects.signals[..], [Signal::Seek(id, _)] if id == idle.id()));
     assert!(effects.outputs.is_empty() && rig.is_live(used.header));
     rig.tick_after(IDLE);
     assert!(!rig.is_live(used.header), "a leech cannot keep it live");
-    assert_eq!(slots(&rig), [SLOT, SLOT + 1]);
+    assert_eq!(slots(&rig), [SLOT + 1]);
     rig.tick_after(NANO);
-    assert_eq!(slots(&rig), [SLOT], "this may be the last copy");
+    assert_eq!(slots(&rig), [0; 0]);
 }
 
 #[test]
@@ -302,10 +300,9 @@ fn a_proposer_that_cannot_place_its_seeds_goes_on_trying_for_long() {
 }
 
 #[test]
-fn a_block_leaves_when_its_slot_expires_and_is_retired_when_its_epoch_is_forgotten() {
+fn a_block_is_retired_when_its_epoch_is_forgotten() {
     let mut rig = Rig::new();
     let oldest = rig.world.peers.members.oldest_slot();
-    rig.fetch(header(oldest - 1), Goal::Block);
     rig.fetch(header(oldest), Goal::Block);
     rig.announce(header(SLOT));
     rig.call(|transfers, cx, env| transfers.prune(cx, env));

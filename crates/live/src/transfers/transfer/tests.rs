@@ -1,10 +1,10 @@
 use super::stored::{HAND_OVER_AFTER, READ_AHEAD};
 use super::*;
+use crate::Purpose;
 use crate::fixture::*;
 use crate::transfers::scheduler::{Priority, Rank};
 use crate::transfers::tests::{OLD, Rig, loads, saves};
 use crate::wire::PieceId::{Chunk, Proof};
-use crate::Purpose;
 
 const SEED: Priority = Priority(Tier::Live, Rank::Entry);
 const COPY: Priority = Priority(Tier::Live, Rank::Mate);
@@ -154,7 +154,7 @@ fn a_block_that_is_only_being_served_takes_no_pieces() {
 }
 
 #[test]
-fn an_overdue_blocks_lane_is_saved_as_far_as_it_has_come_but_only_a_few_times_until_it_is_whole() {
+fn an_overdue_blocks_lane_is_handed_over_as_far_as_it_has_come() {
     let mut rig = Rig::new();
     let block = live(&mut rig);
     let own = rig.own_lane(&block);
@@ -164,9 +164,10 @@ fn an_overdue_blocks_lane_is_saved_as_far_as_it_has_come_but_only_a_few_times_un
         let mut saved = saves(&rig.tick_after(HAND_OVER_AFTER - NANO));
         assert!(saved.is_empty() || count == 16);
         saved.extend(saves(&rig.tick_after(NANO)));
+        saved.iter().for_each(|chunks| rig.world.store(&block.header, chunks.clone()));
         saved.iter().map(IndexSet::len).sum::<u32>()
     });
-    assert_eq!(saved, [1, 1, 0, 0, 14]);
+    assert_eq!(saved, [1, 1, 1, 1, 12]);
 }
 
 #[test]
@@ -317,7 +318,7 @@ fn a_proposers_askers_wait_for_its_seeds_and_publishing_again_changes_nothing() 
     rig.want(rig.stranger, block.header, set(0..4));
     assert!(rig.transfers.is_seeding() && rig.transfers.askers_wait(START, block.id()));
     assert_eq!(rig.drain(REPAIR), []);
-    assert_eq!(saves(&rig.tick_after(NANO)).len(), 1);
+    rig.tick_after(NANO);
     let seeds = seed(&mut rig);
     assert_eq!(seeds.len(), 2 * 64);
     let mut entries =

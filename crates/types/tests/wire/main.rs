@@ -3,6 +3,8 @@
 //! `vectors.json` is the record. If a change to it is meant, it is a new protocol version: run this
 //! test with `SWELL_WRITE_VECTORS=1`, and update `docs/protocol.md`.
 
+mod control;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,7 +14,8 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 use swell_codec::{Commitment, MAX_BLOCK_BYTES, Root};
 use swell_types::wire::{
-    self, Ack, Hop, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId, Stamp,
+    self, Ack, Hop, List, Load, MAX_PACKET_BYTES, Malformed, Message, Packet, Piece, PieceId,
+    Reach, SignedReceipt, Stamp,
 };
 use swell_types::{
     BlobHeader, BlockId, ChainId, Content, Epoch, Header, IndexSet, PublicKey, Receipt, Roster,
@@ -35,12 +38,17 @@ const MALFORMED: &[(&str, &str)] = &[
     ("bytes left over", "01 0000 0000 00"),
     ("no messages", "09 0000 0000 00"),
     ("unknown message", "09 0000 0000 01 0000 7f"),
-    ("optional message that is cut short", "09 0000 0000 01 0000 80 05 00"),
+    ("unknown control message", "09 0000 0000 01 0000 20 03"),
+    ("seven receipts", "09 0000 0000 01 0000 0d 00 ROOT 07"),
     ("boolean of 2", "09 0000 0000 01 0000 00 02"),
     ("number above 64 bits", "09 0000 0000 01 0000 04 ffffffffffffffffff02"),
-    ("run past 65536", "09 0000 0000 01 0000 0b 00 02 ffff03 02"),
-    ("more runs than bytes", "09 0000 0000 01 0000 0b 00 feffffff0f 00 01"),
+    ("run past 65536", "09 0000 0000 01 0000 0a 00 ROOT 02 ffff03 02"),
+    ("more runs than bytes", "09 0000 0000 01 0000 0a 00 ROOT feffffff0f 00 01"),
 ];
+
+fn plain_hex(spaced: &str) -> String {
+    spaced.replace(' ', "").replace("ROOT", &"07".repeat(32))
+}
 
 fn encode(packet: &Packet) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -75,7 +83,11 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         lane_kb_per_s: 900_000,
         downlink_kb_per_s: 62_500,
     };
-    let receipts = Message::Receipts(block, vec![(receipt.signer, receipt.signature)]);
+    let Receipt { signer, signature, .. } = *receipt;
+    let own = SignedReceipt { signer, signature, set: (256, 77), set_signature: None };
+    let mut collected = own.clone();
+    collected.sign_set(&ChainId::named("tidewater"), &key(2), block);
+    let reach = Box::new(Reach { root: block.root, fingerprint: 77, positions: (1..4).into() });
     let blob = |content| {
         let (chain, commitment) = (ChainId::named("tidewater"), Commitment::new(9000, [5; 32]));
         let blob = BlobHeader::sign(&chain, &key(1), header.slot, commitment.unwrap(), content);
@@ -114,19 +126,16 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("NeedProof", saying(Message::NeedProof(block, 11))),
         ("Query", saying(Message::Query(block))),
         ("Holding", saying(Message::Holding(block, [0, 2, 3, 9].into_iter().collect()))),
-        (
-            "Sync",
-            saying(Message::Sync {
-                first: 200,
-                known: (0..40).chain(42..100).collect(),
-                own: true,
-            }),
-        ),
-        ("Synced", saying(Message::Synced { slot: 300, has_blocks: true })),
-        ("Receipts", saying(receipts)),
+        ("Receipts, own", saying(Message::Receipts(block, List(vec![own])))),
+        ("Receipts, collected", saying(Message::Receipts(block, List(vec![collected])))),
+        ("Whom", saying(Message::Whom(reach.clone()))),
+        ("Reached", saying(Message::Reached(reach))),
+        ("Relaying", saying(Message::Relaying(block.root))),
+        ("AnnounceRoot", saying(Message::AnnounceRoot(9, block.root))),
+        ("Stop, by root", saying(Message::Stop(BlockId::of_root(block.root)))),
         ("WantReceipts", saying(Message::WantReceipts { block, lane: true })),
         ("Headers", saying(Message::Headers(vec![header]))),
-        ("Find", saying(Message::Find(block.root))),
+        ("WatchRoot", saying(Message::WatchRoot(block.root))),
         ("Watch", saying(Message::Watch(Box::new(header)))),
         ("Refuse", saying(Message::Refuse(block))),
         ("WantTrain", saying(Message::WantTrain { kb_per_s: 400, wait_ms: 30, span_ms: 100 })),
@@ -139,8 +148,14 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
             },
         ),
         ("padding", Packet { padding: 3, ..stamped.clone() }),
-        ("optional", saying(Message::Optional(200, Bytes::from_static(b"news")))),
     ]
+    .into_iter()
+    .chain(
+        control::examples(header, receipt)
+            .into_iter()
+            .map(|(name, it)| (name, saying(Message::Control(Box::new(it))))),
+    )
+    .collect()
 }
 
 /// Validator `n` has the seed `[n; 32]`.
@@ -166,8 +181,7 @@ fn vectors() -> Value {
         assert_eq!(Packet::decode(encode(&packet).into()).as_ref(), Ok(&packet), "{name}");
         (name.to_string(), json!(hex::encode(encode(&packet))))
     });
-    let malformed =
-        MALFORMED.iter().map(|(why, bytes)| (why.to_string(), json!(bytes.replace(' ', ""))));
+    let malformed = MALFORMED.iter().map(|(why, bytes)| (why.to_string(), json!(plain_hex(bytes))));
 
     let (roster, seed) = (example_roster(), [7; 32]);
     let schedule = Arc::new(StakeWeighted::new(&roster, seed));
@@ -205,7 +219,7 @@ fn the_golden_vectors_hold() {
 #[test]
 fn malformed_datagrams_are_refused() {
     for (why, bytes) in MALFORMED {
-        let bytes = hex::decode(bytes.replace(' ', "")).unwrap();
+        let bytes = hex::decode(plain_hex(bytes)).unwrap();
         assert_eq!(Packet::decode(bytes.into()), Err(Malformed), "{why}");
     }
     let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
@@ -281,21 +295,33 @@ fn message() -> impl Strategy<Value = Message> {
                 Message::NeedProof(block, short),
                 Message::Query(block),
                 Message::Holding(block, one.clone()),
-                Message::Sync { first: epoch, known: one, own: flag },
-                Message::Synced { slot: epoch, has_blocks: flag },
+                Message::AnnounceRoot(short, block.root),
+                Message::Whom(Box::new(Reach {
+                    root: block.root,
+                    fingerprint: epoch,
+                    positions: one,
+                })),
                 Message::Receipts(
                     block,
-                    vec![(header.proposer, header.signature); usize::from(short) % 8],
+                    List(vec![
+                        SignedReceipt {
+                            signer: header.proposer,
+                            signature: header.signature,
+                            set: (epoch, short.into()),
+                            set_signature: flag.then_some(header.signature)
+                        };
+                        usize::from(short) % 7
+                    ]),
                 ),
                 Message::WantReceipts { block, lane: flag },
                 Message::Headers(vec![header; usize::from(short) % 8]),
-                Message::Find(block.root),
+                Message::WatchRoot(block.root),
                 Message::Watch(Box::new(header)),
                 Message::Refuse(block),
                 Message::WantTrain { kb_per_s: lane_kb_per_s, wait_ms: short, span_ms: !short },
                 Message::LimitTrains(lane_kb_per_s),
                 Message::Reserve(block, flag),
-                Message::Optional(short as u8 | 128, header.to_bytes().into()),
+                Message::Relaying(block.root),
             ];
             all[kind].clone()
         },

@@ -1,0 +1,93 @@
+//! One example of each message of custody and signing, for the golden vectors.
+
+use swell_types::wire::lookup::*;
+use swell_types::wire::repair::*;
+use swell_types::wire::signing::*;
+use swell_types::wire::{Control, List};
+use swell_types::{Header, Receipt, Term};
+
+pub fn examples(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
+    [lookups(header, receipt), repairs(header), signings(header)].concat()
+}
+
+fn named<T: Into<Control>>(examples: Vec<(&'static str, T)>) -> Vec<(&'static str, Control)> {
+    examples.into_iter().map(|(name, message)| (name, message.into())).collect()
+}
+
+fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
+    let (root, key, signature, nonce) = (header.id().root, header.proposer, header.signature, 300);
+    let setup =
+        Setup { sets: List(vec![(256, 77)]), told: 1, timing: 5, max_block_bytes: 32_000_000 };
+    let state = PeerState { slot: 300, reached: 301, aged: 200, ..Default::default() };
+    let summary =
+        Summary { slot: 300, poll: Some((4, 299)), path: List(vec![[3; 8]]), ..Default::default() };
+    let statement = Box::new(Statement {
+        signer: key,
+        asker: receipt.signer,
+        nonce,
+        state,
+        setup: setup.clone(),
+    });
+    let found = Box::new(Found {
+        root,
+        stamp: 9,
+        reply: Reply::Part { chunks: 16 },
+        commitment: Some(header.commitment),
+        header: Some(header),
+        has_certificate: true,
+    });
+    let receipts = List(vec![receipt.clone()]);
+    named(vec![
+        ("Lookup::Setup", Lookup::Setup { setup }),
+        ("Lookup::Poll", Lookup::Poll { nonce, is_urgent: true }),
+        ("Lookup::Status", Lookup::Status { nonce: Some(nonce), state }),
+        ("Lookup::Summary", Lookup::Summary { nonce: None, summary }),
+        ("Lookup::PollVia", Lookup::PollVia { target: key, nonce }),
+        ("Lookup::PollFor", Lookup::PollFor { asker: key, nonce }),
+        ("Lookup::Signed", Lookup::Signed { statement, signature }),
+        ("Lookup::Find", Lookup::Find { find: Find { root, stamp: 9, scope: Scope::Links } }),
+        ("Lookup::Found", Lookup::Found { found }),
+        ("Lookup::WantCertificate", Lookup::WantCertificate { root, first: 8 }),
+        (
+            "Lookup::Certificate",
+            Lookup::Certificate { header: Box::new(header), first: 8, receipts },
+        ),
+    ])
+}
+
+fn repairs(header: Header) -> Vec<(&'static str, Control)> {
+    let (root, signature, nonce) = (header.id().root, header.signature, [6; 16]);
+    let ranges = Ranges { after: Some(header.id()), digests: List(vec![(4, [3; 8])]) };
+    let items = Items::Blocks { headers: List(vec![(header, 9000)]) };
+    let term = Term { slot: Some(300), left_ms: 9000 };
+    named(vec![
+        ("Repair::Compare", Repair::Compare { id: 5, topic: Topic::Blocks, ranges, pages: 2 }),
+        ("Repair::Page", Repair::Page { id: 5, number: 1, items, sequel: Sequel::End }),
+        ("Repair::Pins", Repair::Pins { session: 5, after: 1, upto: 2, records: List(vec![]) }),
+        ("Repair::PinsKept", Repair::PinsKept { session: 5, upto: 2 }),
+        ("Repair::Check", Repair::Check { root }),
+        ("Repair::Holds", Repair::Holds { root }),
+        ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),
+        ("Repair::Confirm", Repair::Confirm { nonce, blocks: List(vec![(root, term)]), signature }),
+    ])
+}
+
+fn signings(header: Header) -> Vec<(&'static str, Control)> {
+    let (key, signature, nonce) = (header.proposer, header.signature, [6; 16]);
+    let spans = List(vec![(header.into(), header.into())]);
+    let testimony = Testimony {
+        subject: key,
+        nonce,
+        slot: 301,
+        is_complete: true,
+        has_seen_blocks: true,
+        spans,
+    };
+    named(vec![
+        ("Signing::Ask", Signing::Ask { nonce }),
+        ("Signing::Answer", Signing::Answer { testimony: testimony.clone() }),
+        ("Signing::Relay", Signing::Relay { nonce, witnesses: List(vec![key]) }),
+        ("Signing::AskFor", Signing::AskFor { nonce, subject: key }),
+        ("Signing::SignedAnswer", Signing::SignedAnswer { witness: key, testimony, signature }),
+    ])
+}
