@@ -42,6 +42,8 @@ enum Unread {
 pub(super) struct Expiry {
     /// The highest slot that this disk has ever reached.
     pub reached: Slot,
+    /// The slot at which an earlier process left this disk, unless the disk is new or has lost files since.
+    pub reached_before: Option<Slot>,
     pub started: (Time, Slot),
     /// True if the clock's slots have run ahead of this process's running time.
     pub has_leapt: bool,
@@ -59,6 +61,7 @@ impl Expiry {
     pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         Self {
             reached: 0,
+            reached_before: config.has_run.then_some(0),
             started: (now, config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot())),
             has_leapt: false,
             live_heights: 0,
@@ -72,6 +75,7 @@ impl Expiry {
 
     pub fn on_reached(&mut self, slot: Slot) {
         self.reached = self.reached.max(slot);
+        self.reached_before = self.reached_before.and(Some(slot));
     }
 
     pub fn on_live_block(&mut self, height: u64) {
@@ -192,7 +196,7 @@ impl Keeper {
         for (root, key) in Vec::from_iter(due.map(|it| (it.0.commitment.root(), it.1.claim.key())))
         {
             self.ledger.set_slot(cx.now, root, key, Some(slot));
-            self.record_pin(root);
+
             self.review(cx, root);
         }
     }
@@ -211,7 +215,7 @@ impl Keeper {
             self.set_reached(cx, slot);
             for (root, key) in later {
                 self.ledger.set_slot(cx.now, root, key, None);
-                self.record_pin(root);
+
                 self.review(cx, root);
             }
         }

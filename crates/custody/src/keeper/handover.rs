@@ -8,7 +8,7 @@ use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
-use swell_types::{DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time};
+use swell_types::{ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time};
 
 use super::repairing::LINGER;
 use super::saving::AfterLook;
@@ -250,8 +250,13 @@ impl Keeper {
             }
             let is_short = self.servable(root).len() < commitment.layout().k();
             if let Some(entry) = self.ledger.get_mut(root).filter(|_| is_short) {
-                entry.is_verdict_due = true;
+                let is_only_offered =
+                    entry.is_bare() && entry.latest().all(|it| it.claim.key() == ClaimKey::Adopted);
+                entry.is_verdict_due |= !entry.is_owed_whole();
                 self.review(cx, root);
+                if is_only_offered {
+                    self.jobs.on_offered(root, peer);
+                }
                 self.jobs.on_listed(cx.now, root, peer, false);
             }
         }

@@ -234,7 +234,6 @@ impl Keeper {
         if !is_covered {
             let claim = Claim::Fetched { header, slot: Self::slot_by_clock(cx, view) };
             self.ledger.claim(cx.now, commitment, claim);
-            self.record_pin(commitment.root());
         }
     }
 }

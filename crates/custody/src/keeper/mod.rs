@@ -9,12 +9,14 @@
 //! | `saving` | saves, reads and receipts |
 //! | `expiry` | the slot, deletion, and which validator sets stay |
 //! | `repairing` | the repair loop, and when readiness may stop waiting for it |
+//! | `fetching` | what is owed minus what is held |
 //! | `lists` | answering and reading lists |
 //! | `supplies` | pins and their records |
 //! | `handover` | both sides of a drain |
 //! | `queries` | what others may ask |
 
 mod expiry;
+mod fetching;
 mod handover;
 mod headers;
 mod lists;

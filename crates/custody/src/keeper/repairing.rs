@@ -11,16 +11,15 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use swell_codec::Root;
 use swell_types::quorum::{self, Quorum};
-use swell_types::seam::{Command, Goal};
+use swell_types::seam::Command;
 use swell_types::wire::repair::Topic;
 use swell_types::{BlockId, Config, Epoch, FollowerId, Membership, PeerId, Slot, Time};
 
 use super::expiry::is_slot_guessed;
 use super::{Keeper, is_follower, is_live, live_peers};
 use crate::cx::Cx;
-use crate::ledger::Entry;
 use crate::pins;
-use crate::repair::{Digests, Need, Passes};
+use crate::repair::{Digests, Passes};
 use crate::view::View;
 
 /// The pause between routine comparisons.
@@ -35,7 +34,7 @@ const MAX_FORMER_VALIDATORS: usize = 128;
 const SETS_WITH_KEEPERS: usize = 3;
 /// So many of a large set's sample are asked at first. Each that stays silent is replaced by two.
 const FIRST_SAMPLE: usize = 24;
-const DIALS_PER_TICK: usize = 4;
+pub(super) const DIALS_PER_TICK: usize = 4;
 /// A link that is dialled for a list or a block is kept for this long after the last need.
 pub(super) const LINGER: Duration = Duration::from_secs(2);
 /// Readiness waits this long for a dialled peer to link: briefly if a quorum has answered and nothing is in doubt.
@@ -47,9 +46,7 @@ const LIST_PATIENCE_WITHOUT_QUORUM: Duration = Duration::from_secs(20);
 const PATIENCE_PER_ITEM: Duration = Duration::from_millis(20);
 const MAX_LIST_PATIENCE: Duration = Duration::from_secs(120);
 /// A longer gap between ticks is a pause of the process. A node that has had no answer for twice this long is cut off.
-const PAUSE: Duration = Duration::from_secs(2);
-/// A live block has this long to begin arriving before it is fetched.
-const LIVE_GRACE: Duration = Duration::from_millis(500);
+pub(super) const PAUSE: Duration = Duration::from_secs(2);
 /// So many roots are reviewed in each tick, in turn, whether or not anything has happened to them.
 const REVIEWS_PER_TICK: usize = 16;
 
@@ -75,6 +72,8 @@ pub(super) struct Repairing {
     pub known: Option<Digests>,
     /// When a peer last answered a comparison.
     pub answered_at: Option<Time>,
+    /// For how long readiness has been waiting for fetches that could run.
+    pub waited: Duration,
     /// The keepers of the latest sets, and every other peer that a round asks.
     keepers: Vec<PeerId>,
     others: Vec<PeerId>,
@@ -86,7 +85,7 @@ pub(super) struct Repairing {
     stale_before: Time,
     /// The slot at the last look, if it was no guess.
     slot: Option<Slot>,
-    live_links: usize,
+    pub live_links: usize,
     is_partitioned: bool,
     is_behind: bool,
     /// True if peers list a block that too few of them vouch for.
@@ -111,6 +110,7 @@ impl Repairing {
             served: BTreeMap::new(),
             known: None,
             answered_at: None,
+            waited: Duration::ZERO,
             keepers: Vec::new(),
             others: Vec::new(),
             dialled: BTreeMap::new(),
@@ -196,42 +196,6 @@ impl Keeper {
         now - state.ticked_at < PAUSE && fresh.count() >= needed || (is_alone && needed == 0)
     }
 
-    /// Works out what is missing of a root.
-    pub(super) fn plan(&mut self, cx: &Cx, root: Root) {
-        let need = self.ledger.get(root).and_then(|entry| {
-            let (goal, retention) = (self.missing(cx, entry)?, &self.ledger.retention);
-            let owed = entry.latest().filter(|lease| lease.is_owed(cx.now, retention));
-            let header = owed.filter_map(|lease| lease.signed()).max_by_key(|it| it.slot).copied();
-            Some(Need { commitment: entry.commitment, header, goal })
-        });
-        let slot = need.as_ref().and_then(|need| Some(need.header?.slot));
-        let is_live = slot.is_some_and(|slot| slot >= *cx.members.live_slots().start());
-        self.jobs.set(root, need, if is_live { cx.now + LIVE_GRACE } else { cx.now });
-    }
-
-    /// What is owed of a root, minus what is held.
-    fn missing(&self, cx: &Cx, entry: &Entry) -> Option<Goal> {
-        let root = entry.commitment.root();
-        if self.saving.buffer.verdict(root).is_some()
-            || !entry.is_owed(cx.now, &self.ledger.retention)
-        {
-            return None;
-        }
-        let servable = self.servable(root);
-        let is_short = servable.len() < entry.k();
-        if entry.is_verdict_due || (is_short && (entry.is_owed_whole() || is_follower(cx))) {
-            return Some(Goal::Block);
-        }
-        let chunks = entry.owed_chunks(cx.config, cx.members).difference(servable);
-        // The other lanes of an earlier set may have left, so its blocks are kept whole.
-        let is_past = entry.latest_slot() < Some(cx.members.current_epoch().first_slot());
-        match () {
-            _ if chunks.is_empty() || entry.is_valid == Some(false) => None,
-            _ if is_past || !is_short || chunks.len() >= entry.k() => Some(Goal::Block),
-            _ => Some(Goal::Chunks(chunks)),
-        }
-    }
-
     pub(super) fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
         if FollowerId::of(peer).is_some() {
             return;
@@ -295,7 +259,7 @@ impl Keeper {
     }
 
     /// Begins a round: earlier lists were read with a slot or a ledger that no longer holds.
-    fn begin_round(&mut self, cx: &Cx) {
+    pub(super) fn begin_round(&mut self, cx: &Cx) {
         let state = &mut self.repairing;
         state.blocks.reset();
         state.dialled.clear();
@@ -428,31 +392,6 @@ impl Keeper {
             if let Some(&peer) = peers.choose(cx.rng).filter(|&&peer| !is_live(cx, peer)) {
                 cx.command(Command::Dial(peer, LINGER));
                 state.visiting = Some(peer);
-            }
-        }
-    }
-
-    fn run_jobs(&mut self, cx: &mut Cx, elapsed: Duration) {
-        let (state, saving) = (&self.repairing, &self.saving);
-        // A node that is cut off learns nothing about who holds a block.
-        let is_connected = state.answered_at.is_some_and(|at| cx.now - at < 2 * PAUSE)
-            || (state.live_links == 0 && state.quorum.is_met(|peer| Some(peer) == cx.members.me()));
-        let is_saving = |root| saving.buffer.get(root).is_some();
-        if is_connected && self.jobs.charge(cx, elapsed, is_saving) {
-            // Digests have hidden who else lists that peer's blocks.
-            self.begin_round(cx);
-        }
-        let writes = &self.saving.writes;
-        let is_disk_ready = !writes.has_failed(cx.now) && !writes.is_busy(cx.now);
-        let is_due = |root| self.ledger.get(root).is_some_and(|entry| entry.is_verdict_due);
-        let has_room = !self.saving.buffer.is_half_full();
-        self.jobs.start_fetches(cx, |root| has_room && (is_disk_ready || is_due(root)));
-        if !is_follower(cx) {
-            let (linked, gone): (Vec<_>, Vec<_>) =
-                self.jobs.holders().into_iter().partition(|&peer| is_live(cx, peer));
-            let gone = gone.choose_multiple(cx.rng, cx.links.dial_budget.min(DIALS_PER_TICK));
-            for &peer in linked.iter().chain(gone) {
-                cx.command(Command::Dial(peer, LINGER));
             }
         }
     }

@@ -157,6 +157,8 @@ impl Keeper {
 
     pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
         if FollowerId::of(peer).is_none() {
+            let quorum = &self.repairing.quorum;
+            self.jobs.on_holder(root, peer, |holders| quorum.is_met(|it| holders.contains(it.0)));
             self.saving.buffer.on_holder(root, peer);
             self.release_verdicts(cx);
         }
@@ -233,6 +235,7 @@ impl Keeper {
             let has_gained =
                 self.ledger.get(root).is_some_and(|it| !write.chunks.is_subset(it.held()));
             self.ledger.on_saved(cx.now, root, &write.claims, &write.chunks);
+            self.record_saved_pins(cx, root, &write.claims);
             self.acknowledge(cx, root, &write.claims, has_gained);
             self.saving.queued.append(&mut self.saving.failed);
         } else {
@@ -465,6 +468,7 @@ impl Keeper {
         if !keys.is_empty() {
             // The whole directory may have gone, and the log of records with it.
             self.records.rewrite_by(cx.now);
+            self.expiry.reached_before = None;
         }
         let is_gone = self.ledger.get(root).is_some_and(|entry| entry.held().is_empty());
         if (is_gone || !keys.is_empty()) && !is_follower(cx) {

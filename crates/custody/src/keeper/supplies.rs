@@ -144,12 +144,18 @@ impl Keeper {
         let timing = Timing { verdict: Duration::from_micros(1), ..Timing::default() };
         self.give_verdict(cx, root, &Verdict::Available(block), timing);
         self.review(cx, root);
-        self.record_pin(root);
-        self.follow_sets(cx);
-        // The record leaves before the answer does.
-        self.send_new_records(cx);
+
         let result = if self.draining.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
         cx.outputs.push_back(Output::Supplied(root, result));
+    }
+
+    /// A pin's record leaves as soon as it is synced, and so before the answer to its supply.
+    pub(super) fn record_saved_pins(&mut self, cx: &mut Cx, root: Root, saved: &[Claim]) {
+        if saved.iter().any(|claim| PINS.contains(&claim.key())) {
+            self.record_pin(root);
+            self.follow_sets(cx);
+            self.send_new_records(cx);
+        }
     }
 
     pub(super) fn pin_term(&self, now: Time, entry: &Entry) -> Option<Term> {
@@ -167,9 +173,9 @@ impl Keeper {
         })
     }
 
-    /// Has the keepers told of a root's pin, if it has one.
+    /// Has the keepers told of a root's pin, if it has one. A block that was only offered has none yet.
     pub(super) fn record_pin(&mut self, root: Root) {
-        let Some(entry) = self.ledger.get(root) else { return };
+        let Some(entry) = self.ledger.get(root).filter(|entry| !entry.is_bare()) else { return };
         match PINS.map(|key| entry.lease(key).is_some()) {
             [false, false, false] => {}
             [false, false, true] => self.outbox.push(root, Reach::Few),
@@ -361,7 +367,6 @@ impl Keeper {
             commitment,
             Claim::Adopted { from, slot: term.slot, left_ms: term.left_ms },
         );
-        self.record_pin(root);
         self.review(cx, root);
     }
 }

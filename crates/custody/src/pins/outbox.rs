@@ -15,6 +15,7 @@ use crate::cx::Cx;
 use crate::repair::Pacer;
 
 const SEND_AGAIN: Duration = Duration::from_secs(2);
+const REWIND_EVERY: Duration = Duration::from_secs(30);
 const AUDIT_EVERY: Duration = Duration::from_secs(5);
 /// The number of keepers that get a record whose reach is [`Reach::Few`].
 const FEW_KEEPERS: usize = 4;
@@ -37,6 +38,8 @@ struct Cursor {
     retry_at: Option<Time>,
     /// The last number at the time when the keeper was last in doubt, until it has acknowledged that.
     owed: u64,
+    /// A keeper that keeps losing records gets them all again no sooner than this, unless it has a new link.
+    rewind_at: Time,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,7 +63,14 @@ impl Outbox {
     pub fn set_keepers(&mut self, keepers: &[PeerId]) {
         let cursor = |&peer: &PeerId| {
             let known = self.keepers.iter().find(|cursor| cursor.peer == peer).cloned();
-            known.unwrap_or(Cursor { peer, sent: 0, acknowledged: 0, retry_at: None, owed: 0 })
+            known.unwrap_or(Cursor {
+                peer,
+                sent: 0,
+                acknowledged: 0,
+                retry_at: None,
+                owed: 0,
+                rewind_at: Time::ZERO,
+            })
         };
         self.keepers = keepers.iter().map(cursor).collect();
     }
@@ -99,7 +109,7 @@ impl Outbox {
     pub fn doubt(&mut self, now: Time, peer: PeerId) {
         let cursor = self.keepers.iter_mut().find(|cursor| cursor.peer == peer);
         if let Some(cursor) = cursor.filter(|_| !self.log.is_empty()) {
-            (cursor.retry_at, cursor.owed) = (Some(now), self.last);
+            (cursor.retry_at, cursor.owed, cursor.rewind_at) = (Some(now), self.last, now);
         }
     }
 
@@ -121,6 +131,13 @@ impl Outbox {
         let cursor = self.keepers.iter_mut().find(|cursor| cursor.peer == peer);
         let Some(cursor) = cursor.filter(|_| session == self.session) else { return };
         let upto = upto.min(self.last);
+        if upto < cursor.acknowledged {
+            if now < cursor.rewind_at {
+                cursor.retry_at = Some(cursor.rewind_at);
+                return;
+            }
+            cursor.rewind_at = now + REWIND_EVERY;
+        }
         if upto < cursor.acknowledged || upto >= cursor.sent {
             (cursor.sent, cursor.retry_at) = (upto, None);
         } else if upto > cursor.acknowledged {

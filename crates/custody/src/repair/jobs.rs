@@ -5,11 +5,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeFrom;
 use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
 use swell_types::seam::{Fetch, Goal, Priority, Progress};
-use swell_types::{Header, PeerId, Slot, Time};
+use swell_types::{Header, IndexSet, PeerId, Slot, Time};
 
 use crate::cx::Cx;
 use crate::links;
@@ -47,6 +48,8 @@ enum Phase {
 enum Wait {
     /// Readiness does not depend on the job.
     Background,
+    /// Only the drain of this peer depends on the job.
+    Offered(PeerId),
     Awaited,
     /// The job has gained nothing within its patience.
     Unobtainable,
@@ -64,6 +67,14 @@ struct Job {
     /// The time spent on fetching since the last gain.
     stalled: Duration,
     turns: u32,
+    /// Once they have been asked, the peers that say they have the whole block.
+    whole_at: Option<IndexSet>,
+}
+
+impl Job {
+    fn offerer(&self) -> Option<PeerId> {
+        if let Wait::Offered(peer) = self.wait { Some(peer) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -73,23 +84,31 @@ pub struct Jobs {
     fetching: Vec<Root>,
     /// How much of its budget each lister has used.
     wasted: BTreeMap<PeerId, Duration>,
+    /// Awaited roots that have arrived, and are not yet synced.
+    unsynced: BTreeSet<Root>,
+    /// For each peer that has offered blocks, the fetches of those that have failed since one succeeded.
+    failed_offers: BTreeMap<PeerId, u32>,
 }
 
 impl Jobs {
     /// Records what is missing of a root. A new job begins no earlier than `from`.
-    pub fn set(&mut self, root: Root, need: Option<Need>, from: Time) {
+    pub fn set(&mut self, root: Root, need: Option<Need>, from: Time, is_saving: bool) {
+        let was_awaited = self.unsynced.remove(&root)
+            || self.all.get(&root).is_some_and(|job| job.wait == Wait::Awaited);
+        self.unsynced.extend((was_awaited && is_saving).then_some(root));
         match (need, self.all.get_mut(&root)) {
             (Some(need), Some(job)) => job.need = need,
             (Some(need), None) => {
                 let job = Job {
                     need,
                     phase: Phase::Resting { until: from },
-                    wait: Wait::Background,
+                    wait: if was_awaited { Wait::Awaited } else { Wait::Background },
                     listers: Vec::new(),
                     progress: Progress::default(),
                     best: 0,
                     stalled: Duration::ZERO,
                     turns: 0,
+                    whole_at: None,
                 };
                 self.all.insert(root, job);
             }
@@ -103,7 +122,7 @@ impl Jobs {
 
     /// Makes readiness wait for a root, unless it has proved unobtainable.
     pub fn wait_for(&mut self, root: Root) {
-        if let Some(job) = self.all.get_mut(&root).filter(|job| job.wait == Wait::Background) {
+        if let Some(job) = self.all.get_mut(&root).filter(|job| job.wait != Wait::Unobtainable) {
             job.wait = Wait::Awaited;
         }
     }
@@ -120,8 +139,42 @@ impl Jobs {
                 job.phase = Phase::Resting { until: now };
             }
         }
-        if is_awaited && (is_new || job.wait == Wait::Background) {
+        if is_awaited && (is_new || matches!(job.wait, Wait::Background | Wait::Offered(_))) {
             (job.wait, job.stalled) = (Wait::Awaited, Duration::ZERO);
+        }
+    }
+
+    /// A peer that drains has offered a root, which is owed for no other reason.
+    pub fn on_offered(&mut self, root: Root, peer: PeerId) {
+        let failures = |peer| self.failed_offers.get(&peer).copied().unwrap_or(0);
+        let Some(job) = self.all.get_mut(&root) else { return };
+        match job.wait {
+            Wait::Offered(other) if failures(other) <= failures(peer) => {}
+            Wait::Offered(_) | Wait::Background => job.wait = Wait::Offered(peer),
+            Wait::Awaited | Wait::Unobtainable => {}
+        }
+    }
+
+    /// Gives the next awaited block of these slots whose holders have not been counted, and begins the count.
+    pub fn begin_count(&mut self, slots: RangeFrom<Slot>) -> Option<Root> {
+        let is_due = |job: &Job| {
+            job.wait == Wait::Awaited
+                && job.whole_at.is_none()
+                && job.need.header.is_some_and(|header| slots.contains(&header.slot))
+        };
+        let (&root, job) = self.all.iter_mut().find(|(_, job)| is_due(job))?;
+        job.whole_at = Some(IndexSet::EMPTY);
+        Some(root)
+    }
+
+    /// Counts a peer that has a whole block. Readiness stops waiting for a block that has ample holders.
+    pub fn on_holder(&mut self, root: Root, peer: PeerId, are_ample: impl Fn(&IndexSet) -> bool) {
+        if let Some(job) = self.all.get_mut(&root)
+            && let Some(holders) = &mut job.whole_at
+            && holders.insert(peer.0)
+            && are_ample(holders)
+        {
+            (job.wait, job.whole_at) = (Wait::Background, None);
         }
     }
 
@@ -151,7 +204,9 @@ impl Jobs {
         if let Phase::Fetching { idle } = &mut job.phase {
             *idle = Duration::ZERO;
         }
-        if job.wait == Wait::Awaited {
+        if let Wait::Offered(peer) = job.wait {
+            self.failed_offers.insert(peer, 0);
+        } else if job.wait == Wait::Awaited {
             let is_credited = |peer: &PeerId| job.listers.contains(peer);
             self.wasted.retain(|peer, wasted| *wasted >= LONG_PATIENCE || !is_credited(peer));
         }
@@ -180,12 +235,15 @@ impl Jobs {
             if job.wait == Wait::Awaited {
                 blamed.extend(&job.listers);
             }
-            if job.stalled >= patience {
+            if job.stalled >= patience && !matches!(job.wait, Wait::Offered(_)) {
                 job.wait = Wait::Unobtainable;
             }
             // A holder's disk may be slow, so each turn is longer than the last.
             if *idle < turn.max(LONG_PATIENCE.min(TURN * (job.turns + 1))) {
                 return true;
+            }
+            if let Wait::Offered(peer) = job.wait {
+                *self.failed_offers.entry(peer).or_default() += 1;
             }
             let rest = FIRST_REST * (1 << job.turns.min(MAX_REST_DOUBLINGS));
             (job.phase, job.turns) = (Phase::Resting { until: cx.now + rest }, job.turns + 1);
@@ -200,7 +258,7 @@ impl Jobs {
         if has_run_out {
             let is_spent = |peer| self.wasted.get(peer).is_some_and(|&it| it >= LONG_PATIENCE);
             for job in self.all.values_mut().filter(|job| !job.listers.is_empty()) {
-                if job.listers.iter().all(is_spent) {
+                if job.wait == Wait::Awaited && job.listers.iter().all(is_spent) {
                     job.wait = Wait::Unobtainable;
                 }
             }
@@ -209,11 +267,14 @@ impl Jobs {
     }
 
     /// Begins the fetches that are due: those with the fewest turns first, and then the newest.
+    /// Offered blocks come last, and a peer has one place for them until it has delivered.
     pub fn start_fetches(&mut self, cx: &Cx, may_start: impl Fn(Root) -> bool) {
-        let room = MAX_FETCHES - self.fetching.len();
-        if room == 0 {
+        if self.fetching.len() == MAX_FETCHES {
             return;
         }
+        let mut offerers =
+            Vec::from_iter(self.fetching.iter().filter_map(|root| self.all[root].offerer()));
+        let failures = |peer| self.failed_offers.get(&peer).copied();
         let is_due = |(root, job): &(&Root, &mut Job)| {
             matches!(job.phase, Phase::Resting { until } if cx.now >= until)
                 && !cx.links.arriving.contains(root)
@@ -221,8 +282,19 @@ impl Jobs {
         };
         let mut due = Vec::from_iter(self.all.iter_mut().filter(is_due));
         let slot = |job: &Job| job.need.header.map_or(Slot::MAX, |header| header.slot);
-        due.sort_by_key(|(_, job)| (job.turns, Reverse(slot(job))));
-        for (&root, job) in due.into_iter().take(room) {
+        due.sort_by_key(|(_, job)| (job.offerer().map(failures), job.turns, Reverse(slot(job))));
+        for (&root, job) in due {
+            if self.fetching.len() == MAX_FETCHES {
+                break;
+            }
+            if let Some(peer) = job.offerer() {
+                let places = if failures(peer) == Some(0) { MAX_FETCHES / 4 } else { 1 };
+                let taken = offerers.iter().filter(|&&other| other == peer).count();
+                if taken >= places || offerers.len() >= MAX_FETCHES / 2 {
+                    continue;
+                }
+                offerers.push(peer);
+            }
             job.phase = Phase::Fetching { idle: Duration::ZERO };
             job.progress = Progress::default();
             self.fetching.push(root);
@@ -236,6 +308,7 @@ impl Jobs {
             let Need { commitment, header, goal } = job.need.clone();
             let is_short = job.progress.offered < commitment.layout().k();
             let is_beyond = is_short
+                && job.offerer().is_none()
                 && ((header.is_none() && job.wait == Wait::Awaited) || job.stalled >= PATIENCE / 4);
             let holders = job.listers.clone();
             (Fetch { commitment, header, goal, holders, priority: Priority::Repair }, is_beyond)
@@ -263,7 +336,7 @@ impl Jobs {
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = Root> {
-        self.with(Wait::Awaited)
+        self.with(Wait::Awaited).chain(self.unsynced.iter().copied())
     }
 
     pub fn unobtainable(&self) -> impl Iterator<Item = Root> {
