@@ -146,6 +146,8 @@ impl Search {
 
         let header =
             found.header.filter(|it| query.header.is_none_or(|known| it.slot > known.slot))?;
+        let exchange = query.exchanges.get_mut(&peer)?;
+        exchange.checks_left = exchange.checks_left.checked_sub(1)?;
         let Some(checked) = Checked::header(header, &cx.config.chain) else {
             cx.command(Command::Ban(peer, Offence::BadHeader));
             return None;
@@ -206,7 +208,7 @@ impl Search {
                 query.requests.retain(|_, request| request.until >= cx.now);
             }
             query.requests.keys().for_each(|&it| *self.request_counts.entry(it).or_default() += 1);
-            query.is_needed()
+            query.is_own() || !query.requests.is_empty()
         });
         abandoned
     }
@@ -214,7 +216,7 @@ impl Search {
     /// Sends the questions that are due, for the roots that this node `lacks`.
     pub fn on_tick(&mut self, cx: &mut Cx, wanted: &Wanted, lacks: impl Fn(Root) -> bool) {
         self.download.take_if(|download| download.has_stalled(cx.now));
-        self.pacer.on_tick(cx, &mut self.queries, wanted, lacks);
+        self.pacer.on_tick(cx, &mut self.queries, &self.request_counts, wanted, lacks);
     }
 }
 

@@ -1,4 +1,6 @@
-//! Whom the searches ask and dial, and how fast. The limits are for all roots together.
+//! Whom the searches ask and dial, and how fast.
+//!
+//! A node's own searches share one budget of questions, and those that it relays share another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,8 +22,9 @@ const FINDS_PER_TICK: usize = 48;
 const CAPPED_FINDS_PER_TICK: usize = 8;
 /// The budget that can be saved up. It lets a few gets ask all of a small set at once.
 const MAX_FINDS: usize = 512;
-/// One link is sent this many questions between two ticks, which is half of its rate limit.
-const MAX_FINDS_PER_LINK: usize = 24;
+/// The same two numbers for one link. Both budgets and the replies to the peer's stay within its rate limit.
+const LINK_FINDS_PER_TICK: usize = 10;
+const MAX_LINK_FINDS: usize = 40;
 /// The first wave asks this many links. The next two each double that.
 const FIRST_WAVE: usize = 8;
 /// Each link is asked again after this long for each link of the node, within these bounds.
@@ -43,11 +46,17 @@ const LINK_TIME: Duration = Duration::from_secs(3);
 const MAX_HOPS: u8 = 32;
 
 #[derive(Clone, Debug, Default)]
-pub struct Pacer {
+struct Budget {
     /// How much of [`MAX_FINDS`] is spent.
     spent: usize,
-    /// The questions that each link has been sent since the last tick.
+    /// How much of each link's [`MAX_LINK_FINDS`] is spent.
     spent_on: BTreeMap<PeerId, usize>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Pacer {
+    /// For relayed searches, and for this node's own.
+    budgets: [Budget; 2],
     /// The last stranger that was dialled. They are dialled in turn, from a random start.
     last_dialled: Option<PeerId>,
     dialled_at: Time,
@@ -58,12 +67,18 @@ impl Pacer {
         &mut self,
         cx: &mut Cx,
         queries: &mut BTreeMap<Root, Query>,
+        request_counts: &BTreeMap<PeerId, usize>,
         wanted: &Wanted,
         lacks: impl Fn(Root) -> bool,
     ) {
         let gain = if cx.links.is_capped { CAPPED_FINDS_PER_TICK } else { FINDS_PER_TICK };
-        self.spent = self.spent.saturating_sub(gain);
-        self.spent_on.clear();
+        for budget in &mut self.budgets {
+            budget.spent = budget.spent.saturating_sub(gain);
+            budget.spent_on.retain(|_, spent| {
+                *spent = spent.saturating_sub(LINK_FINDS_PER_TICK);
+                *spent > 0
+            });
+        }
         let is_of_use = |it| matches!(it, Reply::Have | Reply::Part { .. } | Reply::Fetching);
         for peer in BTreeSet::from_iter(queries.values().flat_map(|it| it.replied(is_of_use))) {
             cx.command(Command::Keep(peer, LINK_TIME));
@@ -74,11 +89,18 @@ impl Pacer {
         if open.is_empty() {
             return;
         }
-        // Roots that nobody has cannot hold up a new one, nor can peers' roots hold up a client's.
+        // Roots that nobody has cannot hold up a new one, nor can a peer with many requests hold up a modest one.
         let links = links::sources(cx.links).count();
         open.sort_by_key(|(_, it)| {
             let is_repeat = it.exchanges.len() + it.requests.len() >= links || it.waves > 8;
-            (is_repeat, !is_repeat && it.client.is_none(), it.asked_at, it.began_at)
+            let load =
+                it.requests.keys().filter_map(|peer| request_counts.get(peer).copied()).min();
+            (
+                is_repeat,
+                load.filter(|_| !is_repeat),
+                !is_repeat && it.client.is_none(),
+                it.asked_at.max(it.began_at),
+            )
         });
         let strangers = strangers(cx);
         for (root, query) in &mut open {
@@ -93,30 +115,33 @@ impl Pacer {
         self.dial(cx, counts.max().unwrap_or(0), &strangers);
     }
 
-    fn may_ask(&self, cx: &Cx, link: &Link) -> bool {
+    fn may_ask(&self, cx: &Cx, query: &Query, link: &Link) -> bool {
+        let budget = &self.budgets[usize::from(query.is_own())];
         let most = if cx.links.is_capped { MAX_FINDS / 4 } else { MAX_FINDS };
-        self.spent < most
+        budget.spent < most
             && links::has_room(link)
-            && self.spent_on.get(&link.peer).is_none_or(|&spent| spent < MAX_FINDS_PER_LINK)
+            && budget.spent_on.get(&link.peer).is_none_or(|&spent| spent < MAX_LINK_FINDS)
     }
 
     fn ask(&mut self, cx: &mut Cx, root: Root, query: &mut Query, peer: PeerId, scope: Scope) {
-        self.spent += 1;
-        *self.spent_on.entry(peer).or_default() += 1;
+        let budget = &mut self.budgets[usize::from(query.is_own())];
+        budget.spent += 1;
+        *budget.spent_on.entry(peer).or_default() += 1;
         query.on_asked(cx.now, peer);
         cx.send(peer, Lookup::Find { find: Find { root, stamp: cx.now.as_nanos(), scope } });
     }
 
     /// Sends the next wave: to the links that are due, and were asked longest ago.
     pub fn ask_links(&mut self, cx: &mut Cx, root: Root, query: &mut Query) {
-        let Some(scope) = scope_for_links(cx, query).filter(|_| self.spent < MAX_FINDS) else {
+        let has_budget = self.budgets[usize::from(query.is_own())].spent < MAX_FINDS;
+        let Some(scope) = scope_for_links(cx, query).filter(|_| has_budget) else {
             return;
         };
         let count = links::sources(cx.links).count() as u32;
         let slowdown = if query.priority().is_some() { 1 } else { REPAIR_SLOWDOWN };
         let gap = (REPEAT_PER_LINK * count).clamp(REPEAT_RANGE[0], REPEAT_RANGE[1]) * slowdown;
         let open = links::sources(cx.links)
-            .filter(|it| self.may_ask(cx, it) && covers(cx, query, it.peer));
+            .filter(|it| self.may_ask(cx, query, it) && covers(cx, query, it.peer));
         let mut due = Vec::from_iter(open.filter_map(|link| {
             let sent_at = query.exchanges.get(&link.peer).and_then(|exchange| exchange.sent_at);
             let is_due =
@@ -142,7 +167,9 @@ impl Pacer {
         open.shuffle(cx.rng);
         open.sort_by_key(|(_, query)| query.client.is_none());
         for (&root, query) in open {
-            if let Some(scope) = scope_for_links(cx, query).filter(|_| self.may_ask(cx, link)) {
+            if let Some(scope) =
+                scope_for_links(cx, query).filter(|_| self.may_ask(cx, query, link))
+            {
                 self.ask(cx, root, query, peer, scope);
             }
         }
@@ -163,7 +190,7 @@ impl Pacer {
             BTreeMap::from_iter(targets.map(|&it| (links::neighbourhood(cx.members, it), it)));
         for target in targets.into_values() {
             let relay = links::relay_to(cx, target).and_then(|peer| links::find(cx.links, peer));
-            if let Some(link) = relay.filter(|link| self.may_ask(cx, link)) {
+            if let Some(link) = relay.filter(|link| self.may_ask(cx, query, link)) {
                 query.relayed_at = cx.now;
                 self.ask(cx, root, query, link.peer, scope);
             }
@@ -227,7 +254,7 @@ fn scope_for_links(cx: &Cx, query: &Query) -> Option<Scope> {
         Scope::Network { hops, .. } => hops.min(MAX_HOPS).checked_sub(1),
         _ => None,
     });
-    let own = (query.client.is_some() || query.is_for_repair).then_some(MAX_HOPS);
+    let own = query.is_own().then_some(MAX_HOPS);
     Some(Scope::Network { hops: own.or(relayed.max())?, is_urgent: query.urgent_since.is_some() })
 }
 

@@ -56,6 +56,8 @@ pub struct Exchange {
     /// When the peer first offered chunks. Repeating an offer does not renew it.
     pub offered_at: Option<Time>,
     pub has_certificate: bool,
+    /// How many more of its headers may have their signatures checked before it is asked again.
+    pub checks_left: u8,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -88,8 +90,9 @@ impl Query {
         Self { began_at: now, ..Self::default() }
     }
 
-    pub fn is_needed(&self) -> bool {
-        self.client.is_some() || !self.requests.is_empty() || self.is_for_repair
+    /// True if this node itself needs the root.
+    pub fn is_own(&self) -> bool {
+        self.client.is_some() || self.is_for_repair
     }
 
     /// Whom a fetch of the whole block is for.
@@ -100,13 +103,12 @@ impl Query {
 
     /// True if the search may dial strangers and use relays. A validator's request never goes further.
     pub fn is_network_wide(&self) -> bool {
-        self.client.is_some()
-            || self.is_for_repair
-            || self.requests.values().any(|it| matches!(it.scope, Scope::Network { .. }))
+        self.is_own() || self.requests.values().any(|it| matches!(it.scope, Scope::Network { .. }))
     }
 
     pub fn on_asked(&mut self, now: Time, peer: PeerId) {
-        self.exchanges.entry(peer).or_default().sent_at = Some(now);
+        let exchange = self.exchanges.entry(peer).or_default();
+        (exchange.sent_at, exchange.checks_left) = (Some(now), 2);
     }
 
     /// The peer may have restarted, so it is asked afresh.

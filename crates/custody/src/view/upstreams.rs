@@ -20,6 +20,8 @@ struct Upstream {
     /// These two end with the link.
     setup: Option<Setup>,
     summary: Option<Summary>,
+    /// True if its last summary came through this node, so that it has nothing of its own to say.
+    is_loop: bool,
     proven: Slot,
     poll: Option<Poll>,
     polled_at: Time,
@@ -88,9 +90,9 @@ impl Upstreams {
             Lookup::Setup { setup } => upstream.setup = Some(setup.clone()),
             Lookup::Summary { nonce, summary } => {
                 let path = &summary.path.0;
-                if path.len() >= MAX_PATH || path.contains(&self.mark) {
-                    // This upstream has nothing to say that did not come from here.
-                    (upstream.summary, upstream.proven) = (None, Slot::MAX);
+                upstream.is_loop = path.len() >= MAX_PATH || path.contains(&self.mark);
+                if upstream.is_loop {
+                    upstream.summary = None;
                     return;
                 }
                 let sent_at = nonce.filter(|&nonce| nonce <= upstream.polled_at.as_nanos());
@@ -126,12 +128,14 @@ impl Upstreams {
             (new.latest, new.least) = (least, Some(least));
             new.is_supported = heard.iter().any(supports);
             new.aged = heard.iter().map(|it| it.1.aged).min().unwrap_or(0);
+        } else if self.upstreams.iter().any(|it| it.is_loop && it.setup.is_some()) {
+            new.is_supported = false;
         }
         if heard.is_empty() || !cx.members.follows_clock() {
             new.aged = new.aged.max(cx.config.retained_for().map_or(Slot::MAX, |_| local.aged));
         }
-        let proven = self.upstreams.iter().map(|upstream| upstream.proven).min();
-        new.proven = proven.filter(|&slot| slot < Slot::MAX).unwrap_or(0);
+        new.proven =
+            self.upstreams.iter().filter(|it| !it.is_loop).map(|it| it.proven).min().unwrap_or(0);
         let polls = heard.iter().filter_map(|it| self.upstreams[it.0].poll).chain(new.poll);
         new.poll = polls.max_by_key(|poll| poll.asked_at);
 

@@ -71,7 +71,11 @@ impl Network {
     }
 
     /// `followers` has the upstreams of each further node. In a large set only lane-mates are linked.
-    pub fn new(list: Vec<Validator>, followers: &[&[usize]], edit: impl Fn(usize, &mut Config)) -> Self {
+    pub fn new(
+        list: Vec<Validator>,
+        followers: &[&[usize]],
+        edit: impl Fn(usize, &mut Config),
+    ) -> Self {
         let (count, now) = (list.len(), Time::from_nanos(1 << 40));
         let epoch = Arc::new(Epoch::first(0, Roster::new(list).unwrap(), [0; 32], Arc::new(Told)));
         let node = |(index, upstreams): (usize, &[usize])| {
@@ -82,15 +86,30 @@ impl Network {
             let members = Membership::new(now, &config, epoch.clone(), 0);
             let (links, fetches, blocks, answered, wanted, dials, sent) = Default::default();
             let (custody, upstreams) = (Custody::new(config, &members, now), upstreams.to_vec());
-            Node { custody, members, upstreams, links, fetches, blocks, answered, wanted, dials, sent, is_up: true }
+            Node {
+                custody,
+                members,
+                upstreams,
+                links,
+                fetches,
+                blocks,
+                answered,
+                wanted,
+                dials,
+                sent,
+                is_up: true,
+            }
         };
         let upstreams = std::iter::repeat_n(&[][..], count).chain(followers.iter().copied());
         let nodes = upstreams.enumerate().map(node).collect();
-        let mut net = Self { now, nodes, tamper: Box::new(|_, _, _| true), reports: VecDeque::new() };
-        let lane = |node| epoch.lanes().lane_of(PeerId(node as u32)).filter(|_| quorum::is_large(&epoch));
+        let mut net =
+            Self { now, nodes, tamper: Box::new(|_, _, _| true), reports: VecDeque::new() };
+        let lane =
+            |node| epoch.lanes().lane_of(PeerId(node as u32)).filter(|_| quorum::is_large(&epoch));
         for one in 0..net.nodes.len() {
             net.handle(one, Input::Disk(DiskNews::Unread(false)));
-            let mates = (0..one).filter(|&it| one < count && lane(it) == lane(one) && net.has_address(it));
+            let mates =
+                (0..one).filter(|&it| one < count && lane(it) == lane(one) && net.has_address(it));
             for other in Vec::from_iter(mates.chain(net.nodes[one].upstreams.clone())) {
                 net.link(one, other, Time::NEVER);
             }
@@ -153,7 +172,8 @@ impl Network {
     pub fn give_set(&mut self, nodes: Range<usize>, slot: Slot) {
         self.change(nodes, |members, _| {
             let last = members.current_epoch().clone();
-            members.add_epoch(&last.next(slot, last.roster().clone(), [0; 32], Arc::new(Told)).into());
+            members
+                .add_epoch(&last.next(slot, last.roster().clone(), [0; 32], Arc::new(Told)).into());
         });
     }
 
@@ -164,7 +184,13 @@ impl Network {
     }
 
     /// Waits for a block for up to `seconds`.
-    pub fn get(&mut self, at: usize, root: Root, slot: Option<Slot>, seconds: f64) -> Result<(), Absence> {
+    pub fn get(
+        &mut self,
+        at: usize,
+        root: Root,
+        slot: Option<Slot>,
+        seconds: f64,
+    ) -> Result<(), Absence> {
         let (began_at, until) = (self.now, self.now + Duration::from_secs_f64(seconds));
         self.nodes[at].answered.remove(&root);
         self.handle(at, Input::Fetch(root, until + 2 * TICK));
@@ -219,10 +245,18 @@ impl Network {
             for (root, fetch) in self.nodes[at].fetches.clone() {
                 let holders = fetch.holders.iter().map(|&peer| self.index(at, peer));
                 let mut linked = holders.filter(|holder| self.nodes[at].links.contains_key(holder));
-                if let Some(block) = linked.find_map(|it| self.nodes[it].blocks.get(&root).cloned()) {
+                if let Some(block) = linked.find_map(|it| self.nodes[it].blocks.get(&root).cloned())
+                {
                     self.nodes[at].fetches.remove(&root);
                     self.nodes[at].blocks.insert(root, block.clone());
-                    self.report(at, Report::Verdict(fetch.commitment, Verdict::Available(block), Timing::default()));
+                    self.report(
+                        at,
+                        Report::Verdict(
+                            fetch.commitment,
+                            Verdict::Available(block),
+                            Timing::default(),
+                        ),
+                    );
                 }
             }
             let link = |(&other, &until)| Link {
@@ -242,7 +276,9 @@ impl Network {
         while let Some(output) = self.nodes[at].custody.poll_output() {
             match output {
                 Output::Live(command) => self.on_command(at, command),
-                Output::Disk(DiskJob::Save(save)) => self.handle(at, Input::Disk(DiskNews::Saved(save.id, Ok(())))),
+                Output::Disk(DiskJob::Save(save)) => {
+                    self.handle(at, Input::Disk(DiskNews::Saved(save.id, Ok(()))))
+                }
                 Output::Disk(DiskJob::Look) => self.handle(at, Input::Disk(DiskNews::Looked)),
                 Output::Answer(root, _) => _ = self.nodes[at].answered.insert(root),
                 Output::Event(Event::Wanted(root)) => self.nodes[at].wanted.push(root),
@@ -268,7 +304,9 @@ impl Network {
                     self.link(at, peer.index(), self.now + span);
                 }
             }
-            Command::Fetch(fetch) => _ = self.nodes[at].fetches.insert(fetch.commitment.root(), *fetch),
+            Command::Fetch(fetch) => {
+                _ = self.nodes[at].fetches.insert(fetch.commitment.root(), *fetch)
+            }
             Command::Cancel(root) => _ = self.nodes[at].fetches.remove(&root),
             _ => {}
         }

@@ -86,9 +86,18 @@ fn a_search_ends_with_its_client_even_in_a_ring_of_followers() {
 #[test]
 fn expired_takes_the_nodes_own_tombstone_or_those_of_over_a_third() {
     use Absence::{Expired, Missing};
-    for (deleted, answers) in [(&[0][..], [Expired; 2]), (&[4], [Missing, Expired]), (&[1], [Missing; 2]), (&[1, 2], [Expired; 2])] {
+    for (deleted, answers) in [
+        (&[0][..], [Expired; 2]),
+        (&[4], [Missing, Expired]),
+        (&[1], [Missing; 2]),
+        (&[1, 2], [Expired; 2]),
+    ] {
         let mut net = deleted_at(deleted);
-        assert_eq!([0, 4].map(|at| net.get(at, root(0), None, 1.5)), answers.map(Err), "{deleted:?}");
+        assert_eq!(
+            [0, 4].map(|at| net.get(at, root(0), None, 1.5)),
+            answers.map(Err),
+            "{deleted:?}"
+        );
     }
 }
 
@@ -99,7 +108,10 @@ fn neither_silence_nor_an_earlier_reply_counts_towards_expired() {
     net.tamper = Box::new(|from, _, _| !(2..4).contains(&from));
     net.run(0.25);
     for seconds in [0.25, 30.0] {
-        assert_eq!([0, 4].map(|at| net.get(at, root(0), None, seconds)), [Err(Absence::CatchingUp); 2]);
+        assert_eq!(
+            [0, 4].map(|at| net.get(at, root(0), None, seconds)),
+            [Err(Absence::CatchingUp); 2]
+        );
     }
 }
 
@@ -129,7 +141,8 @@ fn a_clock_that_has_leapt_alone_does_not_expire_what_peers_hold() {
 
 #[test]
 fn a_block_over_the_limit_takes_an_honest_holder_or_a_certificate() {
-    for (holders, is_certified, is_taken) in [(1, false, false), (11, false, true), (1, true, true)] {
+    for (holders, is_certified, is_taken) in [(1, false, false), (11, false, true), (1, true, true)]
+    {
         let mut net = Network::new(validators(30, 30), &[], |node, config| {
             if node == 29 {
                 config.max_block_bytes = 100;
@@ -140,14 +153,22 @@ fn a_block_over_the_limit_takes_an_honest_holder_or_a_certificate() {
         if is_certified {
             let header = Header::sign(&chain(), &key(0), 0, block(0).commitment());
             let chunks = 0..header.commitment.layout().k();
-            let sign = |node| Receipt::sign(&chain(), &key(node), header.id(), chunks.clone().into());
+            let sign =
+                |node| Receipt::sign(&chain(), &key(node), header.id(), chunks.clone().into());
             net.nodes[0].members.name(0, key(0).public());
             net.report(0, Report::Header(Checked::header(header, &chain()).unwrap().into()));
-            net.report(0, Report::Certified(Arc::new(Certificate::new(header, (1..12).map(sign).collect()))));
+            net.report(
+                0,
+                Report::Certified(Arc::new(Certificate::new(header, (1..12).map(sign).collect()))),
+            );
         }
         assert_eq!(net.get(29, root(0), None, 5.0).is_ok(), is_taken, "{holders}, {is_certified}");
         let node = &net.nodes[29];
         let header = node.custody.header(net.now, &node.members, root(0));
-        assert_eq!(header.is_ok_and(|it| it.is_some()), is_certified, "its proposer was never named");
+        assert_eq!(
+            header.is_ok_and(|it| it.is_some()),
+            is_certified,
+            "its proposer was never named"
+        );
     }
 }

@@ -28,7 +28,10 @@ fn over_a_third_of_the_stake_shows_a_node_that_it_is_behind_and_a_third_does_not
         net.advance(0..2 * count / 3, 500);
         net.run(20.0);
         assert!(net.is_behind(last) && net.view(last).proven_slot() == 500, "{count}");
-        assert_eq!(net.get(last, block(0).commitment().root(), None, 1.0), Err(Absence::CatchingUp));
+        assert_eq!(
+            net.get(last, block(0).commitment().root(), None, 1.0),
+            Err(Absence::CatchingUp)
+        );
         net.advance(last..count, 500);
         assert!(net.is_caught_up(last), "{count}");
     }
@@ -135,7 +138,9 @@ fn a_ring_of_followers_does_not_back_itself() {
     let stopped_at = net.now;
     net.run(20.0);
     assert!((4..7).all(|node| !net.is_caught_up(node)));
-    assert!((4..7).all(|node| net.view(node).last_poll().is_none_or(|it| it.asked_at <= stopped_at)));
+    assert!(
+        (4..7).all(|node| net.view(node).last_poll().is_none_or(|it| it.asked_at <= stopped_at))
+    );
 }
 
 #[test]
