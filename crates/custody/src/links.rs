@@ -51,16 +51,23 @@ fn position(links: &Links, peer: PeerId) -> Result<usize, usize> {
     links.all.binary_search_by_key(&peer, |link| link.peer)
 }
 
-/// A random link that is likely to be linked to `target`. In a large set, only its lane is.
+/// A random link that is likely to be linked to `target`.
 pub fn relay_to(cx: &mut Cx, target: PeerId) -> Option<PeerId> {
-    let members = cx.members;
-    let relays = sources(cx.links).filter(|link| {
+    relays_to(cx.members, cx.links, target).choose(cx.rng).map(|link| link.peer)
+}
+
+/// The links that are likely to be linked to `target`. In a large set, only its lane is.
+pub fn relays_to<'a>(
+    members: &'a Membership,
+    links: &'a Links,
+    target: PeerId,
+) -> impl Iterator<Item = &'a Link> {
+    sources(links).filter(move |link| {
         has_room(link)
             && !members.is_hidden(link.peer)
             && members.current_epoch().validator(link.peer).is_some()
             && neighbourhood(members, link.peer) == neighbourhood(members, target)
-    });
-    relays.choose(cx.rng).map(|link| link.peer)
+    })
 }
 
 /// A number that validators share if they keep links to each other. A validator outside a large set

@@ -175,7 +175,7 @@ impl Pacer {
         }
     }
 
-    /// Asks one link in each neighbourhood that has a stranger which this node cannot dial.
+    /// Asks one link in each neighbourhood that has a stranger which this node cannot dial. Links take turns.
     fn ask_relays(&mut self, cx: &mut Cx, root: Root, query: &mut Query, strangers: &[PeerId]) {
         let age = cx.now - query.began_at;
         if !query.is_network_wide() || age < RELAY_AFTER || cx.now - query.relayed_at < RELAY_GAP {
@@ -189,8 +189,12 @@ impl Pacer {
         let targets =
             BTreeMap::from_iter(targets.map(|&it| (links::neighbourhood(cx.members, it), it)));
         for target in targets.into_values() {
-            let relay = links::relay_to(cx, target).and_then(|peer| links::find(cx.links, peer));
-            if let Some(link) = relay.filter(|link| self.may_ask(cx, query, link)) {
+            let relays = links::relays_to(cx.members, cx.links, target);
+            let mut relays = Vec::from_iter(relays.filter(|link| self.may_ask(cx, query, link)));
+            relays.shuffle(cx.rng);
+            let last_turn = |link: &&Link| query.exchanges.get(&link.peer)?.relayed_at;
+            if let Some(link) = relays.into_iter().min_by_key(last_turn) {
+                query.exchanges.entry(link.peer).or_default().relayed_at = Some(cx.now);
                 query.relayed_at = cx.now;
                 self.ask(cx, root, query, link.peer, scope);
             }

@@ -58,6 +58,8 @@ pub struct Exchange {
     pub has_certificate: bool,
     /// How many more of its headers may have their signatures checked before it is asked again.
     pub checks_left: u8,
+    /// When it was last asked to relay the question.
+    pub relayed_at: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default)]
