@@ -12,7 +12,7 @@ All jobs start at once, and a job waits only for the jobs that it needs. The ker
 | normal | real nodes, each job in its own network namespace so that ports cannot collide |
 | nice 5 | the workspace's test build, which most jobs wait for |
 | nice 10 | the simulations and property tests inside `cargo test`, through a Cargo runner |
-| nice 15 | other builds, the scenarios, and long simulations that use one thread |
+| nice 15 | other builds, the scenarios, and the longest simulations |
 | `SCHED_IDLE` | short jobs, and the searches, which can use many cores |
 
 Cargo locks its target directory during a build, so each job that builds has its own. Together they take 8.3 GB.
@@ -51,6 +51,8 @@ after 13 minutes. The CPU column depends much less on that load. Times are minut
 | package | 21:33 | 13:53 |
 | long_sim, with thousand | 21:48 | 75:14 |
 | scenarios | 23:53 | 124:36 |
+
+A second run, with warm builds and the final priorities, passed all real-node jobs. In it, `thousand` took 22:28 of CPU.
 
 The sum is 349 minutes of CPU, so 32 cores need at least 11 minutes, and two cores about three hours. Simulations are over half
 of it. **This run does not show that the goal is met.** That needs a run on a quiet machine.
