@@ -102,6 +102,11 @@ pub fn receipt_by(signer: PeerId, header: &Header, epoch: &Epoch) -> SignedRecei
     receipt
 }
 
+/// A message of custody's.
+pub fn control(number: usize) -> Box<crate::wire::Control> {
+    Box::new(crate::wire::repair::Repair::Check { root: root(number) }.into())
+}
+
 /// A real block.
 #[derive(Clone)]
 pub struct Sample {

@@ -47,8 +47,10 @@ impl Finds {
         self.due_at = self.due_at.min(self.passed_at + PASS_GAP);
     }
 
-    fn is_due(&self, now: Time, fetch: &Fetch) -> bool {
+    /// A repair does not back off once an upstream `has_offered` its root.
+    fn is_due(&self, now: Time, fetch: &Fetch, has_offered: bool) -> bool {
         self.asked.get(&fetch.commitment.root()).is_none_or(|&(at, count)| match fetch.priority {
+            Priority::Repair if has_offered => now - at >= LATE,
             Priority::Repair => now - at >= FIRST_RETRY * (1 << (count - 1).min(MAX_DOUBLINGS)),
             _ => now - at >= ANSWER_TIME,
         })
@@ -56,6 +58,12 @@ impl Finds {
 }
 
 impl Follower {
+    /// A root has a new order, which does not wait out the back-off of an earlier one.
+    pub fn on_order(&mut self, root: Root) {
+        self.finds.asked.remove(&root);
+        self.wake();
+    }
+
     /// Asks the upstreams for those of the `lacking` roots whose turn has come.
     pub fn find(&mut self, now: Time, lacking: BTreeMap<Root, &Fetch>) {
         (self.finds.passed_at, self.finds.due_at) = (now, Time::NEVER);
@@ -68,9 +76,9 @@ impl Follower {
             Some(it) => it.is_gathered() || now < it.find_at.min(it.gained_at + STALLED),
             None => fetch.priority == Priority::Repair && queued.contains(&root),
         };
-        let due = lacking
-            .iter()
-            .filter(|&(&root, it)| self.finds.is_due(now, it) && !is_coming(root, it));
+        let due = lacking.iter().filter(|&(&root, it)| {
+            self.finds.is_due(now, it, self.arrival(root).is_some()) && !is_coming(root, it)
+        });
         let mut due = Vec::from_iter(due.map(|(&root, fetch)| {
             let asked_at = self.finds.asked.get(&root).map(|&(at, _)| at);
             (

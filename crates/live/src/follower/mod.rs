@@ -156,8 +156,8 @@ impl Follower {
         }
     }
 
-    /// Custody has given an order, or a place may have become free for one.
-    pub fn wake(&mut self) {
+    /// A place may have become free for an order.
+    fn wake(&mut self) {
         if !self.upstreams.is_empty() {
             self.finds.wake();
         }

@@ -1,4 +1,7 @@
 //! Control messages: delivered once and in order, over packets that are neither.
+//!
+//! The messages of custody and signing are *background* traffic. They keep their order among themselves, but get their
+//! numbers only as they leave. So the live path's messages overtake any burst of them.
 
 use std::collections::VecDeque;
 
@@ -7,6 +10,8 @@ use crate::wire::{Message, Packet};
 /// How far past the oldest unacknowledged message a sender may go, and so the most that a receiver
 /// ever keeps out of order.
 const WINDOW: usize = 32;
+/// Background messages leave a quarter of the window free for the live path.
+const BACKGROUND_WINDOW: usize = WINDOW * 3 / 4;
 /// A peer that lets this many messages pile up is not listening, and loses the link.
 const MAX_QUEUED: usize = 512;
 /// So does one for which so many bytes of sets and headers wait. One message can have 16 kB of them.
@@ -17,8 +22,10 @@ pub(super) const MAX_EARLY_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Control {
+    /// The messages that have their numbers.
     outgoing: VecDeque<(Message, Progress)>,
-    /// What the messages in `outgoing` take, beyond their places.
+    background: VecDeque<Message>,
+    /// What the messages in both queues take, beyond their places.
     queued_bytes: usize,
     /// So many of the first of `outgoing` must be delivered before another piece goes.
     pub ahead_of_pieces: usize,
@@ -40,15 +47,23 @@ impl Control {
     /// Queues a message, unless the queue is full.
     pub fn push(&mut self, message: Message) -> bool {
         let queued_bytes = self.queued_bytes + heap_bytes(&message);
-        let room = self.outgoing.len() < MAX_QUEUED && queued_bytes <= MAX_QUEUED_BYTES;
+        let room = self.backlog() < MAX_QUEUED && queued_bytes <= MAX_QUEUED_BYTES;
         if room {
             self.queued_bytes = queued_bytes;
-            self.outgoing.push_back((message, Progress::Waiting));
+            match message {
+                Message::Control(_) => self.background.push_back(message),
+                _ => self.outgoing.push_back((message, Progress::Waiting)),
+            }
         }
         room
     }
 
     pub fn backlog(&self) -> usize {
+        self.outgoing.len() + self.background.len()
+    }
+
+    /// The messages that one of the live path would now wait behind.
+    pub fn numbered(&self) -> usize {
         self.outgoing.len()
     }
 
@@ -64,28 +79,59 @@ impl Control {
         self.queued_bytes
     }
 
+    /// The most that the messages of the next packet can take.
     pub fn undelivered_bytes(&self) -> usize {
-        self.outgoing.iter().take(WINDOW).map(|(message, _)| message.encoded_len()).sum()
+        let numbered = self.outgoing.iter().take(WINDOW).map(|(message, _)| message);
+        numbered
+            .chain(self.background.iter().take(self.background_room()))
+            .map(Message::encoded_len)
+            .sum()
+    }
+
+    /// How many background messages may join the next packet. None joins one that a block may pay for.
+    fn background_room(&self) -> usize {
+        let is_paid_for = |(message, progress): &(Message, Progress)| {
+            *progress == Progress::Waiting
+                && message.block().is_some()
+                && !matches!(message, Message::WatchRoot(_))
+        };
+        if self.background.is_empty() || self.outgoing.iter().take(WINDOW).any(is_paid_for) {
+            return 0;
+        }
+        BACKGROUND_WINDOW.saturating_sub(self.outgoing.len())
     }
 
     pub fn has_waiting(&self) -> bool {
         self.outgoing.iter().take(WINDOW).any(|(_, progress)| *progress == Progress::Waiting)
+            || self.background_room() > 0
     }
 
     /// The waiting messages that fit in `room` bytes; the first goes even if it does not fit.
     pub fn fill(&mut self, packet: u64, mut room: usize) -> Vec<(u16, Message)> {
-        let mut messages = Vec::new();
-        for ((message, progress), offset) in self.outgoing.iter_mut().take(WINDOW).zip(0..) {
-            if *progress != Progress::Waiting {
-                continue;
-            }
+        let (mut messages, background_room) = (Vec::new(), self.background_room());
+        let mut add = |offset: usize, message: &Message| {
             let bytes = message.encoded_len();
-            if messages.len() == Packet::MAX_MESSAGES || (bytes > room && !messages.is_empty()) {
-                break;
+            let fits =
+                messages.is_empty() || (bytes <= room && messages.len() < Packet::MAX_MESSAGES);
+            if fits {
+                room = room.saturating_sub(bytes);
+                messages.push((self.oldest.wrapping_add(offset as u16), message.clone()));
             }
-            room = room.saturating_sub(bytes);
+            fits
+        };
+        let numbered = self.outgoing.iter_mut().take(WINDOW).enumerate();
+        for (offset, (message, progress)) in numbered.filter(|(_, it)| it.1 == Progress::Waiting) {
+            if !add(offset, message) {
+                return messages;
+            }
             *progress = Progress::InPacket(packet);
-            messages.push((self.oldest.wrapping_add(offset), message.clone()));
+        }
+        for _ in 0..background_room {
+            let Some(message) = self.background.pop_front_if(|it| add(self.outgoing.len(), it))
+            else {
+                break;
+            };
+            self.outgoing.push_back((message, Progress::InPacket(packet)));
         }
         messages
     }

@@ -118,7 +118,7 @@ impl Link {
 
     /// Takes no piece until the messages that are queued now have been delivered.
     pub fn hold_pieces(&mut self) {
-        self.control.ahead_of_pieces = self.control.backlog();
+        self.control.ahead_of_pieces = self.control.numbered();
     }
 
     /// Queues a message that goes once, and is not acknowledged. `false` means that one was dropped.
@@ -132,12 +132,17 @@ impl Link {
         self.control.backlog()
     }
 
-    /// Whether just this message is among them.
+    /// How many of those a message of the live path would wait behind.
+    pub fn live_backlog(&self) -> usize {
+        self.control.numbered()
+    }
+
+    /// True if this message of the live path is among them.
     pub fn has_queued(&self, message: &Message) -> bool {
         self.control.has_queued(message)
     }
 
-    /// How many have yet to leave.
+    /// How many of the live backlog have yet to leave.
     pub fn unsent(&self) -> usize {
         self.control.unsent()
     }

@@ -424,7 +424,7 @@ impl Links {
 
     /// Whether so many messages wait that those about old blocks, which can be sent later, must not join them.
     pub fn is_congested(&self, peer: PeerId) -> bool {
-        self.get(peer).is_some_and(|link| link.backlog() >= SPARE_BACKLOG[0])
+        self.get(peer).is_some_and(|link| link.live_backlog() >= SPARE_BACKLOG[0])
     }
 
     /// How many more messages about old blocks may be queued for a peer, for a client's sake.
@@ -446,7 +446,7 @@ impl Links {
         let allowed = if session.allowed.0 == cx.now { session.allowed.1 } else { 0 };
         let lead = if is_urgent { CLIENT_LEAD } else { Duration::ZERO };
         let has_room = session.spare.free_at() <= cx.now + lead
-            && session.link.backlog() + allowed < SPARE_BACKLOG[usize::from(is_urgent)]
+            && session.link.live_backlog() + allowed < SPARE_BACKLOG[usize::from(is_urgent)]
             && (self.dial_limit.is_none()
                 || session.link.unsent() + allowed < CAPPED_BACKLOG[usize::from(is_urgent)]);
         if has_room {
@@ -522,10 +522,12 @@ impl Links {
         if stamp.urgent || !messages.is_empty() {
             let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
             let price = (price, session.link.price_of(&messages));
+            let is_background = messages.iter().any(|(_, it)| matches!(it, Message::Control(_)));
+            let backlog =
+                if is_background { session.link.backlog() } else { session.link.live_backlog() };
             // A peer that declines our messages may be waiting for us to take its own.
             let is_backed_up = !messages.is_empty()
-                && (session.link.backlog() >= MAX_BACKLOG
-                    || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
+                && (backlog >= MAX_BACKLOG || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
                 && session.link.unanswered_probes() == 0;
             if is_backed_up
                 || !self.requests.take_with_repeats(cx.now, peer, &mut session.requests, price)

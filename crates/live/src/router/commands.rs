@@ -204,7 +204,9 @@ impl Live {
             self.egress.draws.on_own_header(root, fetch.commitment.layout().block_bytes());
         }
         let earlier = self.fetches.insert(fetch).filter(|earlier| earlier.priority == priority);
-        self.follower.wake();
+        if earlier.is_none() {
+            self.follower.on_order(root);
+        }
         if matches!(priority, Priority::Relay(_)) {
             return;
         }

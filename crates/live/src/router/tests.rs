@@ -1,7 +1,7 @@
-//! The parts together, in virtual time.
+//! The parts together, in virtual time, with the minimal custody of [`node`].
 //!
-//! The tests of this file join a few swarms. The modules below it show the effect of each connection
-//! between the parts, on one swarm among [`scripted`] peers. `scripts/cuts.py` finds those that lack one.
+//! The tests of this file join a few nodes. The modules below it show the effect of each connection
+//! between the parts, on one node among [`scripted`] peers. `scripts/cuts.py` finds those that lack one.
 
 mod accounts;
 mod backlogs;
@@ -26,6 +26,7 @@ mod rates;
 mod relaying;
 mod roots;
 mod scripted;
+mod seam;
 mod seeking;
 mod twins;
 

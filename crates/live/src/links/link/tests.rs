@@ -1,3 +1,4 @@
+use crate::fixture::control;
 use bytes::Bytes;
 
 use super::*;
@@ -205,4 +206,20 @@ fn a_new_link_takes_an_overtaken_packet_for_no_loss_and_soon_finds_a_real_one() 
         }
         assert_eq!((lost, sender.outbound.in_flight()), (losses, 0));
     }
+}
+
+#[test]
+fn an_announcement_overtakes_background_messages_and_has_a_packet_to_itself() {
+    let mut link = Link::new(START, PACKET_BYTES);
+    let background = Vec::from_iter((0..300).map(|nth| Message::Control(control(nth))));
+    assert!(background.iter().all(|message| link.send(message.clone())));
+    let mut sent = poll(&mut link, START).unwrap().messages;
+    let announce = Message::Announce(1, Box::new(header(1)));
+    for number in [16, 24] {
+        assert!(link.send(announce.clone()));
+        assert_eq!(poll(&mut link, START).unwrap().messages, [(number, announce.clone())]);
+        sent.extend(std::iter::from_fn(|| poll(&mut link, START)).flat_map(|it| it.messages));
+    }
+    assert!(sent.iter().map(|(_, message)| message).eq(&background[..23]));
+    assert_eq!((link.backlog(), link.live_backlog()), (302, 25));
 }

@@ -110,7 +110,8 @@ fn a_disk_with_more_blocks_than_aliases_is_restored_and_served_and_live_blocks_s
         |seen: scripted::Seen| pick!(seen.outputs, Job::Load(id, _) => *id).contains(&first.id());
     assert!(is_read(node.during(ms(400), |node| node.say(LIAR, want))));
     let loaded = News::Loaded(first.id(), Ok(first.pieces(&set(0..4))));
-    assert_eq!(node.during(ms(50), |node| node.handle(loaded)).chunks(LIAR), set(0..4));
+    // A train may be under way, and old blocks wait for that.
+    assert_eq!(node.during(ms(900), |node| node.handle(loaded)).chunks(LIAR), set(0..4));
 }
 
 #[test]

@@ -86,6 +86,6 @@ fn an_unfinished_block_lets_go_of_its_epoch_when_that_is_forgotten() {
         jump(&mut node, SLOT + RETAINED_SLOTS);
         assert!(!node.swarm().peers.members.has_epoch(0));
         node.run(ms(100));
-        assert_eq!(node.swarm().transfers.ids().count(), 1);
+        assert_eq!(node.swarm().transfers.arriving().count(), 0);
     });
 }

@@ -187,7 +187,7 @@ fn fewer_old_chunks_are_asked_for_if_they_queue_in_front_of_the_downlink() {
         let block = Sample::new(OLD_SLOT, 4096);
         seek(&mut node, &block);
         claim(&mut node, &block);
-        node.announce(HOLDER, &block);
+        node.say(HOLDER, Message::AnnounceRoot(super::scripted::ALIAS, block.id().root));
         node.downlink_queue = queue;
         let (mut owed, mut most) = (IndexSet::EMPTY, 0);
         for step in 0..100 {

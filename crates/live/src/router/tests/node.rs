@@ -11,7 +11,7 @@ use std::time::Duration;
 use swell_codec::{Pieces, Root, Verdict};
 
 use crate::seam::{Command, Fetch, Goal, Priority, Report};
-use crate::wire::Packet;
+use crate::wire::{Message, Packet};
 use crate::*;
 
 /// Repair orders so many roots at a time, the newest.
@@ -131,12 +131,15 @@ impl Node {
         status
     }
 
-    /// A root's name under its last header, if it moves by its root alone.
-    pub fn with_slot(&self, id: BlockId) -> BlockId {
-        self.headers
-            .get(&id.root)
-            .filter(|_| id == BlockId::of_root(id.root))
-            .map_or(id, Header::id)
+    /// Rewrites a request that names only a root, so that it names the root's last header.
+    pub fn add_slot(&self, message: &mut Message) {
+        let id = message.block().filter(|&id| id == BlockId::of_root(id.root));
+        let Some(header) = id.and_then(|id| self.headers.get(&id.root)) else { return };
+        match message {
+            Message::Want { block, .. } | Message::Stop(block) => *block = header.id(),
+            Message::WatchRoot(_) => *message = Message::Watch(Box::new(*header)),
+            _ => {}
+        }
     }
 
     pub fn explain_root(&self, root: Root) -> Vec<explain::Explanation> {

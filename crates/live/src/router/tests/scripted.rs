@@ -346,11 +346,7 @@ impl Scripted {
 
     fn transmit(&mut self, peer: PeerId, packet: Packet) {
         let mut seen = packet.clone();
-        for (_, message) in &mut seen.messages {
-            if let Message::Want { block, .. } | Message::Stop(block) = message {
-                *block = self.swarm.with_slot(*block);
-            }
-        }
+        seen.messages.iter_mut().for_each(|(_, message)| self.swarm.add_slot(message));
         self.seen.packets.push((peer, seen));
         if let Some(Piece { id: PieceId::Chunk(_), .. }) = packet.piece
             && self.chunks_to_lose > 0

@@ -1,6 +1,6 @@
 use super::*;
 use crate::fixture::*;
-use crate::signal::{Goal, Signal};
+use crate::signal::Goal;
 use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
 use crate::{Header, PeerId, Slot};
