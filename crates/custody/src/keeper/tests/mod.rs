@@ -51,7 +51,7 @@ fn a_ready_node_has_its_pins_back_however_it_lost_them() {
                 net.wait_until_ready(node);
                 assert!(
                     roots.iter().all(|&root| net.hold([node], root)),
-                    "{node} of {count}, {hidden} hidden"
+                    "{node} of {count}, {hidden} hidden: {:?}", net.keeper(node).status()
                 );
             }
         }
