@@ -42,7 +42,7 @@ pub use self::supplies::SupplyError;
 use crate::cx::Cx;
 use crate::ledger::{Ledger, Retention};
 use crate::pins::{Outbox, Records};
-use crate::repair::{Candidates, Jobs, Pacer};
+use crate::repair::{Candidates, Jobs, Locator, Pacer};
 use crate::view::View;
 use crate::{DiskNews, links};
 
@@ -63,6 +63,7 @@ pub struct Keeper {
     requests: BTreeMap<Root, Request>,
     candidates: Candidates,
     jobs: Jobs,
+    locator: Locator,
     repairing: Repairing,
     pacer: Pacer,
     /// The pins that take room: all but those of blocks that had just been published.
@@ -102,6 +103,7 @@ impl Keeper {
             requests: BTreeMap::new(),
             candidates: Candidates::default(),
             jobs: Jobs::default(),
+            locator: Locator::default(),
             repairing: Repairing::new(config, members, now),
             pacer: Pacer::default(),
             supplied: BTreeSet::new(),
@@ -166,6 +168,12 @@ impl Keeper {
                 self.outbox.on_kept(cx.now, peer, *session, *upto);
                 if self.outbox.is_catching_up(peer) {
                     self.send_records(cx, peer);
+                }
+            }
+            Repair::Locate { id, prefixes } => self.on_locate(cx, peer, *id, &prefixes.0),
+            Repair::Located { id, positions } => {
+                for root in self.locator.on_answer(peer, *id, &positions.0) {
+                    self.jobs.on_listed(cx.now, root, peer, false);
                 }
             }
             Repair::Check { root } => self.on_check(cx, peer, *root),

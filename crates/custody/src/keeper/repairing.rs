@@ -204,6 +204,9 @@ impl Keeper {
         self.outbox.doubt(cx.now, peer);
         self.send_records(cx, peer);
         self.jobs.on_link_up(cx.now, peer);
+        if self.jobs.awaited().next().is_none() {
+            self.locator.on_link_up(peer);
+        }
         let state = &mut self.repairing;
         if is_follower(cx) || state.visiting.take_if(|it| *it == peer).is_some() {
             state.blocks.begin(cx.now, peer, None);

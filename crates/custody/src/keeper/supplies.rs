@@ -342,10 +342,7 @@ impl Keeper {
             let slot = term.slot.or(Self::slot_by_clock(cx, view));
             self.adopt(cx, record.commitment, keeper, Term { slot, ..term });
             self.repairing.pins.on_learnt(cx.now);
-            match is_proven {
-                true => self.jobs.wait_for(root),
-                false => self.jobs.on_listed(cx.now, root, peer, true),
-            }
+            self.jobs.wait_for(root);
             self.draining.add(cx.now, root);
         }
     }

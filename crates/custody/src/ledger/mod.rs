@@ -65,6 +65,13 @@ impl Ledger {
         later.chain(self.entries.range(..=root)).map(|(&root, _)| root)
     }
 
+    /// The entries whose roots begin with these bytes.
+    pub fn with_prefix(&self, prefix: [u8; 8]) -> impl Iterator<Item = &Entry> {
+        let filled =
+            |byte| Root::from_bytes(std::array::from_fn(|at| *prefix.get(at).unwrap_or(&byte)));
+        self.entries.range(filled(0)..=filled(u8::MAX)).map(|(_, entry)| entry)
+    }
+
     pub fn claim_count(&self) -> usize {
         self.by_slot.len()
     }

@@ -23,7 +23,7 @@ const FIRST_REST: Duration = Duration::from_millis(500);
 const MAX_REST_DOUBLINGS: u32 = 6;
 /// Readiness waits this long for a block that no peer offers.
 const PATIENCE: Duration = Duration::from_secs(12);
-/// A search beyond the links takes this much longer for each validator.
+/// A search through relays, for a holder that cannot be dialled, takes this much longer for each validator.
 const PATIENCE_PER_VALIDATOR: Duration = Duration::from_millis(100);
 /// Readiness waits this long for a holder that is slow or out of reach. It is also each lister's budget:
 /// the time for which none of the blocks that it has listed may gain a chunk.
@@ -132,9 +132,11 @@ impl Jobs {
         let has_budget = |peer: &PeerId| self.wasted.get(peer).is_none_or(|&it| it < LONG_PATIENCE);
         let Some(job) = self.all.get_mut(&root).filter(|_| has_budget(&peer)) else { return };
         job.listers.retain(has_budget);
-        let is_new = !job.listers.contains(&peer) && job.listers.len() < MAX_LISTERS;
+        let is_new = !job.listers.contains(&peer)
+            && (job.listers.len() < MAX_LISTERS || job.need.header.is_none());
         if is_new {
             job.listers.push(peer);
+            job.stalled = Duration::ZERO;
             if job.turns > 0 && matches!(job.phase, Phase::Resting { .. }) {
                 job.phase = Phase::Resting { until: now };
             }
@@ -213,33 +215,47 @@ impl Jobs {
     }
 
     /// Charges `elapsed` to the fetches that wait for peers. Returns true if a lister has just used up its budget.
-    pub fn charge(&mut self, cx: &Cx, elapsed: Duration, is_saving: impl Fn(Root) -> bool) -> bool {
+    /// A block with no header is given up only if the locator `has_asked_all`.
+    pub fn charge(
+        &mut self,
+        cx: &Cx,
+        elapsed: Duration,
+        has_asked_all: bool,
+        is_saving: impl Fn(Root) -> bool,
+    ) -> bool {
+        if self.all.is_empty() {
+            return false;
+        }
         let validators = cx.members.current_epoch().roster().validators().len() as u32;
         let is_live = |peer: &PeerId| links::is_live(cx.links, *peer);
+        let may_give_up = |job: &Job| has_asked_all || job.need.header.is_some();
         let mut blamed = BTreeSet::new();
         self.fetching.retain(|&root| {
             let job = self.all.get_mut(&root).expect("a fetch has a job");
-            let Phase::Fetching { idle } = &mut job.phase else { return false };
+            let Phase::Fetching { mut idle } = job.phase else { return false };
             if job.progress.is_queued || is_saving(root) {
                 return true;
             }
-            *idle += elapsed;
+            idle += elapsed;
+            job.phase = Phase::Fetching { idle };
             job.stalled += elapsed;
             let is_offered = job.progress.offered >= job.need.commitment.layout().k();
             let (turn, patience) = match job.need.header {
                 _ if is_offered => (TURN, LONG_PATIENCE),
-                None => [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into(),
-                Some(_) if job.listers.iter().all(is_live) => (TURN, PATIENCE),
-                Some(_) => (TURN, LONG_PATIENCE),
+                None if job.listers.is_empty() => {
+                    [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into()
+                }
+                _ if job.listers.iter().all(is_live) => (TURN, PATIENCE),
+                _ => (TURN, LONG_PATIENCE),
             };
             if job.wait == Wait::Awaited {
                 blamed.extend(&job.listers);
             }
-            if job.stalled >= patience && !matches!(job.wait, Wait::Offered(_)) {
+            if job.stalled >= patience && job.offerer().is_none() && may_give_up(job) {
                 job.wait = Wait::Unobtainable;
             }
             // A holder's disk may be slow, so each turn is longer than the last.
-            if *idle < turn.max(LONG_PATIENCE.min(TURN * (job.turns + 1))) {
+            if idle < turn.max(LONG_PATIENCE.min(TURN * (job.turns + 1))) {
                 return true;
             }
             if let Wait::Offered(peer) = job.wait {
@@ -255,12 +271,17 @@ impl Jobs {
             has_run_out |= *wasted < LONG_PATIENCE && *wasted + elapsed >= LONG_PATIENCE;
             *wasted += elapsed;
         }
-        if has_run_out {
-            let is_spent = |peer| self.wasted.get(peer).is_some_and(|&it| it >= LONG_PATIENCE);
-            for job in self.all.values_mut().filter(|job| !job.listers.is_empty()) {
-                if job.wait == Wait::Awaited && job.listers.iter().all(is_spent) {
-                    job.wait = Wait::Unobtainable;
-                }
+        let mut roster = cx.members.epochs().iter().flat_map(|epoch| epoch.roster().validators());
+        let needs_relays = roster.any(|it| it.address.is_none() && it.key != cx.members.key());
+        let is_spent = |peer| self.wasted.get(peer).is_some_and(|&it| it >= LONG_PATIENCE);
+        for job in self.all.values_mut().filter(|job| job.wait == Wait::Awaited && may_give_up(job))
+        {
+            let is_hopeless = match job.listers[..] {
+                [] => job.need.header.is_none() && !needs_relays && job.best == 0,
+                _ => job.listers.iter().all(is_spent),
+            };
+            if is_hopeless {
+                job.wait = Wait::Unobtainable;
             }
         }
         has_run_out
@@ -282,7 +303,14 @@ impl Jobs {
         };
         let mut due = Vec::from_iter(self.all.iter_mut().filter(is_due));
         let slot = |job: &Job| job.need.header.map_or(Slot::MAX, |header| header.slot);
-        due.sort_by_key(|(_, job)| (job.offerer().map(failures), job.turns, Reverse(slot(job))));
+        due.sort_by_key(|(_, job)| {
+            (
+                job.offerer().map(failures),
+                job.need.header.is_none() && job.listers.is_empty(),
+                job.turns,
+                Reverse(slot(job)),
+            )
+        });
         for (&root, job) in due {
             if self.fetching.len() == MAX_FETCHES {
                 break;
@@ -309,10 +337,18 @@ impl Jobs {
             let is_short = job.progress.offered < commitment.layout().k();
             let is_beyond = is_short
                 && job.offerer().is_none()
-                && ((header.is_none() && job.wait == Wait::Awaited) || job.stalled >= PATIENCE / 4);
+                && ((header.is_none() && job.listers.is_empty()) || job.stalled >= PATIENCE / 4);
             let holders = job.listers.clone();
             (Fetch { commitment, header, goal, holders, priority: Priority::Repair }, is_beyond)
         })
+    }
+
+    /// This node's own roots that have no header, and true if any of them still needs a holder.
+    pub fn unlisted(&self) -> (Vec<Root>, bool) {
+        let mut jobs =
+            self.all.iter().filter(|(_, job)| job.need.header.is_none() && job.offerer().is_none());
+        let roots = jobs.clone().map(|(&root, _)| root).collect();
+        (roots, jobs.any(|(_, job)| job.listers.is_empty() || job.stalled >= PATIENCE / 4))
     }
 
     /// The peers that have listed the roots that are being fetched.

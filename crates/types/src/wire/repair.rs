@@ -13,6 +13,8 @@ pub const MAX_PAGES: u8 = 4;
 pub const HEADERS_PER_PAGE: usize = 7;
 /// The most pin records, offers or confirmed roots in one message.
 pub const ROOTS_PER_MESSAGE: usize = 14;
+/// The most roots that one `Locate` asks about.
+pub const PREFIXES_PER_MESSAGE: usize = 128;
 
 wire_enum! {
     /// A list that a peer can be asked for. Each is sorted by slot and root.
@@ -83,7 +85,16 @@ wire_enum! {
         /// The sender has synced k chunks of each root, and a claim that covers the offered term.
         /// It signs the chain, the receiver's key, the nonce, and these roots and terms.
         7 => Confirm { nonce: [u8; 16], blocks: List<(Root, Term), ROOTS_PER_MESSAGE>, signature: Signature },
+        /// Asks which of the roots that begin with these bytes the receiver has chunks of.
+        8 => Locate { id: u32, prefixes: List<[u8; 8], PREFIXES_PER_MESSAGE> },
+        /// The answer to `Locate`: the positions of those roots in the question.
+        9 => Located { id: u32, positions: List<u8, PREFIXES_PER_MESSAGE> },
     }
+}
+
+/// The bytes by which [`Repair::Locate`] names a root.
+pub fn prefix(root: Root) -> [u8; 8] {
+    *root.as_bytes().first_chunk().expect("a root has 32 bytes")
 }
 
 /// What [`Repair::Confirm`] signs. `to` is the key of the node that drains.
@@ -108,7 +119,7 @@ impl Repair {
     pub fn price(&self) -> usize {
         match self {
             Self::Compare { pages, .. } => usize::from(*pages).clamp(1, MAX_PAGES.into()),
-            Self::Offer { .. } => 4,
+            Self::Offer { .. } | Self::Locate { .. } => 4,
             _ => 1,
         }
     }

@@ -51,7 +51,8 @@ fn a_ready_node_has_its_pins_back_however_it_lost_them() {
                 net.wait_until_ready(node);
                 assert!(
                     roots.iter().all(|&root| net.hold([node], root)),
-                    "{node} of {count}, {hidden} hidden: {:?}", net.keeper(node).status()
+                    "{node} of {count}, {hidden} hidden: {:?}",
+                    net.keeper(node).status()
                 );
             }
         }
@@ -123,6 +124,18 @@ fn an_emptied_node_among_many_needs_few_links() {
     }
     assert!(!net.keeper(7).status().refilling && net.nodes[7].disk.roots.contains_key(&root));
     assert!(peers.len() <= 80, "{} links", peers.len());
+}
+
+#[test]
+fn many_pins_are_found_at_as_many_strangers() {
+    let mut net = Net::new(400, 0, by_default);
+    let roots = Vec::from_iter((1..400).map(|other| supplied(&mut net, [other, 0])));
+    let lost = supplied(&mut net, [0]);
+    net.run(1);
+    net.wipe(0);
+    net.wait_until_ready(0);
+    assert!(roots.iter().all(|&root| net.hold([0], root)));
+    assert_eq!(net.keeper(0).unobtainable(), [lost]);
 }
 
 #[test]

@@ -1,0 +1,125 @@
+//! Turns the ledger into jobs, and runs them while the disk and the network allow.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use swell_codec::Root;
+use swell_types::PeerId;
+use swell_types::seam::{Command, Goal};
+use swell_types::wire::List;
+use swell_types::wire::repair::Repair;
+
+use super::repairing::{DIALS_PER_TICK, LINGER, PAUSE};
+use super::{Keeper, is_follower, is_live, live_peers};
+use crate::cx::Cx;
+use crate::ledger::Entry;
+use crate::repair::Need;
+
+/// A live block has this long to begin arriving before it is fetched.
+const LIVE_GRACE: Duration = Duration::from_millis(500);
+/// After fetching for this long, a node that has been away asks whether readiness need wait for the rest.
+const LONG_REFILL: Duration = Duration::from_secs(10);
+const COUNTS_PER_TICK: usize = 8;
+
+impl Keeper {
+    /// Works out what is missing of a root.
+    pub(super) fn plan(&mut self, cx: &Cx, root: Root) {
+        let need = self.ledger.get(root).and_then(|entry| {
+            let (goal, retention) = (self.missing(cx, entry)?, &self.ledger.retention);
+            let owed = entry.latest().filter(|lease| lease.is_owed(cx.now, retention));
+            let header = owed.filter_map(|lease| lease.signed()).max_by_key(|it| it.slot).copied();
+            Some(Need { commitment: entry.commitment, header, goal })
+        });
+        let slot = need.as_ref().and_then(|need| Some(need.header?.slot));
+        let is_live = slot.is_some_and(|slot| slot >= *cx.members.live_slots().start());
+        let is_saving = self.saving.buffer.get(root).is_some() || self.saving.writes.has(root);
+        self.jobs.set(root, need, if is_live { cx.now + LIVE_GRACE } else { cx.now }, is_saving);
+    }
+
+    /// What is owed of a root, minus what is held.
+    fn missing(&self, cx: &Cx, entry: &Entry) -> Option<Goal> {
+        let root = entry.commitment.root();
+        if self.saving.buffer.verdict(root).is_some()
+            || !entry.is_owed(cx.now, &self.ledger.retention)
+        {
+            return None;
+        }
+        let servable = self.servable(root);
+        let is_short = servable.len() < entry.k();
+        if entry.is_verdict_due || (is_short && (entry.is_owed_whole() || is_follower(cx))) {
+            return Some(Goal::Block);
+        }
+        let chunks = entry.owed_chunks(cx.config, cx.members).difference(servable);
+        // The other lanes of an earlier set may have left, so its blocks are kept whole.
+        let is_past = entry.latest_slot() < Some(cx.members.current_epoch().first_slot());
+        match () {
+            _ if chunks.is_empty() || entry.is_valid == Some(false) => None,
+            _ if is_past || !is_short || chunks.len() >= entry.k() => Some(Goal::Block),
+            _ => Some(Goal::Chunks(chunks)),
+        }
+    }
+
+    pub(super) fn run_jobs(&mut self, cx: &mut Cx, elapsed: Duration) {
+        let (state, saving) = (&self.repairing, &self.saving);
+        // A node that is cut off learns nothing about who holds a block.
+        let is_connected = state.answered_at.is_some_and(|at| cx.now - at < 2 * PAUSE)
+            || (state.live_links == 0 && state.quorum.is_met(|peer| Some(peer) == cx.members.me()));
+        let (sought, may_dial) = self.jobs.unlisted();
+        self.locator.set_roots(if is_follower(cx) { &[] } else { &sought });
+        let has_asked_all =
+            is_connected && self.locator.ask(cx, &mut self.pacer, elapsed, may_dial);
+        let is_saving = |root| saving.buffer.get(root).is_some();
+        if is_connected && self.jobs.charge(cx, elapsed, has_asked_all, is_saving) {
+            // Digests have hidden who else lists that peer's blocks.
+            self.begin_round(cx);
+        }
+        let writes = &self.saving.writes;
+        let is_disk_ready = !writes.has_failed(cx.now) && !writes.is_busy(cx.now);
+        let is_due = |root| self.ledger.get(root).is_some_and(|entry| entry.is_verdict_due);
+        let has_room = !self.saving.buffer.is_half_full();
+        self.jobs.start_fetches(cx, |root| has_room && (is_disk_ready || is_due(root)));
+        if is_connected && is_disk_ready {
+            self.count_holders(cx, elapsed);
+        }
+        if !is_follower(cx) {
+            let (linked, gone): (Vec<_>, Vec<_>) =
+                self.jobs.holders().into_iter().partition(|&peer| is_live(cx, peer));
+            let gone = gone.choose_multiple(cx.rng, cx.links.dial_budget.min(DIALS_PER_TICK));
+            for &peer in linked.iter().chain(gone) {
+                cx.command(Command::Dial(peer, LINGER));
+            }
+        }
+    }
+
+    pub(super) fn on_locate(&self, cx: &mut Cx, peer: PeerId, id: u32, prefixes: &[[u8; 8]]) {
+        if !self.is_unread() && !self.pacer.is_clogged(peer) {
+            let has = |entry: &Entry| {
+                !self.servable(entry.commitment.root()).is_empty() || entry.may_be_whole()
+            };
+            let held =
+                prefixes.iter().zip(0..).filter(|(it, _)| self.ledger.with_prefix(**it).any(has));
+            cx.send(
+                peer,
+                Repair::Located { id, positions: List(held.map(|(_, at)| at).collect()) },
+            );
+        }
+    }
+
+    /// A node with a slow link can take minutes to fetch the blocks that are newer than its disk. It need not
+    /// wait for those that a quorum of others have whole: the next wipe cannot lose them, even if this disk is
+    /// an old copy. An empty disk waits for everything.
+    fn count_holders(&mut self, cx: &mut Cx, elapsed: Duration) {
+        let is_waiting = self.jobs.awaited().next().is_some();
+        let waited = &mut self.repairing.waited;
+        *waited = if is_waiting { *waited + elapsed } else { Duration::ZERO };
+        let Some(last) = self.expiry.reached_before.filter(|_| *waited >= LONG_REFILL) else {
+            return;
+        };
+        for _ in 0..COUNTS_PER_TICK {
+            let Some(root) = self.jobs.begin_count(last..) else { return };
+            for peer in live_peers(cx) {
+                self.pacer.send(cx, peer, Repair::Check { root });
+            }
+        }
+    }
+}
