@@ -229,19 +229,27 @@ impl Node {
         // Peers may remember a block that our disk does not, and then this one must leave no trace.
         self.may_publish(slot, bytes, Some(commitment.root())).await?;
         self.on_disk(&permit, move |store| store.guard().record(slot, commitment.root())).await??;
-        self.ask(move |driver| driver.publish(slot, Arc::new(encoded), hint)).await?
+        let encoded = Arc::new(encoded);
+        self.once_caught_up(move |driver| driver.publish(slot, encoded, hint)).await
     }
 
-    /// Asks the protocol, and gives it a moment if it is catching up.
     async fn may_publish(&self, slot: Slot, bytes: u64, root: Option<Root>) -> Result<(), Error> {
+        self.once_caught_up(move |driver| Ok(driver.may_publish(slot, bytes, root)?)).await
+    }
+
+    /// Runs a step of a publish on the network thread, and repeats it for a while if the node is catching up.
+    async fn once_caught_up<T: Send + 'static>(
+        &self,
+        step: impl FnOnce(&mut Driver) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> Result<T, Error> {
         let (patience, pause) = CATCHING_UP;
         let began = tokio::time::Instant::now();
         loop {
-            match self.ask(move |driver| driver.may_publish(slot, bytes, root)).await? {
-                Err(PublishError::CatchingUp) if began.elapsed() < patience => {
+            match self.ask(step.clone()).await? {
+                Err(Error::Refused(PublishError::CatchingUp)) if began.elapsed() < patience => {
                     tokio::time::sleep(pause).await;
                 }
-                answer => return Ok(answer?),
+                answer => return answer,
             }
         }
     }

@@ -71,7 +71,7 @@ impl Heard {
             DiskNews::Pins(records) => self.pins.extend(records),
             DiskNews::Draining(state) => self.draining = Some(state),
             DiskNews::Unread(is_unread) => self.is_unread = is_unread,
-            DiskNews::Loaded(..) | DiskNews::Looked => {}
+            DiskNews::Unreadable(..) | DiskNews::Loaded(..) | DiskNews::Looked => {}
         }
     }
 }

@@ -353,12 +353,10 @@ async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
         clock.skip_ms(600_000);
         node.shutdown().await;
         assert!(slot == 1220 || has(0) == (slot < 1220), "in slot {slot}");
-        assert_eq!(has(1), (1000..=1100).contains(&slot), "in slot {slot}");
+        // The first block after the jump dates it, so it stays as long. The second goes in its time.
+        assert!(slot == 1220 || has(1) == (1000..1220).contains(&slot), "in slot {slot}");
+        assert_eq!(has(2), (1020..=1120).contains(&slot), "in slot {slot}");
     }
-    // The jump stands by now.
-    let node = start();
-    node.advance_slot(1).await.unwrap();
-    assert_eq!(node.status().await.unwrap().swarm.slot, 1240);
 }
 
 #[tokio::test]

@@ -24,34 +24,31 @@ struct Certified {
 
 struct Site {
     chain: Chain,
-    old: PathBuf,
+    /// The earlier release, until the upgrade.
+    old: Option<PathBuf>,
     certified: Mutex<Vec<Certified>>,
 }
 
 impl Site {
-    fn old_command(&self, line: &str) -> Command {
-        self.chain.0.command_of(&self.old, line)
+    fn command(&self, line: &str) -> Command {
+        let network = &self.chain.0;
+        self.old.as_ref().map_or_else(|| network.command(line), |old| network.command_of(old, line))
     }
 
     fn status(&self, node: usize) -> Option<Value> {
-        let output = self.old_command(&format!("status --json @{node}")).output().unwrap();
+        let output = self.command(&format!("status --json @{node}")).output().unwrap();
         serde_json::from_slice(&output.stdout).ok()
     }
 
-    fn spawn(&self, node: usize, is_old: bool) -> Running {
-        let line = format!("run @{node}");
-        Running::spawn(&mut if is_old {
-            self.old_command(&line)
-        } else {
-            self.chain.0.command(&line)
-        })
+    fn spawn(&self, node: usize) -> Running {
+        Running::spawn(&mut self.command(&format!("run @{node}")))
     }
 
     fn await_ready(&self, node: usize) {
         eventually("it is ready", || self.status(node).is_some_and(|it| it["ready"] == true));
     }
 
-    /// Publishes in each of a node's turns, with the earlier release's commands.
+    /// Publishes in each of a node's turns.
     fn publish_until(&self, node: usize, is_done: &AtomicBool) {
         let (start, mut last) = (Instant::now(), None);
         while !is_done.load(Ordering::Relaxed) && start.elapsed().as_secs() < 300 {
@@ -66,7 +63,7 @@ impl Site {
             let block = Vec::from_iter((0..6000).flat_map(|_| random_bytes()));
             fs::write(self.chain.0.path(format!("{slot}")), &block).unwrap();
             let line = format!("publish {slot} --slot {slot} --wait @{node}");
-            let output = self.old_command(&line).output().unwrap();
+            let output = self.command(&line).output().unwrap();
             if output.status.success() {
                 let root = String::from_utf8(output.stdout).unwrap().trim().into();
                 self.certified.lock().unwrap().push(Certified {
@@ -127,12 +124,12 @@ fn stop(running: Running) {
 #[ignore = "it needs an earlier release in $SWELL_OLD: .ci/run runs it"]
 fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() {
     let old = fs::canonicalize(env::var_os("SWELL_OLD").expect("SWELL_OLD is not set")).unwrap();
-    let site = Site { chain: Chain(Network::empty()), old, certified: Mutex::default() };
+    let mut site = Site { chain: Chain(Network::empty()), old: Some(old.clone()), certified: Mutex::default() };
     let port = site.chain.0.port;
     let init = format!("init --validators {NODES} --out net --port {port} --slot-ms 1000");
-    assert!(site.old_command(&init).output().unwrap().status.success());
+    assert!(site.command(&init).output().unwrap().status.success());
     site.chain.0.edit_roster(|roster| roster.epochs[0].schedule = Some((0..NODES).collect()));
-    let running = Vec::from_iter((0..NODES).map(|node| site.spawn(node, true)));
+    let running = Vec::from_iter((0..NODES).map(|node| site.spawn(node)));
     let (mut listed, mut supplied) = (Vec::new(), Vec::new());
     site.under_load(8, || {
         for node in 0..NODES {
@@ -144,9 +141,11 @@ fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() 
         running.into_iter().step_by(2).for_each(stop);
     });
 
+    site.old = None;
+
     // With no peer, a node has only what the earlier release has left on its disk.
     for node in 0..NODES {
-        let alone = site.spawn(node, false);
+        let alone = site.spawn(node);
         eventually("it answers", || site.status(node).is_some());
         assert!(listed[node].len() > 500);
         for (root, index) in &listed[node] {
@@ -158,7 +157,7 @@ fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() 
         stop(alone);
     }
 
-    let running = Vec::from_iter((0..NODES).map(|node| site.spawn(node, false)));
+    let running = Vec::from_iter((0..NODES).map(|node| site.spawn(node)));
     (0..NODES).for_each(|node| site.await_ready(node));
     for Certified { proposer, slot, root, .. } in site.certified.lock().unwrap().iter() {
         let again =
@@ -171,6 +170,6 @@ fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() 
     (0..NODES).for_each(|node| site.assert_has_all(node));
     running.into_iter().for_each(stop);
 
-    let downgrade = site.old_command("run @0").output().unwrap();
+    let downgrade = site.chain.0.command_of(&old, "run @0").output().unwrap();
     assert!(String::from_utf8_lossy(&downgrade.stderr).contains("has format 4"));
 }
