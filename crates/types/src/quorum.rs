@@ -54,11 +54,6 @@ impl Weight {
         Self { stake, total: epoch.total_stake() }
     }
 
-    /// A stake that the caller has already summed.
-    pub fn of_stake(epoch: &Epoch, stake: u128) -> Self {
-        Self { stake, total: epoch.total_stake() }
-    }
-
     /// A share by number, where a node's contacts stand for a large set.
     pub fn by_count(some: usize, all: usize) -> Self {
         Self { stake: some as u128, total: all as u128 }
@@ -149,20 +144,6 @@ impl Quorum {
     /// never counts in the sample.
     pub fn is_met(&self, has_answered: impl Fn(PeerId) -> bool) -> bool {
         self.weight(&has_answered).is_quorum() || self.is_sample_carried(&has_answered)
-    }
-
-    /// True if these validators cannot all be liars: they hold over a third of the stake, or carry a
-    /// large set's sample.
-    pub fn includes_honest(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        self.weight(&is_among).includes_honest() || self.is_sample_carried(&is_among)
-    }
-
-    /// Like [`honest_max`], but a large set's sample also counts.
-    pub fn honest_max<T: Ord + Copy>(&self, value: impl Fn(PeerId) -> Option<T>) -> Option<T> {
-        let values = BTreeSet::from_iter(self.everybody().filter_map(&value));
-        let values = Vec::from_iter(values);
-        let is_backed = |&least: &T| self.includes_honest(|peer| value(peer) >= Some(least));
-        values[..values.partition_point(is_backed)].last().copied()
     }
 
     /// The stake of the validators that pass a test. This node is tested too.

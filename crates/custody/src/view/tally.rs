@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use swell_types::quorum::{self, Quorum, Weight};
 use swell_types::seam::Links;
@@ -16,6 +17,9 @@ use crate::links;
 
 /// A member of a large set is partitioned if it has fewer live links than this.
 const FEWEST_LINKS: usize = 8;
+/// A validator that has been further than a third confirms may be right. Its answer completes a poll only
+/// this much later, so that the slower validators can confirm it first.
+const OUTLIER_DELAY: Duration = Duration::from_secs(10);
 
 /// What one validator has last said.
 #[derive(Clone, Debug, Default)]
@@ -356,10 +360,21 @@ impl Tally<'_> {
     /// or it may have gone on while this one replays its history.
     fn poll(&self, local: Local) -> Option<Poll> {
         let (in_force, members) = (&**self.quorum.epoch(), self.members);
+        let own = Weight::of(in_force, members.me()).includes_honest().then_some(local.reached);
+        let reached_by = |epoch: &Epoch| self.honest_max(epoch, |answer| answer.state.reached);
+        let later = self.later_than(in_force).map(|epoch| (reached_by(epoch), epoch.first_slot()));
+        let begun = later.filter(|(reached, first)| reached > first).map(|it| it.0);
+        let reached = begun.chain(own).fold(reached_by(in_force), Slot::max);
+
+        let last_live = *members.calendar().live(reached.max(local.reached).max(members.slot())).end();
+        let counts_from = |answer: &Answer| match answer.state.reached > last_live {
+            true => answer.asked_at.before(OUTLIER_DELAY),
+            false => answer.asked_at,
+        };
         let answered_at =
             |epoch: &Epoch, are_enough: &dyn Fn(&[PeerId]) -> bool| match are_enough(&[]) {
                 true => Some(self.now),
-                false => self.greatest(epoch, |answer| answer.asked_at, are_enough),
+                false => self.greatest(epoch, counts_from, are_enough),
             };
         let mut asked_at = answered_at(in_force, &|peers| self.are_quorum(in_force, peers));
         for epoch in self.later_than(in_force) {
@@ -369,11 +384,6 @@ impl Tally<'_> {
             let by_any = self.answers().map(|it| it.1.asked_at).max().filter(|_| is_any_enough);
             asked_at = asked_at.min(by_set.max(by_any));
         }
-        let own = Weight::of(in_force, members.me()).includes_honest().then_some(local.reached);
-        let reached_by = |epoch: &Epoch| self.honest_max(epoch, |answer| answer.state.reached);
-        let later = self.later_than(in_force).map(|epoch| (reached_by(epoch), epoch.first_slot()));
-        let begun = later.filter(|(reached, first)| reached > first).map(|it| it.0);
-        let reached = begun.chain(own).fold(reached_by(in_force), Slot::max);
         Some(Poll { asked_at: asked_at?, reached })
     }
 

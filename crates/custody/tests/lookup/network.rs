@@ -170,10 +170,15 @@ impl Network {
 
     /// Gives these nodes a set of the same validators and lanes that begins in `slot`.
     pub fn give_set(&mut self, nodes: Range<usize>, slot: Slot) {
+        let list = self.nodes[0].members.current_epoch().roster().validators().to_vec();
+        self.give_roster(nodes, slot, list);
+    }
+
+    pub fn give_roster(&mut self, nodes: Range<usize>, slot: Slot, list: Vec<Validator>) {
+        let roster = Roster::new(list).unwrap();
         self.change(nodes, |members, _| {
             let last = members.current_epoch().clone();
-            members
-                .add_epoch(&last.next(slot, last.roster().clone(), [0; 32], Arc::new(Told)).into());
+            members.add_epoch(&last.next(slot, roster.clone(), [0; 32], Arc::new(Told)).into());
         });
     }
 

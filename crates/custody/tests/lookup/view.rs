@@ -1,5 +1,6 @@
-use swell_types::Absence;
+use swell_custody::{DiskNews, Input};
 use swell_types::wire::lookup::Lookup;
+use swell_types::{Absence, Config};
 
 use crate::network::{Network, block, validators};
 
@@ -152,4 +153,55 @@ fn the_slot_of_one_upstream_proves_nothing_to_a_follower() {
     net.advance(0..4, 500);
     net.run(8.0);
     assert_eq!(net.get(4, block(0).commitment().root(), Some(1), 0.0), Err(Absence::Expired));
+}
+
+#[test]
+fn a_ring_that_has_lost_its_validator_has_not_caught_up() {
+    let mut net = Network::new(validators(4, 4), &[&[0, 6], &[4], &[5]], |_, _| {});
+    net.run(5.0);
+    net.stop(0..1);
+    net.run(2.0);
+    assert!((4..7).all(|node| !net.is_caught_up(node)));
+}
+
+#[test]
+fn a_node_in_a_set_that_has_left_goes_by_the_set_in_force() {
+    for (founders, follows_clock) in [(1, true), (1, false), (3, true), (3, false)] {
+        let edit = |_, config: &mut Config| config.slots_follow_clock = follows_clock;
+        let mut net = Network::new(validators(7, 7), &[], edit);
+        let mut later = validators(7, 7);
+        later.drain(1..3);
+        net.give_roster(0..7, 1, validators(founders, founders));
+        net.give_roster(0..7, 50, later);
+        net.advance(0..1, 1);
+        net.advance(3..7, 90);
+        net.stop(1..3);
+        net.supply(0, &block(0));
+        net.run(5.0);
+        assert!(net.is_behind(0), "{founders}");
+        assert_eq!(net.view(0).last_poll().map(|poll| poll.reached), Some(90), "{founders}");
+    }
+}
+
+#[test]
+fn a_poll_shows_how_far_the_chain_had_come_while_all_replay_it() {
+    let mut net = Network::of(4);
+    (1..4).for_each(|node| net.handle(node, Input::Disk(DiskNews::Reached(900))));
+    net.advance(0..4, 5);
+    net.run(3.0);
+    assert_eq!(net.view(0).last_poll().map(|poll| poll.reached), Some(900));
+}
+
+#[test]
+fn two_nodes_that_are_behind_do_not_complete_a_poll_with_the_first_that_is_not() {
+    let mut net = Network::of(4);
+    net.advance(2..4, 900);
+    net.tamper = Box::new(|from, _, _| from != 3);
+    let supplied_at = net.now;
+    net.supply(0, &block(0));
+    net.run(8.0);
+    assert!(net.view(0).last_poll().is_none_or(|poll| poll.asked_at < supplied_at));
+    net.tamper = Box::new(|_, _, _| true);
+    net.run(2.0);
+    assert!(net.view(0).last_poll().is_some_and(|it| it.asked_at >= supplied_at && it.reached == 900));
 }

@@ -1,0 +1,45 @@
+# One view, one search, one rule for answers
+
+## The problem
+
+What a node believed of its peers was spread over Sync's witnesses, its jury, the footing, the agreement with its pledges and
+challenges, and a separate copy for followers. A peer that lacked a root did not answer, so *expired* was inferred from silence and
+timers. Followers had a third mechanism. The known issues N-lock6 to 8, N-brim2 and N-reach3 were all cases in which one of these
+copies lacked what another knew. A follower also called 65 of 100 held blocks missing after 12 s, because its upstream forgot all but
+four of its questions.
+
+## What was decided
+
+**Every question has a reply.** *Expired* is a pure function of the ledger, the view and the replies to questions sent since the get
+began. Its inputs have 8,192 combinations, and the tests go through all of them. The cost is one small reply for each question.
+
+**An old root without enough replies gives "ask again", not *missing*.** A plainer rule says *missing* at every timeout. But clients
+are promised that a 404 for a slot past retention is `expired`, and the conformance suite checks that.
+
+**Polls are slow unless somebody waits.** The figures are calculated, for each validator:
+
+| option | messages a second at 100 validators | handshakes at 1,000 |
+|---|--:|--:|
+| a quorum poll every 3 s | 44 | 8 a second or more |
+| one link every 1.5 s, as Sync did | 1.3 | none, but no poll ever completes |
+| that, and eight polls a second while a pin waits (chosen) | 1.3 idle, 16 while pins wait | 4 a second while a pin waits |
+
+**One relayed, signed answer replaces pledges and challenges.** It signs the asker's nonce, and has the slots, sets and settings
+together. A relay can drop it, and nothing else. Pledges needed no round trip, but could be replayed, which is why challenges existed.
+
+**Followers use a path vector.** A hop count would also end a loop, but only after counting to its limit, during which a ring backs
+itself. Searches do use a hop count, since a search that lasts a minute too long gives no wrong answer.
+
+**An upstream remembers 256 questions for each follower,** and tells its chain of 16 a second. The same 100 blocks now all come
+within 6 s, on real processes.
+
+## Wrong guesses
+
+- Polling links strictly in turn seemed better than at random. With 60 validators of which the 20 stalest were level, a node needed
+  over 20 s to notice that the other 40 were ahead. It now draws from the stalest half.
+- Relays were first drawn at random. With two of three doing nothing, one seed drew those for 12 s. They now take turns.
+- One budget of questions for all searches would let peers' relayed roots hold up a client's *expired*. There are now two.
+- A follower that lost its validator, and kept only a link to its own follower, stayed caught up. Ignoring a looped summary is not
+  enough; it must also end the earlier conclusion.
+- Two of four nodes that are behind make a quorum with the first other that answers, and that one alone is under a third. A pin would
+  then take the old slot. An answer that goes beyond what a third confirms now completes a poll only 10 s later.
