@@ -54,6 +54,11 @@ impl Weight {
         Self { stake, total: epoch.total_stake() }
     }
 
+    /// A stake that the caller has already summed.
+    pub fn of_stake(epoch: &Epoch, stake: u128) -> Self {
+        Self { stake, total: epoch.total_stake() }
+    }
+
     /// A share by number, where a node's contacts stand for a large set.
     pub fn by_count(some: usize, all: usize) -> Self {
         Self { stake: some as u128, total: all as u128 }
@@ -144,6 +149,12 @@ impl Quorum {
     /// never counts in the sample.
     pub fn is_met(&self, has_answered: impl Fn(PeerId) -> bool) -> bool {
         self.weight(&has_answered).is_quorum() || self.is_sample_carried(&has_answered)
+    }
+
+    /// True if these validators cannot all be liars: they hold over a third of the stake, or carry a
+    /// large set's sample.
+    pub fn includes_honest(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
+        self.weight(&is_among).includes_honest() || self.is_sample_carried(&is_among)
     }
 
     /// The stake of the validators that pass a test. This node is tested too.

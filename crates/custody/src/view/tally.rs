@@ -366,7 +366,8 @@ impl Tally<'_> {
         let begun = later.filter(|(reached, first)| reached > first).map(|it| it.0);
         let reached = begun.chain(own).fold(reached_by(in_force), Slot::max);
 
-        let last_live = *members.calendar().live(reached.max(local.reached).max(members.slot())).end();
+        let last_live =
+            *members.calendar().live(reached.max(local.reached).max(members.slot())).end();
         let counts_from = |answer: &Answer| match answer.state.reached > last_live {
             true => answer.asked_at.before(OUTLIER_DELAY),
             false => answer.asked_at,

@@ -203,5 +203,7 @@ fn two_nodes_that_are_behind_do_not_complete_a_poll_with_the_first_that_is_not()
     assert!(net.view(0).last_poll().is_none_or(|poll| poll.asked_at < supplied_at));
     net.tamper = Box::new(|_, _, _| true);
     net.run(2.0);
-    assert!(net.view(0).last_poll().is_some_and(|it| it.asked_at >= supplied_at && it.reached == 900));
+    assert!(
+        net.view(0).last_poll().is_some_and(|it| it.asked_at >= supplied_at && it.reached == 900)
+    );
 }
