@@ -35,7 +35,7 @@ use crate::signal::{Alias, Signal};
 use crate::{BlockId, ChainId, Checked, Config, Dropped, Header, PublicKey, Slot, Time, Timing};
 
 /// Two roots prove equivocation, so a slot's further ones are not relayed. They can be fetched by root.
-const MAX_ROOTS: usize = 2;
+pub(crate) const MAX_ROOTS: usize = 2;
 /// A record is kept for this long at least. Followers and collectors of receipts may ask for its block until then.
 const LINGER: Duration = Duration::from_secs(30);
 /// With more records than this, those that are neither near nor in use go at once. Liars can sign that many

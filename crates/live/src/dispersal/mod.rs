@@ -16,6 +16,7 @@ use std::time::Duration;
 use swell_codec::Root;
 
 use self::certifier::Certifier;
+use crate::catalog::MAX_ROOTS;
 use crate::cx::Cx;
 use crate::egress::WINDOW;
 use crate::overlay::Overlays;
@@ -24,7 +25,9 @@ use crate::seam::Report;
 use crate::signal::Signal;
 use crate::transfers::OVERDUE;
 use crate::wire::{List, Message, SignedReceipt};
-use crate::{BlockId, ChainId, Config, Header, IndexSet, Offence, PeerId, Receipt, Slot, Time};
+use crate::{
+    BlockId, ChainId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Slot, Time,
+};
 
 /// Receipts are sought, and requests for them stand, for five of the proposer's upload windows. The
 /// search goes on for so long after a client last waited.
@@ -95,6 +98,14 @@ impl Dispersal {
     /// Whether a peer has lately asked for this block's receipt, so that asking again costs nothing.
     pub fn has_been_asked(&self, id: BlockId) -> bool {
         self.requests.contains_key(&id)
+    }
+
+    /// False if requests stand for two roots that this key has signed for a slot. It can sign any number, and
+    /// each would have a collector ask all of its lane-mates.
+    pub fn has_room(&self, slot: Slot, proposer: PublicKey) -> bool {
+        let from_slot = self.requests.range(BlockId { slot, root: Root::from_bytes([0; 32]) }..);
+        let of_slot = from_slot.take_while(|(id, _)| id.slot == slot);
+        of_slot.filter(|(_, requests)| requests.header.proposer == proposer).count() < MAX_ROOTS
     }
 
     /// Whether this peer's request shows that the block's proposer still lacks a certificate.

@@ -6,8 +6,8 @@
 //! If that takes long, as from a slow uplink, the holder no longer says that it reaches the asker.
 //!
 //! Any other asker may be honest and have nobody else, however often it has had the block. So it is
-//! served, and no faster than keeps the promised 12 s. So is a follower's seat. Those that draw on another's
-//! errand count as one asker, or a single key could send them all.
+//! served, and no faster than keeps the promised 12 s. So is a follower's seat. Those that relay for another
+//! node count as one asker, or a single key could send them all.
 
 use std::time::Duration;
 

@@ -93,7 +93,6 @@ impl Live {
     }
 
     /// The next packet for a follower. It is asked for only when validators are owed none.
-
     pub(super) fn next_for_follower(&mut self) -> Option<(PeerId, Packet)> {
         let Self { cx, serving, egress, .. } = self;
         let now = cx.now;

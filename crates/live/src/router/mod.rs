@@ -5,9 +5,9 @@
 //!
 //! | module | what it routes |
 //! |---|---|
-//! | [`packets`], [`headers`], [`blobs`] | what validators send |
+//! | [`packets`], [`headers`], [`blobs`], [`requests`] | what validators send |
 //! | [`followers`], [`upstreams`] | what followers send, and at a follower what its upstreams send |
-//! | [`commands`] | what custody and signing ask |
+//! | [`commands`], [`roots`] | what custody and signing ask |
 //! | [`chain`] | slots, proposers and validator sets |
 //! | [`publishing`] | this node's own blocks, and the cap on their upload |
 //! | [`verdicts`] | the codec's results |
@@ -107,6 +107,8 @@ mod headers;
 mod packets;
 mod publishing;
 mod report;
+mod requests;
+mod roots;
 mod signals;
 mod timers;
 mod upstreams;

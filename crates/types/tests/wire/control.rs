@@ -65,6 +65,8 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Page", Repair::Page { id: 5, number: 1, items, sequel: Sequel::End }),
         ("Repair::Pins", Repair::Pins { session: 5, after: 1, upto: 2, records: List(vec![]) }),
         ("Repair::PinsKept", Repair::PinsKept { session: 5, upto: 2 }),
+        ("Repair::Locate", Repair::Locate { id: 5, prefixes: List(vec![[3; 8]]) }),
+        ("Repair::Located", Repair::Located { id: 5, positions: List(vec![0]) }),
         ("Repair::Check", Repair::Check { root }),
         ("Repair::Holds", Repair::Holds { root }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),

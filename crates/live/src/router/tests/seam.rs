@@ -87,3 +87,23 @@ fn a_withdrawn_root_leaves_memory_only_if_its_slot_has_expired() {
         assert_eq!(matches!(network.fetch(2, &block), Some(Answer::Available(_))), is_answered);
     }
 }
+
+#[test]
+fn a_proposer_cannot_have_receipts_collected_for_any_number_of_old_roots() {
+    let mut node = Scripted::ready(16, SLOT);
+    let seen = node.during(ms(500), |node| {
+        for (slot, tag) in [SLOT - 9, SLOT - 501, SLOT + 9]
+            .into_iter()
+            .flat_map(|slot| (0..9).map(move |tag| (slot, tag)))
+        {
+            let header = header_by(PROPOSER, slot, 9, tag);
+            node.say(PROPOSER, Message::Headers(vec![header]));
+            node.say(PROPOSER, Message::WantReceipts { block: header.id(), lane: true });
+        }
+    });
+    let mate = node.members(node.my_lane())[0];
+    assert_eq!(
+        pick!(seen.messages(mate), Message::WantReceipts { block, .. } => block.slot),
+        [SLOT - 9; 2]
+    );
+}
