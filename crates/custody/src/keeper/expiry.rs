@@ -44,6 +44,8 @@ pub(super) struct Expiry {
     pub reached: Slot,
     /// The slot at which an earlier process left this disk, unless the disk is new or has lost files since.
     pub reached_before: Option<Slot>,
+    /// A slot that over a third of the stake is in, or has passed.
+    pub proven_slot: Slot,
     pub started: (Time, Slot),
     /// True if the clock's slots have run ahead of this process's running time.
     pub has_leapt: bool,
@@ -61,6 +63,7 @@ impl Expiry {
     pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         Self {
             reached: 0,
+            proven_slot: 0,
             reached_before: config.has_run.then_some(0),
             started: (now, config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot())),
             has_leapt: false,
@@ -132,7 +135,11 @@ impl Keeper {
         if slot > self.expiry.reached {
             self.set_reached(cx, slot);
         }
-        self.delete_ended(cx, first_to_sweep..self.ledger.retention.oldest());
+        let expired = first_to_sweep..self.ledger.retention.oldest();
+        self.delete_ended(cx, expired.clone());
+        // What a jump keeps on the disk may no longer be served.
+        let kept = self.ledger.in_slots(expired).map(|(entry, _)| entry.commitment.root());
+        Vec::from_iter(kept).into_iter().for_each(|root| self.review(cx, root));
     }
 
     fn set_reached(&mut self, cx: &mut Cx, slot: Slot) {

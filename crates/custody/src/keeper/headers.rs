@@ -28,6 +28,16 @@ impl Keeper {
         if !was_accepted && self.is_accepted(&header) {
             cx.command(Command::Header { header: Box::new(header), age: None });
         }
+        self.count_refusal(cx, &header);
+    }
+
+    /// Counts a header that a peer has shown in vain. The live path counts those that it brings itself.
+    pub(super) fn count_refusal(&self, cx: &mut Cx, header: &Header) {
+        if !self.is_accepted(header)
+            && let Some(objection) = self.objection(cx, header)
+        {
+            cx.command(Command::Dropped(objection));
+        }
     }
 
     /// Takes a verified certificate. It vouches for its header, whatever this node knows of the slot's proposer.
@@ -74,10 +84,13 @@ impl Keeper {
     /// The reason why a header cannot be accepted on its signature alone.
     pub(super) fn objection(&self, cx: &Cx, header: &Header) -> Option<Dropped> {
         let live = cx.members.live_slots();
+        // Clocks that have leapt at many peers must not stop this node from keeping live blocks.
+        let proven = if cx.config.slots_follow_clock { 0 } else { self.expiry.proven_slot };
+        let frontier = cx.members.slot().max(proven);
         let is_asked_for = self.requests.contains_key(&header.commitment.root());
         if header.commitment.layout().block_bytes() > cx.config.max_block_bytes {
             Some(Dropped::OversizedHeader)
-        } else if header.slot < cx.members.oldest_slot() {
+        } else if header.slot < cx.members.calendar().oldest(frontier) {
             Some(Dropped::StaleHeader)
         } else if header.slot > *live.end()
             || cx.members.proposer(header.slot) != Some(header.proposer)

@@ -193,6 +193,7 @@ impl Keeper {
             if self.judge(cx, view, &header) {
                 self.repairing.blocks.on_learnt(cx.now);
             }
+            self.count_refusal(cx, &header);
         }
         if self.jobs.is_unawaited(root) {
             self.repairing.known = None;

@@ -66,8 +66,8 @@ pub struct Keeper {
     locator: Locator,
     repairing: Repairing,
     pacer: Pacer,
-    /// The pins that take room: all but those of blocks that had just been published.
-    supplied: BTreeSet<Root>,
+    /// The pins that take room: all but those of blocks that had just been published. Each has the slot of its supply.
+    supplied: BTreeMap<Root, Slot>,
     /// The roots that are kept only on a peer's word, by that peer's key.
     on_trust: BTreeMap<PublicKey, BTreeSet<Root>>,
     outbox: Outbox,
@@ -106,7 +106,7 @@ impl Keeper {
             locator: Locator::default(),
             repairing: Repairing::new(config, members, now),
             pacer: Pacer::default(),
-            supplied: BTreeSet::new(),
+            supplied: BTreeMap::new(),
             on_trust: BTreeMap::new(),
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
             records: Records::default(),
@@ -117,6 +117,7 @@ impl Keeper {
     /// Takes every report of the live path. It raises every event but `Missing`, `Wanted`, `Dispersed` and
     /// `Banned`, and gives `Output::Answer` with each verdict.
     pub(crate) fn on_report(&mut self, cx: &mut Cx, view: &View, report: &Report) {
+        self.expiry.proven_slot = view.proven_slot();
         match report {
             Report::LinkUp(peer) => self.on_link_up(cx, *peer),
             Report::LinkDown(peer) => {

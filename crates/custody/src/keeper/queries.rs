@@ -138,7 +138,8 @@ impl Keeper {
         Some(Listing {
             slot: slot.or(entry.header(members).map(|header| header.slot)),
             chunks: entry.held().clone(),
-            is_complete: !self.is_unread() || most.is_subset(entry.held()),
+            is_complete: !entry.has_unreadable()
+                && (!self.is_unread() || most.is_subset(entry.held())),
         })
     }
 

@@ -367,7 +367,7 @@ impl Keeper {
     /// Tells the live path what it can read of a root, if that has changed.
     pub(super) fn offer_chunks(&mut self, cx: &mut Cx, root: Root) {
         let known = self.saving.offered.get(&root);
-        let entry = self.ledger.get(root);
+        let entry = self.ledger.get(root).filter(|entry| !self.ledger.is_hidden(entry));
         let Some(commitment) = entry.map(|it| it.commitment).or(known.map(|it| it.0)) else {
             return;
         };

@@ -70,10 +70,10 @@ impl Keeper {
         let takes_room = slot.is_none_or(|slot| !cx.members.live_slots().contains(&slot));
         if self.draining.is_on() {
             self.refuse_supply(cx, view, block, askers, SupplyError::Draining);
-        } else if takes_room && !self.supplied.contains(&root) && !self.has_room(cx, &askers) {
+        } else if takes_room && !self.supplied.contains_key(&root) && !self.has_room(cx, &askers) {
             self.refuse_supply(cx, view, block, askers, SupplyError::NoRoom);
         } else {
-            self.supplied.extend(takes_room.then_some(root));
+            self.supplied.extend(takes_room.then_some((root, cx.members.slot())));
             let pin = Claim::Pinned { slot: Self::slot_by_clock(cx, view) };
             self.save_supply(cx, block, pin, askers);
         }
@@ -94,10 +94,9 @@ impl Keeper {
         let retention = &self.ledger.retention;
         let retained = retention.oldest()..retention.first_false_slot().unwrap_or(Slot::MAX);
         let (mut expired, mut bytes) = (0, 0);
-        for entry in self.supplied.iter().filter_map(|&root| self.ledger.get(root)) {
-            let slot = entry.lease(ClaimKey::Pinned).and_then(|lease| lease.claim.slot());
-            expired += u64::from(slot.is_some_and(|slot| !retained.contains(&slot)));
-            bytes += entry.commitment.layout().block_bytes();
+        for (&root, slot) in &self.supplied {
+            expired += u64::from(!retained.contains(slot));
+            bytes += self.ledger.get(root).map_or(0, |it| it.commitment.layout().block_bytes());
         }
         let are_small = bytes < room.saturating_mul(cx.config.max_block_bytes);
         count - expired < room
@@ -185,9 +184,9 @@ impl Keeper {
     }
 
     pub(super) fn on_pin_restored(&mut self, root: Root) {
-        let pinned = self.ledger.get(root).filter(|entry| entry.lease(ClaimKey::Pinned).is_some());
-        if pinned.is_some_and(|entry| !self.is_pinned_live(entry)) {
-            self.supplied.insert(root);
+        let entry = self.ledger.get(root).filter(|entry| !self.is_pinned_live(entry));
+        if let Some(pin) = entry.and_then(|entry| entry.lease(ClaimKey::Pinned)) {
+            self.supplied.entry(root).or_insert(pin.claim.slot().unwrap_or(self.expiry.reached));
         }
         for lease in self.ledger.get(root).into_iter().flat_map(Entry::latest) {
             if let Claim::Adopted { from, .. } = lease.claim {

@@ -155,6 +155,10 @@ impl Entry {
         !self.unsaved.is_empty()
     }
 
+    pub fn has_unreadable(&self) -> bool {
+        self.unreadable.first_common(&self.lost).is_some()
+    }
+
     pub fn saves(&self) -> u32 {
         self.saves
     }
