@@ -114,8 +114,10 @@ impl Membership {
     }
 
     /// Moves to `slot`, and says whether it did. A clock's step back within the leeway is ignored.
+    /// A chain's first word always counts, since the starting slot was only a guess.
     pub fn begin_slot(&mut self, now: Time, slot: Slot) -> bool {
-        let is_new = slot > self.slot || self.slot - slot >= self.least_step_back;
+        let is_first_word = !self.slots_follow_clock && !self.has_seen_slot_begin;
+        let is_new = is_first_word || slot > self.slot || self.slot - slot >= self.least_step_back;
         if is_new {
             self.slot = slot;
             self.recent.truncate(RECENT_SLOTS - 1);
