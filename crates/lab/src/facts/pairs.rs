@@ -118,6 +118,8 @@ impl Facts<'_> {
         let removed = members.iter().filter(|&&v| !self.takes_part(v, block)).count();
         if until_s > self.end_s {
             Some("the run ended")
+        } else if self.lives[planned.proposer].drains(start_s, needed_s) && publish.root.is_none() {
+            Some("its proposer was draining")
         } else if planned.superseded {
             Some("an epoch gave its slot to another")
         } else if self.owed_from_s(planned.proposer, block) > start_s {
