@@ -195,8 +195,9 @@ impl<'a> Disks<'a> {
                         let layout = Layout::of(block.size_bytes as u64).ok();
                         let lane =
                             lanes.lane_of(PeerId(node as u32)).filter(|_| is_common || is_in_reach);
-                        lane.zip(layout)
-                            .map(|(lane, layout)| lanes.custody(lane, layout).is_subset(&stored))
+                        lane.zip(layout).map(|(lane, layout)| {
+                            stored.len() >= k || lanes.custody(lane, layout).is_subset(&stored)
+                        })
                     }
                     _ => None,
                 };

@@ -181,10 +181,9 @@ fn a_block_that_all_are_told_of_late_is_later_by_no_more_than_that() {
     }
 }
 
-/// Their clients have had it fetched by name meanwhile, all from the proposer.
+/// Their clients ask for it by its root meanwhile, which must not use up the proposer's cap.
 #[test]
-#[should_panic(expected = "it waits for the cap to end")]
-fn known_issue_n_pith1_so_is_one_that_they_are_told_of_seconds_late() {
+fn so_is_one_that_they_are_told_of_seconds_late() {
     assert!(last_held_when_all_are_late(16, 100, 4.0, 2.4) < 5.0, "it waits for the cap to end");
 }
 

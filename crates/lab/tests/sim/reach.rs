@@ -81,10 +81,13 @@ fn so_does_a_chunk_that_comes_before_its_header() {
 fn with_no_excuse_p3c_demands_a_verdict_from_under_k_chunks() {
     let path = "../../scenarios/faults/an-inconsistent-block-that-never-leaves.toml";
     let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(path)).unwrap();
-    let plan = Plan::resolve(&scenario, Overrides::default()).unwrap();
+    let mut plan = Plan::resolve(&scenario, Overrides::default()).unwrap();
+    // Even a policer's burst, at ten times the uplink's rate, cannot carry k chunks in this time.
+    let proposer = plan.blocks[0].proposer;
+    add_step(&mut plan, 0.02, proposer, Action::PowerLoss);
     let mut history = Simulation::new(plan).run();
     let (ever, k) = reached(&history, f64::INFINITY);
-    assert!(ever < k && !check(&history).broken(), "{ever} of {k}");
+    assert!(0 < ever && ever < k && !check(&history).broken(), "{ever} of {k}");
     history.records.retain(|record| !matches!(record.event, Event::Reached { .. }));
     assert_eq!(check(&history).get("P3c").unwrap().status(), Status::Broken);
 }
