@@ -37,7 +37,7 @@ pub struct Facts {
 /// A root's acknowledged chunks.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
-    /// The latest slot for which a proposer's header is saved with them, or else is known.
+    /// The latest slot from which they are retained.
     pub slot: Option<Slot>,
     /// Their indexes.
     pub chunks: IndexSet,
@@ -130,7 +130,8 @@ impl Keeper {
             return is_new.then_some(nothing);
         }
         let synced = entry.latest().filter(|lease| lease.on_disk == OnDisk::Synced);
-        let slot = synced.filter_map(|lease| Some(lease.claim.header()?.slot)).max();
+        // A pin that has no slot yet will get this one or a later one.
+        let slot = synced.map(|it| it.claim.slot().unwrap_or(self.ledger.retention.slot())).max();
         let mut most = IndexSet::from(0..entry.k());
         for epoch in members.epochs().iter().filter(|_| self.is_unread()) {
             most.add_all(&members.duty(epoch.first_slot(), entry.commitment.layout()));

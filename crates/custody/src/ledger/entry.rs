@@ -252,8 +252,9 @@ impl Entry {
     /// The particular chunks that are owed: this node's lane, and what it has lost.
     pub fn owed_chunks(&self, config: &Config, members: &Membership) -> IndexSet {
         let mut chunks = self.lost.clone();
-        if let Some(header) = self.header(members).filter(|_| config.upstreams.is_empty()) {
-            chunks.add_all(&members.duty(header.slot, self.commitment.layout()));
+        let slot = self.header(members).map(|header| header.slot).or(self.latest_slot());
+        if let Some(slot) = slot.filter(|_| config.upstreams.is_empty()) {
+            chunks.add_all(&members.duty(slot, self.commitment.layout()));
         }
         chunks
     }
