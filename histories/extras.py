@@ -7,7 +7,8 @@ method for each feature, named `add_` and its word.
 import itertools
 
 EXTRAS = (
-    "backlogs replays backups rolls swaps promotions disks clocks nat releases defaults"
+    "backlogs replays backups rolls swaps promotions disks clocks nat releases defaults "
+    "drains copies twins"
 ).split()
 
 
@@ -18,8 +19,7 @@ def reshape(rng, network, features):
         network.update(retained=None, retention=max(100, -(-600_000 // network["slot_ms"])))
     nodes = range(len(network["habits"]))
     if "releases" in features:
-        share = rng.choice([0.4, 1])
-        network["old"] = [node for node in nodes if rng.random() < share]
+        network["old"] = list(nodes)
     if "backlogs" in features:
         network["archives"] = sorted({*network["archives"], *rng.sample(nodes, 2)})
         # The links must carry a sprint.
@@ -195,7 +195,32 @@ class Extras:
                 hidden.append(node)
 
     def add_releases(self):
-        """Nodes are upgraded at any restart, and then all in turn."""
-        for action in self.of("restart"):
-            action["upgrades"] = self.rng.random() < 0.5
-        self.add_rolls(["kept"])
+        """All nodes begin as the earlier release, and are upgraded together."""
+        (at,) = self.heights(1, 1)
+        self.add(at, "upgrade", signal=self.rng.choice(["TERM", "KILL"]))
+
+    def add_drains(self):
+        """Nodes are drained and wiped among the other faults, and perhaps then all in turn."""
+        rng = self.rng
+        for at in self.heights(2, 4):
+            for node in rng.sample(self.all(), rng.choice([1, 1, 2, 3])):
+                self.add(at, "drain", node=node, seconds=rng.choice([1, 15]), away=rng.choice([0, 5]))
+                if rng.random() < 0.3:
+                    self.add_restart(at + rng.choice([1, 3]), self.base.node(), seconds=0)
+        for at in self.heights(0, 1):
+            nodes = rng.sample(self.all(), len(self.all()))
+            self.add(at, "drain_all", nodes=nodes, goes_on=rng.random() < 0.5)
+
+    def add_copies(self):
+        """A node is set up again from the files of `swell init`."""
+        for at in self.heights(2, 5):
+            self.add(at, "set_up_again", node=self.base.node(), seconds=self.rng.choice([0, 0, 2]))
+
+    def add_twins(self):
+        """A second process has a validator's key, and either of the two is killed or paused."""
+        rng = self.rng
+        for at in self.heights(1, 3):
+            kinds = rng.choices(["kill", "pause", "kill twin", "pause twin"], k=rng.randint(1, 4))
+            steps = [[kind, rng.choice([0.3, 0.9, 2, 5, 8])] for kind in kinds]
+            node, disk = rng.randrange(self.network["validators"]), ["data", "backup", "none"]
+            self.add(at, "twin", node=node, disk=rng.choice(disk), steps=steps)

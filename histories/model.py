@@ -22,12 +22,13 @@ TIMED = {
     "a calm validator loses every turn",
     "a node does not start",
     "a node does not stop cleanly",
-    "a node is ready without its custody",
     "an event never comes",
     "an expired block is called missing",
     "custody is not fetched again",
     "old blocks are not deleted",
 }
+# A publish that fails with one of these has signed nothing.
+REFUSALS = "out_of_turn wrong_time already_signed catching_up draining standby".split()
 TEN_MINUTES = 600
 # A verdict comes before its save, which has this long.
 SAVE_SECONDS = 5
@@ -262,7 +263,7 @@ class Model(World):
         slot, block, number = record["slot"], record["block"], record["node"]
         set, knows_set = set_of(self.sets, slot), self.knows_set(node, slot, record["t0"])
         error = record.get("error")
-        if error in ("out_of_turn", "wrong_time", "already_signed", "catching_up"):
+        if error in REFUSALS:
             self.unrefused[block][slot] -= 1
         signed, signed_at = node.signed.get(slot, (None, 0))
         if record["status"] == 200 or error in ("not_dispersed", "cannot_disperse"):

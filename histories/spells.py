@@ -66,6 +66,11 @@ class Operator(Player):
                 if listed["status"] == 200:
                     details = {"slot": turn["slot"], "block": turn["block"], "disk": disk}
                     self.note("restored", node, since=began, chunks=listed["chunks"], **details)
+            if disk != "kept":
+                await self.check_pins(node, began)
+
+    async def check_pins(self, node, since):
+        raise NotImplementedError
 
     async def do_catch_up(self, action, rng):
         """A node's chain gets every block that it has missed, so many at a time."""

@@ -1,0 +1,165 @@
+"""Checks the promises that outlive a disk: a drain's handover, and the return of a node's pins."""
+# mypy: allow-untyped-calls
+
+import collections
+import dataclasses
+import math
+from typing import Any
+
+from model import Model
+from world import Debt, Node, indexes_of, k_of
+
+Record = dict[str, Any]
+# How long a drain may take in a network with no faults.
+DRAIN_SECONDS = 60
+
+
+@dataclasses.dataclass
+class Drain:
+    """One node's drain, from the first request until it is cancelled or the disk goes."""
+
+    asked_at: float
+    confirmed_at: float = math.inf
+
+
+class Handover(Model):
+    def __init__(self) -> None:
+        super().__init__()
+        self.drains: dict[int, Drain] = {}
+        # The debts of drained nodes, by block. The rest of the network owes these.
+        self.handed: dict[str, list[Debt]] = collections.defaultdict(list)
+        # The debts for supplies that each node had when it last lost its disk.
+        self.lost_pins: dict[int, dict[str, list[Debt]]] = {}
+        self.safe_to_wipe: set[int] = set()
+        self.undrained_loss_at = -math.inf
+
+    def is_due(self, debt: Debt) -> bool:
+        return bool(self.height_at(self.now) <= debt.height or self.now <= debt.time)
+
+    def synced_debts(self, number: int, block: str, since: float | None = None) -> list[Debt]:
+        return [debt for debt in self.debts_of(number, block, since) if debt.run is None]
+
+    def on_custody(self, record: Record, node: Node) -> None:
+        if record.get("chunks") and record["slot"] is None:
+            self.fail(record, "a list of custody names no slot")
+            record = {**record, "slot": 0}
+        super().on_custody(record, node)
+
+    # Lost disks.
+
+    def on_lose_disk(self, record: Record, node: Node) -> None:
+        self.lost_pins[record["node"]] = {
+            block: [debt for debt in debts.values() if debt.why == "supply"]
+            for block, debts in node.debts.items()
+        }
+        self.forget_disk(record["node"], is_safe=record["node"] in self.safe_to_wipe)
+        super().on_lose_disk(record, node)
+
+    def on_swap(self, record: Record, node: Node) -> None:
+        self.forget_disk(record["node"], is_safe=False)
+        super().on_swap(record, node)
+
+    def on_swapped(self, record: Record, node: Node) -> None:
+        self.forget_disk(record["node"], is_safe=False)
+        super().on_swapped(record, node)
+
+    def forget_disk(self, number: int, is_safe: bool) -> None:
+        self.drains.pop(number, None)
+        self.safe_to_wipe.discard(number)
+        if not is_safe:
+            # That disk may have had the only copy that a drain handed over.
+            self.undrained_loss_at = self.now
+            self.handed.clear()
+
+    def pins_to_restore(self, number: int, block: str, since: float) -> list[Debt]:
+        """A validator's lost pins of this block, if another within reach has kept the block."""
+        if self.is_follower(number):
+            return []
+        holders = {*self.sources(number, block, since)} - {number}
+        is_kept = any(it.is_whole for n in holders for it in self.synced_debts(n, block, since))
+        return [debt for debt in self.lost_pins[number][block] if is_kept and self.is_due(debt)]
+
+    def on_repinned(self, record: Record, node: Node) -> None:
+        block = record["block"]
+        if not (debts := self.pins_to_restore(record["node"], block, record["since"])):
+            return
+        self.counts["judged pins"] += 1
+        if len(indexes_of(record["chunks"])) < k_of(block):
+            self.fail(record, "a node is ready without a block that it was supplied with")
+            return
+        for debt in debts:
+            again = dataclasses.replace(debt, since=self.now, facts=(*debt.facts, "restored"))
+            node.debts[block]["restored", debt.height, debt.time] = again
+
+    # Drains.
+
+    def is_draining(self, number: int, since: float) -> bool:
+        return number in self.drains and self.drains[number].confirmed_at < since
+
+    def on_drain(self, record: Record, node: Node) -> None:
+        drain = self.drains.setdefault(record["node"], Drain(record["t0"]))
+        if record["status"] == 200 and record["t0"] > node.disk_since:
+            drain.confirmed_at = min(drain.confirmed_at, record["t"])
+
+    def on_cancelling(self, record: Record, _: Node) -> None:
+        self.drains.pop(record["node"], None)
+        self.safe_to_wipe.discard(record["node"])
+
+    def on_drain_state(self, record: Record, node: Node) -> None:
+        number = record["node"]
+        if record["status"] != 200 or not self.is_draining(number, record["t0"]):
+            return
+        if not record["draining"]:
+            self.fail(record, "a drain is forgotten")
+        elif record["safe_to_wipe"] and self.drains[number].asked_at > self.undrained_loss_at:
+            self.counts["judged drains"] += 1
+            self.safe_to_wipe.add(number)
+            for block in node.debts:
+                self.handed[block] += self.synced_debts(number, block)
+
+    def on_drain_timeout(self, record: Record, _: Node) -> None:
+        number = record["node"]
+        # A validator that has all of the stake has nobody to hand over to.
+        has_peers = all(
+            any(stake and it != number for it, stake in zip(s["members"], s["stakes"], strict=True))
+            for s in self.sets
+        )
+        if has_peers and self.is_served(number, self.now - DRAIN_SECONDS):
+            self.fail(record, "a calm drain does not end", is_timed=True)
+
+    def on_supply(self, record: Record, node: Node) -> None:
+        if record["status"] == 200 and self.is_draining(record["node"], record["t0"]):
+            self.fail(record, "a draining node confirms a block", "supply")
+        if record.get("error") != "draining" or "drains" not in self.features:
+            super().on_supply(record, node)
+
+    def on_status(self, record: Record, node: Node) -> None:
+        if record.get("ready") and self.is_draining(record["node"], record["t0"]):
+            self.fail(record, "a draining node is ready")
+        super().on_status(record, node)
+
+    def owe(
+        self, number: int, block: str, why: str, since: float, base: float, *rest: Any, **more: Any
+    ) -> None:
+        # The receipt of a block that was first published after the drain began is a new promise.
+        if why in ("receipt", "custody") and self.is_draining(number, base):
+            record = {"node": number, "t": since, "block": block}
+            self.fail(record, "a draining node confirms a block", why)
+        super().owe(number, block, why, since, base, *rest, **more)
+
+    def handed_over(self, within: float = math.inf) -> list[str]:
+        """The blocks that the network owes for drained nodes, and for `within` seconds at most."""
+        return [
+            block
+            for block, debts in self.handed.items()
+            if any(map(self.is_due, debts)) and max(map(self.seconds_left, debts)) <= within
+        ]
+
+    def on_census(self, record: Record, _: Node) -> None:
+        """Every node was asked for one chunk. Only a 404 shows that a node lacks it."""
+        debts = [it for it in self.handed.get(record["block"], []) if self.is_due(it)]
+        if debts and (200 in record["statuses"] or {*record["statuses"]} == {404}):
+            self.counts["judged handovers"] += 1
+            if 200 not in record["statuses"]:
+                whys = "+".join(sorted({debt.why for debt in debts}))
+                self.fail(record, "a drained block is lost", f"owed by {whys}")

@@ -1,0 +1,65 @@
+"""Checks that no key signs two roots for a slot, whichever of its processes signs them."""
+# mypy: allow-untyped-calls
+
+import collections
+import math
+from typing import Any
+
+from handover import Handover, Record
+from world import Node
+
+
+class Checker(Handover):
+    """The whole checker: this class adds the last rules to those that it inherits."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        # The roots that each (validator, slot) is known to have signed.
+        self.signatures: dict[tuple[int, int], set[str]] = collections.defaultdict(set)
+        self.twin_until: dict[int, float] = {}
+
+    def on_twin_starts(self, record: Record, _: Node) -> None:
+        self.twin_until[record["node"]] = math.inf
+
+    def on_twin_ends(self, record: Record, _: Node) -> None:
+        self.twin_until[record["node"]] = record["t"]
+
+    def had_twin(self, number: int, since: float) -> bool:
+        return since <= self.twin_until.get(number, -math.inf)
+
+    def owe(
+        self, number: int, block: str, why: str, since: float, base: float, *rest: Any, **more: Any
+    ) -> None:
+        # A certificate names a key, and does not say which of its processes has the chunks.
+        if why != "receipt" or not self.had_twin(number, base):
+            super().owe(number, block, why, since, base, *rest, **more)
+
+    def on_drain_state(self, record: Record, node: Node) -> None:
+        # A twin may confirm a handover, and its disk is then thrown away without a drain.
+        drain = self.drains.get(record["node"])
+        if drain and not any(self.had_twin(number, drain.asked_at) for number in self.twin_until):
+            super().on_drain_state(record, node)
+
+    def add_signature(self, record: Record, signer: int) -> None:
+        roots = self.signatures[signer, record["slot"]]
+        if roots and record["root"] not in roots:
+            self.fail(record, "a key signs two roots for a slot")
+        roots.add(record["root"])
+
+    def on_tempt(self, record: Record, _: Node) -> None:
+        """A process was asked to sign new bytes."""
+        was_signed = bool(self.signatures[record["node"], record["slot"]])
+        self.counts["judged second signatures"] += was_signed and record["status"] != 0
+        if record["status"] == 200:
+            self.add_signature(record, record["node"])
+            self.counts["signatures by twins"] += record["is_twin"]
+
+    def on_publish(self, record: Record, node: Node) -> None:
+        if record["status"] == 200:
+            self.add_signature(record, record["node"])
+        super().on_publish(record, node)
+
+    def on_event(self, record: Record, node: Node) -> None:
+        if record["type"] == "announced":
+            self.add_signature(record, record["proposer"])
+        super().on_event(record, node)
