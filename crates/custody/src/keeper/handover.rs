@@ -119,11 +119,13 @@ impl Keeper {
         let Some(drain) = &mut self.draining.drain else { return };
         drain.retain(|root, added_at| {
             let is_held = ledger.get(root).is_some_and(|entry| !entry.is_bare());
-            !is_follower(cx)
+            // A follower confirms only supplies. Nobody takes those over, so they must expire.
+            let is_pinned = ledger.get(root).is_some_and(|it| it.lease(ClaimKey::Pinned).is_some());
+            (is_pinned || !is_follower(cx))
                 && (is_held || !self.jobs.is_unawaited(root))
                 && promised(now, ledger, root, added_at).is_some()
         });
-        if drain.open().next().is_none() {
+        if drain.open().next().is_none() || is_follower(cx) {
             return;
         }
         let mut spare = (now - drain.began_at).div_duration_f64(WIDEN_EVERY) as usize;
