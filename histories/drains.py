@@ -29,10 +29,10 @@ class Drainer(Operator):
         if node and op == "backup":
             self.drains_in_backups -= {node.number}
             self.drains_in_backups |= {node.number} & self.draining
-        elif node and op in ("lose_disk", "swap") and details["disk"] == "old":
-            if node.number in self.drains_in_backups - self.draining:
-                self.draining.add(node.number)
-                self.spawn(self.cancel_drain(node), self.faults)
+        is_restore = op in ("lose_disk", "swap") and details["disk"] == "old"
+        if node and is_restore and node.number in self.drains_in_backups - self.draining:
+            self.draining.add(node.number)
+            self.spawn(self.cancel_drain(node), self.faults)
         return super().note(op, node, **details)
 
     async def supply_fresh(self, nodes: list[Node], rng: random.Random) -> None:
@@ -99,7 +99,8 @@ class Drainer(Operator):
         chain = self.chains[node.number]
         while node.is_up or chain.is_faulted:
             if not chain.is_faulted:
-                if (await self.call("cancel", node, "DELETE", "/v1/drain"))["status"] == 200:
+                answer = await self.call("cancel", node, "DELETE", "/v1/drain")
+                if answer["status"] == 200:
                     break
             await asyncio.sleep(0.1)
         self.draining.remove(node.number)

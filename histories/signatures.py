@@ -16,7 +16,14 @@ class Checker(Handover):
         super().__init__()
         # The roots that each (validator, slot) is known to have signed.
         self.signatures: dict[tuple[int, int], set[str]] = collections.defaultdict(set)
+        # The nodes that are known to have seen such a header, and have not lost their disks since.
+        self.witnesses: dict[tuple[int, int], set[int]] = collections.defaultdict(set)
         self.twin_until: dict[int, float] = {}
+
+    def forget_disk(self, number: int, is_safe: bool) -> None:
+        for witnesses in self.witnesses.values():
+            witnesses.discard(number)
+        super().forget_disk(number, is_safe)
 
     def on_twin_starts(self, record: Record, _: Node) -> None:
         self.twin_until[record["node"]] = math.inf
@@ -41,10 +48,16 @@ class Checker(Handover):
             super().on_drain_state(record, node)
 
     def add_signature(self, record: Record, signer: int) -> None:
-        roots = self.signatures[signer, record["slot"]]
+        turn = signer, record["slot"]
+        roots, witnesses = self.signatures[turn], self.witnesses[turn]
         if roots and record["root"] not in roots:
-            self.fail(record, "a key signs two roots for a slot")
+            if witnesses:
+                self.fail(record, "a key signs two roots for a slot")
+            else:
+                # docs/guarantees.md assumes that this does not happen.
+                self.counts["second signatures after every witness lost its disk"] += 1
         roots.add(record["root"])
+        witnesses.update([record["node"]], (it for it, _ in record.get("receipts", [])))
 
     def on_tempt(self, record: Record, _: Node) -> None:
         """A process was asked to sign new bytes."""

@@ -89,7 +89,7 @@ class Player(Drainer):
         shutil.rmtree(f"{home}/data", ignore_errors=True)
         shutil.copytree(f"{node.home}-init", home, dirs_exist_ok=True)
         copy = ["cp", "-rT", f"{node.home}/{disk}", f"{home}/data"]
-        subprocess.run(copy, stderr=subprocess.DEVNULL)
+        subprocess.run(copy, stderr=subprocess.DEVNULL, check=False)
         flags = [str(flag).replace(node.home, home) for flag in node.flags]
         return Node(number, home, node.key, [*flags, "--api", f"127.0.0.1:{PORT + number}"])
 
