@@ -242,11 +242,11 @@ impl Keeper {
     fn keep_sets(&mut self, cx: &mut Cx) {
         let (now, calendar, retention) = (cx.now, cx.members.calendar(), &self.ledger.retention);
         let expired = || self.ledger.in_slots(0..retention.oldest()).map(|(_, lease)| lease);
-        let saved = || expired().filter(|it| it.signed().is_some() && it.on_disk != OnDisk::Absent);
+        let saved = || expired().filter(|it| it.on_disk != OnDisk::Absent);
         let first_owed = saved().find(|lease| lease.is_owed(now, retention));
         let is_needed =
             || self.is_refilling() || self.requests.values().any(|it| now - it.since >= LONG_WAIT);
-        let mut held = saved().next().and_then(|it| it.claim.slot()).unwrap_or(retention.oldest());
+        let mut held = saved().find_map(|it| Some(it.signed()?.slot)).unwrap_or(retention.oldest());
         let mut outrun = None;
         if cx.config.slots_follow_clock {
             // A clock that has leapt may be put right, so its slots count only once they have stood.

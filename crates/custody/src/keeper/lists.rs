@@ -4,16 +4,17 @@
 //! lists. A block of an expired slot always needs that third, and its copy is listed only for as long as those
 //! peers still owed it. Otherwise nodes would renew each other's copies for ever.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use swell_types::quorum::Weight;
+use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{
     HEADERS_PER_PAGE, Items, MAX_PAGES, ROOTS_PER_MESSAGE, Ranges, Repair, Sequel, Topic,
 };
 use swell_types::{
-    BlockId, Checked, Claim, ClaimKey, Dropped, Header, Offence, PeerId, Slot, Time,
+    BlockId, Checked, Claim, ClaimKey, Dropped, Epoch, Header, Offence, PeerId, Slot, Time,
 };
 
 use super::repairing::Round;
@@ -34,6 +35,20 @@ enum Support {
     /// They may all lie, but this node can hear no more: it is a follower, or its own stake completes the third.
     Likely,
     IncludesHonest,
+}
+
+/// True if a past slot may have had a validator set that this node was in, and was not given again after a wipe.
+/// It then cannot know its lane, and keeps the whole block. That is needless if the set that it knows has all the
+/// block's listers, and over two thirds of today's stake.
+fn may_lack_set(cx: &Cx, slot: Slot, listers: impl IntoIterator<Item = PeerId>) -> bool {
+    let current = cx.members.current_epoch();
+    let explains_all = |epoch: &Arc<Epoch>| {
+        listers.into_iter().all(|peer| epoch.validator(peer).is_some())
+            && Weight::of(current, quorum::validators(epoch)).is_supermajority()
+    };
+    slot < current.first_slot()
+        && !cx.members.is_outside()
+        && !cx.members.epoch_of(slot).is_some_and(explains_all)
 }
 
 impl Keeper {
@@ -195,6 +210,14 @@ impl Keeper {
             }
             self.count_refusal(cx, &header);
         }
+        if is_awaited
+            && may_lack_set(cx, header.slot, [peer])
+            && self.servable(root).is_empty()
+            && let Some(entry) = self.ledger.get_mut(root)
+        {
+            entry.is_verdict_due = true;
+            self.review(cx, root);
+        }
         if self.jobs.is_unawaited(root) {
             self.repairing.known = None;
         }
@@ -252,6 +275,7 @@ impl Keeper {
         let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
         let epoch = cx.members.epoch_of(header.slot);
         let is_for_others = !is_follower(cx)
+            && !may_lack_set(cx, header.slot, candidate.listers())
             && epoch.is_some_and(|epoch| {
                 epoch.find(&cx.members.key()).is_none()
                     && epoch.may_propose(header.slot, &header.proposer)

@@ -40,9 +40,11 @@ pub(super) const LINGER: Duration = Duration::from_secs(2);
 /// Readiness waits this long for a dialled peer to link: briefly if a quorum has answered and nothing is in doubt.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(750);
 const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+/// A node that has lost pins outlasts a dial's longest back-off, since its last records may have few keepers.
+const DIAL_PATIENCE_AFTER_LOSS: Duration = Duration::from_secs(7);
 /// Readiness waits this long for a linked peer's list, and longer for each item, up to a limit.
 const LIST_PATIENCE: Duration = Duration::from_secs(5);
-const LIST_PATIENCE_WITHOUT_QUORUM: Duration = Duration::from_secs(20);
+const LONG_LIST_PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE_PER_ITEM: Duration = Duration::from_millis(20);
 const MAX_LIST_PATIENCE: Duration = Duration::from_secs(120);
 /// A longer gap between ticks is a pause of the process. A node that has had no answer for twice this long is cut off.
@@ -412,9 +414,10 @@ impl Keeper {
             is_owed && !it.listers.is_empty() && self.ledger.get(it.header.id().root).is_none()
         });
         let (for_dial, for_list) = match has_quorum {
+            _ if state.pins.has_learnt() => (DIAL_PATIENCE_AFTER_LOSS, LONG_LIST_PATIENCE),
             true if !state.is_in_doubt => (BRIEF_DIAL_PATIENCE, LIST_PATIENCE),
             true => (DIAL_PATIENCE, LIST_PATIENCE),
-            false => (DIAL_PATIENCE, LIST_PATIENCE_WITHOUT_QUORUM),
+            false => (DIAL_PATIENCE, LONG_LIST_PATIENCE),
         };
         let is_coming = |(began_at, items): (Time, u32)| {
             cx.now - began_at < MAX_LIST_PATIENCE.min(for_list + PATIENCE_PER_ITEM * items)

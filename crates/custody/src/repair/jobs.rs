@@ -241,6 +241,10 @@ impl Jobs {
             job.stalled += elapsed;
             let is_offered = job.progress.offered >= job.need.commitment.layout().k();
             let (turn, patience) = match job.need.header {
+                // A slow holder may be busy with this node's other blocks, so only its budget counts.
+                _ if is_offered && job.wait == Wait::Awaited && !job.listers.is_empty() => {
+                    (TURN, Duration::MAX)
+                }
                 _ if is_offered => (TURN, LONG_PATIENCE),
                 None if job.listers.is_empty() => {
                     [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into()

@@ -92,6 +92,10 @@ impl Passes {
         self.learnt_at = Some(now);
     }
 
+    pub fn has_learnt(&self) -> bool {
+        self.learnt_at.is_some()
+    }
+
     pub fn on_signature_checked(&mut self) {
         self.checks += 1;
     }

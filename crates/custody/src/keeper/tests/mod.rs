@@ -237,6 +237,20 @@ fn readiness_stops_waiting_for_a_withheld_block_and_repair_goes_on() {
 }
 
 #[test]
+fn readiness_waits_for_a_slow_holder_as_long_as_it_delivers() {
+    let mut net = Net::new(4, 0, by_default);
+    let roots = Vec::from_iter((0..12).map(|_| supplied(&mut net, [0, 1])));
+    net.nodes[0].withholds = true;
+    net.wipe(1);
+    for root in roots {
+        assert!(!net.run_until(30, |net| !net.keeper(1).status().refilling));
+        net.nodes[0].serves.insert(root);
+    }
+    net.wait_until_ready(1);
+    assert_eq!(net.nodes[1].disk.roots.len(), 12);
+}
+
+#[test]
 fn one_liar_cannot_have_a_block_kept() {
     let mut net = Net::new(7, 0, by_default);
     net.nodes[0].is_cut_off = true;

@@ -36,6 +36,8 @@ pub struct Node {
     pub is_cut_off: bool,
     /// True if it lists and offers its chunks, and sends none.
     pub withholds: bool,
+    /// It sends these roots even if it withholds.
+    pub serves: BTreeSet<Root>,
     stored: BTreeMap<Root, IndexSet>,
     fetches: BTreeMap<Root, Fetch>,
     /// The blocks that it has fetched for a peer, and serves to it from memory.
@@ -320,7 +322,11 @@ impl Net {
                 chunks.insert_run(0..commitment.layout().n());
             }
             offered.add_all(&chunks);
-            given.add_all(&if holder.withholds { IndexSet::EMPTY } else { chunks });
+            given.add_all(&if holder.withholds && !holder.serves.contains(&root) {
+                IndexSet::EMPTY
+            } else {
+                chunks
+            });
         }
         let report = match goal {
             Goal::Chunks(chunks) if chunks.is_subset(&given) => Report::Chunks(
