@@ -42,4 +42,5 @@ within 6 s, on real processes.
 - A follower that lost its validator, and kept only a link to its own follower, stayed caught up. Ignoring a looped summary is not
   enough; it must also end the earlier conclusion.
 - Two of four nodes that are behind make a quorum with the first other that answers, and that one alone is under a third. A pin would
-  then take the old slot. An answer that goes beyond what a third confirms now completes a poll only 10 s later.
+  then take the old slot. Letting such an answer count 10 s later only put the loss off, and within the leeway it still cost up to 30 of 100
+  short slots. A poll now needs a quorum that has been no further than the slot which it gives.

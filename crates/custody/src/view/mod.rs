@@ -31,7 +31,7 @@ const POLL_GAP: Duration = Duration::from_millis(1500);
 pub struct Poll {
     /// Every answer is to a question that was sent at this time or later.
     pub asked_at: Time,
-    /// The highest slot that over a third of the stake has ever reached.
+    /// No validator of the quorum has ever been beyond this slot. Liars can raise it only by the leeway.
     pub reached: Slot,
 }
 

@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use swell_types::quorum::{self, Quorum, Weight};
 use swell_types::seam::Links;
@@ -17,9 +16,6 @@ use crate::links;
 
 /// A member of a large set is partitioned if it has fewer live links than this.
 const FEWEST_LINKS: usize = 8;
-/// A validator that has been further than a third confirms may be right. Its answer completes a poll only
-/// this much later, so that the slower validators can confirm it first.
-const OUTLIER_DELAY: Duration = Duration::from_secs(10);
 
 /// What one validator has last said.
 #[derive(Clone, Debug, Default)]
@@ -368,14 +364,15 @@ impl Tally<'_> {
 
         let last_live =
             *members.calendar().live(reached.max(local.reached).max(members.slot())).end();
-        let counts_from = |answer: &Answer| match answer.state.reached > last_live {
-            true => answer.asked_at.before(OUTLIER_DELAY),
-            false => answer.asked_at,
-        };
+        // A validator that has been much further may be right, so its answer does not complete the poll.
+        let is_near = |answer: &Answer| answer.state.reached <= last_live;
+        let near = self.answers().filter(|it| is_near(it.1)).map(|it| it.1.state.reached);
+        let reached = near.fold(reached, Slot::max);
+        let counts_from = |answer: &Answer| is_near(answer).then_some(answer.asked_at);
         let answered_at =
             |epoch: &Epoch, are_enough: &dyn Fn(&[PeerId]) -> bool| match are_enough(&[]) {
                 true => Some(self.now),
-                false => self.greatest(epoch, counts_from, are_enough),
+                false => self.greatest(epoch, counts_from, are_enough).flatten(),
             };
         let mut asked_at = answered_at(in_force, &|peers| self.are_quorum(in_force, peers));
         for epoch in self.later_than(in_force) {

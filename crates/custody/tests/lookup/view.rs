@@ -58,7 +58,13 @@ fn the_smaller_side_is_outvoted_until_all_have_the_set() {
             net.run(4.0);
             net.give_set(0..count * given / 10, 1);
             net.advance(0..count, 1);
-            net.run(if count > 128 { 130.0 } else { 5.0 });
+            net.run(5.0);
+            // A node most of whose contacts agree with it asks one stranger a second.
+            for _ in 0..if count > 128 { count } else { 0 } {
+                if !net.view(loser).rosters().outvoted {
+                    net.run(1.0);
+                }
+            }
             let case = format!("{given} tenths of {count}, {public} with addresses");
             assert!(net.view(loser).rosters().outvoted && !net.is_caught_up(loser), "{case}");
             assert!(!net.view(winner).rosters().outvoted && net.is_caught_up(winner), "{case}");
@@ -199,7 +205,7 @@ fn two_nodes_that_are_behind_do_not_complete_a_poll_with_the_first_that_is_not()
     net.tamper = Box::new(|from, _, _| from != 3);
     let supplied_at = net.now;
     net.supply(0, &block(0));
-    net.run(8.0);
+    net.run(30.0);
     assert!(net.view(0).last_poll().is_none_or(|poll| poll.asked_at < supplied_at));
     net.tamper = Box::new(|_, _, _| true);
     net.run(2.0);
