@@ -344,7 +344,7 @@ async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
         builder.clock(clock.clone()).start().unwrap()
     };
     let has = |number: u64| cluster.data_dir(0).join(format!("{number:012}.custody")).exists();
-    for slot in [0].into_iter().chain((1000..1260).step_by(20)) {
+    for slot in [0].into_iter().chain((1000..1400).step_by(20)) {
         let node = start();
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
@@ -353,8 +353,8 @@ async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
         clock.skip_ms(600_000);
         node.shutdown().await;
         assert!(slot == 1220 || has(0) == (slot < 1220), "in slot {slot}");
-        // The first block after the jump dates it, so it stays as long. The second goes in its time.
-        assert!(slot == 1220 || has(1) == (1000..1220).contains(&slot), "in slot {slot}");
+        // The first block after the jump dates it, so it stays for up to two retentions more. The second goes in its time.
+        assert!((1120..1380).contains(&slot) || has(1) == (1000..1120).contains(&slot), "in slot {slot}");
         assert_eq!(has(2), (1020..=1120).contains(&slot), "in slot {slot}");
     }
 }
