@@ -248,16 +248,18 @@ impl Store {
         if index >= IndexSet::LIMIT {
             return Ok(None);
         }
-        let was_incomplete = self.is_incomplete();
-        match self.custody.read(root, (index..index + 1).into())?.pop() {
-            // A scan may have begun, and may have ended, during the read.
-            None if was_incomplete
-                || self.is_incomplete()
-                || self.indexes(root).contains(index) =>
-            {
-                Err(io::Error::other("part of the custody is still unread"))
+        loop {
+            let was_incomplete = self.is_incomplete();
+            if let Some(chunk) = self.custody.read(root, (index..index + 1).into())?.pop() {
+                return Ok(Some(chunk));
             }
-            chunk => Ok(chunk),
+            // A scan may have begun during the read, or a scan or a save may have brought the chunk.
+            let now = self.custody.index();
+            if was_incomplete || now.segments.last_unscanned().is_some() {
+                return Err(io::Error::other("part of the custody is still unread"));
+            } else if !now.chunks(root, Part::present).contains(index) {
+                return Ok(None);
+            }
         }
     }
 
