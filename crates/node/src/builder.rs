@@ -464,7 +464,6 @@ impl Builder {
             timetable,
             chain_slot: given_slot,
             failed_drain_marks: 0,
-            was_standby: false,
             now,
             next_chores: now.real,
             preparation,

@@ -20,15 +20,11 @@ impl Visit for Line {
     fn record_debug(&mut self, field: &Field, value: &dyn std::fmt::Debug) {
         self.0 += &format!("{field}={value:?} ");
     }
-
-    fn record_bool(&mut self, field: &Field, value: bool) {
-        self.0 += &format!("{field} is {value} ");
-    }
 }
 
 impl Subscriber for Blocking {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.target().starts_with("swell_protocol::catalog")
+        metadata.target().starts_with("swell_live::catalog")
     }
 
     fn event(&self, event: &Event<'_>) {
@@ -67,8 +63,8 @@ async fn blocks_move_while_the_subscriber_is_stalled_and_it_hears_of_them_afterw
 
     let is_whole = |line: &&String| {
         line.contains("message=a header is admitted block=BlockId { slot: 1,")
-            && line.ends_with("is_scheduled is true ")
+            && line.ends_with(&format!("root: {root:?} }} "))
     };
     eventually(async || LINES.lock().unwrap().iter().filter(is_whole).count() == 4).await;
-    assert!(LINES.lock().unwrap().iter().all(|line| line.starts_with("swell_protocol::catalog")));
+    assert!(LINES.lock().unwrap().iter().all(|line| line.starts_with("swell_live::catalog")));
 }

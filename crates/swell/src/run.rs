@@ -120,7 +120,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         tracing_subscriber::fmt::layer().with_writer(move || writer.clone()).with_target(false);
     let lines =
         if args.log_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
-    tracing_subscriber::registry().with(lines).with(args.log).init();
+    tracing_subscriber::registry().with(lines).with(with_protocol_parts(args.log)).init();
 
     let outcome = serve(daemon, args.settings);
     log.finish();
@@ -132,4 +132,12 @@ fn serve(daemon: Daemon, settings: Settings) -> Result<ExitCode> {
     let has_changed = || !settings.clone().load().is_ok_and(|now| now == config);
     swell_node::daemon::run(daemon, Builder::from_config(&config)?, &config, has_changed)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// The target `swell_protocol` also stands for the crates that it joins, unless the filter names them.
+fn with_protocol_parts(filter: Targets) -> Targets {
+    const PARTS: [&str; 3] = ["swell_live", "swell_custody", "swell_signing"];
+    let level_of = |name| filter.iter().find(|&(target, _)| target == name).map(|it| it.1);
+    let inherited = |part| Some((part, level_of(part).or(level_of("swell_protocol"))?));
+    filter.clone().with_targets(PARTS.into_iter().filter_map(inherited))
 }

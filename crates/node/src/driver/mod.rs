@@ -77,8 +77,6 @@ pub struct Driver {
     pub first_slot: Option<Slot>,
     /// How often the disk has refused the drain mark.
     pub failed_drain_marks: u64,
-    /// True if the log says that this process stands by.
-    pub was_standby: bool,
     /// In real time.
     pub tick: Duration,
     pub now: Now,
@@ -176,7 +174,6 @@ impl Driver {
         }
         self.take_disk_news();
         self.retry_reads();
-        self.log_standby();
         self.addresses.expire_lookups(self.now.real, &mut self.transport);
         let mut pause = CHORE_INTERVAL;
         if let Some(timetable) = &self.timetable {

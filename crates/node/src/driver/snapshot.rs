@@ -64,16 +64,6 @@ impl Driver {
         ];
         causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
     }
-
-    /// Logs each change of role. An embedded node has no daemon that would log its readiness.
-    pub(super) fn log_standby(&mut self) {
-        let is_standby = self.swarm().is_standby();
-        match (std::mem::replace(&mut self.was_standby, is_standby), is_standby) {
-            (false, true) => tracing::warn!("{STANDBY}"),
-            (true, false) => tracing::info!("the other node with this key has gone; taking over"),
-            _ => {}
-        }
-    }
 }
 
 impl Status {

@@ -354,7 +354,10 @@ async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
         node.shutdown().await;
         assert!(slot == 1220 || has(0) == (slot < 1220), "in slot {slot}");
         // The first block after the jump dates it, so it stays for up to two retentions more. The second goes in its time.
-        assert!((1120..1380).contains(&slot) || has(1) == (1000..1120).contains(&slot), "in slot {slot}");
+        assert!(
+            (1120..1380).contains(&slot) || has(1) == (1000..1120).contains(&slot),
+            "in slot {slot}"
+        );
         assert_eq!(has(2), (1020..=1120).contains(&slot), "in slot {slot}");
     }
 }

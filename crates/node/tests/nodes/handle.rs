@@ -155,8 +155,11 @@ async fn a_slot_gets_one_block_even_if_the_disk_is_lost_and_the_slot_is_told_lat
     std::fs::remove_dir_all(cluster.data_dir(0)).unwrap();
     nodes[0] = cluster.builder(0).start().unwrap();
     // Its peers have told it of the block, which is far ahead of its slot.
-    eventually(async || nodes[0].status().await.unwrap().counters.dropped["future_header"] > 2)
-        .await;
+    eventually(async || {
+        let status = nodes[0].status().await.unwrap();
+        status.counters.dropped["future_header"] > 0 && status.swarm.peer_rosters.heard == 3
+    })
+    .await;
     let behind = nodes[0].publish(0, "zero").await.map(drop).unwrap_err().to_string();
     assert!(behind.contains("not yet caught up"), "{behind}");
     // With nobody left to ask, the refusals below rest on what it remembers.

@@ -124,7 +124,11 @@ fn stop(running: Running) {
 #[ignore = "it needs an earlier release in $SWELL_OLD: .ci/run runs it"]
 fn directories_of_an_earlier_release_open_whole_after_one_coordinated_restart() {
     let old = fs::canonicalize(env::var_os("SWELL_OLD").expect("SWELL_OLD is not set")).unwrap();
-    let mut site = Site { chain: Chain(Network::empty()), old: Some(old.clone()), certified: Mutex::default() };
+    let mut site = Site {
+        chain: Chain(Network::empty()),
+        old: Some(old.clone()),
+        certified: Mutex::default(),
+    };
     let port = site.chain.0.port;
     let init = format!("init --validators {NODES} --out net --port {port} --slot-ms 1000");
     assert!(site.command(&init).output().unwrap().status.success());
