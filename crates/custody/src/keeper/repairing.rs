@@ -42,7 +42,8 @@ const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(750);
 const DIAL_PATIENCE: Duration = Duration::from_secs(3);
 /// A node that has lost pins outlasts a dial's longest back-off, since its last records may have few keepers.
 const DIAL_PATIENCE_AFTER_LOSS: Duration = Duration::from_secs(7);
-/// Readiness waits this long for a linked peer's list, and longer for each item, up to a limit.
+/// Readiness waits this long for a linked peer's list, or twice as long as the quorum took. With no quorum
+/// it waits longer, and longer still for each item, up to a limit.
 const LIST_PATIENCE: Duration = Duration::from_secs(5);
 const LONG_LIST_PATIENCE: Duration = Duration::from_secs(20);
 const PATIENCE_PER_ITEM: Duration = Duration::from_millis(20);
@@ -92,6 +93,8 @@ pub(super) struct Repairing {
     is_behind: bool,
     /// True if peers list a block that too few of them vouch for.
     is_in_doubt: bool,
+    /// When this round had read a quorum's lists.
+    quorum_at: Option<Time>,
     /// The validator that was last dialled for a routine comparison.
     visiting: Option<PeerId>,
     ticked_at: Time,
@@ -123,6 +126,7 @@ impl Repairing {
             is_partitioned: false,
             is_behind: false,
             is_in_doubt: false,
+            quorum_at: None,
             visiting: None,
             ticked_at: now,
             compare_at: now + COMPARE_EVERY,
@@ -139,7 +143,10 @@ impl Repairing {
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.blocks.on_link_down(peer);
         self.pins.on_link_down(peer);
-        self.dialled.remove(&peer);
+        // Once there is a quorum, a peer gains no time by linking again.
+        if self.quorum_at.is_none() {
+            self.dialled.remove(&peer);
+        }
     }
 
     /// True if this round has read all that it needs from a peer.
@@ -268,6 +275,7 @@ impl Keeper {
         let state = &mut self.repairing;
         state.blocks.reset();
         state.dialled.clear();
+        state.quorum_at = None;
         state.stale_before = cx.now;
         if !is_follower(cx) {
             state.round = Round::Listing;
@@ -413,14 +421,18 @@ impl Keeper {
                 self.ledger.retention.is_owed(cx.now, Some(it.header.slot), it.owed_until);
             is_owed && !it.listers.is_empty() && self.ledger.get(it.header.id().root).is_none()
         });
-        let (for_dial, for_list) = match has_quorum {
-            _ if state.pins.has_learnt() => (DIAL_PATIENCE_AFTER_LOSS, LONG_LIST_PATIENCE),
-            true if !state.is_in_doubt => (BRIEF_DIAL_PATIENCE, LIST_PATIENCE),
-            true => (DIAL_PATIENCE, LIST_PATIENCE),
-            false => (DIAL_PATIENCE, LONG_LIST_PATIENCE),
+        let for_dial = match () {
+            _ if state.pins.has_learnt() => DIAL_PATIENCE_AFTER_LOSS,
+            _ if has_quorum && !state.is_in_doubt => BRIEF_DIAL_PATIENCE,
+            _ => DIAL_PATIENCE,
         };
+        state.quorum_at = has_quorum.then(|| state.quorum_at.unwrap_or(cx.now));
         let is_coming = |(began_at, items): (Time, u32)| {
-            cx.now - began_at < MAX_LIST_PATIENCE.min(for_list + PATIENCE_PER_ITEM * items)
+            let patience = match state.quorum_at {
+                Some(at) => LIST_PATIENCE.max(2 * (at - began_at)),
+                None => MAX_LIST_PATIENCE.min(LONG_LIST_PATIENCE + PATIENCE_PER_ITEM * items),
+            };
+            cx.now - state.quorum_at.map_or(began_at, |at| began_at.min(at + for_dial)) < patience
         };
         let is_awaited =
             |&peer: &PeerId| match [&state.blocks, &state.pins].map(|it| it.progress(peer)) {
