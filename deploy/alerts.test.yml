@@ -35,6 +35,8 @@ tests:
       - { series: 'swell_store_damaged_chunks_total{instance="sick"}', values: 0+0x20 3+0x19 }
       - { series: 'swell_transport_dropped_total{instance="well",reason="mismatch"}', values: 0+0x35 1+0x4 }
       - { series: 'swell_transport_dropped_total{instance="sick",reason="mismatch"}', values: 0+5x40 }
+      - { series: 'swell_transport_dropped_total{instance="well",reason="no_common_version"}', values: 0+0x35 1+0x4 }
+      - { series: 'swell_transport_dropped_total{instance="sick",reason="no_common_version"}', values: 0+5x40 }
       - { series: 'swell_offences_total{instance="well",kind="bad_chunk"}', values: 0+0x40 }
       - { series: 'swell_offences_total{instance="sick",kind="bad_chunk"}', values: 0+1x40 }
     promql_expr_test:
@@ -51,6 +53,6 @@ tests:
           - { labels: '{alertname="SwellOwnBlockNotDispersed",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellSocketOverflowing",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellCustodyDamaged",instance="sick"}', value: 1 }
-          - { labels: '{alertname="SwellIncompatiblePeers",instance="sick"}', value: 1 }
+          - { labels: '{alertname="SwellIncompatiblePeers",instance="sick"}', value: 2 }
           - { labels: '{alertname="SwellPeerMisbehaving",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellProposerMisbehaving",instance="sick"}', value: 1 }

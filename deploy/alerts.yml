@@ -88,7 +88,7 @@ groups:
           description: It fetches them again, but the disk should be checked.
 
       - alert: SwellIncompatiblePeers
-        expr: increase(swell_transport_dropped_total{reason="mismatch"}[5m]) > 0
+        expr: increase(swell_transport_dropped_total{reason=~"mismatch|no_common_version"}[5m]) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
