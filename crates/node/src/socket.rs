@@ -19,6 +19,37 @@ pub const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 /// The most that the kernel hands over in one piece, when it merges a peer's datagrams.
 const MERGED_BYTES: usize = 1 << 16;
 
+/// The UDP payload that every path must carry: IPv6's minimum MTU, less the IP and UDP headers.
+pub(crate) const BASE_DATAGRAM_BYTES: usize = 1280 - 48;
+
+/// True if a send failed because the datagram exceeds the MTU of the interface or the route.
+pub(crate) fn is_too_long(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EMSGSIZE)
+}
+
+/// Asks the kernel whether a socket that is bound to `local_ip` can reach `remote`. Nothing is sent.
+pub(crate) fn has_route(local_ip: IpAddr, remote: SocketAddr) -> bool {
+    let destination = destination(local_ip, remote).into();
+    bind((local_ip, 0).into()).and_then(|socket| socket.connect(&destination)).is_ok()
+}
+
+fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+/// `remote` in the form that a socket which is bound to `local_ip` takes.
+fn destination(local_ip: IpAddr, mut remote: SocketAddr) -> SocketAddr {
+    if let (IpAddr::V4(ip), true) = (remote.ip(), local_ip.is_ipv6()) {
+        remote.set_ip(ip.to_ipv6_mapped().into());
+    }
+    remote
+}
+
 /// The two ends of a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -50,7 +81,8 @@ pub trait Socket: Send {
     /// The most datagrams that one burst may have.
     fn max_segments(&self) -> usize;
 
-    /// Sends a burst. After an error it counts as dropped.
+    /// Sends a burst. After an error it counts as dropped. After `EMSGSIZE` the node sends shorter
+    /// datagrams to that peer.
     fn send(&mut self, now: Instant, burst: Burst<'_>) -> io::Result<()>;
 
     /// Hands over a batch of datagrams, one at a time, and says whether more may be waiting. It is
@@ -80,12 +112,7 @@ pub struct UdpSocket {
 impl UdpSocket {
     /// Binds to `address`. `[::]` takes IPv4 as well.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.bind(&address.into())?;
-        Self::adopt(socket.into())
+        Self::adopt(bind(address)?.into())
     }
 
     /// Takes over a socket that is already bound.
@@ -98,8 +125,32 @@ impl UdpSocket {
         let state = UdpSocketState::new((&socket).into())?;
         let (max_segments, buffers) =
             (state.max_gso_segments(), vec![0; BATCH_SIZE * MERGED_BYTES]);
-        Ok(Self { socket, state, local_addr, max_segments, buffers })
+        let socket = Self { socket, state, local_addr, max_segments, buffers };
+        socket.enforce_route_mtu(true);
+        Ok(socket)
     }
+
+    /// Sets whether the kernel refuses datagrams that exceed a route's MTU, which it has from its
+    /// configuration, a router advertisement or ICMP. The interface's MTU always applies.
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "socket2 lacks these options")]
+    fn enforce_route_mtu(&self, enforce: bool) {
+        use std::os::fd::AsRawFd;
+        // Both families use the same values.
+        let mode = if enforce { libc::IP_PMTUDISC_DO } else { libc::IP_PMTUDISC_PROBE };
+        let (fd, length) = (self.socket.as_raw_fd(), size_of_val(&mode) as libc::socklen_t);
+        // An IPv4 socket refuses the second option, and does not need it.
+        for (level, name) in [
+            (libc::IPPROTO_IP, libc::IP_MTU_DISCOVER),
+            (libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER),
+        ] {
+            // SAFETY: the descriptor is open, and the kernel reads only the `length` bytes of `mode`.
+            unsafe { libc::setsockopt(fd, level, name, (&raw const mode).cast(), length) };
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn enforce_route_mtu(&self, _enforce: bool) {}
 
     /// The receive buffer that the kernel granted.
     pub fn receive_buffer_bytes(&self) -> io::Result<usize> {
@@ -128,28 +179,10 @@ impl UdpSocket {
         }
         count == BATCH_SIZE
     }
-}
 
-impl Socket for UdpSocket {
-    fn fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
-    }
-
-    fn local_addr(&self) -> SocketAddr {
-        self.local_addr
-    }
-
-    fn max_segments(&self) -> usize {
-        self.max_segments
-    }
-
-    fn send(&mut self, _now: Instant, burst: Burst<'_>) -> io::Result<()> {
-        let mut destination = burst.route.remote;
-        if let (IpAddr::V4(ip), true) = (destination.ip(), self.local_addr.is_ipv6()) {
-            destination.set_ip(ip.to_ipv6_mapped().into());
-        }
+    fn send_burst(&mut self, burst: Burst<'_>) -> io::Result<()> {
         let transmit = Transmit {
-            destination,
+            destination: destination(self.local_addr.ip(), burst.route.remote),
             ecn: None,
             contents: burst.bytes,
             segment_size: Some(burst.segment_bytes).filter(|&bytes| bytes < burst.bytes.len()),
@@ -167,6 +200,32 @@ impl Socket for UdpSocket {
         }
         self.max_segments = 1;
         Ok(())
+    }
+}
+
+impl Socket for UdpSocket {
+    fn fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.local_addr
+    }
+
+    fn max_segments(&self) -> usize {
+        self.max_segments
+    }
+
+    fn send(&mut self, _now: Instant, burst: Burst<'_>) -> io::Result<()> {
+        let outcome = self.send_burst(burst);
+        if burst.segment_bytes > BASE_DATAGRAM_BYTES || !outcome.as_ref().is_err_and(is_too_long) {
+            return outcome;
+        }
+        // Anybody can forge ICMP, so it must not stop the shortest datagrams (RFC 9000, 14.2.1).
+        self.enforce_route_mtu(false);
+        let outcome = self.send_burst(burst);
+        self.enforce_route_mtu(true);
+        outcome
     }
 
     fn receive(&mut self, _now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {

@@ -4,7 +4,7 @@
 //! afresh for every dial, on threads that exist only if the roster has names.
 
 use std::collections::{BTreeMap, HashSet};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
 use crate::prints::EpochPrint;
+use crate::socket::has_route;
 use crate::transport::Transport;
 use crate::{Error, MAX_FUTURE_EPOCHS, Upstream, ValidatorSet};
 
@@ -55,15 +56,16 @@ pub struct AddressBook {
     numeric: HashSet<SocketAddr>,
     /// How many lookups are under way.
     lookups: usize,
-    look_up: fn(&str, bool, usize) -> Option<SocketAddr>,
+    look_up: fn(&str, IpAddr, usize) -> Option<SocketAddr>,
     mailer: Mailer,
 }
 
 #[derive(Default)]
 struct Name {
     address: Option<SocketAddr>,
-    /// Each dial tries the next of a name's addresses.
-    dials: usize,
+    /// Which of the name's addresses is dialled. A failed dial moves on to the next.
+    turn: usize,
+    was_looked_up: bool,
     /// There is one lookup for each peer at most.
     looking: bool,
     was_slow: bool,
@@ -254,21 +256,22 @@ impl AddressBook {
         if name.looking {
             return;
         }
-        let (mailer, turn, look_up) = (self.mailer.clone(), name.dials, self.look_up);
-        let dual_stack = transport.socket().local_addr().is_ipv6();
+        let turn = name.turn + usize::from(transport.has_failed_dial(peer));
+        let (mailer, look_up) = (self.mailer.clone(), self.look_up);
+        let local_ip = transport.socket().local_addr().ip();
         let lookup = move || {
-            let found = look_up(&address, dual_stack, turn);
+            let found = look_up(&address, local_ip, turn);
             let was_slow = Instant::now() > deadline;
             mailer.send_blocking(move |driver| {
                 let (addresses, transport) = (&mut driver.addresses, &mut driver.transport);
                 addresses.lookups -= 1;
                 let name = addresses.names.entry(peer).or_default();
                 let changed = found.is_some() && found != name.address;
-                if found.is_none() && name.dials == 0 {
+                if !std::mem::replace(&mut name.was_looked_up, true) && found.is_none() {
                     tracing::warn!(address, "cannot resolve a validator's name; check the roster");
                 }
-                (name.address, name.dials, name.looking, name.was_slow) =
-                    (found.or(name.address), turn + 1, false, was_slow);
+                (name.address, name.turn, name.looking, name.was_slow) =
+                    (found.or(name.address), turn, false, was_slow);
                 name.release(peer, transport);
                 if changed {
                     transport.list(addresses.listed());
@@ -290,11 +293,17 @@ fn keys_of(set: &ValidatorSet) -> impl Iterator<Item = PublicKey> {
     set.roster.validators().iter().map(|validator| validator.key)
 }
 
-fn look_up(name: &str, dual_stack: bool, turn: usize) -> Option<SocketAddr> {
-    let mut found: Vec<_> =
-        name.to_socket_addrs().ok()?.filter(|address| dual_stack || address.is_ipv4()).collect();
+fn look_up(name: &str, local_ip: IpAddr, turn: usize) -> Option<SocketAddr> {
+    choose(name.to_socket_addrs().ok()?.collect(), local_ip, turn)
+}
+
+/// Takes turns among the addresses that have a route. If none has, one may appear during the dial.
+fn choose(mut found: Vec<SocketAddr>, local_ip: IpAddr, turn: usize) -> Option<SocketAddr> {
     found.sort();
-    Some(found[turn.checked_rem(found.len())?])
+    found.retain(|address| local_ip.is_ipv6() || address.is_ipv4());
+    let routed = Vec::from_iter(found.iter().copied().filter(|&to| has_route(local_ip, to)));
+    let choices = if routed.is_empty() { found } else { routed };
+    Some(choices[turn.checked_rem(choices.len())?])
 }
 
 #[cfg(test)]
@@ -306,6 +315,18 @@ mod tests {
     use crate::UdpSocket;
     use crate::driver::inbox;
     use crate::transport::Kind;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn an_address_with_no_route_is_chosen_only_if_there_is_no_other() {
+        // The kernel gives an ordinary socket no route to a broadcast address.
+        let [first, second, unrouted] =
+            ["127.0.0.1:1", "127.0.0.1:2", "127.255.255.255:1"].map(|it| it.parse().unwrap());
+        let local_ip = IpAddr::from([127, 0, 0, 1]);
+        let chosen = [0, 1, 2].map(|turn| choose(vec![unrouted, second, first], local_ip, turn));
+        assert_eq!(chosen, [first, second, first].map(Some));
+        assert_eq!(choose(vec![unrouted], local_ip, 0), Some(unrouted));
+    }
 
     #[test]
     fn a_hung_resolver_does_not_hold_a_dial() {

@@ -12,8 +12,7 @@ use swell_protocol::Time;
 
 use super::budget::{Budget, Cap, Priority, Rate};
 
-/// The burst pays for all the trials of a narrow path, which take 9.3 kB. The rate pays for a
-/// question and an answer twice a second.
+/// The burst pays for the MTU probes that show a path to be narrow, twice over. They take 6.3 kB.
 const BYTES: Rate = Rate::per_second(500, 16_000);
 
 /// Acknowledgements grow with traffic, so this many wire bytes of packets earn one byte more.
@@ -50,8 +49,8 @@ impl Allowance {
         self.frames.spend_many(now, FRAMES, frames)
     }
 
-    /// Whether we may send the peer these bytes, whatever the cap says.
-    pub fn spend_bytes(&mut self, now: Time, bytes: usize) -> bool {
+    /// Whether we may send the peer these bytes.
+    fn spend_bytes(&mut self, now: Time, bytes: usize) -> bool {
         self.bytes.spend_many(now, BYTES, bytes)
     }
 

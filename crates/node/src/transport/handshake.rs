@@ -13,13 +13,13 @@ use std::time::Duration;
 
 use quinn_proto::{ConnectionError, ConnectionHandle, Incoming, TransportErrorCode};
 use swell_protocol::live::Input;
-use swell_protocol::wire::VERSIONS;
 use swell_protocol::{PeerId, PublicKey};
 
 use super::allowance::Allowance;
 use super::budget::Priority;
 use super::gate::Admission;
 use super::session::Stage;
+use super::version::VERSION;
 use super::{
     Kind, NO_COMMON_VERSION, OVER_ALLOWANCE, REPLACED, STRANGER, Transport, WARNINGS, quic,
 };
@@ -78,8 +78,14 @@ impl Transport {
     pub fn fail_dial(&mut self, peer: PeerId) {
         if !self.by_peer.contains_key(&peer) {
             self.wire.counters.failed_dials += 1;
+            self.unreached.insert(peer);
             self.inputs.push_back(Input::Disconnected(peer));
         }
+    }
+
+    /// True if a dial to the peer has failed, and no connection with it has been made since.
+    pub fn has_failed_dial(&self, peer: PeerId) -> bool {
+        self.unreached.contains(&peer)
     }
 
     pub(super) fn accept(&mut self, now: Now, incoming: Incoming) {
@@ -122,6 +128,17 @@ impl Transport {
     pub(super) fn connected(&mut self, now: Now, handle: ConnectionHandle) {
         let Some(session) = &mut self.sessions[handle.0] else { return };
         let remote = session.remote();
+        let Some(kind) = quic::kind(&session.connection) else {
+            // The other end gets our last handshake packet, so that it can tell its operator too.
+            session.flush(now, &mut self.wire);
+            self.wire.counters.dropped.no_common_version += 1;
+            let complaint = format!(
+                "the node there speaks none of our wire versions (this node speaks only \
+                 {VERSION}); compare `swell --version`, and upgrade the older node"
+            );
+            self.warn(now, remote, &complaint);
+            return self.lose(now, handle, NO_COMMON_VERSION);
+        };
         let was_accepted = session.stage == Stage::Accepting;
         let key = quic::peer_key(&session.connection).filter(|&key| key != self.key);
         let (peer, complaint) = match session.stage {
@@ -130,14 +147,9 @@ impl Transport {
                 "the node there has another key than the roster gives; check its address",
             ),
             _ => (
-                key.and_then(|key| {
-                    let validator = self.epochs.iter().find_map(|epoch| epoch.find(&key));
-                    let is_taken = |seat| self.by_peer.contains_key(&seat);
-                    match quic::kind(&session.connection) {
-                        Some(Kind::Validator) => validator,
-                        Some(Kind::Follower) => self.seats.take(key, is_taken),
-                        None => validator.or_else(|| self.seats.take(key, is_taken)),
-                    }
+                key.and_then(|key| match kind {
+                    Kind::Validator => self.epochs.iter().find_map(|epoch| epoch.find(&key)),
+                    Kind::Follower => self.seats.take(key, |seat| self.by_peer.contains_key(&seat)),
                 }),
                 "refused a key that is not in the roster; if it is a validator's, update the \
                  roster, and if it is to follow this node, add it to `followers`",
@@ -147,19 +159,6 @@ impl Transport {
             self.wire.counters.dropped.stranger += 1;
             self.warn(now, remote, complaint);
             return self.lose(now, handle, STRANGER);
-        };
-        let Some(version) = quic::version(&session.connection) else {
-            // The other end gets our last handshake packet, so that it can tell its operator too.
-            session.flush(now, &mut self.wire);
-            self.wire.counters.dropped.no_common_version += 1;
-            let complaint = format!(
-                "the node there speaks none of our wire versions, {} to {}; \
-                 compare `swell --version`, and upgrade the older node",
-                VERSIONS.start(),
-                VERSIONS.end(),
-            );
-            self.warn(now, remote, &complaint);
-            return self.lose(now, handle, NO_COMMON_VERSION);
         };
         if was_accepted && !self.allowance(peer).spend_connection(now.time) {
             return self.cut_off(now, handle);
@@ -177,11 +176,12 @@ impl Transport {
             self.gate.finished(session.origin);
         }
         let allowance = self.allowances.remove(&peer).unwrap_or_default();
-        session.open(peer, packet_bytes, version, allowance);
+        session.open(peer, packet_bytes, allowance);
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
+        self.unreached.remove(&peer);
         self.wire.counters.handshakes += 1;
-        self.inputs.push_back(Input::Connected { peer, packet_bytes, version: version.0 });
+        self.inputs.push_back(Input::Connected { peer, packet_bytes, version: VERSION });
     }
 
     /// A peer's allowance, whether or not it has a connection.

@@ -6,18 +6,18 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use swell_protocol::PeerId;
 use swell_protocol::live::Input;
+use swell_protocol::wire::Packet;
+use swell_protocol::{PeerId};
 
 use super::endpoint::MAX_DATAGRAM_BYTES;
-use super::version::Version;
 
 /// A piece is copied if it would keep more than this much else in memory. A full chunk never does.
 const MAX_PINNED_BYTES: usize = 128;
 
 enum Entry {
     Ready(Input),
-    Packet(PeerId, Version, Bytes),
+    Packet(PeerId, Bytes),
 }
 
 #[derive(Default)]
@@ -28,8 +28,8 @@ impl Inputs {
         self.0.push_back(Entry::Ready(input));
     }
 
-    pub fn push_packet(&mut self, peer: PeerId, version: Version, bytes: Bytes) {
-        self.0.push_back(Entry::Packet(peer, version, bytes));
+    pub fn push_packet(&mut self, peer: PeerId, bytes: Bytes) {
+        self.0.push_back(Entry::Packet(peer, bytes));
     }
 
     /// All but the packets.
@@ -41,12 +41,12 @@ impl Inputs {
     }
 
     pub fn pop_front(&mut self) -> Option<Input> {
-        let (peer, version, bytes) = match self.0.pop_front()? {
+        let (peer, bytes) = match self.0.pop_front()? {
             Entry::Ready(input) => return Some(input),
-            Entry::Packet(peer, version, bytes) => (peer, version, bytes),
+            Entry::Packet(peer, bytes) => (peer, bytes),
         };
         let buffer_bytes = bytes.len().max(MAX_DATAGRAM_BYTES);
-        let Ok(mut packet) = version.decode(bytes) else { return Some(Input::Malformed(peer)) };
+        let Ok(mut packet) = Packet::decode(bytes) else { return Some(Input::Malformed(peer)) };
         // A piece is a slice of the buffer that brought it, and the limits on memory count only the piece.
         if let Some(piece) = &mut packet.piece
             && piece.bytes.len() + MAX_PINNED_BYTES < buffer_bytes

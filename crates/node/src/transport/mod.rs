@@ -7,14 +7,17 @@
 //! |---|---|
 //! | `quic` | how peers prove their keys, and how QUIC is kept quiet |
 //! | `endpoint` | connection identifiers, and resets that only the node itself can send |
-//! | `version` | which wire version a connection uses |
+//! | `version` | how peers agree on the chain, the wire version and the kind of link |
 //! | `handshake` | when to dial, and which connections to keep |
 //! | `gate` | whose handshakes get our time |
 //! | `pass` | how a dial shows whose it is, wherever it comes from |
 //! | `allowance` | what one key may make us send and do |
 //! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
-//! | `path` | what to do with packets that a path cannot carry |
+//! | `window` | how many packets may be unacknowledged |
+//! | `frame` | what a DATAGRAM frame holds |
+//! | `path` | whether a path's MTU is too small for whole packets |
+//! | `fragments` | how packets are split and joined |
 //! | `inputs` | when packets are decoded, and what they keep in memory |
 //! | `probe` | how to ask who is at an address |
 //! | `wire` | the count of bytes and drops |
@@ -22,6 +25,8 @@
 mod allowance;
 mod budget;
 mod endpoint;
+mod fragments;
+mod frame;
 mod gate;
 mod handshake;
 mod inputs;
@@ -33,9 +38,10 @@ mod session;
 #[cfg(test)]
 mod tests;
 mod version;
+mod window;
 mod wire;
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
@@ -44,7 +50,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Event};
 use swell_protocol::live::Input;
-use swell_protocol::wire::{MAX_PACKET_BYTES, Packet, VERSIONS};
+use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
 use swell_protocol::{ChainId, Epoch, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
@@ -57,7 +63,7 @@ use gate::Gate;
 use handshake::Dial;
 use inputs::Inputs;
 use pass::Passes;
-use path::LinkTrust;
+use path::AccessLink;
 pub use probe::{Probed, probe};
 use quic::QuicClock;
 pub use quic::QuicSettings;
@@ -87,8 +93,6 @@ pub struct Transport {
     key: PublicKey,
     /// Their validators may connect.
     epochs: Vec<Arc<Epoch>>,
-    /// Whether they have changed since the last flush.
-    has_new_epochs: bool,
     /// So may these followers.
     pub seats: Seats,
     settings: QuicSettings,
@@ -106,6 +110,8 @@ pub struct Transport {
     /// One for each peer at most.
     dials: VecDeque<Dial>,
     next_dials: Time,
+    /// The peers whose last dial ended without a connection.
+    unreached: BTreeSet<PeerId>,
     /// Since when the socket has had more than we have read.
     backlog_since: Option<Time>,
     /// Sessions that may have something to send.
@@ -116,13 +122,13 @@ pub struct Transport {
     inputs: Inputs,
     batch: Vec<(Route, BytesMut)>,
     scratch: BytesMut,
-    trust: LinkTrust,
+    access_link: AccessLink,
     warnings: Budget,
 }
 
 impl Transport {
     pub fn new(chain: &ChainId, key: &SecretKey, kind: Kind, socket: Box<dyn Socket>) -> Self {
-        let settings = QuicSettings::speaking(chain, key, VERSIONS, Some(kind));
+        let settings = QuicSettings::speaking(chain, key, version::VERSION, kind);
         Self::with_settings(key.public(), settings, socket)
     }
 
@@ -130,7 +136,6 @@ impl Transport {
         Self {
             key,
             epochs: Vec::new(),
-            has_new_epochs: false,
             seats: Seats::default(),
             endpoint: settings.endpoint(),
             passes: settings.passes(),
@@ -143,13 +148,14 @@ impl Transport {
             allowances: BTreeMap::new(),
             dials: VecDeque::new(),
             next_dials: Time::ZERO,
+            unreached: BTreeSet::new(),
             backlog_since: None,
             active: Vec::new(),
             deadline: Time::NEVER,
             inputs: Inputs::default(),
             batch: Vec::new(),
             scratch: BytesMut::new(),
-            trust: LinkTrust::default(),
+            access_link: AccessLink::default(),
             warnings: Budget::default(),
         }
     }
@@ -162,27 +168,12 @@ impl Transport {
         self.passes.welcome(keys().map(|(key, _)| key));
         self.gate.set_keys(keys());
         self.epochs = epochs;
-        self.has_new_epochs = true;
         self.gate.set_listed(addresses);
     }
 
     /// Changes only which addresses come first.
     pub fn list(&mut self, addresses: HashSet<SocketAddr>) {
         self.gate.set_listed(addresses);
-    }
-
-    /// Ends the connections of followers whose keys have joined the roster, unless they have said that
-    /// they follow. A joiner of an earlier release sees a link that works, and may have no address. It
-    /// dials again, and is then let in as a validator.
-    fn unseat_validators(&mut self, now: Now) {
-        let is_validator = |key| self.epochs.iter().any(|epoch| epoch.find(&key).is_some());
-        let is_unsaid = |session: &Session| quic::kind(&session.connection).is_none();
-        let joined = (self.by_peer.iter())
-            .filter(|(peer, _)| self.seats.key_of(**peer).is_some_and(is_validator))
-            .filter(|(_, handle)| self.sessions[handle.0].as_deref().is_some_and(is_unsaid));
-        for handle in Vec::from_iter(joined.map(|(_, &handle)| handle)) {
-            self.lose(now, handle, DONE);
-        }
     }
 
     /// Limits all that is sent beyond the protocol's packets to the bytes of so many handshakes.
@@ -248,7 +239,8 @@ impl Transport {
     pub fn send(&mut self, now: Now, peer: PeerId, packet: &Packet) {
         let open = self.by_peer.get(&peer).and_then(|&handle| {
             let session = self.sessions[handle.0].as_mut()?;
-            (!session.connection.is_handshaking()).then_some((handle, session))
+            let is_open = matches!(session.stage, Stage::Unconfirmed(_) | Stage::Settled(_));
+            is_open.then_some((handle, session))
         });
         let Some((handle, session)) = open else {
             self.wire.counters.dropped.unsendable += 1;
@@ -258,15 +250,12 @@ impl Transport {
             self.scratch.reserve(SCRATCH_BYTES);
         }
         session.send(now, &mut self.wire, &mut self.scratch, packet);
-        session.try_path(now, &mut self.wire, self.trust.is_in_doubt());
+        session.probe_path(now, &mut self.wire, &self.access_link);
         self.activate(handle);
     }
 
     /// Runs the timers that are due, and sends all that is ready.
     pub fn flush(&mut self, now: Now) {
-        if std::mem::take(&mut self.has_new_epochs) {
-            self.unseat_validators(now);
-        }
         if self.backlog_since.is_none_or(|since| now.time - since > BACKLOG_PATIENCE) {
             if now.time >= self.deadline {
                 self.expire(now);
@@ -363,7 +352,7 @@ impl Transport {
             // datagram with the protocol's first packet.
             session.flush(now, &mut self.wire);
         }
-        match session.receive(now, &mut self.wire, &mut self.trust, &mut self.inputs) {
+        match session.receive(now, &mut self.wire, &mut self.access_link, &mut self.inputs) {
             Ok(()) => self.activate(handle),
             Err(Overdrawn) => self.cut_off(now, handle),
         }

@@ -1,272 +1,184 @@
-//! Packets that are too long for a path: finding that out, splitting them and joining them again.
+//! Path MTU discovery for the sending direction of one connection, after RFC 8899.
 //!
-//! A path is taken to carry 1,500 bytes from the first packet on. After a datagram longer than any
-//! that is known to have arrived, the sender asks whether it did. Three noes in a row make the path
-//! narrow, and packets are then split to fit the 1,280 bytes that every path carries. Now and then
-//! one is still sent whole, so a wrong verdict does not last. Unlike QUIC's own discovery this needs
-//! no prompt acknowledgements.
+//! There are only two sizes. Either the path carries the longest datagram that QUIC may write, or it
+//! is *narrow* and packets are split to fit an MTU of 1,280. A size in between would not be safe,
+//! because quinn adds ACK frames and padding to any datagram that has room for them.
 //!
-//! Finding that out with a block's chunks makes the block late, so a new path may first be tried with
-//! padding. What is narrow is nearly always one end's own link. So a node tries its paths only until
-//! a few in a row have proved wide, or when the other end's trial has failed.
+//! A path is assumed to carry full-size datagrams until there is evidence against it:
 //!
-//! A datagram whose first byte has its top bit clear is a whole packet. The others are:
+//! - **The kernel refuses a datagram** as too long. The path is narrow at once.
+//! - **Long datagrams are lost** (black hole detection). The sender samples the longest UDP datagram
+//!   in flight, and checks QUIC's acknowledgements for it. This sends no extra bytes. Three lost
+//!   samples in a row make the path narrow.
 //!
-//! | bytes | meaning |
-//! |---|---|
-//! | `80 id:u32 index count bytes..` | fragment `index` of the `count` that make packet `id` |
-//! | `81 length:u16` | has a datagram this long arrived just now? |
-//! | `82 length:u16`, `83 length:u16` | no, yes |
-//! | `84 zeros..` | padding |
+//! A *probe* is a sample that risks no data: a full-size datagram of padding. A short query follows
+//! it, so the result is known in one round trip. Probes test a path that is new or suspect, and find
+//! out when a narrow path has recovered. journal/path-mtu.md has the measurements.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes, BytesMut};
-use swell_codec::PACKET_CHUNK_BYTES;
 use swell_protocol::Time;
-use swell_protocol::wire::{MAX_PACKET_BYTES, Malformed};
 
-const FRAGMENT: u8 = 0x80;
-const ASK: u8 = 0x81;
-const NO: u8 = 0x82;
-const YES: u8 = 0x83;
-const PADDING: u8 = 0x84;
-const FRAGMENT_HEADER_BYTES: usize = 7;
+use crate::socket::BASE_DATAGRAM_BYTES;
 
-/// What fits in QUIC's smallest UDP payload, of 1,200 bytes.
-pub const NARROW_BYTES: usize = 1168;
+/// After this many losses in a row, packets are split and a probe checks that decision. A wrong
+/// decision costs the probe, and 5% more bytes for one round trip.
+const LOSSES_TO_SPLIT: u8 = 3;
 
-const MAX_FRAGMENTS: usize = MAX_PACKET_BYTES.div_ceil(NARROW_BYTES - FRAGMENT_HEADER_BYTES);
+/// A sample with no news for this long counts as lost. A later acknowledgement corrects that.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// A packet's fragments are sent together, so only reordering leaves several packets unfinished.
-const MAX_UNFINISHED: usize = 4;
+/// A narrow path is probed again after this long and this many split packets. Probes therefore add
+/// under 2% to its traffic.
+const REPROBE_AFTER: (Duration, u32) = (Duration::from_secs(2), 64);
 
-/// At 5% loss, three noes are wrong about once in 8,000 paths.
-const NOES_TO_NARROW: u8 = 3;
+/// After this many successful probes in a row, new paths are no longer probed.
+const PROBES_TO_TRUST: u8 = 4;
 
-/// A question with no answer is asked again after this.
-const ASK_AGAIN: Duration = Duration::from_millis(500);
-
-/// A narrow path loses one packet this often, to find out whether it still is narrow.
-const RETRY_WIDE: Duration = Duration::from_secs(2);
-
-/// Routes change, so a yes is good for this long. Any datagram that might not fit is then asked about.
-const YES_LASTS: Duration = Duration::from_secs(4);
-
-/// A question follows its datagram at once, but may be overtaken. Arrivals count for one or two of these.
-const JUST_NOW: Duration = Duration::from_secs(1);
-
-/// The shortest packet that holds a full chunk.
-const TRIAL_BYTES: usize = PACKET_CHUNK_BYTES + 9;
-
-/// Enough for a verdict, though some questions are lost too.
-const MAX_TRIALS: u8 = 2 * NOES_TO_NARROW;
-
-/// After so many wide paths in a row, a node takes its own link to be wide.
-const WIDE_TO_TRUST: u8 = 4;
-
-/// What all paths together say about this node's own link.
+/// What the probes of all connections show about this node's access link, which is where a small
+/// MTU nearly always is.
 #[derive(Default)]
-pub struct LinkTrust {
-    /// How many long datagrams in a row peers have said arrived.
-    wide_in_a_row: u8,
+pub struct AccessLink {
+    arrived_in_a_row: u8,
 }
 
-impl LinkTrust {
-    pub fn answered(&mut self, arrived: bool) {
-        self.wide_in_a_row = if arrived { self.wide_in_a_row.saturating_add(1) } else { 0 };
-    }
-
-    pub fn is_in_doubt(&self) -> bool {
-        self.wide_in_a_row < WIDE_TO_TRUST
+impl AccessLink {
+    fn is_trusted(&self) -> bool {
+        self.arrived_in_a_row >= PROBES_TO_TRUST
     }
 }
 
-/// What a datagram turned out to be.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Received {
-    /// A whole packet, or the last missing part of one.
-    Packet(Bytes),
-    /// A question, to which this is the answer.
-    Reply(Bytes),
-    /// A fragment, for which an unfinished packet had to be given up.
-    Displaced,
-    /// The answer to our last question.
-    Answer { arrived: bool },
-    /// Something that needs nothing more.
-    Noted,
+/// A long datagram whose fate is not yet known.
+#[derive(Clone, Copy)]
+struct Sample {
+    bytes: usize,
+    packet_number: u64,
+    deadline: Time,
 }
 
-/// Both directions of one connection's path.
+#[derive(Default)]
 pub struct Path {
-    wide_bytes: usize,
-    proven_bytes: usize,
-    proven_until: Time,
-    noes: u8,
-    /// The length that was last refused.
-    refused_bytes: usize,
-    ask_after: Time,
-    /// The length that we last asked about, until it is answered. No other answer counts.
-    asked_bytes: Option<usize>,
-    trials_left: u8,
-    /// Whether a long datagram has been lost, in either direction.
-    doubted: bool,
-    /// Wide enough never to come round: two packets spliced would get an honest peer banned.
-    next_id: u32,
-    /// The longest datagram of late, and when it came.
-    longest_heard: (usize, Time),
-    unfinished: VecDeque<(u32, Vec<Option<Bytes>>)>,
+    sample: Option<Sample>,
+    /// How many samples in a row were lost.
+    losses: u8,
+    /// The length of the last lost sample. A shorter datagram's arrival does not reset `losses`.
+    lost_bytes: usize,
+    /// True once any long datagram is known to have arrived.
+    is_tested: bool,
+    /// True if the kernel or the peer has reported a drop since `losses` was reset, or a probe from
+    /// the peer was lost. An outage causes none of these.
+    has_report: bool,
+    probe_id: u16,
+    /// The UDP length of the last probe, until its reply comes.
+    probe_bytes: Option<usize>,
+    probed_at: Option<Time>,
+    splits_since_probe: u32,
+    /// The last probe that came from the peer.
+    peer_probe_id: Option<u16>,
 }
 
 impl Path {
-    /// A path on which QUIC allows datagrams of `wide_bytes`, which is [`NARROW_BYTES`] or more.
-    pub fn new(wide_bytes: usize) -> Self {
-        Self {
-            wide_bytes,
-            proven_bytes: NARROW_BYTES,
-            proven_until: Time::NEVER,
-            noes: 0,
-            refused_bytes: 0,
-            ask_after: Time::ZERO,
-            asked_bytes: None,
-            trials_left: MAX_TRIALS,
-            doubted: false,
-            next_id: 0,
-            longest_heard: (0, Time::ZERO),
-            unfinished: VecDeque::new(),
-        }
+    /// True if packets must be split to fit the smallest MTU.
+    pub fn must_split(&self) -> bool {
+        self.losses >= LOSSES_TO_SPLIT
     }
 
+    /// True if packets are split and the cause is not an outage. Operators see this.
     pub fn is_narrow(&self) -> bool {
-        self.noes >= NOES_TO_NARROW
+        self.must_split() && self.has_report
     }
 
-    /// The longest datagram to use now, for a packet of this length.
-    pub fn limit(&self, now: Time, packet_bytes: usize) -> usize {
-        let trial = now >= self.ask_after && packet_bytes >= self.refused_bytes;
-        if self.is_narrow() && !trial { NARROW_BYTES } else { self.wide_bytes }
+    pub fn on_split(&mut self) {
+        self.splits_since_probe = self.splits_since_probe.saturating_add(1);
     }
 
-    /// The fragments of a packet that is longer than `limit`.
-    pub fn split(&mut self, packet: &[u8], limit: usize) -> Vec<Bytes> {
-        self.next_id = self.next_id.wrapping_add(1);
-        let parts = packet.chunks(limit - FRAGMENT_HEADER_BYTES);
-        let count = parts.len() as u8;
-        let id = self.next_id.to_be_bytes();
-        let fragment = |(index, part)| [&[FRAGMENT][..], &id, &[index, count], part].concat();
-        (0..count).zip(parts).map(fragment).map(Bytes::from).collect()
-    }
-
-    /// The question to send, in a UDP datagram of its own, after a datagram of this length.
-    pub fn question(&mut self, now: Time, sent_bytes: usize) -> Option<Bytes> {
-        if now < self.ask_after || sent_bytes <= NARROW_BYTES {
-            return None;
-        }
-        (sent_bytes > self.proven_bytes || now >= self.proven_until).then(|| {
-            self.ask_after = now + if self.is_narrow() { RETRY_WIDE } else { ASK_AGAIN };
-            self.ask(sent_bytes)
-        })
-    }
-
-    /// Padding and its question, if the path is untried and it, or this node's link, is in doubt.
-    pub fn trial(&mut self, now: Time, link_in_doubt: bool) -> Option<[Bytes; 2]> {
-        let wanted = self.trials_left > 0 && (link_in_doubt || self.doubted) && !self.is_narrow();
-        (wanted && now >= self.ask_after).then(|| {
-            self.trials_left -= 1;
-            self.ask_after = now + ASK_AGAIN;
-            let mut padding = vec![0; TRIAL_BYTES.min(self.wide_bytes)];
-            padding[0] = PADDING;
-            let question = self.ask(padding.len());
-            [padding.into(), question]
-        })
-    }
-
-    pub fn receive(&mut self, now: Time, datagram: Bytes) -> Result<Received, Malformed> {
-        let (longest, heard) = self.longest_heard;
-        if datagram.len() >= if now - heard < JUST_NOW { longest } else { NARROW_BYTES } {
-            self.longest_heard = (datagram.len(), now);
-        }
-        match *datagram {
-            [first, ..] if first < FRAGMENT => Ok(Received::Packet(datagram)),
-            [FRAGMENT, a, b, c, d, index, count, ..] => {
-                let id = u32::from_be_bytes([a, b, c, d]);
-                // A slice would keep the socket's whole buffer alive for as long as the peer likes.
-                let part = Bytes::copy_from_slice(&datagram[FRAGMENT_HEADER_BYTES..]);
-                self.join(id, index.into(), count.into(), part)
-            }
-            [kind @ ASK..=YES, high, low] => {
-                let bytes = usize::from(u16::from_be_bytes([high, low]));
-                if kind == ASK {
-                    let arrived = longest >= bytes && now - heard < 2 * JUST_NOW;
-                    self.doubted |= !arrived;
-                    return Ok(Received::Reply(frame(if arrived { YES } else { NO }, bytes)));
-                }
-                if self.asked_bytes.take_if(|asked| *asked == bytes).is_none() {
-                    return Ok(Received::Noted);
-                }
-                self.answered(now, bytes, kind == YES);
-                Ok(Received::Answer { arrived: kind == YES })
-            }
-            [PADDING, ..] => Ok(Received::Noted),
-            _ => Err(Malformed),
+    /// Records the UDP length of a datagram that has left.
+    pub fn on_sent(&mut self, now: Time, bytes: usize, packet_number: u64) {
+        if bytes > self.sample.map_or(BASE_DATAGRAM_BYTES, |sample| sample.bytes) {
+            let deadline = self.sample.map_or(now + SAMPLE_TIMEOUT, |sample| sample.deadline);
+            self.sample = Some(Sample { bytes, packet_number, deadline });
         }
     }
 
-    fn ask(&mut self, bytes: usize) -> Bytes {
-        self.asked_bytes = Some(bytes);
-        frame(ASK, bytes)
+    /// Records that the kernel refused a datagram as too long for the interface or the route. Only
+    /// a datagram of `full_bytes` can reverse this, not the acknowledgements of those sent earlier.
+    pub fn on_refused(&mut self, full_bytes: usize) {
+        self.losses = self.losses.max(LOSSES_TO_SPLIT);
+        self.has_report = true;
+        self.on_lost(full_bytes);
     }
 
-    fn answered(&mut self, now: Time, bytes: usize, arrived: bool) {
-        self.doubted |= !arrived;
-        if arrived {
-            self.trials_left = 0;
-            self.proven_bytes = bytes;
-            self.proven_until = now + YES_LASTS;
-            if bytes >= self.refused_bytes {
-                self.noes = 0;
-            }
+    /// Records the longest newly acknowledged datagram, and the highest acknowledged packet number.
+    pub fn on_acknowledged(&mut self, longest_bytes: usize, packet_number: u64) {
+        self.on_arrived(longest_bytes);
+        self.lose_sample_if(|sample| sample.packet_number <= packet_number);
+    }
+
+    /// Gives up on a sample that is overdue. An idle path needs no timer: call this before sending.
+    pub fn expire(&mut self, now: Time) {
+        self.lose_sample_if(|sample| sample.deadline <= now);
+    }
+
+    /// The identifier of the probe to send now, if one is due.
+    pub fn probe_due(&self, now: Time, link: &AccessLink) -> Option<u16> {
+        let waited = |span| self.probed_at.is_none_or(|at| now - at >= span);
+        let is_due = if self.losses > LOSSES_TO_SPLIT {
+            waited(REPROBE_AFTER.0) && self.splits_since_probe >= REPROBE_AFTER.1
         } else {
-            self.noes = self.noes.saturating_add(1);
-            self.refused_bytes = bytes;
-            self.proven_bytes = self.proven_bytes.min(bytes.saturating_sub(1));
-        }
-        self.ask_after = if self.is_narrow() { now + RETRY_WIDE } else { now };
-    }
-
-    fn join(
-        &mut self,
-        id: u32,
-        index: usize,
-        count: usize,
-        part: Bytes,
-    ) -> Result<Received, Malformed> {
-        if index >= count || count > MAX_FRAGMENTS {
-            return Err(Malformed);
-        }
-        let found = self.unfinished.iter().position(|(i, parts)| *i == id && parts.len() == count);
-        let mut parts = match found.and_then(|at| self.unfinished.remove(at)) {
-            Some((_, parts)) => parts,
-            None => vec![None; count],
+            let is_suspect = self.has_report || self.must_split();
+            let is_unknown = !self.is_tested && !link.is_trusted();
+            (is_suspect || is_unknown) && (self.probe_bytes.is_none() || waited(SAMPLE_TIMEOUT))
         };
-        parts[index] = Some(part);
-        if parts.iter().all(Option::is_some) {
-            let length = parts.iter().flatten().map(Bytes::len).sum();
-            let mut packet = BytesMut::with_capacity(length);
-            parts.into_iter().flatten().for_each(|part| packet.put(part));
-            return Ok(Received::Packet(packet.freeze()));
-        }
-        let displaced = self.unfinished.len() == MAX_UNFINISHED;
-        if displaced {
-            self.unfinished.pop_front();
-        }
-        self.unfinished.push_back((id, parts));
-        Ok(if displaced { Received::Displaced } else { Received::Noted })
+        is_due.then(|| self.probe_id.wrapping_add(1))
     }
-}
 
-fn frame(kind: u8, bytes: usize) -> Bytes {
-    let [high, low] = (bytes as u16).to_be_bytes();
-    Bytes::copy_from_slice(&[kind, high, low])
+    /// Records a probe and the UDP length that it had.
+    pub fn on_probe_sent(&mut self, now: Time, id: u16, bytes: usize) {
+        (self.probe_id, self.probe_bytes, self.probed_at) = (id, Some(bytes), Some(now));
+        self.splits_since_probe = 0;
+    }
+
+    /// Records the peer's reply. Only the first reply to the last probe counts.
+    pub fn on_reply(&mut self, id: u16, arrived: bool, link: &mut AccessLink) {
+        let Some(bytes) = self.probe_bytes.take_if(|_| id == self.probe_id) else { return };
+        if arrived {
+            link.arrived_in_a_row = link.arrived_in_a_row.saturating_add(1);
+            self.on_arrived(bytes);
+        } else {
+            link.arrived_in_a_row = 0;
+            self.has_report = true;
+            self.lose_sample_if(|sample| sample.bytes >= bytes);
+        }
+    }
+
+    pub fn on_peer_probe(&mut self, id: u16) {
+        self.peer_probe_id = Some(id);
+    }
+
+    /// Says whether the peer's probe arrived. If not, this direction is suspect too.
+    pub fn on_query(&mut self, id: u16) -> bool {
+        let arrived = self.peer_probe_id == Some(id);
+        self.has_report |= !arrived;
+        arrived
+    }
+
+    fn on_arrived(&mut self, bytes: usize) {
+        self.sample.take_if(|sample| sample.bytes <= bytes);
+        if bytes > BASE_DATAGRAM_BYTES && bytes >= self.lost_bytes {
+            (self.losses, self.lost_bytes) = (0, 0);
+            (self.is_tested, self.has_report) = (true, false);
+        }
+    }
+
+    fn lose_sample_if(&mut self, is_lost: impl FnOnce(&Sample) -> bool) {
+        if let Some(sample) = self.sample.filter(is_lost) {
+            self.on_lost(sample.bytes);
+        }
+    }
+
+    fn on_lost(&mut self, bytes: usize) {
+        self.sample = None;
+        self.losses = self.losses.saturating_add(1);
+        self.lost_bytes = bytes;
+    }
 }

@@ -87,7 +87,7 @@ fn handshake(chain: &ChainId, address: SocketAddr) -> io::Result<Probed> {
                     let (key, took) = (quic::peer_key(&connection), start.elapsed());
                     connection.close(now(), DONE.into(), Bytes::new());
                     transmit(&socket, &mut connection, &mut left)?;
-                    if quic::version(&connection).is_none() {
+                    if quic::kind(&connection).is_none() {
                         return Ok(Probed::OtherVersion);
                     }
                     return Ok(key.map_or(Probed::Foreign, |key| Probed::Node(key, took)));

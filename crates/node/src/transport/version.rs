@@ -1,22 +1,18 @@
-//! Agreeing on a wire version, and writing and reading packets in it.
+//! The ALPN names, by which two nodes agree on the chain, the wire version and the kind of link.
 //!
-//! A node offers one ALPN name for each version that it speaks, highest first, and TLS picks the
-//! first that both ends have. Last comes a name with version 0, which nobody speaks. Two nodes of
-//! one chain therefore always finish the handshake, and can tell their operators exactly what is
-//! wrong. Only another chain fails it.
-//!
-//! A dial's name also says which [`Kind`] of link it wants, so that both ends agree on that before a
-//! message is sent. Earlier releases know only the plain names, and the key then decides.
+//! A node's last name has version 0, which nobody speaks. Two nodes of one chain therefore always
+//! finish the handshake, and can tell their operators that the versions differ. Only a node of
+//! another chain fails the handshake.
 
-use std::ops::RangeInclusive;
-
-use bytes::{Bytes, BytesMut};
 use swell_protocol::ChainId;
-use swell_protocol::wire::{Malformed, Packet};
+use swell_protocol::wire::VERSIONS;
+
+/// The wire version that this build speaks.
+pub const VERSION: u8 = *VERSIONS.end();
 
 const PREFIX: &[u8] = b"swell";
 
-/// The version in the name that two nodes agree on if they have no other in common.
+/// The version in the name that two nodes agree on if their own versions differ.
 const NONE_IN_COMMON: u8 = 0;
 
 /// What the node that dials is.
@@ -29,7 +25,8 @@ pub enum Kind {
 impl Kind {
     pub const ALL: [Self; 2] = [Self::Validator, Self::Follower];
 
-    /// The kind in the name that a handshake chose from our [`offers`], unless that is a plain one.
+    /// The kind in the name that a handshake chose from our [`offers`]. It is `None` if the peer
+    /// speaks another wire version.
     pub fn chosen(name: &[u8]) -> Option<Self> {
         let &byte = name.get(PREFIX.len() + 1 + size_of::<ChainId>())?;
         Self::ALL.into_iter().find(|&kind| kind as u8 == byte)
@@ -37,37 +34,8 @@ impl Kind {
 }
 
 /// The ALPN names to offer for links of these kinds, in order of preference.
-pub fn offers(chain: &ChainId, versions: RangeInclusive<u8>, kinds: &[Kind]) -> Vec<Vec<u8>> {
-    let plain = |version| [PREFIX, &[version], &chain.0].concat();
-    let names = |version| {
-        let of_kinds = kinds.iter().map(move |&kind| [plain(version), vec![kind as u8]].concat());
-        of_kinds.chain([plain(version)])
-    };
-    versions.rev().flat_map(names).chain([plain(NONE_IN_COMMON)]).collect()
-}
-
-/// The wire version of one connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Version(pub u8);
-
-impl Version {
-    /// The version in the name that a handshake chose from our [`offers`], if there is one.
-    pub fn chosen(name: &[u8]) -> Option<Self> {
-        let &version = name.strip_prefix(PREFIX)?.first()?;
-        (version != NONE_IN_COMMON).then_some(Self(version))
-    }
-
-    pub fn encode(self, packet: &Packet, buffer: &mut BytesMut) {
-        match self.0 {
-            3 => packet.encode(buffer),
-            other => unreachable!("wire version {other} was offered, but has no encoder"),
-        }
-    }
-
-    pub fn decode(self, bytes: Bytes) -> Result<Packet, Malformed> {
-        match self.0 {
-            3 => Packet::decode(bytes),
-            other => unreachable!("wire version {other} was offered, but has no decoder"),
-        }
-    }
+pub fn offers(chain: &ChainId, version: u8, kinds: &[Kind]) -> Vec<Vec<u8>> {
+    let name = |version, kind: &[u8]| [PREFIX, &[version], &chain.0, kind].concat();
+    let spoken = kinds.iter().map(|&kind| name(version, &[kind as u8]));
+    spoken.chain([name(NONE_IN_COMMON, &[])]).collect()
 }

@@ -1,6 +1,7 @@
 //! The socket, with a count of everything that crosses it or fails to.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::time::Instant;
@@ -120,25 +121,24 @@ impl Wire {
     }
 
     /// Sends what QUIC has just written to the buffer, and gives the wire bytes that left.
-    pub fn send(&mut self, now: Instant, transmit: &Transmit) -> usize {
+    pub fn send(&mut self, now: Instant, transmit: &Transmit) -> io::Result<usize> {
         let route = Route { remote: transmit.destination, local_ip: transmit.src_ip };
-        let segment_bytes = transmit.segment_size.unwrap_or(transmit.size);
+        let segment_bytes = segment_bytes(transmit);
         let burst = Burst { route, bytes: &self.buffer[..transmit.size], segment_bytes };
-        if self.socket.send(now, burst).is_err() {
+        self.socket.send(now, burst).inspect_err(|_| {
             self.counters.dropped.send_error += datagrams(transmit) as u64;
-            return 0;
-        }
+        })?;
         self.counters.sent_bursts += 1;
         self.counters.sent_datagrams += datagrams(transmit) as u64;
         self.counters.sent_bytes += bytes(transmit) as u64;
-        bytes(transmit)
+        Ok(bytes(transmit))
     }
 
     /// Sends a reply to someone with no connection if the cap allows it, and says whether it did.
     pub fn reply(&mut self, now: Instant, reply: &Transmit, priority: Priority) -> bool {
         let affordable = self.cap.spend(bytes(reply), priority);
         if affordable {
-            let sent_bytes = self.send(now, reply);
+            let sent_bytes = self.send(now, reply).unwrap_or(0);
             self.report(None, sent_bytes);
         } else {
             self.counters.dropped.unaffordable += 1;
@@ -167,6 +167,11 @@ impl Wire {
 /// How many UDP datagrams a burst has.
 pub fn datagrams(transmit: &Transmit) -> usize {
     transmit.segment_size.map_or(1, |segment_bytes| transmit.size.div_ceil(segment_bytes))
+}
+
+/// The UDP payload of a burst's longest datagram.
+pub fn segment_bytes(transmit: &Transmit) -> usize {
+    transmit.segment_size.unwrap_or(transmit.size)
 }
 
 /// What a burst takes on a link.

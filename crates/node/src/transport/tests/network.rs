@@ -3,7 +3,6 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -17,7 +16,8 @@ use swell_protocol::{ChainId, Epoch, PeerId, Roster, SecretKey, Time, Validator}
 
 use crate::clock::Now;
 use crate::transport::quic::{QuicSettings, header_bytes};
-use crate::transport::{Transport, TransportCounters};
+use crate::transport::version::VERSION;
+use crate::transport::{Kind, Transport, TransportCounters};
 use crate::{Burst, Route, Socket, ValidatorSet};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -32,7 +32,12 @@ pub enum Heard {
 pub struct Conditions {
     pub delay: Duration,
     pub loss: f64,
+    /// Longer IP packets are dropped silently.
     pub mtu: usize,
+    /// If set, `mtu` applies only to what this address sends.
+    pub mtu_only_from: Option<SocketAddr>,
+    /// If set, the sender's kernel knows `mtu` and refuses a whole burst that exceeds it.
+    pub mtu_is_known: bool,
     /// The most datagrams in a burst.
     pub segments: usize,
     /// An address, and the one under which a NAT shows it.
@@ -55,8 +60,6 @@ pub struct Network {
     /// What has arrived at addresses where no node runs.
     arrived: HashMap<SocketAddr, Vec<Vec<u8>>>,
     cap: Option<Cap>,
-    /// The wire version of each connection so far, once for each end.
-    pub versions: Vec<u8>,
     /// The overhead that was reported with a peer.
     pub peer_overhead_bytes: u64,
 }
@@ -120,6 +123,8 @@ impl Network {
             delay: Duration::from_millis(20),
             loss: 0.0,
             mtu: 1500,
+            mtu_only_from: None,
+            mtu_is_known: false,
             segments: 64,
             moved: None,
             random: ChaCha8Rng::seed_from_u64(0),
@@ -135,7 +140,6 @@ impl Network {
             overhead_bytes: 0,
             arrived: HashMap::new(),
             cap: None,
-            versions: Vec::new(),
             peer_overhead_bytes: 0,
         };
         network.nodes = (0..nodes).map(|n| (network.start(n, "test", n), Vec::new())).collect();
@@ -160,9 +164,9 @@ impl Network {
         self.nodes[node].0 = self.start(node, chain, with_key);
     }
 
-    /// Replaces a node by a build that speaks these wire versions.
-    pub fn upgrade(&mut self, node: usize, versions: RangeInclusive<u8>) {
-        let settings = QuicSettings::speaking(&ChainId::named("test"), &key(node), versions, None);
+    /// Replaces a node by one of this wire version and kind.
+    pub fn replace(&mut self, node: usize, version: u8, kind: Kind) {
+        let settings = QuicSettings::speaking(&ChainId::named("test"), &key(node), version, kind);
         self.nodes[node].0 = self.start_with(node, node, settings);
     }
 
@@ -172,8 +176,10 @@ impl Network {
         self.transport(node).admit(epochs, Default::default());
     }
 
-    /// From now on the node's roster has only the first `validators`, and it takes one follower.
+    /// From now on the node's roster has only the first `validators`, and it takes one follower. The
+    /// other nodes restart as followers.
     pub fn shorten_roster(&mut self, node: usize, validators: usize) {
+        (validators..self.nodes.len()).for_each(|n| self.replace(n, VERSION, Kind::Follower));
         let roster = Roster::new(self.epoch.roster().validators()[..validators].to_vec()).unwrap();
         let epoch = Arc::new(ValidatorSet::new(0, roster, [0; 32]).into_epoch(None));
         let following = crate::followers::Following { other_followers: 1, ..Default::default() };
@@ -285,7 +291,7 @@ impl Network {
                     match input {
                         Input::Connected { peer, version, .. } => {
                             heard.push(Heard::Connected(peer.index()));
-                            self.versions.push(version);
+                            assert_eq!(version, VERSION);
                         }
                         Input::Disconnected(peer) => heard.push(Heard::Disconnected(peer.index())),
                         Input::Packet(peer, packet) => {
@@ -333,9 +339,14 @@ impl Socket for Port {
 
     fn send(&mut self, now: Instant, burst: Burst<'_>) -> io::Result<()> {
         let conditions = &mut *self.1.lock().unwrap();
+        let is_limited = conditions.mtu_only_from.is_none_or(|from| from == self.0);
+        let mtu = if is_limited { conditions.mtu } else { 1500 };
+        let fits = |bytes| bytes + usize::from(header_bytes(self.0)) <= mtu;
+        if conditions.mtu_is_known && !fits(burst.segment_bytes) {
+            return Err(io::Error::from_raw_os_error(libc::EMSGSIZE));
+        }
         for datagram in burst.bytes.chunks(burst.segment_bytes) {
-            let fits = datagram.len() + usize::from(header_bytes(self.0)) <= conditions.mtu;
-            if fits && !conditions.random.random_bool(conditions.loss) {
+            if fits(datagram.len()) && !conditions.random.random_bool(conditions.loss) {
                 let due = now + conditions.delay;
                 let (from, to) = match conditions.moved {
                     Some((inner, outer)) if self.0 == inner => (outer, burst.route.remote),

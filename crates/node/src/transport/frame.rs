@@ -1,0 +1,75 @@
+//! The contents of QUIC's DATAGRAM frames.
+//!
+//! | bytes | meaning |
+//! |---|---|
+//! | a first byte below `80` | a whole packet of the protocol |
+//! | `80 id:u32 index count bytes..` | fragment `index` of the `count` that make packet `id` |
+//! | `81 id:u16` | query: has MTU probe `id` arrived? |
+//! | `82 id:u16`, `83 id:u16` | reply: no, yes |
+//! | `84 id:u16 zeros..` | MTU probe `id` |
+
+use bytes::Bytes;
+use swell_protocol::wire::Malformed;
+
+const FRAGMENT: u8 = 0x80;
+const QUERY: u8 = 0x81;
+const LOST: u8 = 0x82;
+const ARRIVED: u8 = 0x83;
+const PROBE: u8 = 0x84;
+
+pub const FRAGMENT_HEADER_BYTES: usize = 7;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fragment {
+    pub id: u32,
+    pub index: u8,
+    pub count: u8,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Frame {
+    Packet(Bytes),
+    Fragment(Fragment),
+    Probe { id: u16, frame_bytes: usize },
+    Query { id: u16 },
+    Reply { id: u16, arrived: bool },
+}
+
+impl Frame {
+    pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        match *frame {
+            [first, ..] if first < FRAGMENT => Ok(Self::Packet(frame)),
+            [FRAGMENT, a, b, c, d, index, count, ..] => {
+                let id = u32::from_be_bytes([a, b, c, d]);
+                let bytes = frame.slice(FRAGMENT_HEADER_BYTES..);
+                Ok(Self::Fragment(Fragment { id, index, count, bytes }))
+            }
+            [PROBE, a, b, ..] => {
+                Ok(Self::Probe { id: u16::from_be_bytes([a, b]), frame_bytes: frame.len() })
+            }
+            [QUERY, a, b] => Ok(Self::Query { id: u16::from_be_bytes([a, b]) }),
+            [kind @ (LOST | ARRIVED), a, b] => {
+                Ok(Self::Reply { id: u16::from_be_bytes([a, b]), arrived: kind == ARRIVED })
+            }
+            _ => Err(Malformed),
+        }
+    }
+
+    pub fn encode(self) -> Bytes {
+        let header = |kind, id: u16| [&[kind][..], &id.to_be_bytes()].concat();
+        match self {
+            Self::Packet(packet) => packet,
+            Self::Fragment(Fragment { id, index, count, bytes }) => {
+                [&[FRAGMENT][..], &id.to_be_bytes(), &[index, count], &bytes].concat().into()
+            }
+            Self::Probe { id, frame_bytes } => {
+                let mut frame = header(PROBE, id);
+                frame.resize(frame_bytes.max(frame.len()), 0);
+                frame.into()
+            }
+            Self::Query { id } => header(QUERY, id).into(),
+            Self::Reply { id, arrived } => header(if arrived { ARRIVED } else { LOST }, id).into(),
+        }
+    }
+}
