@@ -161,10 +161,7 @@ impl Signer {
     /// Begins a new inquiry if a twin may have signed: after a pause, and when a lease has run out.
     fn wake(&mut self, now: Time, members: &Membership) {
         match self.state {
-            State::Standby { until } if until <= now => {
-                tracing::warn!("the other node with this key has gone silent; this one takes over");
-                self.inquire(now, members);
-            }
+            State::Standby { until } if until <= now => self.inquire(now, members),
             State::Inquiring(_) if self.inquiry(now).is_none() => self.inquire(now, members),
             _ => {}
         }
@@ -280,10 +277,6 @@ impl Signer {
         if let State::Standby { until } = &mut self.state {
             *until = lease_end.max(*until);
         } else {
-            tracing::warn!(
-                "another node is running with this key, so this one stands by and signs nothing; \
-                 it takes over if the other stops"
-            );
             self.state = State::Standby { until: lease_end };
         }
     }

@@ -123,7 +123,11 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// A node with no genesis time, so that the application advances its slots.
-fn start_swell(args: &Args, wiring: &Wiring, participants: &Set<PublicKey>) -> Result<(Node, Epochs)> {
+fn start_swell(
+    args: &Args,
+    wiring: &Wiring,
+    participants: &Set<PublicKey>,
+) -> Result<(Node, Epochs)> {
     let (plan, index) = (wiring.plan(), args.index);
     let entry = |v| Chain::validator(plan, v, wiring.address(v).to_string());
     let roster = Roster::new(in_turn(wiring).into_iter().map(entry).collect())?;

@@ -253,7 +253,8 @@ impl Host for Driver {
     }
 
     fn poll_input(&mut self) -> Option<Input> {
-        self.transport.poll_input().map(Input::Live)
+        let beacon = self.transport.poll_beacon().map(|(peer, it)| Input::Beacon(peer, it));
+        beacon.or_else(|| self.transport.poll_input().map(Input::Live))
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {
@@ -261,6 +262,7 @@ impl Host for Driver {
     }
 
     fn flush(&mut self) {
+        self.transport.set_standby(self.now, self.swarm().is_standby());
         self.transport.flush(self.now);
     }
 
@@ -283,7 +285,7 @@ impl Host for Driver {
                 self.store().witness(spans);
                 self.disk.write();
             }
-            Output::Beacon(..) => {}
+            Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
             Output::Expire(before) => {
                 if self.addresses.expire(before) {

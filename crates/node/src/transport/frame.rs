@@ -7,9 +7,11 @@
 //! | `81 id:u16` | query: has MTU probe `id` arrived? |
 //! | `82 id:u16`, `83 id:u16` | reply: no, yes |
 //! | `84 id:u16 zeros..` | MTU probe `id` |
+//! | `f0` to `f2` | a [`TwinFrame`] |
 
 use bytes::Bytes;
 use swell_protocol::wire::Malformed;
+use swell_protocol::wire::signing::TwinFrame;
 
 const FRAGMENT: u8 = 0x80;
 const QUERY: u8 = 0x81;
@@ -31,9 +33,19 @@ pub struct Fragment {
 pub enum Frame {
     Packet(Bytes),
     Fragment(Fragment),
-    Probe { id: u16, frame_bytes: usize },
-    Query { id: u16 },
-    Reply { id: u16, arrived: bool },
+    Probe {
+        id: u16,
+        frame_bytes: usize,
+    },
+    Query {
+        id: u16,
+    },
+    Reply {
+        id: u16,
+        arrived: bool,
+    },
+    /// About two processes that have one key.
+    Twin(Box<TwinFrame>),
 }
 
 impl Frame {
@@ -52,7 +64,7 @@ impl Frame {
             [kind @ (LOST | ARRIVED), a, b] => {
                 Ok(Self::Reply { id: u16::from_be_bytes([a, b]), arrived: kind == ARRIVED })
             }
-            _ => Err(Malformed),
+            _ => Ok(Self::Twin(TwinFrame::decode(&frame)?.into())),
         }
     }
 
@@ -68,6 +80,7 @@ impl Frame {
                 frame.resize(frame_bytes.max(frame.len()), 0);
                 frame.into()
             }
+            Self::Twin(frame) => frame.encode(),
             Self::Query { id } => header(QUERY, id).into(),
             Self::Reply { id, arrived } => header(if arrived { ARRIVED } else { LOST }, id).into(),
         }

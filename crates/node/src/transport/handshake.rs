@@ -1,7 +1,8 @@
 //! How connections begin: dials, the answers to others' dials, and which of them are kept.
 //!
-//! There is one connection for each peer. A newer one replaces an older one, so a peer that has
-//! restarted is back at once. When two dials cross, both ends keep the one from the lower key.
+//! There is one link for each peer. A newer connection from the same address replaces it, so a peer that has
+//! restarted is back at once. One from another address waits, as [`twins`](super::twins) describes. When two
+//! dials cross, both ends keep the one from the lower key.
 //!
 //! Dials start a few at a time, and time that the thread spends waiting for a core earns none. A
 //! network that starts all at once on too few cores therefore slows its own dialling, where it
@@ -47,7 +48,7 @@ impl Transport {
     }
 
     pub(super) fn start_dials(&mut self, now: Now) {
-        if self.dials.is_empty() || now.time < self.next_dials {
+        if self.dials.is_empty() || self.twins.is_standby() || now.time < self.next_dials {
             return;
         }
         self.next_dials = now.time + DIAL_BURST.1;
@@ -92,6 +93,9 @@ impl Transport {
         let remote = incoming.remote_address();
         let proven = incoming.remote_address_validated();
         let holder = self.passes.holder(incoming.orig_dst_cid());
+        if self.twins.is_standby() && holder.is_some() {
+            return self.endpoint.ignore(incoming);
+        }
         let buffer = &mut self.wire.buffer;
         match self.gate.admit(now.time, remote, holder, proven, &self.wire.cap) {
             Admission::Accept(priority) => {
@@ -164,28 +168,42 @@ impl Transport {
             return self.cut_off(now, handle);
         }
 
-        if let Some(&old) = self.by_peer.get(&peer).filter(|&&old| old != handle) {
-            let crossed = self.sessions[old.0].as_ref().map(|old| old.stage);
-            if crossed == Some(Stage::Unconfirmed(peer)) && Some(self.key) < key {
-                return self.remove(now, handle, REPLACED);
-            }
-            self.remove(now, old, REPLACED);
+        let old = self.by_peer.get(&peer).and_then(|old| self.sessions[old.0].as_ref());
+        let has_crossed = old.is_some_and(|old| old.stage == Stage::Unconfirmed(peer));
+        if self.twins.is_standby() || (has_crossed && Some(self.key) < key) {
+            return self.remove(now, handle, REPLACED);
         }
+        let allowance = *self.allowance(peer);
         let Some(session) = &mut self.sessions[handle.0] else { return };
         if was_accepted {
             self.gate.finished(session.origin);
         }
-        let allowance = self.allowances.remove(&peer).unwrap_or_default();
         session.open(peer, packet_bytes, allowance);
+        self.wire.counters.handshakes += 1;
+        match self.is_contested(handle, peer) {
+            true => self.hold(now, handle, peer),
+            false => self.link(now, handle, peer),
+        }
+    }
+
+    /// Makes an open connection its peer's link, in place of any other.
+    pub(super) fn link(&mut self, now: Now, handle: ConnectionHandle, peer: PeerId) {
+        if let Some(&old) = self.by_peer.get(&peer).filter(|&&old| old != handle) {
+            self.remove(now, old, REPLACED);
+        }
+        let Some(session) = &mut self.sessions[handle.0] else { return };
+        if let Some((own, left)) = session.allowance().zip(self.allowances.remove(&peer)) {
+            *own = left;
+        }
+        let packet_bytes = session.frame_bytes;
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
         self.unreached.remove(&peer);
-        self.wire.counters.handshakes += 1;
         self.inputs.push_back(Input::Connected { peer, packet_bytes, version: VERSION });
     }
 
     /// A peer's allowance, whether or not it has a connection.
-    fn allowance(&mut self, peer: PeerId) -> &mut Allowance {
+    pub(super) fn allowance(&mut self, peer: PeerId) -> &mut Allowance {
         let session = self.by_peer.get(&peer).and_then(|handle| self.sessions[handle.0].as_mut());
         match session.and_then(|session| session.allowance()) {
             Some(allowance) => allowance,

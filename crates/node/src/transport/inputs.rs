@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use swell_protocol::PeerId;
 use swell_protocol::live::Input;
 use swell_protocol::wire::Packet;
-use swell_protocol::{PeerId};
 
 use super::endpoint::MAX_DATAGRAM_BYTES;
 

@@ -9,6 +9,7 @@
 //! | `endpoint` | connection identifiers, and resets that only the node itself can send |
 //! | `version` | how peers agree on the chain, the wire version and the kind of link |
 //! | `handshake` | when to dial, and which connections to keep |
+//! | `twins` | what to do with a key's second connection |
 //! | `gate` | whose handshakes get our time |
 //! | `pass` | how a dial shows whose it is, wherever it comes from |
 //! | `allowance` | what one key may make us send and do |
@@ -37,6 +38,7 @@ mod quic;
 mod session;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod version;
 mod window;
 mod wire;
@@ -68,6 +70,7 @@ pub use probe::{Probed, probe};
 use quic::QuicClock;
 pub use quic::QuicSettings;
 use session::{Overdrawn, Session, Stage};
+use twins::Twins;
 pub use version::Kind;
 use wire::Wire;
 pub use wire::{TransportCounters, TransportDrops};
@@ -105,6 +108,7 @@ pub struct Transport {
     sessions: Vec<Option<Box<Session>>>,
     /// Each peer's connection, or our dial to it.
     by_peer: BTreeMap<PeerId, ConnectionHandle>,
+    twins: Twins,
     /// The allowances that are partly spent, of validators that have no connection now.
     allowances: BTreeMap<PeerId, Allowance>,
     /// One for each peer at most.
@@ -145,6 +149,7 @@ impl Transport {
             gate: Gate::default(),
             sessions: Vec::new(),
             by_peer: BTreeMap::new(),
+            twins: Twins::default(),
             allowances: BTreeMap::new(),
             dials: VecDeque::new(),
             next_dials: Time::ZERO,
@@ -208,7 +213,9 @@ impl Transport {
 
     /// When [`flush`](Self::flush) must be called at the latest.
     pub fn deadline(&self) -> Time {
-        if self.dials.is_empty() { self.deadline } else { self.deadline.min(self.next_dials) }
+        let deadline = self.deadline.min(self.twins.deadline());
+        let has_dials = !self.dials.is_empty() && !self.twins.is_standby();
+        if has_dials { deadline.min(self.next_dials) } else { deadline }
     }
 
     pub fn poll_input(&mut self) -> Option<Input> {
@@ -260,6 +267,7 @@ impl Transport {
             if now.time >= self.deadline {
                 self.expire(now);
             }
+            self.tend_twins(now);
             self.start_dials(now);
         }
         let mut active = std::mem::take(&mut self.active);
@@ -356,6 +364,12 @@ impl Transport {
             Ok(()) => self.activate(handle),
             Err(Overdrawn) => self.cut_off(now, handle),
         }
+        while let Some(session) = &mut self.sessions[handle.0]
+            && let Stage::Settled(peer) | Stage::Aside(peer) = session.stage
+            && let Some(frame) = session.twin_frames.pop()
+        {
+            self.on_twin_frame(now, handle, peer, &frame);
+        }
     }
 
     fn expire(&mut self, now: Now) {
@@ -411,7 +425,7 @@ impl Transport {
             Some(Stage::Unconfirmed(peer) | Stage::Settled(peer)) => {
                 self.inputs.push_back(Input::Disconnected(peer));
             }
-            Some(Stage::Accepting) | None => {}
+            Some(Stage::Accepting | Stage::Aside(_)) | None => {}
         }
     }
 
@@ -424,6 +438,7 @@ impl Transport {
         }
         session.close(now, &mut self.wire, reason);
         self.endpoint.forget(handle);
+        self.twins.forget(handle);
         let Some(peer) = session.peer() else { return };
         self.by_peer.remove(&peer);
         if let Some(&mut allowance) = session.allowance() {

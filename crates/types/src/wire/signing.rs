@@ -183,8 +183,6 @@ impl TwinFrame {
 
     /// Parses a whole datagram.
     pub fn decode(datagram: &Bytes) -> Result<Self, Malformed> {
-        // Nearly every datagram is a packet, and should not pay for a clone.
-        datagram.first().filter(|&&tag| tag >= 0xF0).ok_or(Malformed)?;
         let mut input = datagram.clone();
         let frame = Self::read(&mut input)?;
         input.is_empty().then_some(frame).ok_or(Malformed)
