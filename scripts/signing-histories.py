@@ -85,6 +85,7 @@ class History:
         self.hosts = [Host(program, folder / f"validator-{i}", port + i) for i in range(size + 2)]
         self.peers, self.twins = self.hosts[1:size], self.hosts[:1] + self.hosts[size:]
         self.signed: dict[int, dict[str, int]] = collections.defaultdict(dict)
+        self.active = self.twins[0]
         self.is_over = threading.Event()
 
     def slot(self) -> int:
@@ -99,10 +100,13 @@ class History:
             for slot in range(max(self.slot() - 2, 0), self.slot() + 2):
                 if reply := host.post(f"/v1/slots/{slot}/block", os.urandom(20_000)):
                     self.signed[slot][json.loads(reply)["root"]] = host.port
+                    self.active = host
 
     def fault(self) -> None:
         kind = self.random.choice(FAULTS)
         host, other = self.random.sample(self.twins, 2)
+        if self.random.random() < 0.6 and other is not self.active:
+            host = self.active
         if kind == "crash a peer":
             host = self.random.choice(self.peers)
         seconds, stays_down = self.random.uniform(0.2, 7), self.random.random() < 0.3

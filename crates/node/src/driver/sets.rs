@@ -335,7 +335,9 @@ impl Sets {
         self.marks.deleted.filter(|&[first, last]| {
             let has_begun = |first_slot| in_use < first_slot && first_slot <= slot;
             let is_among = (first.max(after)..last.min(slot)).contains(&in_use);
-            has_begun(first) || has_begun(last) || is_among
+            // A set is deleted only when others follow it. If none does, the mark was a guess.
+            let is_followed = self.sequence.range(last + 1..).next().is_some();
+            is_followed && (has_begun(first) || has_begun(last) || is_among)
         })
     }
 

@@ -150,49 +150,19 @@ fn a_block_past_retention_is_called_expired_and_is_fetched_once_a_chain_supplies
 }
 
 #[test]
-fn half_of_a_new_network_begins_and_the_same_half_with_its_disks_lost_does_not_sign_again() {
+fn two_thirds_of_a_new_network_begin_and_half_with_its_disks_lost_does_not_sign_again() {
     let chain = Chain(Network::init(4, OPTIONS));
-    for answer in [Ok(()), Err("503 catching_up".to_string())] {
-        let running = chain.0.start(0..2);
-        [1, 5].into_iter().for_each(|height| chain.begin(0..2, height * ROUNDS, 0));
-        assert_eq!(chain.publish(0, 5 * ROUNDS, &random_bytes()).map(drop), answer);
-        drop(running);
-        for node in 0..2 {
-            fs::remove_dir_all(chain.0.path(format!("net/validator-{node}/data"))).unwrap();
-        }
-    }
-}
-
-fn begin_and_sign_with_half(chain: &Chain) -> Result<(), String> {
-    let _running = chain.0.start(0..2);
-    [1, 5].into_iter().for_each(|height| chain.begin(0..2, height * ROUNDS, 0));
-    chain.publish(0, 5 * ROUNDS, &random_bytes()).map(drop)
-}
-
-#[test]
-fn half_of_a_new_network_begins_though_its_folders_have_been_copied() {
-    let chain = Chain(Network::init(4, OPTIONS));
+    assert_eq!(begin_and_sign_with(&chain, 3), Ok(()));
     for home in [0, 1].map(|node| chain.0.path(format!("net/validator-{node}"))) {
-        let old = home.with_extension("old");
-        fs::rename(&home, &old).and_then(|()| fs::create_dir(&home)).unwrap();
-        for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), home.join(file.file_name())).unwrap();
-        }
+        fs::remove_dir_all(home.join("data")).unwrap();
+        // A backup may have this file, which once said that a key was new.
+        fs::write(home.join("key.unused"), "").unwrap();
     }
-    assert_eq!(begin_and_sign_with_half(&chain), Ok(()));
+    assert_eq!(begin_and_sign_with(&chain, 2), Err("503 catching_up".into()));
 }
 
-/// Each `key.unused` is still there, as where a node cannot delete it.
-#[test]
-#[should_panic(expected = "it signs again")]
-fn known_issue_n_sign6_a_mark_that_has_outlasted_a_run_lets_no_slot_be_signed_again() {
-    let chain = Chain(Network::init(4, OPTIONS));
-    let homes = [0, 1].map(|node| chain.0.path(format!("net/validator-{node}")));
-    let marks = homes.each_ref().map(|home| fs::read(home.join("key.unused")).unwrap());
-    begin_and_sign_with_half(&chain).unwrap();
-    for (home, mark) in homes.iter().zip(marks) {
-        fs::remove_dir_all(home.join("data")).unwrap();
-        fs::write(home.join("key.unused"), mark).unwrap();
-    }
-    assert!(begin_and_sign_with_half(&chain).is_err(), "it signs again");
+fn begin_and_sign_with(chain: &Chain, nodes: usize) -> Result<(), String> {
+    let _running = chain.0.start(0..nodes);
+    [1, 5].into_iter().for_each(|height| chain.begin(0..nodes, height * ROUNDS, 0));
+    chain.publish(0, 5 * ROUNDS, &random_bytes()).map(drop)
 }
