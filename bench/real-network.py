@@ -35,8 +35,10 @@ CASES = {
     "tunnel": "the odd ones' interfaces have an MTU of 1,400",
     "black-hole": "the odd ones' links silently drop packets above 1,280 bytes",
     "ipv6-hole": "the same, and no host has an IPv4 address",
+    "ipv6-pppoe": "like pppoe, and no host has an IPv4 address",
+    "mtu-change": "like black-hole, from a slot before the third block until after the fourth",
 }
-SILENT_MTUS = {"pppoe": 1492, "black-hole": 1280, "ipv6-hole": 1280}
+SILENT_MTUS = {"pppoe": 1492, "black-hole": 1280, "ipv6-hole": 1280, "ipv6-pppoe": 1492}
 VALIDATORS, ODD = 16, range(4)
 PROPOSERS = [4, 0, 5, 1, 6, 2]
 MBPS, BLOCK_BYTES, SLOT_S, WARM_UP_SLOTS, DEADLINE_S = 12.5, 2_000_000, 4, 2, 2.0
@@ -182,6 +184,11 @@ def run_case(swell, case):
             if case == "rebind" and number == 2:
                 for index in ODD:
                     shell(hosts[index].edge, "conntrack --flush")
+            if case == "mtu-change" and number == 1:
+                for index in ODD:
+                    hosts[index].drop_above(1280)
+            if case == "mtu-change" and number == 3:
+                shell(lent["hub"], "nft delete table inet narrow")
         status = json.loads(threads.submit(request, hosts[0], "GET", "/v1/status").result())
     shell(hosts[0].namespace, f"{swell} doctor --config v0/config.toml")
 

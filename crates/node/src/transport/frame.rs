@@ -4,7 +4,7 @@
 //! |---|---|
 //! | a first byte below `80` | a whole packet of the protocol |
 //! | `80 id:u32 index count bytes..` | fragment `index` of the `count` that make packet `id` |
-//! | `81 id:u16` | query: has MTU probe `id` arrived? |
+//! | `81 id:u16` | query: has MTU probe `id` arrived? For 0: has a long frame, just now? |
 //! | `82 id:u16`, `83 id:u16` | reply: no, yes |
 //! | `84 id:u16 zeros..` | MTU probe `id` |
 //! | `f0` to `f2` | a [`TwinFrame`] |

@@ -9,9 +9,12 @@
 //! - **The kernel refuses a datagram** as too long. The path is narrow at once.
 //! - **Long datagrams are lost** (black hole detection). The sender samples the longest UDP datagram
 //!   in flight, and checks QUIC's acknowledgements for it. This sends no extra bytes. Three lost
-//!   samples in a row make the path narrow.
+//!   samples in a row make the path narrow. So does one acknowledgement that skips three long
+//!   datagrams and covers no other long one.
+//! - **The peer says that they were lost.** A peer that receives nothing acknowledges nothing, so
+//!   the first long datagrams after an idle period are followed by a short query.
 //!
-//! A *probe* is a sample that risks no data: a full-size datagram of padding. A short query follows
+//! A *probe* is a sample that risks no data: a full-size datagram of padding. A query follows
 //! it, so the result is known in one round trip. Probes test a path that is new or suspect, and find
 //! out when a narrow path has recovered. journal/path-mtu.md has the measurements.
 
@@ -27,6 +30,12 @@ const LOSSES_TO_SPLIT: u8 = 3;
 
 /// A sample with no news for this long counts as lost. A later acknowledgement corrects that.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// After this long with no long datagram sent, the next ones are followed by a query.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
+
+/// A query with this identifier asks whether any long frame arrived in half of [`IDLE_AFTER`].
+const ANY_LONG_FRAME: u16 = 0;
 
 /// A narrow path is probed again after this long and this many split packets. Probes therefore add
 /// under 2% to its traffic.
@@ -59,6 +68,9 @@ struct Sample {
 #[derive(Default)]
 pub struct Path {
     sample: Option<Sample>,
+    /// How many long datagrams were sent since one last arrived, up to [`LOSSES_TO_SPLIT`], and the
+    /// packet number of the last that was counted.
+    unconfirmed: (usize, u64),
     /// How many samples in a row were lost.
     losses: u8,
     /// The length of the last lost sample. A shorter datagram's arrival does not reset `losses`.
@@ -74,7 +86,13 @@ pub struct Path {
     probed_at: Option<Time>,
     splits_since_probe: u32,
     /// The last probe that came from the peer.
-    peer_probe_id: Option<u16>,
+    peer_probe_id: u16,
+    /// When a long frame last came from the peer.
+    long_frame_at: Option<Time>,
+    /// When a long datagram was last sent.
+    used_at: Option<Time>,
+    /// True if the path was idle, and nothing has confirmed it or asked about it since.
+    is_stale: bool,
 }
 
 impl Path {
@@ -92,9 +110,16 @@ impl Path {
         self.splits_since_probe = self.splits_since_probe.saturating_add(1);
     }
 
-    /// Records the UDP length of a datagram that has left.
-    pub fn on_sent(&mut self, now: Time, bytes: usize, packet_number: u64) {
-        if bytes > self.sample.map_or(BASE_DATAGRAM_BYTES, |sample| sample.bytes) {
+    /// Records a burst: `count` datagrams of this UDP length, and the last packet number in it.
+    pub fn on_sent(&mut self, now: Time, count: usize, bytes: usize, packet_number: u64) {
+        if bytes <= BASE_DATAGRAM_BYTES {
+            return;
+        }
+        self.is_stale |= self.used_at.replace(now).is_none_or(|at| now - at >= IDLE_AFTER);
+        if !self.has_unconfirmed_run() {
+            self.unconfirmed = (self.unconfirmed.0 + count, packet_number);
+        }
+        if self.sample.is_none_or(|sample| bytes > sample.bytes) {
             let deadline = self.sample.map_or(now + SAMPLE_TIMEOUT, |sample| sample.deadline);
             self.sample = Some(Sample { bytes, packet_number, deadline });
         }
@@ -112,6 +137,9 @@ impl Path {
     pub fn on_acknowledged(&mut self, longest_bytes: usize, packet_number: u64) {
         self.on_arrived(longest_bytes);
         self.lose_sample_if(|sample| sample.packet_number <= packet_number);
+        if self.has_unconfirmed_run() && self.unconfirmed.1 <= packet_number {
+            self.losses = self.losses.max(LOSSES_TO_SPLIT);
+        }
     }
 
     /// Gives up on a sample that is overdue. An idle path needs no timer: call this before sending.
@@ -129,7 +157,13 @@ impl Path {
             let is_unknown = !self.is_tested && !link.is_trusted();
             (is_suspect || is_unknown) && (self.probe_bytes.is_none() || waited(SAMPLE_TIMEOUT))
         };
-        is_due.then(|| self.probe_id.wrapping_add(1))
+        is_due.then(|| self.probe_id.wrapping_add(1).max(ANY_LONG_FRAME + 1))
+    }
+
+    /// The identifier of the query to send now, if an idle path has come back into use.
+    pub fn take_query(&mut self) -> Option<u16> {
+        let is_due = self.has_unconfirmed_run() && !self.must_split();
+        (is_due && std::mem::take(&mut self.is_stale)).then_some(ANY_LONG_FRAME)
     }
 
     /// Records a probe and the UDP length that it had.
@@ -138,8 +172,11 @@ impl Path {
         self.splits_since_probe = 0;
     }
 
-    /// Records the peer's reply. Only the first reply to the last probe counts.
+    /// Records the peer's reply. For a probe, only the first reply to the last one counts.
     pub fn on_reply(&mut self, id: u16, arrived: bool, link: &mut AccessLink) {
+        if id == ANY_LONG_FRAME && !arrived && self.has_unconfirmed_run() {
+            self.losses = self.losses.max(LOSSES_TO_SPLIT);
+        }
         let Some(bytes) = self.probe_bytes.take_if(|_| id == self.probe_id) else { return };
         if arrived {
             link.arrived_in_a_row = link.arrived_in_a_row.saturating_add(1);
@@ -152,19 +189,34 @@ impl Path {
     }
 
     pub fn on_peer_probe(&mut self, id: u16) {
-        self.peer_probe_id = Some(id);
+        self.peer_probe_id = id;
     }
 
-    /// Says whether the peer's probe arrived. If not, this direction is suspect too.
-    pub fn on_query(&mut self, id: u16) -> bool {
-        let arrived = self.peer_probe_id == Some(id);
+    pub fn on_long_frame(&mut self, now: Time) {
+        self.long_frame_at = Some(now);
+    }
+
+    /// Answers the peer's query. After a no, this direction is suspect too.
+    pub fn on_query(&mut self, now: Time, id: u16) -> bool {
+        let arrived = match id {
+            ANY_LONG_FRAME => self.long_frame_at.is_some_and(|at| now - at < IDLE_AFTER / 2),
+            _ => self.peer_probe_id == id,
+        };
         self.has_report |= !arrived;
         arrived
     }
 
+    fn has_unconfirmed_run(&self) -> bool {
+        self.unconfirmed.0 >= LOSSES_TO_SPLIT.into()
+    }
+
     fn on_arrived(&mut self, bytes: usize) {
+        if bytes <= BASE_DATAGRAM_BYTES {
+            return;
+        }
+        (self.unconfirmed, self.is_stale) = ((0, 0), false);
         self.sample.take_if(|sample| sample.bytes <= bytes);
-        if bytes > BASE_DATAGRAM_BYTES && bytes >= self.lost_bytes {
+        if bytes >= self.lost_bytes {
             (self.losses, self.lost_bytes) = (0, 0);
             (self.is_tested, self.has_report) = (true, false);
         }

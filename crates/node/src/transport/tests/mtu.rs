@@ -99,6 +99,20 @@ fn a_loaded_path_follows_an_mtu_that_silently_falls_and_rises() {
 }
 
 #[test]
+fn an_mtu_that_fell_while_the_path_was_idle_costs_one_round_trip() {
+    for ipv6 in [false, true] {
+        let mut network = connected_pair(Network::with_family(2, ipv6));
+        load(&mut network, 500, true);
+        network.run(ms(3000));
+        arrivals(&mut network);
+        network.conditions().mtu = 1280;
+        // The round trip takes 40 ms, and the last 20 ms of chunks are still in flight.
+        let arrived = load(&mut network, 1000, false);
+        assert!(arrived.iter().all(|&chunks| chunks >= 930), "{arrived:?}");
+    }
+}
+
+#[test]
 fn a_refusal_by_the_kernel_costs_one_burst() {
     for (ipv6, mtu) in mtus() {
         let mut network = connected_pair(Network::with_family(2, ipv6));
