@@ -148,9 +148,4 @@ impl Seats {
     pub fn listed(&self) -> impl Iterator<Item = PublicKey> {
         self.keys[..self.listed].iter().flatten().copied()
     }
-
-    /// The key that has this connection, if it is a follower's.
-    pub fn key_of(&self, connection: PeerId) -> Option<PublicKey> {
-        *self.keys.get(usize::from(FollowerId::of(connection)?.0))?
-    }
 }

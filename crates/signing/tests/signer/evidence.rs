@@ -147,8 +147,7 @@ fn answers_are_relayed_past_nat_and_a_relay_cannot_change_them() {
 
 #[test]
 fn a_large_sets_sample_is_carried_by_two_thirds_and_never_by_one_third() {
-    let cases: [(fn(usize) -> bool, bool); 2] =
-        [(|it| it % 10 > 2, true), (|it| it % 3 == 0, false)];
+    let cases: [(Reachable, bool); 2] = [(|it| it % 10 > 2, true), (|it| it % 3 == 0, false)];
     for (reachable, signs) in cases {
         let mut net = Net { reachable, ..Net::new(600) };
         net.run(if signs { 1.5 } else { 8.0 });

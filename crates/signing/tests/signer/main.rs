@@ -26,6 +26,9 @@ struct Node {
     disk: Vec<Span>,
 }
 
+type Reachable = fn(usize) -> bool;
+type Tamper = Box<dyn Fn(usize, &mut Signing)>;
+
 struct Net {
     now: Time,
     slot: Slot,
@@ -34,9 +37,9 @@ struct Net {
     nodes: Vec<Node>,
     links: BTreeSet<(usize, usize)>,
     /// The nodes that answer a dial.
-    reachable: fn(usize) -> bool,
+    reachable: Reachable,
     /// Changes what a node sends.
-    tamper: Box<dyn Fn(usize, &mut Signing)>,
+    tamper: Tamper,
     starts: u32,
 }
 
