@@ -44,3 +44,6 @@ within 6 s, on real processes.
 - Two of four nodes that are behind make a quorum with the first other that answers, and that one alone is under a third. A pin would
   then take the old slot. Letting such an answer count 10 s later only put the loss off, and within the leeway it still cost up to 30 of 100
   short slots. A poll now needs a quorum that has been no further than the slot which it gives.
+- With 7 of 15 validators behind NAT, one of those never hears two thirds, and said "ask again" of a deleted block for ever. The
+  simulator found it. Two thirds of those with addresses would not do, since a block can be certified behind NAT alone. Such a node now
+  has each link gather a quorum, and believes over a third of the stake. That costs a question for each pair of links, for such gets only.

@@ -14,6 +14,11 @@ use crate::cx::Cx;
 use crate::keeper::Facts;
 use crate::links;
 
+/// True if the asker takes a denial for that of a quorum.
+fn wants_conclusion(peer: PeerId, scope: Scope) -> bool {
+    links::is_follower(peer) || scope == Scope::Quorum
+}
+
 impl Parts {
     /// The evidence on a root of which nothing is known.
     pub fn general_evidence(&self, config: &Config, members: &Membership) -> Evidence {
@@ -84,19 +89,19 @@ impl Parts {
         self.wanted.on_find(cx, peer, root, stamp);
         let is_relayed = match scope {
             Scope::Local => false,
-            Scope::BehindNat | Scope::Links => {
+            Scope::BehindNat | Scope::Links | Scope::Quorum => {
                 !links::is_follower(peer) && cx.config.upstreams.is_empty()
             }
             Scope::Network { .. } => links::is_follower(peer),
         };
         if !(is_relayed && self.search.add_request(cx, peer, find)) {
             let reply =
-                if links::is_follower(peer) { Reply::Unsure } else { self.own_reply(&facts) };
+                if wants_conclusion(peer, scope) { Reply::Unsure } else { self.own_reply(&facts) };
             return self.reply(cx, (peer, stamp), root, reply, &facts);
         }
         self.update_fetch(cx, root);
         let since = self.search.get(root).and_then(|query| Some(query.requests.get(&peer)?.since));
-        if matches!(scope, Scope::Network { is_urgent: true, .. }) && since == Some(cx.now) {
+        if scope.is_urgent() && since == Some(cx.now) {
             self.search.hurry(cx, root);
         }
         self.answer_requests(cx, root);
@@ -125,7 +130,7 @@ impl Parts {
         for (&peer, request) in &mut requests {
             let reply = if is_coming {
                 Reply::Fetching
-            } else if links::is_follower(peer) {
+            } else if wants_conclusion(peer, request.scope) {
                 let context = (cx.config, cx.members, cx.links);
                 let evidence = self.evidence(context, root, None, request.since..cx.now);
                 match evidence.absence() {

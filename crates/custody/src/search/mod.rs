@@ -16,7 +16,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_types::quorum::Weight;
 use swell_types::seam::Command;
-use swell_types::wire::lookup::{Find, Found, Reply, Scope};
+use swell_types::wire::lookup::{Find, Found, Reply};
 use swell_types::{
     Certificate, Checked, Dropped, Header, Membership, Offence, PeerId, Receipt, Slot, Time,
 };
@@ -95,16 +95,17 @@ impl Search {
             }
             *count += 1;
         }
-        let new =
+        let mut new =
             Request { scope, stamp, since: cx.now, until: cx.now + REQUEST_TIME, replied: None };
         let request = self.entry(cx.now, root).requests.entry(peer).or_insert(new);
         // A repeated question must not void the replies that are being gathered for the last one.
         let is_open =
             request.replied == Some(Reply::Unsure) && cx.now - request.since < REQUEST_TIME;
-        let is_same = matches!(
-            (request.scope, scope),
-            (Scope::Network { is_urgent: was, .. }, Scope::Network { is_urgent: is, .. }) if was == is
-        );
+        let is_same = request.scope.is_urgent() == scope.is_urgent();
+        // The last conclusion stands at the asker until the next, with no `Unsure` between them.
+        if is_same && matches!(request.replied, Some(Reply::Expired | Reply::NotFound)) {
+            new.replied = Some(Reply::Unsure);
+        }
         *request =
             if is_open && is_same { Request { scope, until: new.until, ..*request } } else { new };
         true

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use swell_codec::Root;
-use swell_types::quorum;
+use swell_types::quorum::{self, Weight};
 use swell_types::seam::{Command, Link};
 use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
 use swell_types::{PeerId, Time};
@@ -127,7 +127,7 @@ impl Pacer {
         let budget = &mut self.budgets[usize::from(query.is_own())];
         budget.spent += 1;
         *budget.spent_on.entry(peer).or_default() += 1;
-        query.on_asked(cx.now, peer);
+        query.on_asked(cx.now, peer, scope);
         cx.send(peer, Lookup::Find { find: Find { root, stamp: cx.now.as_nanos(), scope } });
     }
 
@@ -178,7 +178,11 @@ impl Pacer {
     /// Asks one link in each neighbourhood that has a stranger which this node cannot dial. Links take turns.
     fn ask_relays(&mut self, cx: &mut Cx, root: Root, query: &mut Query, strangers: &[PeerId]) {
         let age = cx.now - query.began_at;
-        if !query.is_network_wide() || age < RELAY_AFTER || cx.now - query.relayed_at < RELAY_GAP {
+        if !query.is_network_wide()
+            || age < RELAY_AFTER
+            || cx.now - query.relayed_at < RELAY_GAP
+            || scope_for_links(cx, query) != Some(Scope::Local)
+        {
             return;
         }
         // Under the proposer's cap a node can hardly dial at all.
@@ -244,15 +248,26 @@ fn is_open(cx: &Cx, root: Root, query: &Query) -> bool {
 
 /// True if the search includes this link.
 fn covers(cx: &Cx, query: &Query, peer: PeerId) -> bool {
-    let is_asked_for = query.requests.values().any(|request| request.scope == Scope::Links);
+    let is_asked_for = query
+        .requests
+        .values()
+        .any(|request| matches!(request.scope, Scope::Links | Scope::Quorum));
     query.is_network_wide()
-        || (!query.requests.contains_key(&peer) && (is_asked_for || cx.members.is_hidden(peer)))
+        || is_asked_for
+        || (cx.members.is_hidden(peer) && !query.requests.contains_key(&peer))
 }
 
-/// A validator asks its links about themselves. A follower has its upstreams search for it.
+/// A validator asks its links about themselves, unless NAT leaves it too few. A follower has its upstreams search for it.
 fn scope_for_links(cx: &Cx, query: &Query) -> Option<Scope> {
     if cx.config.upstreams.is_empty() {
-        return Some(Scope::Local);
+        let (epoch, linked) =
+            (cx.members.current_epoch(), links::sources(cx.links).map(|link| link.peer));
+        let needs_help = query.urgent_since.is_some()
+            && query.is_network_wide()
+            && cx.members.is_out_of_reach()
+            && !quorum::is_large(epoch)
+            && !Weight::of(epoch, linked.chain(cx.members.me())).is_quorum();
+        return Some(if needs_help { Scope::Quorum } else { Scope::Local });
     }
     let relayed = query.requests.values().filter_map(|request| match request.scope {
         Scope::Network { hops, .. } => hops.min(MAX_HOPS).checked_sub(1),

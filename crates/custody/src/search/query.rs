@@ -58,8 +58,17 @@ pub struct Exchange {
     pub has_certificate: bool,
     /// How many more of its headers may have their signatures checked before it is asked again.
     pub checks_left: u8,
+    /// Every question from this time on has asked for a quorum's conclusion.
+    pub concludes_since: Option<Time>,
     /// When it was last asked to relay the question.
     pub relayed_at: Option<Time>,
+}
+
+impl Exchange {
+    /// True if the reply speaks for a quorum of the peer's own links.
+    fn is_conclusion(&self) -> bool {
+        self.concludes_since.zip(self.reply).is_some_and(|(since, (_, at))| since <= at)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -108,9 +117,13 @@ impl Query {
         self.is_own() || self.requests.values().any(|it| matches!(it.scope, Scope::Network { .. }))
     }
 
-    pub fn on_asked(&mut self, now: Time, peer: PeerId) {
+    pub fn on_asked(&mut self, now: Time, peer: PeerId, scope: Scope) {
         let exchange = self.exchanges.entry(peer).or_default();
+        // A reply to another question with the same stamp must not pass for a conclusion.
+        let since = (exchange.sent_at != Some(now)).then_some(now);
         (exchange.sent_at, exchange.checks_left) = (Some(now), 2);
+        exchange.concludes_since =
+            exchange.concludes_since.or(since).filter(|_| scope == Scope::Quorum);
     }
 
     /// The peer may have restarted, so it is asked afresh.
@@ -188,9 +201,14 @@ impl Query {
             reply.is_none_or(|(_, at)| at < since) && now - wait.start < patience
         });
         let (is_denied, is_called_expired) = if config.upstreams.is_empty() {
-            let is_honest = |epoch| Weight::of(epoch, expired.iter().copied()).includes_honest();
+            let is_honest = |peers: &[PeerId]| {
+                Weight::of(members.current_epoch(), peers.iter().copied()).includes_honest()
+            };
             let is_denied = |epoch: &&Epoch| include_signer(&lacking, epoch, members, links);
-            (epochs.iter().all(is_denied), is_honest(members.current_epoch()))
+            let concluded = Vec::from_iter(
+                lacking.iter().copied().filter(|peer| self.exchanges[peer].is_conclusion()),
+            );
+            (epochs.iter().all(is_denied) || is_honest(&concluded), is_honest(&expired))
         } else {
             // An upstream's reply is its conclusion from its own peers' replies.
             let is_unanimous = links::sources(links).all(|link| expired.contains(&link.peer));

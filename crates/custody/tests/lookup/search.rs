@@ -172,3 +172,17 @@ fn a_block_over_the_limit_takes_an_honest_holder_or_a_certificate() {
         );
     }
 }
+
+#[test]
+fn behind_nat_expired_takes_the_quorums_of_over_a_third() {
+    let mut net = Network::new(validators(15, 8), &[], |_, _| {});
+    net.handle(14, Input::Disk(DiskNews::Tombstones(vec![root(0)])));
+    net.run(5.0);
+    for seconds in [0.25, 2.0, 2.25, 15.0] {
+        assert_eq!(net.get(14, root(0), None, seconds), Err(Absence::Expired));
+    }
+    // Only five of those with addresses still hear the others behind NAT.
+    net.tamper = Box::new(|from, to, _| !((8..14).contains(&from) && to >= 5));
+    net.run(0.25);
+    assert_eq!(net.get(14, root(0), None, 5.0), Err(Absence::CatchingUp));
+}

@@ -144,6 +144,9 @@ wire_enum! {
         /// Search as for a client. Only followers ask this, and it passes through `hops` more of them.
         /// An urgent asker needs only the replies in order to call the block expired.
         3 => Network { hops: u8, is_urgent: bool },
+        /// Ask all linked validators at once, and reply with their conclusion, as to a follower. A
+        /// validator behind NAT asks this if its own links are too few to call a block expired.
+        4 => Quorum,
     }
 }
 
@@ -181,6 +184,13 @@ wire_enum! {
         4 => NotFound,
         /// It cannot say: its disk is partly unread, or its own peers have yet to reply.
         5 => Unsure,
+    }
+}
+
+impl Scope {
+    /// True if the asker needs only the replies in order to call the block expired.
+    pub fn is_urgent(self) -> bool {
+        matches!(self, Self::Network { is_urgent: true, .. } | Self::Quorum)
     }
 }
 
