@@ -242,7 +242,9 @@ impl Keeper {
         let is_covered = self.ledger.get(commitment.root()).is_some_and(|entry| {
             let is_kept = entry.is_owed(cx.now, &self.ledger.retention)
                 || (entry.readable().len() >= entry.k() && !self.ledger.is_hidden(entry));
-            is_kept && entry.latest().any(|it| it.claim.slot().is_none_or(|own| Some(own) >= slot))
+            // A copy that has yet to arrive has been promised to nobody, and its term may be about to end.
+            let mut claims = entry.latest().filter(|it| !entry.is_bare() || !it.is_inherited());
+            is_kept && claims.any(|it| it.claim.slot().is_none_or(|own| Some(own) >= slot))
         });
         if !is_covered {
             let claim = Claim::Fetched { header, slot: Self::slot_by_clock(cx, view) };

@@ -232,16 +232,21 @@ impl Keeper {
     /// Judges the candidates again, since the slot, a proposer or a set has changed.
     pub(super) fn judge_candidates(&mut self, cx: &mut Cx, view: &View) {
         let slots = cx.members.oldest_slot()..=*cx.members.live_slots().end();
+        let is_caught_up = view.is_caught_up(cx.members);
         let is_due = |it: &&Candidate| {
-            slots.contains(&it.header.slot)
-                && cx.members.proposer(it.header.slot) == Some(it.header.proposer)
+            let (slot, signer) = (it.header.slot, Some(it.header.proposer));
+            (slots.contains(&slot) && cx.members.proposer(slot) == signer)
+                || (slot > *slots.end()
+                    && is_caught_up
+                    && self.ledger.get(it.header.id().root).is_none())
         };
         for candidate in Vec::from_iter(self.candidates.iter().filter(is_due).cloned()) {
             let header = candidate.header;
             if self.judge(cx, view, &header) {
                 cx.command(Command::Header { header: Box::new(header), age: None });
+                let is_old = header.slot < self.repairing.first_attended_slot;
                 let is_awaited =
-                    header.slot < self.repairing.first_attended_slot && !is_follower(cx);
+                    self.repairing.round == Round::Listing || (is_old && !is_follower(cx));
                 for peer in candidate.listers() {
                     self.jobs.on_listed(cx.now, header.commitment.root(), peer, is_awaited);
                 }
@@ -281,7 +286,10 @@ impl Keeper {
                     && epoch.may_propose(header.slot, &header.proposer)
             });
         // A node that is behind reads the lists again when it has caught up, and can judge more of them then.
-        if is_copied || is_over || view.is_behind(cx.members) || is_for_others || self.is_full() {
+        let is_early = header.slot > *cx.members.live_slots().end();
+        let may_be_behind =
+            view.is_behind(cx.members) || (is_early && !view.is_caught_up(cx.members));
+        if is_copied || is_over || may_be_behind || is_for_others || self.is_full() {
             return false;
         }
         let is_justified = match support {

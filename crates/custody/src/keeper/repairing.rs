@@ -411,10 +411,11 @@ impl Keeper {
 
     /// Ends the wait for lists once no peer is worth waiting for.
     pub(super) fn end_round(&mut self, cx: &mut Cx, view: &View) {
-        let state = &mut self.repairing;
-        if state.round == Round::Complete || !view.is_caught_up(cx.members) {
+        if self.repairing.round == Round::Complete || !view.is_caught_up(cx.members) {
             return;
         }
+        self.judge_candidates(cx, view);
+        let state = &mut self.repairing;
         let has_quorum = state.has_quorum(cx.members);
         state.is_in_doubt = self.candidates.iter().any(|it| {
             let is_owed =

@@ -61,6 +61,11 @@ impl Lease {
         }
     }
 
+    /// True if the claim ends with another node's promise, and not a retention after its own save.
+    pub fn is_inherited(&self) -> bool {
+        matches!(self.claim, Claim::Copied { .. } | Claim::Adopted { .. })
+    }
+
     /// What is left of the promise.
     pub fn term(&self, now: Time) -> Term {
         Term { slot: self.claim.slot(), left_ms: (self.owed_until - now).as_millis() as u64 }

@@ -198,6 +198,20 @@ fn a_replay_and_a_cut_use_up_no_pin() {
 }
 
 #[test]
+fn a_roll_keeps_the_newest_block_while_all_replay() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.advance(1000);
+    let root = published(&mut net, 0..4);
+    net.slot = 1;
+    (0..4).for_each(|node| net.restart(node));
+    for node in 0..4 {
+        net.wipe(node);
+        net.wait_until_ready(node);
+        assert!(net.hold([node], root));
+    }
+}
+
+#[test]
 fn a_false_jump_deletes_nothing_until_it_has_stood_and_does_not_keep_later_pins() {
     let mut net = Net::new(1, 0, only_slots_count);
     let root = published(&mut net, [0]);
