@@ -52,7 +52,7 @@ pub enum Dropped {
     UncheckedHeader,
     /// A block of a round far from this node's, which came with too many such to be relayed.
     FarRound,
-    /// A header that a peer signed only to keep a block under it.
+    /// No longer counted. The label stays for dashboards that name it.
     StandIn,
     /// A peer's question for an unknown root that made way for its next, before the chain heard of it.
     Wanted,
@@ -74,7 +74,7 @@ pub enum Dropped {
     Request,
     /// A peer's standing question about a block, which made way for that peer's newer ones.
     Watcher,
-    /// A client's request that had to make room for a newer one.
+    /// No longer counted. The label stays for dashboards that name it.
     Fetch,
     /// An unfinished block that had to make room. It can be fetched again.
     Transfer,

@@ -34,6 +34,28 @@ fn receive(node: &mut Scripted, block: &Sample) {
     assert!(seen.has(block));
 }
 
+#[test]
+fn a_late_epoch_takes_a_slot_from_the_block_that_was_announced_for_it() {
+    let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT + 1, 32));
+    let blocks = |node: &Scripted| node.swarm().catalog.blocks_of(SLOT + 1).count();
+    node.announce(PROPOSER, &block);
+    assert_eq!(blocks(&node), 1);
+    node.add_epoch(SLOT + 1, 4, crate::PeerId(2));
+    assert_eq!(blocks(&node), 0);
+}
+
+#[test]
+fn what_was_sent_for_a_stored_block_stays_on_the_books_when_it_leaves_memory() {
+    let config = Config { slots_follow_clock: false, ..config(ME) };
+    let mut node = Scripted::with(config, epoch(validators(0..4)), SLOT).settled();
+    let block = Sample::new(SLOT, 32);
+    receive(&mut node, &block);
+    node.handle(News::Slot(SLOT + 9));
+    node.run(ms(61_000));
+    assert!(node.swarm().catalog.get(block.id()).is_none());
+    assert!(node.swarm().egress.closed_bytes(block.id()) > 0);
+}
+
 /// An account shows from outside only when its alias is used again, 65,536 blocks later.
 #[test]
 fn the_account_of_a_deleted_block_is_closed() {
