@@ -27,19 +27,9 @@ fn three_hundred_seeds_break_no_promise_and_test_them_all() {
 #[test]
 #[ignore = "long: .ci/run runs it"]
 fn five_hundred_wide_seeds_break_no_promise_and_test_them_all() {
-    // This one draws the known issue X5: a restarted proposer's turn comes while 47% of the stake is down, so it
-    // signs 6 s late. P5c sees that only if the block comes before the one client that counts gives up.
-    const X5: u64 = 2_000_380;
-    let report = |seed, verdicts: &swell_lab::check::Verdicts| {
-        eprintln!("seed {seed}:\n{verdicts}");
-        let is_late = verdicts.get("P5c").is_some_and(|it| it.violations == 1);
-        assert!(
-            seed != X5 || (is_late && verdicts.violations() == 1),
-            "it broke more than X5 does"
-        );
-    };
+    let report = |seed, verdicts: &_| eprintln!("seed {seed}:\n{verdicts}");
     let findings = search(2_000_000..2_000_500, rayon::current_num_threads().min(8), report);
-    assert_eq!(findings.failed, [X5]);
+    assert_eq!(findings.failed, [0; 0]);
     assert!(findings.ran >= 470, "only {} seeds could be run", findings.ran);
     for (predicate, seeds) in findings.exercised {
         assert!(seeds > 0, "no seed put {predicate} to the test");
