@@ -7,14 +7,14 @@ use rand_chacha::ChaCha12Rng;
 use swell_codec::Root;
 use swell_types::seam::{Command, Links, Report, Standing};
 use swell_types::wire::Control;
-use swell_types::wire::signing::{Beacon, Moment, Presence, Rank, Signing, Testimony};
+use swell_types::wire::signing::{Beacon, Continuity, Moment, Presence, Rank, Signing, Testimony};
 use swell_types::{
     Checked, ClaimKey, Config, FollowerId, Header, Membership, PeerId, PublishError, Slot, Span,
     Time,
 };
 
 use crate::inquiry::Inquiry;
-use crate::twins::{self, LONGEST_PAUSE, Reaction};
+use crate::twins::{self, LEASE, LONGEST_PAUSE, Reaction};
 use crate::witness::Witness;
 use crate::{Cx, Output};
 
@@ -79,7 +79,7 @@ impl Signer {
             ran_at: now,
             standing: Standing::default(),
             own: BTreeMap::new(),
-            witness: Witness::default(),
+            witness: Witness::new(now),
             linked: BTreeSet::new(),
             outputs: VecDeque::new(),
         }
@@ -161,7 +161,10 @@ impl Signer {
     /// Begins a new inquiry if a twin may have signed: after a pause, and when a lease has run out.
     fn wake(&mut self, now: Time, members: &Membership) {
         match self.state {
-            State::Standby { until } if until <= now => self.inquire(now, members),
+            State::Standby { until } if until <= now => {
+                self.witness.running_since = now;
+                self.inquire(now, members);
+            }
             State::Inquiring(_) if self.inquiry(now).is_none() => self.inquire(now, members),
             _ => {}
         }
@@ -169,7 +172,13 @@ impl Signer {
     }
 
     fn inquire(&mut self, now: Time, members: &Membership) {
-        self.state = State::Inquiring(Inquiry::new(now, members, self.rng.random()).into());
+        let mut inquiry = Inquiry::new(now, members, self.rng.random());
+        inquiry.needs = match &self.state {
+            State::Inquiring(last) if now - self.ran_at < LEASE => last.needs,
+            State::Inquiring(last) => last.needs.max(Continuity::Running),
+            _ => Continuity::Linked,
+        };
+        self.state = State::Inquiring(inquiry.into());
         self.inquired_at = now;
         self.review(now, members);
     }
@@ -181,7 +190,7 @@ impl Signer {
     }
 
     fn on_tick(&mut self, now: Time, members: &Membership, links: &Links) {
-        self.witness.on_tick(cx!(self, now, members));
+        self.witness.on_tick(cx!(self, now, members), links);
         self.review(now, members);
         if let State::Inquiring(inquiry) = &mut self.state {
             inquiry.reach_out(cx!(self, now, members), links, &mut self.rng);

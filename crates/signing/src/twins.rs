@@ -19,7 +19,7 @@ pub const TAKEOVER_SILENCE: Duration = Duration::from_millis(1500);
 /// A process that has not run for this long may have been replaced. This is less than
 /// [`TAKEOVER_SILENCE`] by more than a round trip.
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const LEASE: Duration = Duration::from_secs(3);
+pub(crate) const LEASE: Duration = Duration::from_secs(3);
 
 /// What a process does about a twin's beacon.
 #[derive(Debug, PartialEq, Eq)]

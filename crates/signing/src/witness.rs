@@ -1,10 +1,12 @@
 //! Tells other validators what their keys have signed, and relays such questions to validators behind NAT.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use swell_types::seam::Links;
 use swell_types::wire::List;
-use swell_types::wire::signing::{MAX_RELAYED, Signing, Testimony};
+use swell_types::wire::signing::{Continuity, MAX_RELAYED, Signing, Testimony};
 use swell_types::{PeerId, PublicKey, Time};
 
 use crate::Cx;
@@ -16,16 +18,24 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// it pass a link's rate limit.
 const MAX_FOR_PEER: usize = 2 * MAX_RELAYED;
 const MAX_QUESTIONS: usize = 1024;
+/// A process that has lost a link notices, backs off and has dialled again within this long.
+const REDIAL_TIME: Duration = Duration::from_secs(7);
+/// A key counts as linked throughout a gap of up to this long, in which a spare takes over.
+const TAKEOVER_GAP: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub(crate) struct Witness {
     pub records: Records,
+    /// When this process started, or last left standby.
+    pub running_since: Time,
     /// True while the disk may have more records.
     pub has_unread_records: bool,
     /// True while custody, which has the newest headers, is partly unread.
     pub has_unread_custody: bool,
     /// By asker and witness.
     relayed: BTreeMap<(PeerId, PeerId), Question>,
+    /// When each key's present run of links began, and when one was last live.
+    link_times: BTreeMap<PeerId, Range<Time>>,
 }
 
 struct Question {
@@ -34,6 +44,10 @@ struct Question {
 }
 
 impl Witness {
+    pub fn new(now: Time) -> Self {
+        Self { running_since: now, ..Self::default() }
+    }
+
     /// Answers a linked validator's question about its own key.
     pub fn on_ask(&self, cx: &mut Cx, peer: PeerId, nonce: [u8; 16]) {
         if let Some(subject) = cx.members.key_of(peer) {
@@ -50,12 +64,21 @@ impl Witness {
 
     fn testify(&self, cx: &Cx, subject: PublicKey, nonce: [u8; 16]) -> Testimony {
         let spans = self.records.of(&subject).iter();
+        let times = cx.find(&subject).and_then(|peer| self.link_times.get(&peer));
+        let has_address = cx.members.my_entry().is_some_and(|entry| entry.address.is_some());
+        let continuity = match times {
+            _ if cx.now - self.running_since < REDIAL_TIME => Continuity::None,
+            Some(times) if cx.now - times.start >= REDIAL_TIME => Continuity::Linked,
+            _ if has_address => Continuity::Running,
+            _ => Continuity::None,
+        };
         Testimony {
             subject,
             nonce,
             slot: cx.members.slot(),
             is_complete: !self.has_unread_records && !self.has_unread_custody,
             has_seen_blocks: !self.records.is_empty(),
+            continuity,
             spans: List(spans.map(|&[first, last]| (first.into(), last.into())).collect()),
         }
     }
@@ -94,8 +117,12 @@ impl Witness {
         }
     }
 
-    pub fn on_tick(&mut self, cx: &mut Cx) {
+    pub fn on_tick(&mut self, cx: &mut Cx, links: &Links) {
         self.relayed.retain(|_, question| cx.now - question.asked_at < RELAY_TIMEOUT);
+        self.link_times.retain(|_, times| cx.now - times.end < TAKEOVER_GAP);
+        for link in links.all.iter().filter(|link| link.is_live) {
+            self.link_times.entry(link.peer).or_insert(cx.now..cx.now).end = cx.now;
+        }
         cx.outputs.extend(self.records.take_due(cx.now, cx.members).map(crate::Output::Witnessed));
     }
 }

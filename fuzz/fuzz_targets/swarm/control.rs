@@ -4,7 +4,7 @@ use arbitrary::Arbitrary;
 use swell_fuzz::{BLOCKS, Block, Edit, KEYS, Which, bytes_of, edited};
 use swell_protocol::wire::lookup::{Find, Found, Lookup, PeerState, Reply, Scope, Summary};
 use swell_protocol::wire::repair::{Items, Repair, Sequel, Topic};
-use swell_protocol::wire::signing::{Signing, Testimony};
+use swell_protocol::wire::signing::{Continuity, Signing, Testimony};
 use swell_protocol::wire::{Control, Field, List, Message};
 use swell_protocol::{Header, PinRecord, Receipt, Term};
 
@@ -146,6 +146,7 @@ impl World {
                     slot,
                     is_complete: true,
                     has_seen_blocks: true,
+                    continuity: Continuity::Linked,
                     spans,
                 };
                 Signing::Answer { testimony }.into()

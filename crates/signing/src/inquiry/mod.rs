@@ -17,7 +17,7 @@ use std::time::Duration;
 use rand::Rng;
 use swell_types::quorum::{self, Quorum};
 use swell_types::seam::{Command, Links};
-use swell_types::wire::signing::{MAX_SPANS, Testimony};
+use swell_types::wire::signing::{Continuity, MAX_SPANS, Testimony};
 use swell_types::{Epoch, Membership, PeerId, Slot, Time};
 
 use self::questions::Questions;
@@ -45,6 +45,9 @@ pub(crate) struct Inquiry {
     /// The verdict on each set that has live or future slots, by its first slot.
     sets: BTreeMap<Slot, Verdict>,
     is_over: bool,
+    /// A twin may be active and only between two dials, as when peers have restarted. So answers are put off
+    /// until one witness has this much.
+    pub needs: Continuity,
     /// The last [`Command::Evidence`].
     reported: Option<(usize, bool)>,
 }
@@ -105,6 +108,7 @@ impl Inquiry {
             wait: Wait::Running,
             sets: complete.map(|epoch| (epoch.first_slot(), Verdict::Complete)).collect(),
             is_over: is_alone,
+            needs: Continuity::None,
             reported: None,
         }
     }
@@ -161,6 +165,10 @@ impl Inquiry {
 
     /// Takes an answer whose headers have been checked. A [review](Self::review) must follow.
     pub fn on_answer(&mut self, now: Time, peer: PeerId, said: &Testimony) {
+        if said.continuity < self.needs {
+            return;
+        }
+        self.needs = Continuity::None;
         // When a whole network starts, the one peer that remembers a block may be the last to link.
         if !self.answers.contains_key(&peer)
             && self.answers.len() < ANY_ANSWERS

@@ -103,3 +103,21 @@ fn of_two_active_processes_that_meet_one_stops_signing() {
     }
     assert!(one.nodes[0].signer.is_standby(one.now));
 }
+
+#[test]
+fn a_spare_takes_over_at_once_unless_its_peers_have_restarted_and_the_twin_has_yet_to_redial() {
+    for have_restarted in [false, true] {
+        let (mut net, _) = with_spare();
+        net.run(10.0);
+        let mut spare = net.process(0);
+        introduce(&mut net.nodes[0], &mut spare, net.now);
+        (0..if have_restarted { 4 } else { 1 }).for_each(|index| net.wipe(index));
+        net.nodes[0] = spare;
+        net.run(3.0);
+        net.link(0, 1..4);
+        net.run(if have_restarted { 6.75 } else { 0.25 });
+        assert_eq!(net.signs(20), !have_restarted);
+        net.run(3.0);
+        assert!(net.signs(10));
+    }
+}

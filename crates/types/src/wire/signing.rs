@@ -73,6 +73,19 @@ impl From<Header> for ShortHeader {
     }
 }
 
+wire_enum! {
+    /// What has lasted at a witness for as long as a process takes to dial it again. The weakest comes first.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum Continuity {
+        /// The witness has just started, or has no address.
+        0 => None,
+        /// The witness has been running.
+        1 => Running,
+        /// The witness has had a live link to the subject's key, but for the gap of a takeover.
+        2 => Linked,
+    }
+}
+
 wire_struct! {
     /// What one validator, the witness, knows of the headers that another key has signed.
     pub struct Testimony {
@@ -86,6 +99,8 @@ wire_struct! {
         pub is_complete: bool,
         /// True if the witness has ever seen a header, of any key.
         pub has_seen_blocks: bool,
+        /// How likely the witness is to have heard from any other process with the subject's key.
+        pub continuity: Continuity,
         /// The first and last header of each span. Together they cover every slot that it has seen signed.
         pub spans: List<(ShortHeader, ShortHeader), MAX_SPANS>,
     }
