@@ -9,7 +9,7 @@ A scenario must break no check. One that shows a known issue begins with a line 
 
     # Expected to break: P2a, P2c
 
-and must break exactly those. So mending the issue fails this run, until that line and the issue's entry in the README are gone.
+and must break exactly those. So mending the issue fails this run, until that line and the issue's entry in docs/known-issues.md are gone.
 A line `# Run with: --exact` gives the simulator more flags. Networks of 1,000 validators or more are left out.
 """
 import argparse, json, os, pathlib, re, subprocess, sys, tempfile, time, tomllib
@@ -60,8 +60,8 @@ def problem(path, status, output):
         return f"it broke {', '.join(broken) or 'nothing'}, and was expected to break {', '.join(expected) or 'nothing'}"
     if path.parent.name == "known-issues" and not expected:
         return "it does not say what it is expected to break"
-    if expected and path.stem not in (ROOT / "README.md").read_text():
-        return "the README's known issues do not name it"
+    if expected and path.stem not in (ROOT / "docs/known-issues.md").read_text():
+        return "docs/known-issues.md does not name it"
 
 
 def run(program, path):
