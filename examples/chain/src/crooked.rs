@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use swell_codec::Encoded;
 use swell_protocol::wire::Packet;
-use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time};
+use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time, live};
 
 /// What it sends in the place of a block.
 pub fn encode(block: Bytes) -> Encoded {
@@ -25,7 +25,7 @@ pub fn encode(block: Bytes) -> Encoded {
 pub struct Crooked {
     swarm: Swarm,
     /// It waits for its block, since it must name the crooked root.
-    hint: Option<Input>,
+    hint: Option<live::Input>,
 }
 
 impl Crooked {
@@ -37,14 +37,16 @@ impl Crooked {
 impl Engine for Crooked {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
-            Input::Hint { .. } => self.hint = Some(input),
-            Input::Publish(slot, honest) => {
+            Input::Live(hint @ live::Input::Hint { .. }) => self.hint = Some(hint),
+            Input::Live(live::Input::Publish(slot, honest)) => {
                 let block = Arc::new(encode(honest.block()));
-                if let Some(Input::Hint { recipe, unused_bytes, .. }) = self.hint.take() {
-                    let root = block.commitment().root();
-                    self.swarm.handle(now, Input::Hint { slot, root, recipe, unused_bytes });
+                if let Some(mut hint) = self.hint.take() {
+                    if let live::Input::Hint { root, .. } = &mut hint {
+                        *root = block.commitment().root();
+                    }
+                    self.swarm.handle(now, Input::Live(hint));
                 }
-                self.swarm.handle(now, Input::Publish(slot, block));
+                self.swarm.handle(now, Input::Live(live::Input::Publish(slot, block)));
             }
             input => self.swarm.handle(now, input),
         }

@@ -17,6 +17,8 @@ use crate::plan::{Action, Condition};
 const RECORD_S: f64 = 3.0;
 
 type Span = Range<f64>;
+/// The indexes of the chunks that a node stores, by root.
+type Stored = BTreeMap<Digest, Vec<Range<u32>>>;
 
 /// One restart of an honest validator on an emptied, old or damaged disk.
 struct Damage<'a> {
@@ -25,7 +27,7 @@ struct Damage<'a> {
     /// True if the node had said that its disk was safe to wipe, and was still draining.
     was_drained: bool,
     /// When the node was next ready, and what it then stored.
-    ready: Option<(f64, &'a BTreeMap<Digest, Vec<Range<u32>>>)>,
+    ready: Option<(f64, &'a Stored)>,
 }
 
 /// What happened to the honest validators' disks.
