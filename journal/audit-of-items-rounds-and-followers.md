@@ -51,7 +51,7 @@ reproduces it with four nodes in seconds.
 **Three corrections to the suite.** Checks now take the retention from the roster, which makes 5a and 5b stricter, and `chaos` asks for 100 slots so that it still
 outlasts them. The forgery for 2a delayed followers' answers, which 2a does not count, and was missed once; it now delays validators'.
 And in a run with seed 2, which met the deadlock again, 7b blamed a proposer that lost its disk and signed a second root. It had died before any peer saw its first header,
-and then [it may](../docs/guarantees.md#also). The check's witness held the same bytes from the next round. Where bytes are in several slots, a witness must now have announced
+and then [it may](../docs/guarantees.md#6-one-signature). The check's witness held the same bytes from the next round. Where bytes are in several slots, a witness must now have announced
 that header. `signing_in_rounds` was added for the case in which peers have seen it, and held in all eight variants.
 
 ## The second pass

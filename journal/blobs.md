@@ -16,7 +16,7 @@ Three things were left.
 
 ## One kind of transfer
 
-We first [parted a transfer from what only a block has](../ARCHITECTURE.md#the-protocols-parts). A blob is then a transfer without the record on disk, and seeding, relaying, loss recovery and
+We first [parted a transfer from what only a block has](../ARCHITECTURE.md#the-live-path). A blob is then a transfer without the record on disk, and seeding, relaying, loss recovery and
 grants serve it unchanged. The swarm never looks inside one. It has its own signature domain and its own name, so it cannot be taken for a block, or make one invalid.
 
 A blob is never fetched by name. If its lanes fail it, the block's own chunks take its place, and those have every defence. So lookups, custody and catching up learnt nothing of blobs.

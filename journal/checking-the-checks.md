@@ -112,7 +112,7 @@ No scenario that existed then was changed. Verdicts with figures were run; the r
 
 | change | was the old check wrong? | as strict? |
 |---|---|---|
-| 5744a95, 020de4a: P4 for blocks of items | they are new | the limit is the same, and the window and the unused items are as [promised](../docs/guarantees.md#4-the-proposers-upload-is-bounded). But the proposer's own count, which such blocks nearly always need, **left out probe trains**. Now it has them, which changed no verdict that we saw. P4 holds for 200 kB blocks while a quarter of the peers ask for trains. The suite's 4c still takes off the trains before the last items; in the record that we read there were none |
+| 5744a95, 020de4a: P4 for blocks of items | they are new | the limit is the same, and the window and the unused items are as [promised](../docs/guarantees.md#4-a-bounded-proposer). But the proposer's own count, which such blocks nearly always need, **left out probe trains**. Now it has them, which changed no verdict that we saw. P4 holds for 200 kB blocks while a quarter of the peers ask for trains. The suite's 4c still takes off the trains before the last items; in the record that we read there were none |
 | the same: P2a gives an empty cache 0.3 s | new | yes: only that validator, and only if the block has public items |
 | P2c and P3d count no follower as a holder | followers are new | yes: nothing changes without them |
 | 587bab3: F2 forgets the verdict of a process that has ended | yes: nobody held the block | yes: it is P2c's rule, and a test breaks it. The system [still breaks it](followers.md#what-is-left) in 3 of 225 drawn scenarios |

@@ -1,6 +1,6 @@
 # The known issues, in figures
 
-What was measured of the older [known issues](../README.md#known-issues), and why those that cannot be mended cannot. The README says which are still open.
+What was measured of the older [known issues](../docs/known-issues.md), and why those that cannot be mended cannot. The README says which are still open.
 
 - **W2: a node with an empty or old disk signs a slot again if all who answer it have lost theirs too, never saw or saved the block, or lie.** With the node itself they must be two thirds of the validators or of the stake (above 128 validators, about half of the stake), or else
   over a third of the stake must be out of reach, and its chain must propose in old slots again, its clock be wrong, or its files be a copy from before its first start. With told slots [no rule can mend this](bugs/bug-W2-signing-twice-after-a-lost-disk.md): the node sees just what it would in a network that must begin.

@@ -14,7 +14,7 @@ proposer's link before its turn. Figures are simulated p99s in seconds, unless t
 
 Never risk what is needed to finish. Spreading seeds evenly over entries of which a third lie costs 1.65 B, and the allowance is about
 2.3 B. The difference is the *margin*. It bounds the seeds that are lost or unacknowledged, and those that any third of the entries hold unconfirmed.
-[The specification](../docs/protocol.md#the-margin) has the details.
+[The specification](../docs/protocol.md#9-the-proposers-cap) has the details.
 
 It replaced two rules: that no entry gets over half of k in a round trip, and that seeds beyond 1.2 k wait for 0.6 s. The second had been
 costing short blocks time: `fast-rounds` is 44 ± 43 ms faster, and `five-regions` 29 ± 18 ms (4 paired seeds). `scaled`, `scaled-storm` and

@@ -82,7 +82,7 @@ estimate then kept honest subscribers away, so nothing corrected it. In the mode
 | let a fall last only for one block | a link that has really fallen is overloaded anew in every block |
 | **believe it, check it with a train, and stop believing once a train has refuted it** | honest links behave as before, and liars succeed once, for about a slot |
 
-Only the last was built. [The specification](../docs/protocol.md#claims) has the rule.
+Only the last was built. [The specification](../docs/protocol.md#10-measuring-the-link) has the rule.
 
 | `attack-third-100`, two seeds of 8 blocks | before | after |
 |---|--:|--:|

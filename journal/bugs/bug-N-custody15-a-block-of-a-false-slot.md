@@ -7,7 +7,7 @@
 **The first fix** guessed jumps from gaps between the blocks on the disk. It missed false slots that were many, near the true ones, or [the only ones](bug-N-custody32-only-false-blocks.md), and took
 [a true gap](bug-N-custody35-not-ready-after-a-gap.md) for a jump. It is gone, with its rules for [unread files](bug-N-custody30-a-false-block-beside-unread-ones.md) and [many jumps](bug-N-custody31-many-jumps.md).
 
-**Fix.** The file [`slots`](../../docs/storage.md#the-told-slots) has the last slot that was told, and each recent jump with the running time since. A start begins at its newest block that is not beyond that slot,
+**Fix.** The file [`slots`](../../docs/storage.md#the-slots) has the last slot that was told, and each recent jump with the running time since. A start begins at its newest block that is not beyond that slot,
 heeds any slot from the one before those jumps, and deletes by that one until it is told (`Config::earliest_slot`).
 
 A record that is synced before each save was the first idea. It would have put a failing file in the way of custody, and it is not needed: without a record the node doubts every slot, and with an old one it starts before the jump, and sees it again.

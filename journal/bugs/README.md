@@ -1,0 +1,668 @@
+# Bug reports
+
+Each file says how a bug showed, its cause, the fix, its test and what the fix cost. Most describe code that has since been replaced.
+[The known issues](../../docs/known-issues.md) list what is open today.
+
+## Lost data
+
+- [L1: reads that failed at a start deleted custody](bug-L1-failed-reads-delete-custody.md)
+- [L2: custody under a stand-in goes early](bug-L2-custody-under-a-stand-in-goes-early.md)
+- [L3: `supply` saves nothing](bug-L3-supply-saves-nothing.md)
+- [L4: custody is listed under a later slot](bug-L4-custody-is-listed-under-a-later-slot.md)
+- [L5: a validator set that had been confirmed was gone after a restart](bug-L5-confirmed-validator-sets-are-lost.md)
+- [L6: a new key was never synced](bug-L6-the-key-is-never-synced.md)
+- [L7: a node signed for chunks that it had failed to sync at its start](bug-L7-signs-after-a-failed-sync.md)
+- [L8: a fast chain shortens custody](bug-L8-a-fast-chain-shortens-custody.md)
+- [L9: the CometBFT example finalised a payload that was about to expire](bug-L9-a-payload-about-to-expire.md)
+- [L10: the Simplex example could lose a finalised block](bug-L10-votes-before-the-save.md)
+- [L11: a wrong clock deletes custody](bug-L11-a-wrong-clock-deletes-custody.md)
+
+## Wrong answers
+
+- [W1: a node certified by the stakes of an old set](bug-W1-certificate-by-an-old-set.md)
+- [W2, the guard's part: a guard that could not be read was taken for a lost one](bug-W2-an-unread-guard-is-overwritten.md)
+- [W2: a node signed two roots for a slot, after it lost its disk](bug-W2-signing-twice-after-a-lost-disk.md)
+- [W3: a fresh block was called expired, on a few peers' word](bug-W3-expired-on-a-few-peers-word.md)
+- [W4: a later twin hid a block from a node that was behind](bug-W4-a-later-twin-hides-a-block.md)
+- [W5: a node said missing before it had caught up](bug-W5-missing-before-catching-up.md)
+- [W6: after passing read errors, intact custody was never served again](bug-W6-unread-custody-is-never-served-again.md)
+- [W7: `swell get > FILE` exits with 0 and a truncated block](bug-W7-get-exits-0-with-a-truncated-block.md)
+- [W8: no certificate, although every peer held the block](bug-W8-no-certificate-from-late-peers.md)
+- [W9: with a full disk, a verdict went back to missing](bug-W9-verdicts-go-back-to-missing.md)
+- [W10: a stand-in hid a verdict, and kept a block from going live](bug-W10-a-stand-in-hides-a-verdict.md)
+
+## Crashes, hangs and security holes
+
+- [C1: whoever listens at a roster address freezes every node that dials it](bug-C1-a-long-retry-token-freezes-diallers.md)
+- [C2: one validator aborts all the others by using up their aliases](bug-C2-aliases-run-out.md)
+- [C3: seventeen validator sets kept a node from starting](bug-C3-seventeen-sets-stop-the-start.md)
+- [C4: keys that keep to their rate limit fill the network thread with signature checks](bug-C4-signature-checks-fill-the-network-thread.md)
+- [C5: slow zstd, and short items, hold the cache's lock for seconds](bug-C5-slow-zstd-and-short-items-hold-the-cache.md)
+- [C6: one bad sector ended publishing, and one bad inode stopped the start](bug-C6-one-bad-sector-or-inode.md)
+- [C7: the room for supplied blocks did not return, and one key could use it up](bug-C7-room-for-supplied-blocks.md)
+- [C8: one header without data kept every chain from being asked for an old block](bug-C8-a-header-stops-supplies.md)
+- [C9: answers to Sync, and old evidence, clogged links](bug-C9-answers-that-clog-links.md)
+- [C10: a link keeps the rights that it had at its handshake](bug-C10-links-outlive-the-roster.md)
+- [C11: padded datagrams and withheld acknowledgements pin memory](bug-C11-peers-pin-memory.md)
+- [C12: clients without the token starve the API](bug-C12-strangers-starve-the-api.md)
+- [C13: a key or token that is given as a config or a roster is printed](bug-C13-a-secret-given-as-a-config-is-printed.md)
+- [C14: a stalled reader of the log freezes the node](bug-C14-a-stalled-log-freezes-the-node.md)
+- [C15: forged second packets, keys of small order, and port 0](bug-C15-forged-packets-weak-keys-and-port-0.md)
+- [C16: answers that a peer provokes go ahead of a live block](bug-C16-provoked-answers-starve-live-blocks.md)
+- [C17: a full catalog refuses every new header](bug-C17-a-full-catalog-halts-the-chain.md)
+
+## Blocks that stayed missing
+
+- [M1: with over 64 links, everybody forgets a block's only holder](bug-M1-the-only-holder-is-forgotten.md)
+- [M2: a root that one node has is not found](bug-M2-a-root-at-one-node-is-not-found.md)
+- [M3: a low estimate of a link sticks](bug-M3-a-low-estimate-sticks.md)
+- [M4: a restarted proposer withholds its block](bug-M4-a-restarted-proposer-holds-its-block.md)
+- [M4: SIGTERM drops the block of a proposer with two thirds of the stake](bug-M4-sigterm-drops-a-large-proposers-block.md)
+- [M5: a decoy holds up a certified block](bug-M5-a-decoy-holds-up-a-block.md)
+- [M6: liars take turns at claiming a block](bug-M6-liars-take-turns-at-a-claim.md)
+- [M7: requests for single chunks starve old blocks](bug-M7-single-chunks-starve-old-blocks.md)
+- [M8: one dripping upstream starves a follower](bug-M8-a-dripping-upstream-starves-a-follower.md)
+- [M9: earlier rounds never return to custody, and a full disk fetches in vain](bug-M9-custody-is-not-restored-or-is-fetched-in-vain.md)
+
+## The deadline and the cap
+
+- [T1: the allowance is spent before the block is out](bug-T1-the-allowance-is-spent-too-soon.md)
+- [T2: confirmed items must travel again, on a spent cap](bug-T2-confirmed-items-travel-again.md)
+- [T3: an empty cache waits out a ration, and a refused recipe throttles its block](bug-T3-rations-and-refused-recipes.md)
+- [T4: the proposer's cap is passed](bug-T4-the-cap-is-passed.md)
+- [T5: the cap ended after 6 s, and was wider under 2 MB](bug-T5-the-cap-ended-after-6-s.md)
+- [T6: colluders pass the promised 2.8 s](bug-T6-liars-slow-the-proposer.md)
+- [T7: honest networks pass 2 s](bug-T7-honest-networks-pass-2-s.md)
+- [T8: liars that share a lane spend the allowance](bug-T8-liars-that-share-a-lane.md)
+
+## Tests that misled
+
+- [X1: tests asserted that a recipe wins a race](bug-X1-tests-that-race-a-recipe.md)
+- [X2: three simulated tests depended on their seed](bug-X2-tests-that-depend-on-their-seed.md)
+- [X3: nothing ran most of the scenarios](bug-X3-scenarios-that-nothing-ran.md)
+- [X4: a new proposer behind TCP's queue signs late](bug-X4-a-new-proposer-behind-tcp.md)
+- [X4: the checker blamed honest nodes, and the guard's syncs were free](bug-X4-errors-of-the-checker.md)
+- [X5: the search fails some seeds, and cannot see some bugs](bug-X5-what-the-search-misses.md)
+
+## Where the documents promised less than the brief
+
+- [R4: a lying third takes a block past 2 s](bug-R4-a-lying-third.md)
+- [R5: a sample that is half liars](bug-R5-a-sample-of-liars.md)
+- [R6: a fetch by name takes over 2 s](bug-R6-a-fetch-by-name.md)
+- [R7: blocks that overlap](bug-R7-blocks-that-overlap.md)
+- [R8: a proposer that has just started](bug-R8-a-proposer-that-has-just-started.md)
+- [R9: bulk TCP, NAT and a starved CPU](bug-R9-tcp-nat-and-a-starved-cpu.md)
+- [R12: floods and busy uplinks](bug-R12-floods-and-busy-uplinks.md)
+
+## Found while mending those
+
+- [N-audit0: two trials of the conformance suite were out of date](bug-N-audit0-two-conformance-trials-were-out-of-date.md)
+- [N-audit1: the event `missing` for a block that was on an unread disk](bug-N-audit1-a-missing-event-while-the-disk-is-unread.md)
+- [N-audit2: tiny supplied blocks kept whole segments](bug-N-audit2-supplied-blocks-pin-segments.md)
+- [N-audit3: the disk held more than the promised 117 slots](bug-N-audit3-the-disk-passed-117-slots.md)
+- [N-audit4: a node that alone had another's block passed the cap](bug-N-audit4-a-lone-entry-passed-the-cap.md)
+- [N-audit5: a failed read of `aside` was taken for its loss](bug-N-audit5-an-unread-aside-was-never-read-again.md)
+- [N-audit6: the event `missing` for a block whose chunks were unread](bug-N-audit6-a-missing-event-for-unread-chunks.md)
+- [N-audit7: a block that was saved in 16 parts never took its proposer's header](bug-N-audit7-no-room-for-the-proposers-header.md)
+- [N-audit9: slow links among eight starve a lane](bug-N-audit9-slow-links-starve-a-lane.md)
+- [N-audit11: questions about unfinished blocks used up a link](bug-N-audit11-questions-use-up-a-link.md)
+- [N-audit12: a block that was supplied just after a late fetch was left out of `/custody`](bug-N-audit12-a-supplied-block-is-not-listed.md)
+- [N-bounds1: every table, queue and loop that a peer can feed](bug-N-bounds1-what-a-peer-can-feed.md)
+- [N-bounds2: true headers that liars have saved up are checked all at once](bug-N-bounds2-saved-up-headers.md)
+- [N-bounds3: headers with no block behind them delayed the refill of older custody](bug-N-bounds3-junk-gaps.md)
+- [N-bounds4: cheap messages have no limit over all peers](bug-N-bounds4-cheap-messages-have-no-total.md)
+- [N-bounds5: a record that has expired, and is not yet deleted, hides its block](bug-N-bounds5-an-expired-record-hides-its-block.md)
+- [N-bounds6: two messages walk all the records](bug-N-bounds6-loops-over-all-records.md)
+- [N-bounds7: in a flood of messages, a node that catches up makes live blocks late](bug-N-bounds7-a-flood-holds-up-a-node-that-catches-up.md)
+- [N-bounds8: with few descriptors, a slow flood of half-written requests keeps the chain from connecting](bug-N-bounds8-a-small-lobby-stays-behind.md)
+- [N-bounds9: three tables have grown](bug-N-bounds9-three-tables-have-grown.md)
+- [N-cap1: four ways round the proposer's cap](bug-N-cap1-ways-round-the-cap.md)
+- [N-cap2: referrals could spend a capped proposer's overhead](bug-N-cap2-referrals-spend-the-overhead.md)
+- [N-conf1: a connection that showed the token only to a probe stayed a stranger](bug-N-conf1-the-token-on-a-probe-did-not-count.md)
+- [N-conf2: checks 2a and 2i of the conformance suite timed its own client](bug-N-conf2-the-suite-timed-its-own-client.md)
+- [N-conf3: followers of a proposer that repeats a block wait for many slots](bug-N-conf3-followers-of-a-repeated-block.md)
+- [N-conf4: a root that is repeated in short slots has several allowances at once](bug-N-conf4-overlapping-allowances.md)
+- [N-custody1: one failed save left a node unready for 29 s](bug-N-custody1-one-failed-save-leaves-a-node-unready.md)
+- [N-custody2: beyond its room, a replay's small blocks waited as long as the largest](bug-N-custody2-a-long-replay-waits-too-long.md)
+- [N-custody3: a jump of the slot dropped an available block that waited for a slow disk](bug-N-custody3-a-jump-drops-a-block-that-waits-for-the-disk.md)
+- [N-custody4: a block with two slots was answered while its verdict was withheld](bug-N-custody4-a-twin-gives-a-withheld-verdict.md)
+- [N-custody5: after a jump of the slot, no file was deleted for a retention's time](bug-N-custody5-a-jump-keeps-all-later-files.md)
+- [N-custody6: a follower raised `missing` as soon as an upstream went](bug-N-custody6-a-follower-says-missing-at-once.md)
+- [N-custody7: blocks that were supplied in a false future kept their room](bug-N-custody7-a-false-future-keeps-the-room.md)
+- [N-custody8: a deletion that waited for the disk took what a later jump had passed](bug-N-custody8-a-waiting-deletion-outruns-a-jump.md)
+- [N-custody9: a supplied block's wait for the disk was taken from its lease](bug-N-custody9-a-wait-for-the-disk-ages-a-supply.md)
+- [N-custody10: a set that was given after a false jump deleted those that a restart needs](bug-N-custody10-a-jump-loses-validator-sets.md)
+- [N-custody11: a start in a false slot deleted what a jump keeps](bug-N-custody11-a-start-in-a-false-slot.md)
+- [N-custody12: a supplied block that was read late lost its lease](bug-N-custody12-a-late-read-loses-a-lease.md)
+- [N-custody13: `shutdown` could return while the directory was still locked](bug-N-custody13-shutdown-leaves-the-lock.md)
+- [N-custody14: with the default retention, a false jump deleted a slow chain's blocks](bug-N-custody14-a-jump-on-a-slow-chain.md)
+- [N-custody15: one block of a false slot made a jump final](bug-N-custody15-a-block-of-a-false-slot.md)
+- [N-custody16: a validator set that was unread in a false slot was erased](bug-N-custody16-an-unread-set-in-a-false-slot.md)
+- [N-custody17: a false jump from a guessed slot did not keep the newest blocks](bug-N-custody17-a-jump-from-a-guess.md)
+- [N-custody18: a set was confirmed without an earlier one that a false jump had expired](bug-N-custody18-a-jump-drops-an-unwritten-set.md)
+- [N-custody19: a lease could begin at the time from before a pause](bug-N-custody19-a-lease-from-before-a-pause.md)
+- [N-custody30: a restart did not undo a jump if only the false slot's block could be read](bug-N-custody30-a-false-block-beside-unread-ones.md)
+- [N-custody31: nine false jumps were final](bug-N-custody31-many-jumps.md)
+- [N-custody32: a jump was final if the only signed blocks were of false slots](bug-N-custody32-only-false-blocks.md)
+- [N-custody33: a node that kept restarting deleted no validator set](bug-N-custody33-restarts-keep-every-set.md)
+- [N-custody34: a start in a slot whose set was deleted goes by an earlier set](bug-N-custody34-a-start-before-its-sets.md)
+- [N-custody35: a node that restarted after a long gap was not ready until it was told the slot](bug-N-custody35-not-ready-after-a-gap.md)
+- [N-edge1: short packets decode to long sets, thousands at a time](bug-N-edge1-short-packets-decode-to-long-sets.md)
+- [N-edge2: validators whose names are slow hold up every dial](bug-N-edge2-slow-names-hold-up-every-dial.md)
+- [N-edge3: headers of blobs that never come push out others' finished blobs](bug-N-edge3-empty-headers-push-out-finished-blobs.md)
+- [N-edge4: `ahead` sends nothing after a `publish` was cancelled](bug-N-edge4-ahead-sends-nothing-after-a-cancelled-publish.md)
+- [N-edge5: a flood from many hosts shuts out diallers whose address is not in the roster](bug-N-edge5-a-flood-shuts-out-unlisted-diallers.md)
+- [N-edge6: a change of address ends a busy link](bug-N-edge6-a-change-of-address-ends-a-busy-link.md)
+- [N-edge7: a slot that a late epoch gives to another key keeps the first key's blobs](bug-N-edge7-a-late-epoch-leaves-another-keys-blobs.md)
+- [N-fetch1: a new link renews an asker's quota](bug-N-fetch1-a-new-link-renews-the-quota.md)
+- [N-fetch2: a low estimate of the downlink slows catching up](bug-N-fetch2-a-low-downlink-estimate-slows-catching-up.md)
+- [N-fetch3: leeches throttle a block's last holder](bug-N-fetch3-leeches-throttle-a-holder.md)
+- [N-fetch4: a rescue crawls over long round trips](bug-N-fetch4-a-rescue-over-long-round-trips.md)
+- [N-fetch5: keys that keep dialling hide a block's holders](bug-N-fetch5-new-links-hide-holders.md)
+- [N-fetch6: 64 false claims keep out the holders of parts](bug-N-fetch6-false-claims-fill-a-lookup.md)
+- [N-fetch7: made-up roots keep a stranger's question from the chain](bug-N-fetch7-made-up-roots-hide-a-strangers.md)
+- [N-fetch20: strangers never hear of a root](bug-N-fetch20-strangers-never-hear-of-a-root.md)
+- [N-fetch21: a liar's block that ends just in time delays the next](bug-N-fetch21-a-timed-block-beside-overdue-ones.md)
+- [N-fetch22: very slow downlinks take up to 1.9 floors](bug-N-fetch22-very-slow-downlinks.md)
+- [N-fetch23: scattered parts stay apart if everybody asks](bug-N-fetch23-scattered-parts-stay-apart.md)
+- [N-fetch24: a block waits behind blocks that lack a chunk](bug-N-fetch24-behind-hopeless-blocks.md)
+- [N-jumps1: a chunk that had just been read was called missing](bug-N-jumps1-a-chunk-loses-its-header.md)
+- [N-jumps2: a clock that stays ahead deleted the sets of the true slots](bug-N-jumps2-a-false-clock-deletes-sets.md)
+- [N-jumps10: a node that began in a false slot dropped the proposers that it was told](bug-N-jumps10-a-name-before-the-right-slot.md)
+- [N-jumps11: a start that could not list its directory took no set for deleted](bug-N-jumps11-an-unlisted-directory-leaves-no-gap.md)
+- [N-jumps12: a record that could not be written shortened the time to undo the next jump](bug-N-jumps12-a-record-of-an-undone-jump.md)
+- [N-jumps13: a new node that is given a false slot deletes the sets of the true ones](bug-N-jumps13-a-new-directory-in-a-false-slot.md)
+- [N-jumps20: a node by the clock that keeps restarting deletes no validator set](bug-N-jumps20-restarts-by-the-clock-keep-every-set.md)
+- [N-liars1: a liar that serves only some is noticed late](bug-N-liars1-a-liar-that-serves-some-is-noticed-late.md)
+- [N-liars2: liars that turn as the recipe comes](bug-N-liars2-liars-that-turn-at-the-recipe.md)
+- [N-liars3: juries double the links of a network that starts](bug-N-liars3-juries-double-the-links.md)
+- [N-list1: a peer's late word kept expired blocks listed](bug-N-list1-a-late-word-keeps-a-block-listed.md)
+- [N-lot1: the lot among entries made an honest block late](bug-N-lot1-the-lot-made-an-honest-block-late.md)
+- [N-rates1: checking a disputed rate passed the budget for padding](bug-N-rates1-a-check-passes-the-budget-for-padding.md)
+- [N-ready1: a rich node of a large network was not cleared to sign](bug-N-ready1-a-rich-node-was-not-cleared-to-sign.md)
+- [N-ready2: a certificate's signer could forget the header, and then vouch](bug-N-ready2-a-signer-forgot-the-header.md)
+- [N-ready3: a false jump emptied the headers that were set aside](bug-N-ready3-a-jump-empties-the-headers-set-aside.md)
+- [N-ready4: a header that was set aside in a false slot never reached the disk](bug-N-ready4-a-header-in-a-false-slot.md)
+- [N-ready5: a liar could end the doubt of a peer that had lost its headers](bug-N-ready5-a-liar-ends-a-doubt.md)
+- [N-ready6: a peer that was behind left out a node's last headers, and vouched](bug-N-ready6-a-peer-that-is-behind.md)
+- [N-ready7: a peer vouched with an answer that it had given in a false slot](bug-N-ready7-a-peer-that-had-been-ahead.md)
+- [N-ready8: a peer that had been unsure vouched without telling what it had left out](bug-N-ready8-a-peer-that-had-been-unsure.md)
+- [N-ready9: a node stayed vouched for by peers that had shared its false slot](bug-N-ready9-vouched-for-in-a-false-slot.md)
+- [N-ready10: strangers' headers could make a peer unsure of everybody](bug-N-ready10-strangers-put-everybody-in-doubt.md)
+- [N-ready11: a node whose clock was ahead could drop its own header unchecked](bug-N-ready11-an-own-header-that-seemed-old.md)
+- [N-ready12: strangers' headers and a false jump can make a peer unsure of everybody](bug-N-ready12-strangers-notes-and-a-false-jump.md)
+- [N-ready30: a file `aside` that was read late could be taken for lost at the next start](bug-N-ready30-a-mark-that-stays.md)
+- [N-red1: a restarted proposer served its block as a scavenger](bug-N-red1-a-restarted-holder-yields-to-tcp.md)
+- [N-rows1: liars end the seeds of a recipe](bug-N-rows1-liars-end-the-seeds-of-a-recipe.md)
+- [N-seed1: a restarted proposer loses its turn while over a third of the stake is down](bug-N-seed1-a-new-proposer-with-a-third-away.md)
+- [N-seed2: a follower falls behind if bulk TCP fills its only upstream's uplink](bug-N-seed2-a-followers-upstream-beside-tcp.md)
+- [N-seed3: the lab drew a declared rate that no roster takes](bug-N-seed3-a-declared-rate-that-no-roster-takes.md)
+- [N-seed4: a small block of tiny items passes its cap if nodes restart while they go ahead](bug-N-seed4-tiny-items-ahead-and-restarts.md)
+- [N-seek1: a lone asker waits for its neighbours' custody](bug-N-seek1-a-lone-asker-waits-for-its-neighbours.md)
+- [N-seek2: roots that nobody has took every question](bug-N-seek2-hopeless-roots-take-every-question.md)
+- [N-standins1: a block that was supplied while it was arriving was called missing](bug-N-standins1-a-supplied-block-is-called-missing.md)
+- [N-standins2: a follower went on asking under a slot that its upstream had dropped](bug-N-standins2-a-follower-asks-under-a-stale-slot.md)
+- [N-standins3: a node whose disk was full served no block that its chain supplied](bug-N-standins3-a-full-disk-stops-supplies.md)
+- [N-store1: a loan that ended took the record of acknowledged custody with it](bug-N-store1-a-loan-takes-custody-with-it.md)
+- [N-store2: the same as N-custody12, found by reading](bug-N-store2-a-late-read-loses-a-lease.md)
+- [N-store3: a stand-in hid a proposer's header that was on the disk](bug-N-store3-a-stand-in-hides-a-saved-header.md)
+- [N-store4: a header that could not be read was called missing](bug-N-store4-an-unread-header-is-called-missing.md)
+- [N-store5: a validator set could read back as another](bug-N-store5-a-set-reads-back-as-another.md)
+- [N-store6: with slots under 30 ms, a second supply had less than its ten minutes](bug-N-store6-a-second-supply-with-very-short-slots.md)
+- [N-store7: a call that was made as the node stopped could wait for ever](bug-N-store7-a-call-waits-for-ever-at-a-stop.md)
+- [N-store8: a supply relied on a stand-in that the disk never got](bug-N-store8-a-supply-relies-on-an-unsaved-stand-in.md)
+- [N-store9: a stand-in that was made again, and then read, was taken to hide nothing](bug-N-store9-a-stand-in-that-is-made-again.md)
+- [N-store10: a block with 16 saves was refused its header and its lane for as long as it was kept](bug-N-store10-a-block-with-16-saves.md)
+- [N-store11: a computed validator set between written ones could not be given again](bug-N-store11-a-computed-set-between-written-ones.md)
+- [N-store12: a whole block with 16 saves in one slot could not be supplied again](bug-N-store12-a-whole-block-with-16-saves.md)
+- [N-store20: a follower could have a lent block kept, in the chain's room](bug-N-store20-a-follower-has-a-loan-kept.md)
+- [N-store21: searches for followers passed the peers' half of the room](bug-N-store21-searches-pass-the-peers-half.md)
+- [N-store30: a block was taken for old while the file of its last save was unread](bug-N-store30-a-block-seems-older-than-its-last-save.md)
+- [N-store31: a supply relied on a save that could not be synced](bug-N-store31-a-supply-relies-on-an-unsynced-save.md)
+- [N-store32: a receipt rested on a proposer's header that could not be synced](bug-N-store32-a-receipt-rests-on-an-unsynced-header.md)
+- [N-store33: a header was called missing while its slot's validator set was unread](bug-N-store33-a-header-of-an-unread-set.md)
+- [N-store34: chunks that were never synced counted as held, if a failed read overtook one that had worked](bug-N-store34-a-loss-overtakes-a-read.md)
+- [N-store35: a skipped validator set left no trace if its file could not be synced](bug-N-store35-a-skipped-set-leaves-no-trace.md)
+- [N-store40: no block grew old across restarts while one file of custody was unread](bug-N-store40-nothing-grows-old-beside-an-unread-file.md)
+- [N-sync1: one ignorant answer lifted a restarted proposer's cap](bug-N-sync1-waiting-lifted-the-restarts-cap.md)
+- [N-sync2: liars and slow links took a new node's turns](bug-N-sync2-liars-and-slow-links-took-a-new-nodes-turns.md)
+- [N-sync3: peers' stand-ins cost a restarted node a turn](bug-N-sync3-stand-ins-cost-a-restarted-node-a-turn.md)
+- [N-sync4: a peer's leap of one second kept a node from signing for eleven](bug-N-sync4-a-stale-proof-of-being-behind.md)
+- [N-tcp1: where bulk TCP fills every uplink, blocks miss even the 12 s](bug-N-tcp1-every-uplink-beside-bulk-tcp.md)
+- [N-tests1: an equivocation makes the next honest block late](bug-N-tests1-an-equivocation-makes-the-next-block-late.md)
+- [N-thin1: a thin path among few validators makes blocks late](bug-N-thin1-a-thin-path-among-few.md)
+- [N-time1: publishing a block again delays its proposer's next](bug-N-time1-publishing-again-delays-the-next-block.md)
+- [N-time2: a ration hides a block from those who asked before it began](bug-N-time2-a-ration-hides-a-block-from-earlier-watchers.md)
+- [N-time3: laggards and a recipe spend the allowance](bug-N-time3-laggards-and-a-recipe-spend-the-allowance.md)
+- [N-trace1: a turn just after a restart waits for the absent stake](bug-N-trace1-a-turn-just-after-a-restart.md)
+- [N-trace2: a proposer wasted its last seeds](bug-N-trace2-the-last-seeds-were-wasted.md)
+- [N-trace3: the fix of T5 made honest askers miss their 12 s](bug-N-trace3-askers-were-referred-to-slow-holders.md)
+- [N-trace4: the holders' queues pass for the asker's downlink](bug-N-trace4-holders-queues-pass-for-the-downlink.md)
+- [N-trace5: slow honest askers take the proposer past its cap](bug-N-trace5-slow-askers-pass-the-cap.md)
+
+## Found at `1192605`, and since
+
+- [L12: a block that is supplied to a node that is behind goes with its old slot](bug-L12-a-supply-while-behind-goes-early.md)
+- [L13: a replay runs down the leases](bug-L13-a-replay-runs-down-leases.md)
+- [L14: a restart dropped a confirmed set once the roster had a later epoch](bug-L14-a-later-epoch-hides-a-confirmed-set.md)
+- [L15: an epoch that was taken at a start was never written](bug-L15-an-epoch-taken-at-a-start.md)
+- [L16: a rolling restart with empty directories lost certified blocks](bug-L16-ready-before-custody-is-back.md)
+- [L17: a directory that was replaced under a running node was still acknowledged](bug-L17-a-replaced-directory-is-acknowledged.md)
+- [L18: a supply was confirmed after the directory had gone](bug-L18-a-supply-into-a-directory-that-has-gone.md)
+- [L19: a wiped node never got back blocks of slots with two roots](bug-L19-a-wiped-node-misses-a-second-root.md)
+- [L20: a liar's old header has a fresh block deleted](bug-L20-an-old-header-shortens-a-fresh-block.md)
+- [L21: a reload reported a retention that the node did not run with](bug-L21-a-reload-claims-a-retention.md)
+- [L22: lost custody was not fetched again unless it was the lane](bug-L22-only-the-lane-was-repaired.md)
+- [L23: the CometBFT example loses payloads while its two archives are down](bug-L23-two-archives-are-too-few.md)
+- [W11: a verdict goes back to missing when an older copy expires](bug-W11-a-verdict-goes-with-an-older-copy.md)
+- [W12: bytes that were published again are called expired](bug-W12-bytes-published-again-are-called-expired.md)
+- [W13: expired is said within the retention](bug-W13-expired-within-the-retention.md)
+- [W14: one fetch made a node call live blocks expired](bug-W14-a-served-block-was-taken-for-a-word.md)
+- [W15: receipts are given for a header that is not on the disk](bug-W15-a-replaced-header-is-not-saved.md)
+- [W16: a wiped node signed again what it had signed under a wrong clock](bug-W16-a-warning-named-no-slots.md)
+- [W17: a liar made an honest holder forget who had signed a block](bug-W17-a-holder-dropped-a-header-in-silence.md)
+- [W18: one liar outweighed an honest peer that was ahead](bug-W18-its-own-stake-vouched-for-its-slot.md)
+- [W19: a node that every peer contradicted was ready](bug-W19-contradicted-and-ready.md)
+- [W20: a node with a slow clock forgot that it was behind as each slot began](bug-W20-a-word-did-not-age.md)
+- [W21: the two ends of a link differed on its kind](bug-W21-the-ends-of-a-link-differed-on-its-kind.md)
+- [W22: a follower of a node that was behind said missing](bug-W22-an-upstream-did-not-say-it-was-behind.md)
+- [W23: a node whose peers all had other settings was ready, and said missing](bug-W23-other-settings-and-ready.md)
+- [W24: above 128 validators, only the linked stake decided who was outvoted](bug-W24-outvoted-by-a-part-of-the-stake.md)
+- [W25: the event, /header and /evidence say missing where a get would not](bug-W25-missing-where-a-get-would-not-say-it.md)
+- [W26: a stand-in's slot and signer are given as the block's](bug-W26-a-stand-ins-slot-is-given-as-the-blocks.md)
+- [W27: `swell verify` passes a file that claims another block](bug-W27-verify-passes-false-claims.md)
+- [W28: an equivocation across a cut was never reported](bug-W28-a-second-header-never-came.md)
+- [W29: a slow reader loses events and is not told](bug-W29-a-slow-reader-is-not-told.md)
+- [W30: a node that lacked its set signed items out of turn](bug-W30-items-passed-no-gate.md)
+- [W31: of two `roster change` at once, one was lost](bug-W31-two-roster-changes-at-once.md)
+- [W32: `doctor` passed settings that stop a start, and failed a sound validator](bug-W32-the-doctor-has-checks-of-its-own.md)
+- [W33: the refusal of a long body never reaches the client](bug-W33-a-refusal-is-lost.md)
+- [C18: one validator made honest ones ban each other](bug-C18-a-signature-was-passed-on-unchecked.md)
+- [C19: empty blocks piled up in memory, and one get froze the node](bug-C19-empty-blocks-pile-up.md)
+- [C20: callers that are not polled hold up the node](bug-C20-callers-that-are-not-polled.md)
+- [C21: the CometBFT example halts after a crash at a vote](bug-C21-a-crash-at-a-vote.md)
+- [C22: a volume that came back was not used again](bug-C22-a-volume-that-comes-back.md)
+- [C23: a follower did not start once an upstream had left, or with an empty directory](bug-C23-a-follower-without-an-address.md)
+- [C24: on a slow disk a node does not stop](bug-C24-a-stop-on-a-slow-disk.md)
+- [C25: an early SIGHUP killed the node, and SIGTERM dropped a block that was being encoded](bug-C25-early-signals-and-a-block-being-encoded.md)
+- [C26: with rounds, guards that were lost everywhere halted the chain](bug-C26-lost-guards-halt-a-chain-with-rounds.md)
+- [C27: the first supply was refused after catching up and a restart](bug-C27-the-first-supply-is-refused.md)
+- [C28: one small item cost a restarted proposer its turn](bug-C28-an-item-cost-a-turn.md)
+- [M10: catching up stopped for good after 4,196 blocks](bug-M10-catching-up-stops.md)
+- [M11: fetches pushed each other out of memory](bug-M11-fetches-push-each-other-out.md)
+- [M12: a peer was never asked again](bug-M12-a-peer-is-never-asked-again.md)
+- [M13: the newest roots took every search](bug-M13-the-newest-roots-take-every-search.md)
+- [M14: a fetch was dropped with its slot](bug-M14-a-fetch-is-dropped-with-its-slot.md)
+- [M15: a block whose header would not be accepted today could not be fetched](bug-M15-a-refused-header-hides-its-block.md)
+- [M16: while the same bytes kept coming, a missed slot got no certificate](bug-M16-repeated-bytes-starve-a-slot.md)
+- [M17: a holder behind NAT is not found](bug-M17-holders-behind-nat.md)
+- [M18: parts at strangers are never put together, and a capped node cannot dial a holder](bug-M18-strangers-and-scarce-dials.md)
+- [M19: one bad sector cost a whole block](bug-M19-one-bad-sector-costs-a-block.md)
+- [M20: receipts from behind NAT do not reach the proposer](bug-M20-receipts-from-behind-nat.md)
+- [M21: a restarted proposer could never publish its block again](bug-M21-no-witness-of-an-old-set.md)
+- [M22: followers do not get their blocks](bug-M22-followers-do-not-get-their-blocks.md)
+- [N-again1: a founder that had lost its disk asked nobody what it had signed](bug-N-again1-a-founder-asked-nobody.md)
+- [N-again2: one upstream's false slot makes a follower call the current block expired](bug-N-again2-one-upstreams-false-slot-expires-a-block.md)
+- [N-again3: a follower that is asked for many blocks at once calls most of them expired](bug-N-again3-many-gets-at-a-follower-are-called-expired.md)
+- [N-again4: one header made a replay of all validators count](bug-N-again4-one-header-made-a-replay-count.md)
+- [N-again5: when a short cut heals, a validator calls a fresh block expired](bug-N-again5-a-healed-cut-makes-fresh-blocks-expired.md)
+- [N-again6: two followers kept each other caught up](bug-N-again6-followers-vouched-for-each-other.md)
+- [N-again7: on a site that is cut off, a replay runs down a joiner's or a follower's leases](bug-N-again7-a-cut-off-site-runs-down-leases.md)
+- [N-again8: a wiped node does not get back blocks over a lowered limit](bug-N-again8-a-refill-skips-blocks-over-a-lowered-limit.md)
+- [N-again9: a new follower calls retained headers missing](bug-N-again9-a-new-follower-calls-headers-missing.md)
+- [N-again10: custody was deleted before its header's trace was written](bug-N-again10-custody-went-before-its-trace.md)
+- [N-api1: the CometBFT example halts when its archives replay](bug-N-api1-archives-that-replay.md)
+- [N-api2: an outvoted follower says *missing* when its links drop](bug-N-api2-a-follower-forgets-that-it-is-outvoted.md)
+- [N-api3: a follower that is far behind never says expired](bug-N-api3-a-follower-never-says-expired.md)
+- [N-api4: `swell get` takes any server's bytes for the block](bug-N-api4-another-programs-answer.md)
+- [N-api5: a timeout of over ten minutes is cut in silence](bug-N-api5-long-timeouts-are-cut.md)
+- [N-api6: a process with no token holds up `/metrics`](bug-N-api6-strangers-hold-up-scrapes.md)
+- [N-api7: the Go client gives the same event for an invalid block as for a good one](bug-N-api7-the-go-client-drops-a-verdict.md)
+- [N-api8: lent blocks never reach a follower on a slow link](bug-N-api8-loans-that-never-finish.md)
+- [N-api9: a follower gives up a block that only waits behind a live one](bug-N-api9-a-queued-block-is-given-up.md)
+- [N-core1: no certificate for an older block that nobody has heard of](bug-N-core1-receipts-of-a-block-that-nobody-knows.md)
+- [N-core2: a restart turns expired into missing](bug-N-core2-a-restart-turns-expired-into-missing.md)
+- [N-core3: with slots under 30 ms, custody is not listed for its ten minutes](bug-N-core3-short-slots-are-not-listed.md)
+- [N-core4: a healed cut stalls new blocks](bug-N-core4-a-healed-cut-stalls-new-blocks.md)
+- [N-core5: a wiped proposer refused its own block for good, and a moment later took it](bug-N-core5-wrong-time-before-it-knew.md)
+- [N-disk1: one peer that had been away ended the survey](bug-N-disk1-one-peer-ends-the-survey.md)
+- [N-disk2: a backup that was copied over a young directory was not noticed](bug-N-disk2-a-backup-over-a-young-directory.md)
+- [N-disk3: a directory that had been covered by a mount was never used again](bug-N-disk3-a-directory-that-was-covered.md)
+- [N-disk4: a lone validator was never ready after damage](bug-N-disk4-a-lone-validator-is-never-ready.md)
+- [N-disk5: hundreds of blocks that nobody had kept a node unready for minutes](bug-N-disk5-hopeless-gaps-take-every-question.md)
+- [N-disk6: a running follower does not fetch again what its disk has lost](bug-N-disk6-a-follower-does-not-repair-its-disk.md)
+- [N-disk7: a volume that was mounted late lost the headers that it had](bug-N-disk7-a-late-volume-lost-its-headers.md)
+- [N-disk8: the survey missed earlier rounds](bug-N-disk8-the-survey-misses-earlier-rounds.md)
+- [N-disk9: a chain that skipped slots kept a restarted node unready](bug-N-disk9-a-leap-begins-the-survey-again.md)
+- [N-disk10: two wiped nodes made each other ready](bug-N-disk10-two-wiped-nodes.md)
+- [N-disk11: a set that had shrunk to one skipped the survey](bug-N-disk11-a-set-of-one.md)
+- [N-disk12: joiners that knew nothing of the old set ended the survey](bug-N-disk12-only-joiners-are-asked.md)
+- [N-keep1: a half-sent block never expires while clients ask for it](bug-N-keep1-a-half-sent-block-never-expires.md)
+- [N-keep2: a replay still runs down the leases of a follower or a joiner](bug-N-keep2-a-replay-at-a-follower-or-joiner.md)
+- [N-keep3: a block of a false slot stops every lease](bug-N-keep3-a-false-slot-stops-the-leases.md)
+- [N-keep4: a follower calls a fresh block expired](bug-N-keep4-a-follower-calls-a-fresh-block-expired.md)
+- [N-keep5: a new set's silence makes a block of the old one expired](bug-N-keep5-a-new-sets-silence-is-taken-for-expiry.md)
+- [N-keep6: a slow fetch of a full block was thrown out by every other](bug-N-keep6-one-place-for-full-blocks.md)
+- [N-keep7: a node whose chain lags hardly counts any heights (narrowed)](bug-N-keep7-a-lagging-node-hardly-counts.md)
+- [N-keep8: a validator that has left never says expired](bug-N-keep8-a-leaver-never-says-expired.md)
+- [N-last1: leavers answered for the slots of the new set](bug-N-last1-leavers-answer-for-the-new-set.md)
+- [N-last2: a wiped node with a long backlog is ready too early](bug-N-last2-ready-while-peers-have-what-it-lacks.md)
+- [N-last3: for ten minutes after a start, a follower or a joiner does not say *expired*](bug-N-last3-a-young-node-never-says-expired.md)
+- [N-last4: a restarted node was not ready if the last block expired during its survey](bug-N-last4-a-quiet-chain-keeps-a-node-unready.md)
+- [N-last5: an upgrade that also raises `max_block_bytes` stops at the first node](bug-N-last5-an-upgrade-that-raises-the-limit.md)
+- [N-lobby1: the lobby can wait for itself for ever](bug-N-lobby1-a-lobby-that-waits-for-itself.md)
+- [N-ops1: a set whose file was deleted left no gap](bug-N-ops1-a-deleted-set-left-no-gap.md)
+- [N-ops2: a volume that was mounted after the start had a segment overwritten](bug-N-ops2-a-late-volume-is-overwritten.md)
+- [N-ops3: a reload on a full disk took no epoch](bug-N-ops3-a-reload-on-a-full-disk.md)
+- [N-ops4: a start as a follower emptied a confirmed set](bug-N-ops4-an-intact-set-was-emptied.md)
+- [N-ops5: after going back to `702784d`, a damaged set hides all later ones](bug-N-ops5-a-damaged-set-and-going-back.md)
+- [N-ops6: `doctor` failed a validator that was leaving](bug-N-ops6-the-doctor-fails-a-leaver.md)
+- [N-ops7: a restart in a chain's first heights walked every round before them](bug-N-ops7-a-restart-walks-the-rounds.md)
+- [N-ops8: withdrawing an epoch stopped an upgraded node from signing](bug-N-ops8-doubt-outlasted-a-withdrawn-epoch.md)
+- [N-ops9: a set with named proposers had the fingerprint of one with turns by stake](bug-N-ops9-named-proposers-had-no-fingerprint.md)
+- [N-ops10: the API stood still while a long roster was reloaded](bug-N-ops10-a-reload-holds-up-the-api.md)
+- [N-ops11: a start did not sync the validator sets](bug-N-ops11-a-start-did-not-sync-its-sets.md)
+- [N-ops12: after an upgrade nobody signed the slot that the chain waited for](bug-N-ops12-no-list-was-taken-for-a-lost-one.md)
+- [N-ops13: after going back a release, peers vouched for a slot that was signed](bug-N-ops13-a-stale-list-passed-for-whole.md)
+- [N-ops14: peers that had lost a header vouched once they had caught up](bug-N-ops14-a-lost-header-was-dated-by-a-guess.md)
+- [N-out1: `swell get --out` exits with 0 before its file is safe](bug-N-out1-files-that-are-not-synced.md)
+- [N-seed5: seeds that had arrived are sent again before any new one](bug-N-seed5-seeds-that-had-arrived-go-again.md)
+- [N-sets1: an upgrade took a stale set's file for a conflict](bug-N-sets1-an-upgrade-met-a-stale-set.md)
+- [N-sets2: two wrong clocks cost every turn up to the nearer](bug-N-sets2-two-leaps-were-joined.md)
+- [N-sets3: validators that had yet to join made the current set behind](bug-N-sets3-joiners-halted-the-set-before.md)
+- [N-sets4: `roster change` hung if the roster was in a running node's data directory](bug-N-sets4-roster-change-waits-for-the-node.md)
+- [N-sets5: a set was refused for good once a later epoch of the roster had begun](bug-N-sets5-a-set-before-a-begun-epoch.md)
+- [N-sets6: a roster's future epoch let a node certify by stale stakes](bug-N-sets6-a-lacked-set-between-two-others.md)
+- [N-sets7: a restarted node took long expired sets for future ones](bug-N-sets7-expired-sets-counted-as-future.md)
+- [N-sets8: a start loaded long expired schedules](bug-N-sets8-a-start-loads-expired-schedules.md)
+- [N-sets9: peers vouched over traces that they had failed to read or write](bug-N-sets9-unread-traces-were-taken-for-none.md)
+- [N-sets10: a spare file kept an epoch that had been withdrawn](bug-N-sets10-a-spare-file-kept-a-withdrawn-epoch.md)
+- [N-sets11: a failed listing stayed in the status after the disk had recovered](bug-N-sets11-a-failed-listing-stayed-a-fault.md)
+- [N-store40: a new segment took the number and the age of a deleted one](bug-N-store40-a-number-is-used-twice.md)
+- [N-trace6: a proposer's refusal after a burst is taken for a slow link](bug-N-trace6-a-refusal-after-a-burst.md)
+
+## Found since, by testers and random histories
+
+- [N-age1: a lagging peer backed the replay of a validator behind NAT](bug-N-age1-a-lagging-peer-backed-a-replay.md)
+- [N-age2: a follower passed one false slot on as proven](bug-N-age2-one-false-slot-was-passed-on.md)
+- [N-age3: on a slow disk, each small request evicted the supply that was being saved](bug-N-age3-a-name-evicted-the-supply-at-the-disk.md)
+- [N-age4: a follower's first listing never ended](bug-N-age4-a-first-listing-never-ended.md)
+- [N-age5: an upstream of 1192605 backed a follower's replay](bug-N-age5-an-old-upstream-backed-a-replay.md)
+- [N-age6: in a mixed network some nodes delete no supplied block (narrowed)](bug-N-age6-nothing-is-deleted-in-a-mixed-network.md)
+- [N-age7: the follower of a validator that had left stayed ready](bug-N-age7-a-leavers-follower-stayed-ready.md)
+- [N-age8: a node that replayed an old set counted no height](bug-N-age8-a-replay-of-an-old-set-counted-nothing.md)
+- [N-age9: a node counted itself among those who had no later block](bug-N-age9-a-node-denied-its-own-block.md)
+- [N-age10: a block that expired during its fetch was never called so](bug-N-age10-a-doubt-never-ended.md)
+- [N-age11: validators echoed a wrong age for good](bug-N-age11-an-age-was-echoed.md)
+- [N-age12: an upstream that was cut off said that it had listed all](bug-N-age12-a-cut-off-upstream-listed-all.md)
+- [N-age13: a follower did not ask again for headers that it had refused](bug-N-age13-refused-headers-were-not-listed-again.md)
+- [N-age14: a dead client's get goes on if it had sent more ahead than the socket holds](bug-N-age14-a-hang-up-behind-a-full-socket.md)
+- [N-age15: a young follower of 1192605 does not say expired](bug-N-age15-a-young-follower-of-an-old-release.md)
+- [N-carry1: a backlog from behind NAT came at a quarter of the link's pace](bug-N-carry1-carriers-choke-the-holder.md)
+- [N-carry2: a block that was proposed again and again, and had no certificate, never reached those who were behind](bug-N-carry2-a-repeated-block-with-no-certificate.md)
+- [N-carry3: a follower's errands pushed each other out](bug-N-carry3-a-followers-errands-push-each-other-out.md)
+- [N-carry4: under a ceiling, an overdue block lacks its quarter of the downlink](bug-N-carry4-an-old-block-under-a-ceiling.md)
+- [N-doctor1: `doctor` blamed the firewall for a peer that had just started](bug-N-doctor1-a-capped-peer-failed-the-doctor.md)
+- [N-fetch25: a follower got only blocks of which an upstream had a header](bug-N-fetch25-a-follower-needs-its-upstreams-header.md)
+- [N-hist1: a header from the disk was judged for good while its set was unread](bug-N-hist1-a-header-was-judged-while-its-set-was-unread.md)
+- [N-hist2: a block never came from a peer whose announcement had been pushed out](bug-N-hist2-a-pushed-out-announcement-was-never-refused.md)
+- [N-hist3: emptied nodes renewed each other's supplied blocks](bug-N-hist3-emptied-nodes-renewed-supplied-blocks.md)
+- [N-hist4: the status hid the supplied blocks that were still to be fetched](bug-N-hist4-the-status-hid-strays.md)
+- [N-hub1, N-run2: old rounds were weighed by the new set](bug-N-hub1-old-rounds-were-weighed-by-the-new-set.md)
+- [N-hub2: a validator that was behind waited 25 s for a block that its peers kept proposing](bug-N-hub2-seeds-of-a-repeated-block-took-the-allowance.md)
+- [N-hub3: blocks of a backlog were called expired while they came](bug-N-hub3-a-backlog-was-called-expired.md)
+- [N-hub4, N-use11: a height of many rounds was only partly refilled](bug-N-hub4-a-long-height-was-not-refilled.md)
+- [N-hub5: no certificate if the peers were told whose round it was over 4 s late](bug-N-hub5-a-late-name-stalls-the-certificate.md)
+- [N-hub6, N-run10: with short slots and long paths, a restarted node was never ready](bug-N-hub6-late-blocks-spoilt-every-survey.md)
+- [N-hub7: a validator with two thirds of the stake said expired on its own word](bug-N-hub7-a-rich-validator-asked-nobody.md)
+- [N-hub8: what peers had said earlier made a republished block expired](bug-N-hub8-an-old-answer-made-a-root-expired.md)
+- [N-keep9: a validator that has left counts every height](bug-N-keep9-a-leaver-has-nobody-to-ask.md)
+- [N-keep10: a root that was deleted long ago is missing again](bug-N-keep10-deleted-roots-are-forgotten.md)
+- [N-keep11: /header gave an earlier slot while late sets came](bug-N-keep11-a-header-between-two-late-sets.md)
+- [N-keep12: a clock that was wrong at the start hid its next leap](bug-N-keep12-a-false-first-reading-hid-a-leap.md)
+- [N-list2: a backup that was restored in place passed for a kept disk](bug-N-list2-a-backup-restored-in-place.md)
+- [N-list3: blocks whose slots expired during a refill were dropped](bug-N-list3-blocks-expired-during-a-refill.md)
+- [N-list4: an emptied node threw away the strays that it had not begun](bug-N-list4-strays-were-thrown-away.md)
+- [N-list5: emptied leavers asked only the new set](bug-N-list5-leavers-asked-only-the-new-set.md)
+- [N-list6: an emptied node forgot the supply of a block that it also had under its slot](bug-N-list6-a-supply-of-a-retained-block-was-forgotten.md)
+- [N-list7: the time for peers that link late ended too soon](bug-N-list7-late-peers-were-not-always-asked.md)
+- [N-list8: a peer's share of the strays was too small](bug-N-list8-the-shares-of-strays-were-too-small.md)
+- [N-list9: a node that was told its slot late waited for no list](bug-N-list9-a-greeting-was-not-waited-for.md)
+- [N-list10: for a moment the disk hid the blocks that had just come back](bug-N-list10-the-disk-hid-inherited-blocks.md)
+- [N-list11: only the first peer that linked late was asked](bug-N-list11-only-the-first-late-peer-was-asked.md)
+- [N-list12: peers of an earlier release had too little stake to be believed](bug-N-list12-old-peers-had-too-little-stake.md)
+- [N-ready40: a node that had only been away was unready until it had every block](bug-N-ready40-an-absence-was-taken-for-a-lost-disk.md)
+- [N-run1: a wiped founder never refilled](bug-N-run1-a-wiped-founder-never-refilled.md)
+- [N-run3, N-use3: the peers of an emptied node had too little stake to be believed](bug-N-run3-too-little-stake-listed-old-rounds.md)
+- [N-run4: an emptied node that was given only the set in force lost the earlier set's blocks, and refused that set for good](bug-N-run4-an-emptied-node-refused-an-earlier-set.md)
+- [N-run4: an emptied node did not get back the blocks of a set that it was not given](bug-N-run4-blocks-of-a-set-that-was-not-given.md)
+- [N-run5: an emptied node with a fast clock was ready with nothing](bug-N-run5-a-fast-clock-refilled-nothing.md)
+- [N-run6: a reload took no epoch if the roster also raised `max_block_bytes`](bug-N-run6-a-reload-took-no-epoch.md)
+- [N-run7: peers whose chains had stopped ended a survey](bug-N-run7-stopped-chains-ended-the-survey.md)
+- [N-run8: a lane that only its proposer had was never refilled](bug-N-run8-a-lane-that-only-its-proposer-had.md)
+- [N-run9: among twelve or more, a joiner or a leaver was never ready](bug-N-run9-a-joiner-or-leaver-was-never-ready.md)
+- [N-run11: a later round of the current height was not refilled](bug-N-run11-a-later-round-was-not-refilled.md)
+- [N-run12: a second upgrade met a stale set](bug-N-run12-a-second-upgrade-met-a-stale-set.md)
+- [N-run13: a node was ready while its disk refused every supply](bug-N-run13-ready-while-every-supply-failed.md)
+- [N-run14: an emptied node with one link gave up the old rounds for good](bug-N-run14-late-links-were-never-asked.md)
+- [N-seal1: in an upgrade, an old collector or old signers could stop every certificate](bug-N-seal1-an-old-collector-stopped-certificates.md)
+- [N-seal5: a signer with a later set counted as soon as its link or that set had ended](bug-N-seal5-a-word-of-a-later-set-was-forgotten.md)
+- [N-seal6: a wiped node signed again because an upgraded peer showed no spans](bug-N-seal6-no-spans-were-taken-for-all.md)
+- [N-seal7: one bad sector at a rich validator took every turn from nodes that restarted](bug-N-seal7-one-bad-sector-took-every-turn.md)
+- [N-seal8: nodes stayed outvoted for 20 s after every validator had the set](bug-N-seal8-an-alarm-outlasted-its-cause.md)
+- [N-seal9: a refill took every root of a slot](bug-N-seal9-a-refill-took-every-root-of-a-slot.md)
+- [N-sign1: a node withholds slots that it never signed](bug-N-sign1-unsigned-slots-in-a-span.md)
+- [N-sign2: a lost answer to a search counted as the peer's word that it lacks the block](bug-N-sign2-a-lost-answer-counted-as-a-word.md)
+- [N-sign3: a node that lacked a late set gave its proposer a receipt under the old set's header](bug-N-sign3-a-receipt-under-an-old-sets-header.md)
+- [N-sign4: a block was called missing while it waited for the codec](bug-N-sign4-missing-while-it-is-decoded.md)
+- [N-store50: a receipt was repeated for a directory that had just been replaced](bug-N-store50-a-receipt-was-repeated-from-memory.md)
+- [N-use2: a get went on after its client had gone, if that had sent another ahead](bug-N-use2-an-abandoned-get-went-on.md)
+- [N-use4: a validator behind NAT never deleted a supplied block](bug-N-use4-behind-nat-nothing-was-deleted.md)
+- [N-use5: one validator with a false slot stopped every validator behind NAT](bug-N-use5-one-false-slot-stopped-nodes-behind-nat.md)
+- [N-use6: on a slow disk, supplies evicted each other](bug-N-use6-supplies-evicted-each-other.md)
+- [N-use7: the blocks that an upstream fetched for a follower pushed each other out](bug-N-use7-a-followers-blocks-push-each-other-out.md)
+- [N-use8: `Node::header` said that there was none at a node that had not caught up](bug-N-use8-the-handle-said-no-header.md)
+- [N-use9: 3,072 gets that were kept and not polled held up every other of an unannounced root](bug-N-use9-kept-gets-held-every-place.md)
+- [N-use10: a validator behind NAT was never outvoted by another that it could not reach](bug-N-use10-a-node-behind-nat-was-never-outvoted.md)
+- [N-back1: 16 damaged blocks at a lister stopped its whole list](bug-N-back1-damaged-strays-held-up-a-list.md)
+- [N-back2: a running validator behind NAT never got back what only another such one held](bug-N-back2-lost-blocks-were-not-sought-behind-nat.md)
+- [N-back3: after a region was put right, an emptied node was outvoted for good](bug-N-back3-a-set-that-no-roster-has.md)
+- [N-back4: a lowered limit left too little room for the supplied blocks](bug-N-back4-a-lowered-limit-shrank-the-room.md)
+- [N-back5: two validators behind NAT lost certified blocks that no other had any more](bug-N-back5-published-blocks-were-not-sought-behind-nat.md)
+- [N-back6: copies that were about to expire made a supplied block safe](bug-N-back6-copies-about-to-go-made-a-block-safe.md)
+- [N-back7: a peer that came back late had an emptied node save all its supplied blocks again](bug-N-back7-a-late-lister-had-all-saved-again.md)
+- [N-back8: by the clock, an emptied node dropped a later supply of a retained block](bug-N-back8-by-the-clock-a-supply-was-forgotten.md)
+- [N-back9: a list from behind NAT that was never whole had its blocks saved again without end](bug-N-back9-a-partial-list-was-saved-again.md)
+- [N-back10: an emptied leaver got nothing from validators behind NAT](bug-N-back10-a-leaver-heard-nothing-from-behind-nat.md)
+- [N-back11: a fast chain outran the blocks that were carried between validators behind NAT](bug-N-back11-a-fast-chain-outran-a-carried-block.md)
+- [N-back12: a validator's new address was ignored if its region changed too](bug-N-back12-a-new-address-went-with-the-region.md)
+- [N-call1: the CometBFT example with one validator never started again after a crash](bug-N-call1-a-lone-cometbft-validator-never-started-again.md)
+- [N-call2: followers never get a block that expires before its proposer's cap ends](bug-N-call2-a-block-expires-under-its-cap.md)
+- [N-call3: followers of a validator that proposes often fell ever further behind](bug-N-call3-followers-of-a-busy-proposer-fell-behind.md)
+- [N-call4: a follower never got its open seat back at an upstream that kept proposing](bug-N-call4-an-open-seat-at-a-busy-proposer.md)
+- [N-call5: many followers of a validator that has turns lost the blocks of every proposer](bug-N-call5-followers-control-shared-the-cap.md)
+- [N-call6: after a path had narrowed, blocks stopped for 20 s, and some for good](bug-N-call6-a-path-that-narrows.md)
+- [N-call7: the Go client gave slot 0 for an event that had none](bug-N-call7-go-gave-slot-0-for-none.md)
+- [N-call8: the Go client lost its first events in silence](bug-N-call8-go-lost-its-first-events.md)
+- [N-call9: `status --wait-ready` outlasted its limit by 30 s](bug-N-call9-wait-ready-outlasted-its-limit.md)
+- [N-fill1: a node aborted when the slot of a block on loan expired](bug-N-fill1-an-outrun-loan-killed-the-node.md)
+- [N-fill2: on slow links an emptied validator behind NAT gave up on blocks that were coming](bug-N-fill2-slow-links-ended-the-wait.md)
+- [N-fill3: each plain rolling restart saved the supplied blocks once more](bug-N-fill3-restarts-renewed-each-others-copies.md)
+- [N-fill4: no block over a lowered limit passes between validators behind NAT](bug-N-fill4-no-carrier-takes-a-block-over-the-limit.md)
+- [N-fill5: a restart of the holder behind NAT ended another such one's refill](bug-N-fill5-one-try-decided.md)
+- [N-fill6: a joiner with a new key copies what one peer was supplied with](bug-N-fill6-a-joiner-copies-what-was-supplied.md)
+- [N-hist5: nobody dialled a lister that had left](bug-N-hist5-a-lister-that-had-left-was-not-dialled.md)
+- [N-hist6: a node waited a minute for a lister that could never link again](bug-N-hist6-a-minute-for-a-peer-in-no-set.md)
+- [N-hist7: a node that is in no set keeps its supplied blocks](bug-N-hist7-a-node-in-no-set-keeps-its-blocks.md)
+- [N-hist8: a survey waited for silent peers three at a time](bug-N-hist8-silent-peers-were-waited-for-in-turn.md)
+- [N-hist9: the wait for a block that nobody had began only with its turn](bug-N-hist9-waits-began-with-a-blocks-turn.md)
+- [N-hist10: after a restart, strays take the room for blocks that peers want](bug-N-hist10-strays-take-the-peers-room-after-a-restart.md)
+- [N-hist11: blocks that a lister had deleted held up those that it still had](bug-N-hist11-deleted-strays-held-up-the-rest.md)
+- [N-hist12: `explain` subtracted bytes that had left from bytes that had come](bug-N-hist12-explain-mixed-the-two-directions.md)
+- [N-hist13: one failed save stopped a refill for 30 s](bug-N-hist13-one-failed-save-stopped-a-refill.md)
+- [N-keep13: an upgrade cannot tell which of two sets an earlier release went by](bug-N-keep13-an-upgrade-cannot-tell-which-set-was-used.md)
+- [N-keep14: after going back a release, a lost guard could free a round that was signed](bug-N-keep14-a-stale-round-outlived-an-earlier-release.md)
+- [N-mend1: emptied joiners never got back a block that was first published before they joined](bug-N-mend1-joiners-forgot-a-supplied-block.md)
+- [N-mend2: a restored backup passed for a kept disk at its second start](bug-N-mend2-a-second-start-revived-the-note.md)
+- [N-mend3: a node that had lost its segments kept or wrote the note of its refill](bug-N-mend3-lost-segments-kept-the-note.md)
+- [N-mend4: lists that overlapped cut a long one short](bug-N-mend4-overlapping-lists-cut-a-long-one-short.md)
+- [N-mend5: a signer of `1192605` whose set had ended made a false certificate](bug-N-mend5-an-old-signer-of-an-ended-set.md)
+- [N-mend6: the list of a peer that could not read its disk was taken for whole](bug-N-mend6-an-unread-list-was-taken-for-whole.md)
+- [N-mend7: an emptied validator behind NAT never got back what only another such one held](bug-N-mend7-two-holders-behind-nat.md)
+- [N-mend8: a guard that was lost again under its node halted a chain with rounds](bug-N-mend8-a-guard-lost-twice.md)
+- [N-mend9: a set that had vouched for a wiped node let it sign in another](bug-N-mend9-another-set-ended-the-dark.md)
+- [N-more1: a small block from behind NAT waited for a backlog from another holder](bug-N-more1-a-block-behind-another-holders-backlog.md)
+- [N-more2: the bare slot of 1192605 still backed a replay](bug-N-more2-a-bare-slot-was-passed-on-as-backed.md)
+- [N-more3: a follower never listed the rounds that it had missed](bug-N-more3-a-follower-never-listed-missed-rounds.md)
+- [N-more4: a follower of 702784d counted its own replay](bug-N-more4-a-follower-of-702784d-counted-its-own-replay.md)
+- [N-more5: on a slow disk, naming a proposer evicted the node's own publish](bug-N-more5-a-name-evicted-the-publish.md)
+- [N-oath1: a pledge that came before its set's first slot was never weighed](bug-N-oath1-an-early-pledge-was-never-weighed.md)
+- [N-oath2: founders that had left backed each other's replay](bug-N-oath2-founders-backed-each-others-replay.md)
+- [N-oath3: an upgrade that saved no block left a record of rounds that was trusted](bug-N-oath3-a-short-upgrade-left-no-mark.md)
+- [N-oath4: a node with a set too many is not outvoted by those that it cannot reach](bug-N-oath4-a-set-too-many-behind-nat.md)
+- [N-oath5: a coming set that has not started stops the leases](bug-N-oath5-a-coming-set-stops-the-leases.md)
+- [N-oath6: a link that has one of two later sets passes no pledge to a node that has neither](bug-N-oath6-a-bearer-between-two-sets.md)
+- [N-oath7: a node that was wiped long ago loses its turns in a new set, beside an unread disk](bug-N-oath7-a-new-set-puts-a-wiped-node-in-the-dark.md)
+- [N-pith1: a block took 6.3 s if all were told of its round a moment late](bug-N-pith1-refused-seeds-spent-the-allowance.md)
+- [N-sign5: two clocks of five made a third node call the current slot expired](bug-N-sign5-two-clocks-of-five-expired-the-present.md)
+- [N-tail1: a follower never heard of the rounds that its upstream had missed](bug-N-tail1-an-upstreams-late-headers-were-never-passed-on.md)
+- [N-tail2: a follower's own clients pushed out the block whose turn had come](bug-N-tail2-gets-pushed-out-the-next-block.md)
+- [N-tail3: an upstream that had been cut off listed half heights as all](bug-N-tail3-an-upstream-listed-half-heights-as-all.md)
+- [N-tail4: a follower waited for the certificates of other blocks](bug-N-tail4-a-follower-waited-for-other-certificates.md)
+- [N-tail5: the follower of a busy proposer with a full disk fell ever further behind](bug-N-tail5-a-follow-for-a-block-that-has-left-memory.md)
+- [N-tail6: after a cut, a validator called retained headers missing](bug-N-tail6-a-validator-called-headers-missing-after-a-cut.md)
+- [N-tool1: a rolling restart with empty directories shortened the supply of a live block](bug-N-tool1-a-supply-of-a-live-block-was-shortened.md)
+- [N-tool2: every validator counted others' repeated blocks as its own](bug-N-tool2-repeated-blocks-counted-as-published.md)
+- [N-tool3: a rolling restart with empty directories rounded a supply away](bug-N-tool3-a-supply-was-rounded-away.md)
+- [N-tool4: a backup that was restored without its times passed for a kept disk](bug-N-tool4-a-restore-that-sets-no-times.md)
+- [N-tool5: a region that was put right in the roster outvoted the first node to restart](bug-N-tool5-a-corrected-region-outvoted-the-node.md)
+- [N-tool6: after the retention was raised, a get of a deleted block never ended](bug-N-tool6-a-raised-retention-never-answered.md)
+- [N-tool7: after the limit was lowered, a rolling restart with empty directories lost the current slot's block](bug-N-tool7-a-lowered-limit-lost-the-last-block.md)
+- [N-tool8: `swell doctor` passed a node that might not open its guard](bug-N-tool8-doctor-passed-a-forbidden-guard.md)
+- [N-tool9: after the limit on blocks was lowered, a very large one got 429 for good](bug-N-tool9-a-lowered-limit-hid-a-large-block.md)
+- [N-tool10: a validator with two coming addresses was not dialled at the first](bug-N-tool10-two-coming-addresses.md)
+- [N-tool11: an emptied node whose disk was full for ten minutes dropped the supplied blocks that it had yet to fetch](bug-N-tool11-a-full-disk-used-up-the-time-for-strays.md)
+- [N-tool12: a key stayed new in a folder that could not be written](bug-N-tool12-a-key-stayed-new.md)
+- [N-vow1: a pledge went with the last link to bring it](bug-N-vow1-a-pledge-went-with-one-bearer.md)
+- [N-vow2: the second time that a node was outvoted, it passed on the pledge of the first](bug-N-vow2-a-stale-pledge-was-passed-on.md)
+- [N-vow3: after going back a release, a lost guard still freed a signed round (narrowed)](bug-N-vow3-an-earlier-release-may-leave-no-trace.md)
+- [N-vow4: a peer's next list erased its word of a set that had ended](bug-N-vow4-a-later-list-erased-a-claim.md)
+- [N-vow5: leapt clocks still expired the present, if they answered first](bug-N-vow5-leapt-clocks-that-answer-first.md)
+- [N-vow6: a peer's mistaken set stopped a certificate long after it was put right](bug-N-vow6-a-claim-was-never-taken-back.md)
+- [N-vow7: an old signer's receipt counted if a collector brought it, though others had named a later set](bug-N-vow7-a-collected-receipt-with-no-name.md)
+- [N-vow8: a founder backed its own replay](bug-N-vow8-a-founder-backed-its-own-replay.md)
+- [N-vow9: one get at a validator that has left keeps its supplied blocks for good](bug-N-vow9-a-get-keeps-a-leavers-blocks.md)
+- [N-wake1: followers waited for each other's lists](bug-N-wake1-followers-waited-for-each-others-lists.md)
+- [N-wake2: a node that replayed dialled every past address of a peer first](bug-N-wake2-past-addresses-came-first.md)
+- [N-wake3: late headers were lost with a follower's link](bug-N-wake3-late-headers-were-lost-with-the-link.md)
+- [N-wake4: a sole proposer never measures its link, and its followers slow its live blocks](bug-N-wake4-a-sole-proposer-never-measures.md)
+- [N-wake5: late announcements piled up on a follower's link](bug-N-wake5-late-announcements-piled-up.md)
+- [N-hist14: a refill outlasts its peers' blocks](bug-N-hist14-a-refill-outlasts-its-peers-blocks.md)
+- [N-desk1: a nearly full disk made blocks unobtainable that a peer served](bug-N-desk1-a-nearly-full-disk-blames-the-holders.md)
+- [N-desk2: clients that read blocks made a refill give up](bug-N-desk2-clients-make-a-refill-give-up.md)
+- [N-desk3: a reload said nothing of a new token or key](bug-N-desk3-a-reload-was-silent-on-a-new-token.md)
+- [N-desk4: the doctor failed a sound node of an earlier release](bug-N-desk4-the-doctor-failed-an-earlier-release.md)
+- [N-desk5: an emptied node refilled by the lanes of a set that was not its block's](bug-N-desk5-a-refill-by-the-wrong-sets-lanes.md)
+- [N-desk6: clients that read blocks kept a refill from ending](bug-N-desk6-reads-keep-a-refill-from-ending.md)
+- [N-heart1: a liar's invalid strays took the room for the chain's own supplies](bug-N-heart1-invalid-strays-took-the-chains-room.md)
+- [N-heart2: a pair that was cut off gave 404 for certified headers](bug-N-heart2-a-cut-off-pair-gave-404.md)
+- [N-heart3: an emptied node called the header of an outrun block missing](bug-N-heart3-an-outrun-header-was-called-missing.md)
+- [N-hist15: among a few nodes with ceilings, no train could raise an estimate](bug-N-hist15-trains-could-not-raise-an-estimate.md)
+- [N-hist16: each stray cost its link messages that said nothing](bug-N-hist16-a-stray-cost-its-link-too-much.md)
+- [N-hist17: a proposer's name was judged while its set was unread](bug-N-hist17-a-name-was-judged-by-the-wrong-set.md)
+- [N-hist18: the guard's page of roots was read only once (narrowed; the rest is open)](bug-N-hist18-the-guards-roots-were-read-once.md)
+- [N-hist19: a follower's backlog was drawn by lot](bug-N-hist19-a-followers-backlog-was-drawn-by-lot.md)
+- [N-hist20: trains never end among a few nodes with a low ceiling](bug-N-hist20-trains-never-end-under-a-low-ceiling.md)
+- [N-keep15: a short get went by the time at which the node had last woken](bug-N-keep15-a-short-get-went-by-a-stale-time.md)
+- [N-keep16: a follower called a block missing that it was rebuilding](bug-N-keep16-a-follower-called-a-gathered-block-missing.md)
+- [N-keep17: a follower of a joiner hardly filled its gaps](bug-N-keep17-a-joiners-follower-hardly-filled-its-gaps.md)
+- [N-port1, N-heart2: two validators that were cut off together called headers missing](bug-N-port1-two-that-are-cut-off-together.md)
+- [N-port2: a follower called a block expired that it was downloading](bug-N-port2-a-follower-called-a-coming-block-expired.md)
+- [N-port3: a follower's own gets shut out its followers](bug-N-port3-a-followers-gets-shut-out-its-followers.md)
+- [N-port4: the advice to make a leaver a follower left out the new key](bug-N-port4-a-leaver-cannot-follow-with-its-key.md)
+- [N-port5: after a brief loss, a validator that proposes often starved its followers for good](bug-N-port5-a-brief-loss-starves-followers.md)
+- [N-port6: a follower dropped a block that was repeated while it was down](bug-N-port6-a-follower-dropped-a-repeated-block.md)
+- [N-port7: nodes behind NAT waited a second for their last chunks (narrowed)](bug-N-port7-half-of-the-lanes-are-out-of-reach.md)
+- [N-port8: with half behind NAT, links with nothing to spare miss the 2 s](bug-N-port8-half-behind-nat-on-full-links.md)
+- [N-port9: a block with a recipe was 6 s late behind NAT (narrowed)](bug-N-port9-a-ration-for-nodes-that-cannot-relay.md)
+- [N-port10: a validator that started on a busy chain kept its guess, and starved its followers](bug-N-port10-a-busy-upstream-keeps-its-guess.md)
+- [N-reach1: one restart made all other validators doubt their headers for minutes](bug-N-reach1-a-restart-made-all-doubt-their-headers.md)
+- [N-reach2: a validator behind NAT did not see that it was cut off](bug-N-reach2-a-cut-behind-nat.md)
+- [N-reach3: a follower calls a block expired in a backlog, or while its upstream fetches it (mended, but for a rest)](bug-N-reach3-expired-in-a-backlog-or-a-hop-further.md)
+- [N-reach4: a follower's supplied blocks shut out its followers](bug-N-reach4-a-followers-supplies-shut-out-its-followers.md)
+- [N-reach5: the follower of an upstream that was cut off called certified headers missing](bug-N-reach5-a-cut-off-upstreams-follower-calls-headers-missing.md)
+- [N-reach6: a follower skipped `available` for some repeated blocks, and repeated it at each start](bug-N-reach6-a-follower-skips-the-event-of-a-repeated-block.md)
+- [N-reach7: behind NAT, too few links vouched for a block over a lowered limit (narrowed)](bug-N-reach7-too-few-links-vouch-for-a-block-over-the-limit.md)
+- [N-reach8: the trains of a coming set's joiners passed a ceiling](bug-N-reach8-joiners-trains-passed-a-ceiling.md)
+- [N-room1: after the limit on blocks was lowered, answers could pass their memory](bug-N-room1-answers-passed-their-memory.md)
+- [N-seat1: an upgrade on an unread guard covered the traces of an earlier release](bug-N-seat1-an-unread-guard-hid-an-earlier-release.md)
+- [N-seat2: keys of `swell init` that were copied began no chain](bug-N-seat2-copied-keys-began-no-chain.md)
+- [N-seat3: a node behind NAT was never outvoted on settings by others behind NAT](bug-N-seat3-settings-behind-nat-were-not-weighed.md)
+- [N-seat4: a leaver on another port served only four validators](bug-N-seat4-a-moved-leaver-served-only-four.md)
+- [N-seat5: a leaver on another port never dialled again a validator that had been down](bug-N-seat5-a-moved-leaver-stopped-dialling.md)
+- [N-seat6: a key that has run from a copy still passes for new in the original](bug-N-seat6-a-key-that-ran-from-a-copy.md)
+- [N-seat7: a founder's replay passed for a new chain](bug-N-seat7-a-founders-replay-passed-for-a-new-chain.md)
+- [N-seat8: a rolling restart left a leaver with no links](bug-N-seat8-a-rolling-restart-cut-a-leaver-off.md)
+- [N-seat9: a set too many that gave a hidden validator an address still left the node ready](bug-N-seat9-an-address-that-led-nowhere.md)
+- [N-seat10: a name was confirmed by the wrong set, and dropped](bug-N-seat10-a-name-was-confirmed-and-dropped.md)
+- [N-seek20: a client behind NAT got no block over a lowered limit if few validators had an address](bug-N-seek20-too-few-carriers-to-be-believed.md)
+- [N-seek21: a liar could have an honest validator banned by one behind NAT, or the reverse](bug-N-seek21-a-long-list-gets-its-bearer-banned.md)
+- [N-shelf1: on a chain that had only grown, emptied joiners left a founder's blocks to the founders](bug-N-shelf1-a-sole-founders-blocks-were-lost.md)
+- [N-shelf2: some ways of going back to an earlier directory left no sign](bug-N-shelf2-a-move-that-left-no-sign.md)
+- [N-shelf4: peers that linked one by one never vouched for a header](bug-N-shelf4-late-listers-never-added-up.md)
+- [N-sign6: a used key can pass for new, and sign a slot again](bug-N-sign6-a-used-key-passed-for-new.md)
+- [N-sign7: the guide asked for a retention between keys that are replaced in place](bug-N-sign7-the-guide-had-a-leaver-stop.md)
+- [N-stock1: behind NAT, blocks that nobody has took the turns of those that a peer had listed](bug-N-stock1-blocks-that-nobody-has-took-every-turn.md)
+- [N-close1: one reader of old blocks hid every expired at a follower](bug-N-close1-a-reader-hid-expired-at-a-follower.md)
+- [N-close2: the only relay for those behind NAT takes no cap](bug-N-close2-a-sole-relay-has-no-cap.md)
+- [N-close3: with a long retention, a cut-off upstream's follower still called headers missing](bug-N-close3-a-long-retention-undoes-the-doubt.md)
+- [N-close4: a follower whose chain waits never learnt that its upstream was cut off](bug-N-close4-a-waiting-follower-never-learns-of-a-cut.md)
+- [N-final1: a long pause was taken for a short cut](bug-N-final1-a-pause-was-taken-for-a-short-cut.md)
+- [N-final2: a link that is not named in the directory's path is pointed back unnoticed (narrowed)](bug-N-final2-a-link-outside-the-path.md)
+- [N-final3: behind NAT, blocks over a lowered limit were saved twice](bug-N-final3-larger-blocks-are-saved-twice.md)
+- [N-shelf3: clients' fetches used up the ten minutes for strays](bug-N-shelf3-a-replay-used-up-the-strays-time.md)
+- [N-sign8: two upstreams that had sought a block for a follower did not get it for their own clients](bug-N-sign8-two-carriers-never-got-a-block.md)
+- [N-final4: a long list from behind NAT hid the supplied blocks at its end](bug-N-final4-a-long-hidden-list-hides-supplied-blocks.md)
+- [N-end1: a long list from behind NAT hid the supplied blocks from an emptied node](bug-N-end1-a-long-hidden-list-at-an-emptied-node.md)
+- [N-end2: with told slots, a pause is taken for a cut of no slots](bug-N-end2-a-pause-with-told-slots.md)
+- [N-hist21: custody that had just been confirmed was not listed after a leap](bug-N-hist21-custody-unlisted-after-a-leap.md)
+- [N-end3: with very short slots, the passes after a pause never reach its slots](bug-N-end3-passes-that-never-reach-a-pause.md)
+- [N-alias1: a node dropped every piece of a block that it had asked for, and called it missing](bug-N-alias1-a-block-was-announced-only-once.md)
+- [N-gate1: a validator behind NAT that kept half of its links did not see a cut](bug-N-gate1-half-of-the-links-hid-a-cut.md)
+- [N-gate2: one stale upstream let a stale follower call headers missing](bug-N-gate2-a-stale-upstream-hid-a-lacking-set.md)
+- [N-gate3: the Go client gave up on an answer that was cut short, and a pause of the node cut it](bug-N-gate3-an-answer-cut-short-was-not-asked-again.md)
+- [N-gate4: a follower lacks the rounds that it missed and was never named (narrowed)](bug-N-gate4-a-follower-lacks-unnamed-rounds.md)
+- [N-gate5: behind NAT, a lister that has gone holds up a refill for minutes](bug-N-gate5-a-hidden-lister-that-has-gone.md)
+- [N-hist22: nothing tries a disk that has failed](bug-N-hist22-nothing-tries-a-disk-that-has-failed.md)
+- [N-lock1: followers of each other never learnt that their validator was cut off](bug-N-lock1-followers-of-each-other-hid-a-cut.md)
+- [N-lock2: a pause of just ten seconds still cut an answer](bug-N-lock2-a-pause-of-just-ten-seconds.md)
+- [N-lock3: one stale upstream let a follower with a low limit call headers missing](bug-N-lock3-a-stale-upstream-hid-a-low-limit.md)
+- [N-lock4: a pause of the node failed uploads, and the Go client did not repeat them](bug-N-lock4-a-pause-of-the-node-failed-uploads.md)
+- [N-lock5: a follower called a backlog expired between two of its blocks](bug-N-lock5-expired-between-two-blocks.md)
+- [N-lock6: a long backlog at a follower delays expired](bug-N-lock6-a-backlog-delays-expired.md)
+- [N-lock7: in a chain's first slots a follower never learns of a cut](bug-N-lock7-a-cut-in-the-first-slots.md)
+- [N-lock8: behind NAT, two lagging links pass for a cut](bug-N-lock8-lagging-links-pass-for-a-cut.md)
+- [N-marrow1: a block whose slot expired during its fetch was unlisted after its custody event](bug-N-marrow1-a-block-that-expired-in-its-fetch.md)
+- [N-marrow2: with very short slots by the clock, leavers were shut out within their ten minutes](bug-N-marrow2-short-slots-shut-leavers-out-early.md)
+- [N-marrow3: a restarted node called a block expired without asking its set](bug-N-marrow3-a-young-process-left-a-set-unasked.md)
+- [N-marrow4: restarted leavers shut each other out, and emptying them lost blocks](bug-N-marrow4-restarted-leavers-shut-each-other-out.md)
+- [N-marrow5: gets that named the slot starved their own fetches](bug-N-marrow5-gets-starved-their-own-fetches.md)
+- [N-marrow6: a holder whose answer was held up was taken for silent](bug-N-marrow6-a-slow-holder-was-taken-for-silent.md)
+- [N-moor1: a node that lost its directory while it ran gave up on a slow disk](bug-N-moor1-a-running-node-gave-up-on-a-slow-disk.md)
+- [N-moor2: after a leap, a chain's only validator stopped before it had saved its block](bug-N-moor2-a-leap-before-a-sole-validators-stop.md)
+- [N-moor4: beside two slow disks, an emptied node never got a healthy proposer's blocks](bug-N-moor4-slow-disks-hid-a-healthy-proposer.md)
+- [N-steady1: a younger get could lose its place before an older one](bug-N-steady1-a-younger-get-lost-its-place-first.md)
+- [N-weir1: restarted leavers called the current set's blocks missing](bug-N-weir1-leavers-vouched-for-each-other.md)
+- [N-weir2: a stayer that was emptied and restarted shuts out an emptied leaver](bug-N-weir2-a-stayer-shuts-out-an-emptied-leaver.md)
+- [N-weir3: a short pause on a very fast chain is not taken for a cut](bug-N-weir3-a-short-pause-on-a-very-fast-chain.md)
+- [N-yard1: a chain's only validator stopped before it had saved its block](bug-N-yard1-a-sole-validator-stopped-at-once.md)
+- [N-yard2: a lister with a slow disk passed for a liar](bug-N-yard2-a-slow-disk-passed-for-a-liar.md)
+- [N-yard3: above 128 validators, an emptied node was ready without its supplied blocks (narrowed)](bug-N-yard3-a-large-set-lost-supplied-blocks.md)
+- [N-brim1: a validator never got a block whose record had expired there](bug-N-brim1-an-alias-went-with-an-expired-record.md)
+- [N-brim2: a follower does not call an incomplete block expired](bug-N-brim2-an-incomplete-block-is-never-expired.md)
+- [N-moor3: a slow disk behind NAT is given up](bug-N-moor3-a-slow-disk-behind-nat.md)
+- [N-moor5: a disk that is slower still is given up](bug-N-moor5-a-disk-that-is-slower-still.md)
+- [N-rim1: an emptied node of a large set skips those that it asks during its own outage](bug-N-rim1-an-outage-during-the-canvass.md)
+- [N-steady2: on starved hosts, a search behind NAT can miss its 12 s](bug-N-steady2-a-search-behind-nat-on-starved-hosts.md)
+- [N-rim2: in a large set, a refill of many validators' supplied blocks crawls](bug-N-rim2-a-large-refill-crawls.md)
+- [N-rim3: in a large set, a node that loses its directory while it runs asks only its links](bug-N-rim3-a-large-set-and-a-directory-deleted-live.md)
