@@ -6,10 +6,9 @@
 
 mod calendar;
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use swell_codec::Layout;
@@ -50,6 +49,7 @@ pub enum Turn {
 }
 
 /// One node's knowledge of the validator sets, the proposers and the current slot.
+#[derive(Clone, Debug)]
 pub struct Membership {
     key: PublicKey,
     /// Absent until this node is in a roster.
@@ -75,7 +75,7 @@ pub struct Membership {
     /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
     confirmed_epoch: Option<Slot>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
-    far_turn: OnceCell<Option<Slot>>,
+    far_turn: OnceLock<Option<Slot>>,
 }
 
 impl Membership {
@@ -99,7 +99,7 @@ impl Membership {
             slots_follow_clock: config.slots_follow_clock,
             is_out_of_step: false,
             confirmed_epoch: None,
-            far_turn: OnceCell::new(),
+            far_turn: OnceLock::new(),
         }
     }
 

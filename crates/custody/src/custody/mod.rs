@@ -23,7 +23,7 @@ use crate::{Input, Output, links};
 const NEXT_SET_TIME: Duration = Duration::from_secs(1);
 
 /// One node's custody.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Custody {
     config: Config,
     links: Links,

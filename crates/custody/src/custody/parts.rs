@@ -13,7 +13,7 @@ use crate::search::{self, Search, Wanted};
 use crate::view::{Local, View};
 use crate::{DiskNews, Input, Output};
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Parts {
     pub view: View,
     pub keeper: Keeper,

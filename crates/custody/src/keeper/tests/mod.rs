@@ -1,6 +1,7 @@
 //! What custody promises, tested on whole networks.
 
 mod drains;
+mod model;
 mod rig;
 
 use rand::{Rng, SeedableRng};

@@ -7,6 +7,7 @@ use std::time::Duration;
 use swell_codec::{Encoded, Root, Verdict};
 use swell_types::seam::{Command, Fetch, Goal, Link, Links, Priority, Progress, Report};
 use swell_types::wire::Control;
+use swell_types::wire::repair::Repair;
 use swell_types::*;
 
 use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Output, SupplyError};
@@ -18,7 +19,10 @@ const NEIGHBOURS: usize = 4;
 /// A root's claims, with the running time at which each was saved.
 type Claims = BTreeMap<ClaimKey, (Claim, Duration)>;
 
-#[derive(Clone, Default)]
+/// Changes a message that is on its way from one node to another, or turns it round.
+pub type Tamper = fn(&Net, (usize, usize), &mut Control) -> (usize, usize);
+
+#[derive(Clone, Debug, Default)]
 pub struct Disk {
     pub roots: BTreeMap<Root, (IndexSet, Claims)>,
     pub pins: Vec<(PublicKey, PinRecord)>,
@@ -29,11 +33,17 @@ pub struct Disk {
     pub is_full: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Node {
-    process: Option<(Custody, Membership)>,
+    pub process: Option<(Custody, Membership)>,
     pub disk: Disk,
     pub is_cut_off: bool,
+    /// The node is cut off once it has received so many more messages.
+    pub cut_after: Option<u32>,
+    /// While this is set, the disk's jobs wait here.
+    pub stalled_jobs: Option<Vec<DiskJob>>,
+    /// While this is set, messages to the node wait here with their senders.
+    pub delayed_mail: Option<Vec<(usize, Box<Control>)>>,
     /// True if it lists and offers its chunks, and sends none.
     pub withholds: bool,
     /// It sends these roots even if it withholds.
@@ -44,16 +54,20 @@ pub struct Node {
     loans: BTreeSet<(Root, PeerId)>,
     pub events: Vec<Event>,
     pub receipts: Vec<BlockId>,
-    supplied: Option<Result<(), SupplyError>>,
+    /// The roots that it has confirmed to a node that drains.
+    pub taken_over: Vec<(usize, Root)>,
+    pub supplied: Vec<(Root, Result<(), SupplyError>)>,
 }
 
+#[derive(Clone, Debug)]
 pub struct Net {
     pub nodes: Vec<Node>,
     pub slot: Slot,
-    now: Time,
+    pub now: Time,
+    pub tamper: Tamper,
     epoch: Arc<Epoch>,
     configure: fn(&mut Config),
-    blocks: BTreeMap<Root, Arc<Encoded>>,
+    pub blocks: BTreeMap<Root, Arc<Encoded>>,
     /// Until when each link is kept. Both directions have an entry.
     links: BTreeMap<(usize, usize), Time>,
     mail: VecDeque<(usize, Report)>,
@@ -84,6 +98,7 @@ impl Net {
             nodes: (0..count).map(|_| Node::default()).collect(),
             slot: 1,
             now: Time::ZERO,
+            tamper: |_, ends, _| ends,
             epoch: Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Listed(vec![0])))),
             configure,
             blocks: BTreeMap::new(),
@@ -115,7 +130,8 @@ impl Net {
     pub fn start(&mut self, node: usize) {
         self.starts = self.starts.wrapping_add(1);
         let (config, disk) = (self.config(node), self.nodes[node].disk.clone());
-        let members = Membership::new(self.now, &config, self.epoch.clone(), disk.reached);
+        let slot = if config.slots_follow_clock { self.slot } else { disk.reached };
+        let members = Membership::new(self.now, &config, self.epoch.clone(), slot);
         self.nodes[node].process = Some((Custody::new(config, &members, self.now), members));
         self.disk_says(node, DiskNews::Reached(disk.reached));
         self.disk_says(node, DiskNews::Draining(Ok(disk.is_draining)));
@@ -199,7 +215,7 @@ impl Net {
 
     pub fn supply(&mut self, node: usize, root: Root) -> Result<(), SupplyError> {
         self.input(node, Input::Supply(self.blocks[&root].clone()));
-        self.nodes[node].supplied.take().unwrap()
+        self.nodes[node].supplied.pop().unwrap().1
     }
 
     pub fn input(&mut self, node: usize, input: Input) {
@@ -257,7 +273,7 @@ impl Net {
         one.abs_diff(other).min(self.nodes.len() - one.abs_diff(other)) <= NEIGHBOURS
     }
 
-    fn is_reachable(&self, node: usize) -> bool {
+    pub fn is_reachable(&self, node: usize) -> bool {
         self.is_running(node) && !self.nodes[node].is_cut_off
     }
 
@@ -277,12 +293,35 @@ impl Net {
         }
     }
 
-    fn end_links(&mut self) {
+    pub fn end_links(&mut self) {
         for ((one, other), until) in self.links.clone() {
             if until < self.now || !self.is_reachable(one) || !self.is_reachable(other) {
                 self.links.remove(&(one, other));
+                if let Some(mail) = &mut self.nodes[one].delayed_mail {
+                    mail.retain(|(from, _)| *from != other);
+                }
                 self.mail.push_back((one, Report::LinkDown(peer(other))));
             }
+        }
+        self.deliver();
+    }
+
+    /// Lets time pass with no tick, and keeps the links.
+    pub fn pause(&mut self, span: Duration) {
+        self.now += span;
+        self.links.values_mut().for_each(|until| *until += span);
+        for node in self.nodes.iter_mut().filter(|node| node.process.is_some()) {
+            node.disk.running_time += span;
+        }
+    }
+
+    /// Ends the stall of a node's disk, and the delay of its messages.
+    pub fn release(&mut self, node: usize) {
+        for job in self.nodes[node].stalled_jobs.take().into_iter().flatten() {
+            self.write(node, job);
+        }
+        for (from, message) in self.nodes[node].delayed_mail.take().into_iter().flatten() {
+            self.mail.push_back((node, Report::Message(peer(from), message)));
         }
         self.deliver();
     }
@@ -350,6 +389,12 @@ impl Net {
 
     fn deliver(&mut self) {
         while let Some((node, report)) = self.mail.pop_front() {
+            let Node { is_cut_off, cut_after, .. } = &mut self.nodes[node];
+            if let (Report::Message(..), Some(left)) = (&report, cut_after) {
+                *is_cut_off = *left == 0;
+                let Some(fewer) = left.checked_sub(1) else { continue };
+                *left = fewer;
+            }
             self.call(node, |custody, now, members| custody.on_report(now, members, &report));
         }
     }
@@ -361,7 +406,7 @@ impl Net {
             match output {
                 Output::Live(command) => self.obey(node, command),
                 Output::Disk(job) => self.write(node, job),
-                Output::Supplied(_, result) => self.nodes[node].supplied = Some(result),
+                Output::Supplied(root, result) => self.nodes[node].supplied.push((root, result)),
                 Output::Event(event) => self.nodes[node].events.push(event),
                 _ => {}
             }
@@ -372,8 +417,15 @@ impl Net {
         let is_linked = |to: PeerId| self.links.contains_key(&(node, to.index()));
         let own = &mut self.nodes[node];
         match command {
-            Command::Send(to, message) if is_linked(to) => {
-                self.mail.push_back((to.index(), Report::Message(peer(node), message)));
+            Command::Send(to, mut message) if is_linked(to) => {
+                if let Control::Repair { message: Repair::Confirm { blocks, .. } } = &*message {
+                    own.taken_over.extend(blocks.0.iter().map(|&(root, _)| (to.index(), root)));
+                }
+                let (from, to) = (self.tamper)(self, (node, to.index()), &mut message);
+                match &mut self.nodes[to].delayed_mail {
+                    Some(mail) => mail.push((from, message)),
+                    None => self.mail.push_back((to, Report::Message(peer(from), message))),
+                }
             }
             Command::Keep(to, span) if is_linked(to) => self.dial(node, to.index(), span),
             Command::Dial(to, span) => self.dial(node, to.index(), span),
@@ -395,6 +447,9 @@ impl Net {
     }
 
     fn write(&mut self, node: usize, job: DiskJob) {
+        if let Some(jobs) = &mut self.nodes[node].stalled_jobs {
+            return jobs.push(job);
+        }
         let disk = &mut self.nodes[node].disk;
         let news = match job {
             DiskJob::Save(save) if disk.is_full => DiskNews::Saved(save.id, Err(DiskError)),
