@@ -79,7 +79,6 @@ pub(crate) struct BlockingJobs {
     caching: Arc<Semaphore>,
     supplying: Arc<Semaphore>,
     saving_epoch: Arc<Semaphore>,
-    #[cfg(feature = "http")]
     checking: Arc<Semaphore>,
     gathering_metrics: Arc<Semaphore>,
 }
@@ -93,7 +92,6 @@ impl Default for BlockingJobs {
             caching: permits(1),
             supplying: permits(1),
             saving_epoch: permits(1),
-            #[cfg(feature = "http")]
             checking: permits(1),
             gathering_metrics: permits(1),
         }
@@ -393,7 +391,14 @@ impl Node {
     }
 
     pub(crate) async fn is_ready(&self) -> Result<bool, Error> {
-        self.ask(|driver| driver.is_ready()).await
+        let is_ready = |driver: &mut Driver| {
+            driver.take_disk_news();
+            driver.is_ready()
+        };
+        // The directory may have just been emptied, and the next one may go as soon as this says yes.
+        Ok(self.ask(is_ready).await?
+            && self.check_files().await.is_ok()
+            && self.ask(is_ready).await?)
     }
 
     /// What to tell the operator of a node that is not ready, if the cause is its roster, slot or disk.
@@ -437,7 +442,6 @@ impl Node {
     }
 
     /// Has the store see that its files are still at their paths.
-    #[cfg(feature = "http")]
     pub(crate) async fn check_files(&self) -> Result<(), Error> {
         let check =
             async { self.on_disk(&permit(&self.0.jobs.checking).await, Store::check).await };

@@ -79,6 +79,18 @@ impl Swarm {
         });
     }
 
+    fn tell_signer(&mut self, news: &DiskNews) {
+        match news {
+            DiskNews::Unread(is_unread) => self.signer.on_custody_unread(*is_unread),
+            DiskNews::Restored(restored) => {
+                for &header in restored.claims.iter().filter_map(|(claim, _)| claim.signed()) {
+                    self.signer.on_stored_header(self.now, self.live.members(), header);
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn on_custody_output(&mut self, output: custody::Output) {
         let now = self.now;
         let output = match output {
@@ -120,6 +132,7 @@ impl Swarm {
                 }
                 self.live.obey(self.now, command);
             }
+            signing::Output::Twin => self.custody.on_twin(self.now, self.live.members()),
             signing::Output::Witnessed(spans) => self.outputs.push_back(Output::Witnessed(spans)),
             signing::Output::Beacon(peer, beacon) => {
                 self.outputs.push_back(Output::Beacon(peer, beacon))
@@ -153,8 +166,8 @@ impl Engine for Swarm {
                 self.on_chain(has_changed);
             }
             Input::Custody(input) => {
-                if let custody::Input::Disk(DiskNews::Unread(is_unread)) = input {
-                    self.signer.on_custody_unread(is_unread);
+                if let custody::Input::Disk(news) = &input {
+                    self.tell_signer(news);
                 }
                 self.custody.handle(now, self.live.members(), input);
             }

@@ -36,6 +36,8 @@ pub enum Output {
     Witnessed(Vec<Span>),
     /// Give this beacon to a peer, which passes it to any other process with this node's key.
     Beacon(PeerId, Box<Beacon>),
+    /// Another process with this key may have confirmed blocks, which custody must now look for.
+    Twin,
 }
 
 /// What a part of the signer may read and write during one call.

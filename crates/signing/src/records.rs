@@ -20,7 +20,7 @@ const URGENT_SAVE: Duration = Duration::from_secs(1);
 /// Any other header is on disk with its block, so its span can wait.
 const LAZY_SAVE: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Records {
     /// Each key's spans are in order, and do not overlap.
     spans: BTreeMap<PublicKey, Vec<Span>>,
@@ -28,7 +28,7 @@ pub(crate) struct Records {
 }
 
 /// What has changed since the disk was last given the spans.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Unsaved {
     first_slot: Slot,
     save_at: Time,

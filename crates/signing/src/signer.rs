@@ -14,7 +14,7 @@ use swell_types::{
 };
 
 use crate::inquiry::Inquiry;
-use crate::twins::{self, LEASE, LONGEST_PAUSE, Reaction};
+use crate::twins::{self, Heartbeat, LEASE, LONGEST_PAUSE, Reaction};
 use crate::witness::Witness;
 use crate::{Cx, Output};
 
@@ -22,6 +22,7 @@ use crate::{Cx, Output};
 const MAX_OWN: usize = 1 << 16;
 
 /// One node's signer, and its record of what other keys have signed.
+#[derive(Clone, Debug)]
 pub struct Signer {
     config: Config,
     rng: ChaCha12Rng,
@@ -32,6 +33,8 @@ pub struct Signer {
     inquired_at: Time,
     /// When the signer last ran. A long gap shows that the process was paused.
     ran_at: Time,
+    /// Present once this process has heard of a twin.
+    heartbeat: Option<Heartbeat>,
     standing: Standing,
     /// The roots that this key is known to have signed.
     own: BTreeMap<Slot, Root>,
@@ -40,6 +43,7 @@ pub struct Signer {
     outputs: VecDeque<Output>,
 }
 
+#[derive(Clone, Debug)]
 enum State {
     /// The process signs what the evidence of this inquiry allows.
     Inquiring(Box<Inquiry>),
@@ -77,6 +81,7 @@ impl Signer {
             state,
             inquired_at: now,
             ran_at: now,
+            heartbeat: None,
             standing: Standing::default(),
             own: BTreeMap::new(),
             witness: Witness::new(now),
@@ -109,12 +114,12 @@ impl Signer {
         may_sign.then_some(()).ok_or(PublishError::CatchingUp)
     }
 
-    /// The inquiry, unless a pause has made its evidence stale.
+    /// The inquiry, unless a pause or an outage has made its evidence stale.
     fn inquiry(&self, now: Time) -> Option<&Inquiry> {
-        match &self.state {
-            State::Inquiring(it) if now - self.ran_at < LONGEST_PAUSE || it.is_alone() => Some(it),
-            _ => None,
-        }
+        let State::Inquiring(inquiry) = &self.state else { return None };
+        let is_unheard = self.heartbeat.as_ref().is_some_and(|it| it.has_lapsed(now));
+        let is_stale = now - self.ran_at >= LONGEST_PAUSE || (is_unheard && inquiry.has_answers());
+        (!is_stale || inquiry.is_alone()).then_some(inquiry)
     }
 
     /// The root that this key is known to have signed for a slot.
@@ -158,7 +163,7 @@ impl Signer {
         }
     }
 
-    /// Begins a new inquiry if a twin may have signed: after a pause, and when a lease has run out.
+    /// Begins a new inquiry if a twin may have signed: after a pause or an outage, and when a lease has run out.
     fn wake(&mut self, now: Time, members: &Membership) {
         match self.state {
             State::Standby { until } if until <= now => {
@@ -173,13 +178,15 @@ impl Signer {
 
     fn inquire(&mut self, now: Time, members: &Membership) {
         let mut inquiry = Inquiry::new(now, members, self.rng.random());
+        let is_unheard = self.heartbeat.as_ref().is_some_and(|it| it.has_lapsed(now));
         inquiry.needs = match &self.state {
-            State::Inquiring(last) if now - self.ran_at < LEASE => last.needs,
+            State::Inquiring(last) if now - self.ran_at < LEASE && !is_unheard => last.needs,
             State::Inquiring(last) => last.needs.max(Continuity::Running),
             _ => Continuity::Linked,
         };
         self.state = State::Inquiring(inquiry.into());
         self.inquired_at = now;
+        self.outputs.extend(self.heartbeat.is_some().then_some(Output::Twin));
         self.review(now, members);
     }
 
@@ -194,6 +201,9 @@ impl Signer {
         self.review(now, members);
         if let State::Inquiring(inquiry) = &mut self.state {
             inquiry.reach_out(cx!(self, now, members), links, &mut self.rng);
+            if let Some(heartbeat) = &mut self.heartbeat {
+                heartbeat.on_tick(cx!(self, now, members), links, &mut self.rng);
+            }
         }
     }
 
@@ -220,6 +230,7 @@ impl Signer {
                 }
             }
             Signing::Answer { testimony } => {
+                self.heartbeat.iter_mut().for_each(|it| it.on_answer(testimony.nonce));
                 if let State::Inquiring(inquiry) = &mut self.state
                     && inquiry.take_question(peer, peer, testimony.nonce)
                 {
@@ -245,6 +256,9 @@ impl Signer {
             }
         }
         if let State::Inquiring(inquiry) = &mut self.state {
+            if !inquiry.has_answers() && self.heartbeat.is_some() {
+                self.heartbeat = Some(Heartbeat::new(now));
+            }
             inquiry.on_answer(now, peer, said);
         }
         self.review(now, members);
@@ -270,6 +284,9 @@ impl Signer {
             _ => Rank::Starting,
         };
         let twin = twin.map(|beacon| &beacon.presence);
+        if twin.is_some_and(|twin| twin.sent.process != self.process) {
+            self.heartbeat.get_or_insert_with(|| Heartbeat::new(now));
+        }
         match twin.map_or(Reaction::Reply, |it| twins::react(sent, rank, self.inquired_at, it)) {
             Reaction::Ignore => {}
             Reaction::Inquire => self.inquire(now, members),
@@ -301,6 +318,13 @@ impl Signer {
             if self.own.len() > MAX_OWN {
                 self.own.pop_first();
             }
+        }
+    }
+
+    /// Takes a header from custody's files. Its span may not have been written before the last process ended.
+    pub fn on_stored_header(&mut self, now: Time, members: &Membership, header: Header) {
+        if !matches!(self.state, State::Follower) {
+            self.witness.records.add(now, members, header);
         }
     }
 

@@ -5,12 +5,20 @@
 //!
 //! The loser yields for a lease. The lease begins when the loser sent the beacon that the winner's beacon
 //! echoes. So only a living holder of the key can start or extend it, and a replay or a delay gains nothing.
+//!
+//! The winner has a shorter lease, its [`Heartbeat`], so that it stops signing before its twin replaces it.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::Rng;
+use rand::seq::IteratorRandom;
 use swell_types::Time;
-use swell_types::wire::signing::{Moment, Presence, Rank};
+use swell_types::seam::Links;
+use swell_types::wire::signing::{Moment, Presence, Rank, Signing};
+
+use crate::Cx;
 
 /// Twins exchange beacons this often, through each peer that connects them.
 pub const BEACON_GAP: Duration = Duration::from_millis(250);
@@ -20,6 +28,45 @@ pub const TAKEOVER_SILENCE: Duration = Duration::from_millis(1500);
 /// [`TAKEOVER_SILENCE`] by more than a round trip.
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const LEASE: Duration = Duration::from_secs(3);
+
+/// A spare renews its lease more than once a second, so it waits for longer than this after the last contact.
+const HEARTBEAT_LEASE: Duration = Duration::from_secs(2);
+/// So many links are asked at each tick.
+const HEARTBEAT_PEERS: usize = 2;
+
+/// Shows a process that knows of a twin that its peers can still hear it.
+#[derive(Clone, Debug)]
+pub(crate) struct Heartbeat {
+    /// The nonces of the recent questions, with their times.
+    asked: VecDeque<([u8; 16], Time)>,
+    lease_end: Time,
+}
+
+impl Heartbeat {
+    pub fn new(now: Time) -> Self {
+        Self { asked: VecDeque::new(), lease_end: now + HEARTBEAT_LEASE }
+    }
+
+    pub fn has_lapsed(&self, now: Time) -> bool {
+        now >= self.lease_end
+    }
+
+    pub fn on_tick(&mut self, cx: &mut Cx, links: &Links, rng: &mut impl Rng) {
+        let nonce = rng.random();
+        self.asked.retain(|&(_, at)| cx.now - at < HEARTBEAT_LEASE);
+        self.asked.push_back((nonce, cx.now));
+        let live = links.all.iter().filter(|link| link.is_live && cx.linked.contains(&link.peer));
+        for link in live.choose_multiple(rng, HEARTBEAT_PEERS) {
+            cx.send(link.peer, Signing::Ask { nonce });
+        }
+    }
+
+    pub fn on_answer(&mut self, nonce: [u8; 16]) {
+        if let Some(&(_, at)) = self.asked.iter().find(|asked| asked.0 == nonce) {
+            self.lease_end = self.lease_end.max(at + HEARTBEAT_LEASE);
+        }
+    }
+}
 
 /// What a process does about a twin's beacon.
 #[derive(Debug, PartialEq, Eq)]

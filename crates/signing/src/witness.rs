@@ -23,7 +23,7 @@ const REDIAL_TIME: Duration = Duration::from_secs(7);
 /// A key counts as linked throughout a gap of up to this long, in which a spare takes over.
 const TAKEOVER_GAP: Duration = Duration::from_secs(6);
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Witness {
     pub records: Records,
     /// When this process started, or last left standby.
@@ -38,6 +38,7 @@ pub(crate) struct Witness {
     link_times: BTreeMap<PeerId, Range<Time>>,
 }
 
+#[derive(Clone, Debug)]
 struct Question {
     asked_at: Time,
     is_answered: bool,

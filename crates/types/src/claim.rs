@@ -68,6 +68,14 @@ impl Claim {
         }
     }
 
+    /// The header whose signature gives the claim its slot.
+    pub fn signed(&self) -> Option<&Header> {
+        match self {
+            Self::Copied { header, .. } => Some(header),
+            claim => claim.header(),
+        }
+    }
+
     /// The slot from which the claim's retention is counted, once it has one.
     pub fn slot(&self) -> Option<Slot> {
         match self {

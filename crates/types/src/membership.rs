@@ -309,6 +309,11 @@ impl Membership {
         self.epoch_of(slot).is_some_and(|epoch| !epoch.ends_before(slot))
     }
 
+    /// The slot by which blocks expire during `slot`: that one, or its set's last if there is no later set.
+    pub fn expiry_slot(&self, slot: Slot) -> Slot {
+        slot.min(self.epoch_of(slot).and_then(|epoch| epoch.last_slot()).unwrap_or(slot))
+    }
+
     /// The epoch of the current slot, or the first one if none has begun.
     pub fn current_epoch(&self) -> &Arc<Epoch> {
         self.epoch_of(self.slot).unwrap_or(&self.epochs[0])

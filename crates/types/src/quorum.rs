@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use self::sample::Sample;
-use crate::{Epoch, PeerId};
+use crate::{Epoch, Membership, PeerId};
 
 /// A node links to every validator of a set up to this size. A larger set is sampled.
 pub const SMALL_SET: usize = 128;
@@ -18,6 +18,11 @@ pub const SMALL_SET: usize = 128;
 /// True if the set has over [`SMALL_SET`] validators.
 pub fn is_large(epoch: &Epoch) -> bool {
     epoch.roster().validators().len() > SMALL_SET
+}
+
+/// True if this node alone holds two thirds of the current set's stake.
+pub fn is_own(members: &Membership) -> bool {
+    Weight::of(members.current_epoch(), members.me()).is_quorum()
 }
 
 /// The validators of an epoch, in the order of its roster.

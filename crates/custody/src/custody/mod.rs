@@ -76,6 +76,11 @@ impl Custody {
         self.run(now, members, Parts::on_chain);
     }
 
+    /// Another process may have acted for this key, so the ledger may lack what that has confirmed.
+    pub fn on_twin(&mut self, now: Time, members: &Membership) {
+        self.run(now, members, |parts, cx| parts.keeper.begin_round(cx));
+    }
+
     /// The chain has given a validator set after its first slot.
     pub fn on_late_set(&mut self, now: Time) {
         self.sets_settle_at = now + NEXT_SET_TIME;

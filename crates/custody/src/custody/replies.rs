@@ -27,15 +27,12 @@ impl Parts {
         let untold = config.earliest_slot.filter(|_| members.time_into_slot(Time::ZERO).is_none());
         let own = if is_caught_up { untold.unwrap_or(members.slot()) } else { 0 };
         let slot = own.max(self.view.proven_slot());
-        // Nothing expires by a slot for which this node has no validator set.
-        let last = members.epoch_of(slot).and_then(|epoch| epoch.last_slot());
+
         Evidence {
             ledger: Ledger { may_hold: self.keeper.is_unread(), ..Ledger::default() },
             network: Network {
                 is_current: is_caught_up && !self.view.has_left(),
-                retained_from: members
-                    .calendar()
-                    .oldest_for_clients(slot.min(last.unwrap_or(slot))),
+                retained_from: members.calendar().oldest_for_clients(members.expiry_slot(slot)),
                 aged: self.view.aged_slot(),
             },
             ..Evidence::default()

@@ -122,11 +122,11 @@ impl Keeper {
         }
         let (slot, retention) = (cx.members.slot(), &mut self.ledger.retention);
         let (previous, mut first_to_sweep) = (retention.slot(), retention.oldest());
-        retention.on_slot(cx.now, slot);
+        retention.on_slot(cx.now, cx.members.expiry_slot(slot));
         if std::mem::replace(&mut self.expiry.scan, Scan::NewSteps) == Scan::AllClaims {
             self.ledger.find_jumps(cx.now, None);
             first_to_sweep = 0;
-        } else if retention.is_jump(previous, slot) {
+        } else if retention.is_jump(previous, retention.slot()) {
             self.ledger.find_jumps(cx.now, Some(previous));
         }
         let (calendar, (started_at, first_slot)) = (cx.members.calendar(), self.expiry.started);
@@ -158,6 +158,7 @@ impl Keeper {
             if !is_slot_guessed(cx) {
                 self.delete_ended(cx, 0..self.ledger.retention.oldest());
                 match self.ledger.retention.first_false_slot() {
+                    Some(_) if !cx.members.has_set(cx.members.slot()) => {}
                     Some(first) => self.delete_ended(cx, first..Slot::MAX),
                     None => self.forget_false_slot(cx),
                 }
@@ -215,11 +216,12 @@ impl Keeper {
         let beyond = calendar.after(slot, calendar.retained());
         let later = self.ledger.in_slots(beyond..Slot::MAX).filter(|it| it.1.signed().is_none());
         let later = Vec::from_iter(later.map(|it| (it.0.commitment.root(), it.1.claim.key())));
-        if later.is_empty() && self.expiry.reached < beyond {
+        if later.is_empty() && self.expiry.reached.max(self.records.latest_slot()) < beyond {
             self.expiry.live_heights = 0;
         } else if self.expiry.live_heights >= calendar.retained() {
             self.expiry.live_heights = 0;
             self.set_reached(cx, slot);
+            self.records.limit_slots(beyond);
             for (root, key) in later {
                 self.ledger.set_slot(cx.now, root, key, None);
 

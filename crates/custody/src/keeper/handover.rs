@@ -1,5 +1,6 @@
 //! Both sides of a drain: offering what this node has confirmed, and taking over what a peer offers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,7 +9,9 @@ use swell_types::quorum::{self, Weight};
 use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
-use swell_types::{ClaimKey, DiskError, IndexSet, Offence, PeerId, Signature, Slot, Term, Time};
+use swell_types::{
+    Claim, ClaimKey, DiskError, IndexSet, Offence, PeerId, PublicKey, Signature, Term, Time,
+};
 
 use super::repairing::LINGER;
 use super::saving::AfterLook;
@@ -37,6 +40,8 @@ enum Flag {
 pub(super) struct Draining {
     drain: Option<Drain>,
     flag: Flag,
+    /// The nonce of each peer's latest drain, and when its first offer came.
+    offers: BTreeMap<PublicKey, (Nonce, Time)>,
 }
 
 impl Draining {
@@ -208,17 +213,16 @@ impl Keeper {
         self.draining.drain = Some(drain);
     }
 
-    /// True if a claim keeps its root for a term. A peer cannot ask for a slot that the chain has not reached.
-    fn covers(&self, cx: &Cx, view: &View, lease: &Lease, term: Term) -> bool {
-        let retention = &self.ledger.retention;
-        let polled = view.last_poll().map_or(0, |poll| poll.reached).max(self.expiry.reached);
-        let frontier = view.frontier(cx.members);
-        let reached = if cx.config.slots_follow_clock { frontier } else { frontier.max(polled) };
-        let slot = term.slot.unwrap_or(Slot::MAX);
+    /// True if a claim keeps its root for a term that `drainer` has offered. A slot that the chain has not
+    /// reached is covered by a claim which has taken its own slot since the offer.
+    fn covers(&self, cx: &Cx, drainer: PublicKey, lease: &Lease, term: Term) -> bool {
+        let (retention, first_offer) = (&self.ledger.retention, self.draining.offers.get(&drainer));
+        let is_fresh = matches!(lease.claim, Claim::Adopted { from, .. } if from == drainer)
+            && first_offer.is_some_and(|&(_, at)| at <= lease.since);
         // A claim is kept for a margin beyond its promise, which covers the moments between two nodes' saves.
         let left = Duration::from_millis(term.left_ms).min(retention.promised());
         let margin = retention.kept().saturating_sub(retention.promised());
-        lease.claim.slot().is_none_or(|own| own >= slot.min(reached))
+        (is_fresh || lease.claim.slot().is_none_or(|own| term.slot.is_some_and(|slot| own >= slot)))
             && cx.now + left <= lease.kept_until.min(lease.owed_until + margin).max(cx.now)
     }
 
@@ -231,10 +235,13 @@ impl Keeper {
         blocks: &[(Commitment, Term)],
     ) {
         let Some(key) = validator_key(cx, peer).filter(|_| self.may_confirm(cx)) else { return };
+        if self.draining.offers.get(&key).is_none_or(|first| first.0 != nonce) {
+            self.draining.offers.insert(key, (nonce, cx.now));
+        }
         for &(commitment, term) in blocks {
             let (root, entry) = (commitment.root(), self.ledger.get(commitment.root()));
             let is_covered =
-                entry.is_some_and(|it| it.latest().any(|it| self.covers(cx, view, it, term)));
+                entry.is_some_and(|it| it.latest().any(|it| self.covers(cx, key, it, term)));
             let fits =
                 entry.is_some() || commitment.layout().block_bytes() <= cx.config.max_block_bytes;
             if !is_covered {
@@ -263,16 +270,17 @@ impl Keeper {
             }
         }
         let mut kept = Vec::from_iter(blocks.iter().map(|&(block, term)| (block.root(), term)));
-        kept.retain(|&block| self.can_confirm(cx, view, block));
+        kept.retain(|&block| self.can_confirm(cx, key, block));
         if !kept.is_empty() {
             self.after_look(cx, AfterLook::Confirmation(peer, nonce, kept));
         }
     }
 
-    fn can_confirm(&self, cx: &Cx, view: &View, (root, term): (Root, Term)) -> bool {
+    fn can_confirm(&self, cx: &Cx, drainer: PublicKey, (root, term): (Root, Term)) -> bool {
         self.ledger.get(root).is_some_and(|entry| {
             let mut synced = entry.latest().filter_map(|lease| entry.synced(lease.claim.key()));
-            synced.any(|synced| synced.can_rebuild() && self.covers(cx, view, synced.lease, term))
+            synced
+                .any(|synced| synced.can_rebuild() && self.covers(cx, drainer, synced.lease, term))
         })
     }
 
@@ -280,16 +288,13 @@ impl Keeper {
     pub(super) fn confirm(
         &mut self,
         cx: &mut Cx,
-        view: &View,
         peer: PeerId,
         nonce: Nonce,
         mut blocks: Vec<(Root, Term)>,
     ) {
-        blocks.retain(|&block| self.can_confirm(cx, view, block));
-        if let Some(key) = validator_key(cx, peer)
-            && !blocks.is_empty()
-            && !self.pacer.is_clogged(peer)
-        {
+        let Some(key) = validator_key(cx, peer) else { return };
+        blocks.retain(|&block| self.can_confirm(cx, key, block));
+        if !blocks.is_empty() && !self.pacer.is_clogged(peer) {
             let signature =
                 cx.config.key.sign(&confirmation(&cx.config.chain, key, nonce, &blocks));
             cx.send(peer, Repair::Confirm { nonce, blocks: List(blocks), signature });

@@ -203,7 +203,7 @@ impl Keeper {
             DiskNews::Lost(root, chunks, claims) => self.on_lost(cx, root, &chunks, &claims),
             DiskNews::Unreadable(root, chunks) => self.ledger.on_unreadable(root, chunks),
             DiskNews::Unread(is_unread) => self.expiry.on_unread(cx.now, is_unread),
-            DiskNews::Looked => self.on_looked(cx, view),
+            DiskNews::Looked => self.on_looked(cx),
         }
     }
 

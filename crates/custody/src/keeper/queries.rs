@@ -10,7 +10,7 @@ use swell_types::{
 };
 
 use super::Keeper;
-use crate::ledger::{Entry, Lease, OnDisk};
+use crate::ledger::{Entry, Lease};
 use crate::view::View;
 
 /// What the ledger knows of one root.
@@ -117,7 +117,8 @@ impl Keeper {
         if entry.has_unsynced() {
             return None;
         }
-        let first_listed = members.calendar().oldest_listed(view.least_slot(members));
+        let first_listed =
+            members.calendar().oldest_listed(members.expiry_slot(view.least_slot(members)));
         let is_expired = |lease: &Lease| lease.signed().is_some_and(|it| it.slot < first_listed);
         if !entry.is_owed(now, &self.ledger.retention) {
             return Some(nothing);
@@ -129,9 +130,9 @@ impl Keeper {
             let is_new = entry.saves() > 0;
             return is_new.then_some(nothing);
         }
-        let synced = entry.latest().filter(|lease| lease.on_disk == OnDisk::Synced);
         // A pin that has no slot yet will get this one or a later one.
-        let slot = synced.map(|it| it.claim.slot().unwrap_or(self.ledger.retention.slot())).max();
+        let saved = entry.latest().filter_map(Lease::saved_slot);
+        let slot = saved.map(|slot| slot.unwrap_or(self.ledger.retention.slot())).max();
         let mut most = IndexSet::from(0..entry.k());
         for epoch in members.epochs().iter().filter(|_| self.is_unread()) {
             most.add_all(&members.duty(epoch.first_slot(), entry.commitment.layout()));

@@ -220,10 +220,7 @@ impl Keeper {
         if is_follower(cx) || state.visiting.take_if(|it| *it == peer).is_some() {
             state.blocks.begin(cx.now, peer, None);
         }
-        if state.live_links == 0 {
-            // A dial that has failed during this node's own outage says nothing of the peer.
-            state.dialled.values_mut().for_each(|at| *at = cx.now);
-        }
+
         if state.keepers.contains(&peer)
             || state.others.contains(&peer)
             || state.dialled.contains_key(&peer)
@@ -271,9 +268,10 @@ impl Keeper {
     }
 
     /// Begins a round: earlier lists were read with a slot or a ledger that no longer holds.
-    pub(super) fn begin_round(&mut self, cx: &Cx) {
+    pub(crate) fn begin_round(&mut self, cx: &Cx) {
         let state = &mut self.repairing;
         state.blocks.reset();
+        state.pins.reset();
         state.dialled.clear();
         state.quorum_at = None;
         state.stale_before = cx.now;
@@ -411,7 +409,18 @@ impl Keeper {
 
     /// Ends the wait for lists once no peer is worth waiting for.
     pub(super) fn end_round(&mut self, cx: &mut Cx, view: &View) {
-        if self.repairing.round == Round::Complete || !view.is_caught_up(cx.members) {
+        let state = &mut self.repairing;
+        if state.round == Round::Listing
+            && live_peers(cx).next().is_none()
+            && !quorum::is_own(cx.members)
+        {
+            // Silence during this node's own outage says nothing of its peers, so the wait begins again.
+            state.dialled.values_mut().for_each(|at| *at = cx.now);
+            state.blocks.reset();
+            state.pins.reset();
+            state.quorum_at = None;
+        }
+        if state.round == Round::Complete || !view.is_caught_up(cx.members) {
             return;
         }
         self.judge_candidates(cx, view);

@@ -313,7 +313,7 @@ impl Keeper {
         }
     }
 
-    pub(super) fn on_looked(&mut self, cx: &mut Cx, view: &View) {
+    pub(super) fn on_looked(&mut self, cx: &mut Cx) {
         let next = std::mem::take(&mut self.saving.next_look);
         if !next.is_empty() {
             cx.outputs.push_back(Output::Disk(DiskJob::Look));
@@ -331,7 +331,7 @@ impl Keeper {
                     }
                 }
                 AfterLook::Confirmation(peer, nonce, blocks) => {
-                    self.confirm(cx, view, peer, nonce, blocks);
+                    self.confirm(cx, peer, nonce, blocks);
                 }
             }
         }

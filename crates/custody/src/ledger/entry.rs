@@ -18,8 +18,8 @@ const LATEST_HEADERS: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnDisk {
     Absent,
-    /// The disk has a claim with this key, but it is older or not synced.
-    Stale,
+    /// The disk has a claim with this key and this slot, but it is older or not synced.
+    Stale(Option<Slot>),
     Synced,
 }
 
@@ -55,9 +55,15 @@ impl Lease {
 
     /// The header whose signature gives the claim its slot.
     pub fn signed(&self) -> Option<&Header> {
-        match &self.claim {
-            Claim::Copied { header, .. } => Some(header),
-            claim => claim.header(),
+        self.claim.signed()
+    }
+
+    /// The slot of the claim that the disk has, if it has one.
+    pub fn saved_slot(&self) -> Option<Option<Slot>> {
+        match self.on_disk {
+            OnDisk::Absent => None,
+            OnDisk::Stale(slot) => Some(slot),
+            OnDisk::Synced => Some(self.claim.slot()),
         }
     }
 

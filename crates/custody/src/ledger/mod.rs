@@ -116,8 +116,8 @@ impl Ledger {
         });
         if let Some(old) = entry.leases.remove(&key) {
             self.by_slot.remove(&(old.claim.slot(), root, key));
-            if old.on_disk != OnDisk::Absent && lease.on_disk == OnDisk::Absent {
-                lease.on_disk = OnDisk::Stale;
+            if let (Some(slot), OnDisk::Absent) = (old.saved_slot(), lease.on_disk) {
+                lease.on_disk = OnDisk::Stale(slot);
             }
         }
         match lease.on_disk {
@@ -181,7 +181,7 @@ impl Ledger {
                 *lease = Lease { on_disk: OnDisk::Synced, since: lease.since, ..fresh };
                 entry.unsaved.remove(&claim.key());
             } else {
-                lease.on_disk = OnDisk::Stale;
+                lease.on_disk = OnDisk::Stale(claim.slot());
                 entry.unsaved.insert(claim.key());
             }
         }
@@ -190,16 +190,16 @@ impl Ledger {
     /// Adds what the disk has of a root. An older copy of a directory shortens no claim.
     pub fn on_restored(&mut self, now: Time, restored: Restored) {
         let Restored { commitment, claims, chunks, unsynced } = restored;
-        let on_disk = if unsynced.is_empty() { OnDisk::Synced } else { OnDisk::Stale };
+
         let end = |lease: &Lease| lease.claim.slot().unwrap_or(Slot::MAX);
         for (claim, age) in claims {
+            let stale = OnDisk::Stale(claim.slot());
+            let on_disk = if unsynced.is_empty() { OnDisk::Synced } else { stale };
             let read = Lease { on_disk, ..Lease::new(now, claim, age, &self.retention) };
             let known = self.get(commitment.root()).and_then(|it| it.lease(read.claim.key()));
             let lease = match known.cloned() {
                 Some(known) if known.claim == read.claim => Lease { on_disk, ..known },
-                Some(known) if end(&known) >= end(&read) => {
-                    Lease { on_disk: OnDisk::Stale, ..known }
-                }
+                Some(known) if end(&known) >= end(&read) => Lease { on_disk: stale, ..known },
                 _ => read,
             };
             self.insert(commitment, lease);

@@ -31,7 +31,7 @@ pub struct Retention {
     promised: Duration,
     /// The running time of one retention, with a margin.
     kept: Duration,
-    /// The current slot, or the earliest possible one while that is a guess.
+    /// The current slot, or the earliest possible one while that is a guess. It stops at the end of the last set.
     slot: Slot,
     jumps: Vec<Jump>,
     /// Samples of the slot over the last retention, oldest first.
@@ -49,7 +49,8 @@ impl Retention {
             follows_clock: config.slots_follow_clock,
             promised: if counts_time { time } else { Duration::ZERO },
             kept: time + config.slot_duration * calendar.leeway as u32,
-            slot: config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot()),
+            slot: members
+                .expiry_slot(config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot())),
             jumps: Vec::new(),
             history: VecDeque::new(),
         }

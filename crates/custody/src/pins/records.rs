@@ -44,6 +44,7 @@ struct Owner {
 pub struct Records {
     owners: BTreeMap<PublicKey, Owner>,
     count: usize,
+    latest_slot: Slot,
     rewrite_at: Option<Time>,
     /// The records that were appended since the log was last replaced.
     appended: usize,
@@ -74,6 +75,7 @@ impl Records {
         if kept.record.term.slot.zip(record.term.slot).is_none_or(|(old, new)| old <= new) {
             (kept.record, kept.slot) = (record, new.slot);
         }
+        self.latest_slot = self.latest_slot.max(new.slot);
         self.appended += 1;
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);
         if self.count > MAX_RECORDS {
@@ -110,6 +112,18 @@ impl Records {
 
     pub fn get(&self, now: Time, owner: PublicKey, root: Root) -> Option<PinRecord> {
         Some(self.owners.get(&owner)?.records.get(&root)?.at(now))
+    }
+
+    /// The latest slot of any record.
+    pub fn latest_slot(&self) -> Slot {
+        self.latest_slot
+    }
+
+    /// Has no record last beyond this slot's retention, since later slots are false.
+    pub fn limit_slots(&mut self, last: Slot) {
+        let all = self.owners.values_mut().flat_map(|owner| owner.records.values_mut());
+        all.for_each(|kept| kept.slot = kept.slot.min(last));
+        self.latest_slot = self.latest_slot.min(last);
     }
 
     /// Has the log replaced at this time at the latest, if there are records.

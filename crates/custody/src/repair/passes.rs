@@ -65,7 +65,7 @@ impl Passes {
 
     /// Forgets all passes, since the ledger has changed in a way that they did not see.
     pub fn reset(&mut self) {
-        *self = Self::new(self.topic);
+        *self = Self { learnt_at: self.learnt_at, ..Self::new(self.topic) };
     }
 
     pub fn completed(&self) -> &BTreeMap<PeerId, Time> {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use swell_types::seam::{Report, Standing};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, Setup, Summary};
-use swell_types::{Config, Membership, RosterStatus, Slot, Time};
+use swell_types::{Config, Membership, RosterStatus, Slot, Time, quorum};
 
 use self::peers::Peers;
 use self::upstreams::Upstreams;
@@ -241,7 +241,7 @@ impl View {
             path: Default::default(),
         };
         match &self.source {
-            Source::Peers(_) if tally::is_own_quorum(cx.members) => {
+            Source::Peers(_) if quorum::is_own(cx.members) => {
                 summary.proven = self.frontier(cx.members);
             }
             Source::Peers(_) => {}

@@ -81,11 +81,6 @@ pub struct Tally<'a> {
     pub has_surveyed: bool,
 }
 
-/// True if this node alone holds two thirds of the stake.
-pub fn is_own_quorum(members: &Membership) -> bool {
-    Weight::of(members.current_epoch(), members.me()).is_quorum()
-}
-
 /// The number of an epoch's validators other than this node.
 pub fn count_others(epoch: &Epoch, members: &Membership) -> usize {
     epoch.roster().validators().len() - usize::from(is_member(epoch, members))

@@ -32,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// A quorum still gives the others this long after the first answer, in which both ends of a link have dialled.
 const LAST_CALL: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Debug)]
 pub(crate) struct Inquiry {
     began_at: Time,
     first_slot: Slot,
@@ -52,6 +53,7 @@ pub(crate) struct Inquiry {
     reported: Option<(usize, bool)>,
 }
 
+#[derive(Clone, Debug)]
 struct Answer {
     /// The witness's slot in its first answer, and in its latest.
     slots: [Slot; 2],
@@ -60,7 +62,7 @@ struct Answer {
     spans: Vec<RangeInclusive<Slot>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Wait {
     Running,
     /// The wait is over, but the chain has yet to tell a slot.
@@ -69,6 +71,7 @@ enum Wait {
     Over(Slot),
 }
 
+#[derive(Clone, Debug)]
 enum Verdict {
     /// The answers so far allow nothing.
     Unknown(Quorum),
@@ -150,7 +153,11 @@ impl Inquiry {
 
     /// True if the inquiry ended with no answer, since this node is its set's only validator.
     pub fn is_alone(&self) -> bool {
-        self.is_over && self.answers.is_empty()
+        self.is_over && !self.has_answers()
+    }
+
+    pub fn has_answers(&self) -> bool {
+        !self.answers.is_empty()
     }
 
     pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {

@@ -25,6 +25,7 @@ const LINK_TIME: Duration = Duration::from_secs(1);
 /// Only this many of a set's candidates are dialled or relayed to, which is a large set's whole sample.
 const MAX_CANDIDATES: usize = 256;
 
+#[derive(Clone, Debug)]
 pub(super) struct Questions {
     began_at: Time,
     nonce: [u8; 16],

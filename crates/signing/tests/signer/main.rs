@@ -1,6 +1,7 @@
 //! Signers that exchange their messages in memory, in virtual time. Node 0 is the one under test.
 
 mod evidence;
+mod model;
 mod twins;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ fn key(index: usize) -> SecretKey {
     SecretKey::from_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes())
 }
 
+#[derive(Clone, Debug)]
 struct Node {
     signer: Signer,
     members: Membership,

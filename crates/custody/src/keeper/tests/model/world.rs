@@ -469,8 +469,9 @@ impl Facts {
         for (drainer, root) in taken_over {
             let handed =
                 self.promises.iter_mut().filter(|it| (it.node, it.root) == (drainer, root));
-            let handed = handed.filter(|it| it.state == State::Kept);
-            let terms = Vec::from_iter(handed.map(|it| (it.is_handed_over = true, it.term).1));
+            let handed = handed.map(|it| (it.is_handed_over = true, &*it).1);
+            let terms =
+                Vec::from_iter(handed.filter(|it| it.state == State::Kept).map(|it| it.term));
             terms.into_iter().for_each(|term| self.promise(node, root, term));
         }
     }
@@ -479,13 +480,16 @@ impl Facts {
     fn observe(&mut self) {
         HONEST.for_each(|node| self.note_promises(node));
         let is_sound = [0, 1, 2].map(|node| self.is_well(node) && !self.has_false_slot(node));
+        let kept = self.promises.iter().filter(|it| self.is_kept(it));
+        let owed = BTreeSet::from_iter(kept.map(|it| (it.node, it.root)));
         for mut promise in std::mem::take(&mut self.promises) {
             let node = promise.node;
             let (has_block, is_owed) =
                 (self.net.hold([node], promise.root), self.is_in_force(promise.term));
             let breach = match &mut promise.state {
                 // A node takes its chain's word for a slot that has stood for a retention.
-                _ if matches!(self.told[node], Told::FalseSince(at) if self.net.now - at >= RETENTION) => {
+                _ if matches!(self.told[node], Told::FalseSince(at) if self.net.now - at >= RETENTION) =>
+                {
                     continue;
                 }
                 _ if !is_owed => None,
@@ -498,7 +502,7 @@ impl Facts {
                         .then_some(Breach::UnsafeDrain(node))
                 }
                 State::Lost { holders, keepers } => {
-                    holders.retain(|&it| is_sound[it]);
+                    holders.retain(|&it| is_sound[it] && owed.contains(&(it, promise.root)));
                     keepers.retain(|&it| is_sound[it] && !self.has_false_slot(node));
                     let is_due = !holders.is_empty() && !keepers.is_empty() && self.is_ready(node);
                     if is_due && has_block {
