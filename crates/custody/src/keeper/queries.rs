@@ -111,7 +111,9 @@ impl Keeper {
     ) -> Option<Listing> {
         let nothing = Listing { is_complete: !self.is_unread(), ..Listing::default() };
         let entry = self.ledger.get(root).filter(|entry| !self.ledger.is_hidden(entry));
-        let Some(entry) = entry.filter(|_| !self.draining.is_unconfirmed(root)) else {
+        // A follower's drain leaves out all but its pins.
+        let is_unconfirmed = members.me().is_some() && self.draining.is_unconfirmed(root);
+        let Some(entry) = entry.filter(|_| !is_unconfirmed) else {
             return Some(nothing);
         };
         if entry.has_unsynced() {

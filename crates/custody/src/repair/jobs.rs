@@ -84,6 +84,8 @@ pub struct Jobs {
     fetching: Vec<Root>,
     /// How much of its budget each lister has used.
     wasted: BTreeMap<PeerId, Duration>,
+    /// The time since any awaited job last gained. Fetches share links, so none is given up while another gains.
+    idle: Duration,
     /// Awaited roots that have arrived, and are not yet synced.
     unsynced: BTreeSet<Root>,
     /// For each peer that has offered blocks, the fetches of those that have failed since one succeeded.
@@ -209,6 +211,7 @@ impl Jobs {
         if let Wait::Offered(peer) = job.wait {
             self.failed_offers.insert(peer, 0);
         } else if job.wait == Wait::Awaited {
+            self.idle = Duration::ZERO;
             let is_credited = |peer: &PeerId| job.listers.contains(peer);
             self.wasted.retain(|peer, wasted| *wasted >= LONG_PATIENCE || !is_credited(peer));
         }
@@ -230,6 +233,7 @@ impl Jobs {
         let is_live = |peer: &PeerId| links::is_live(cx.links, *peer);
         let may_give_up = |job: &Job| has_asked_all || job.need.header.is_some();
         let mut blamed = BTreeSet::new();
+        self.idle += elapsed;
         self.fetching.retain(|&root| {
             let job = self.all.get_mut(&root).expect("a fetch has a job");
             let Phase::Fetching { mut idle } = job.phase else { return false };
@@ -252,10 +256,11 @@ impl Jobs {
                 _ if job.listers.iter().all(is_live) => (TURN, PATIENCE),
                 _ => (TURN, LONG_PATIENCE),
             };
-            if job.wait == Wait::Awaited {
+            if job.wait == Wait::Awaited && self.idle >= PATIENCE / 4 {
                 blamed.extend(&job.listers);
             }
-            if job.stalled >= patience && job.offerer().is_none() && may_give_up(job) {
+            if job.stalled.min(self.idle) >= patience && job.offerer().is_none() && may_give_up(job)
+            {
                 job.wait = Wait::Unobtainable;
             }
             // A holder's disk may be slow, so each turn is longer than the last.

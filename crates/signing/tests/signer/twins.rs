@@ -121,3 +121,22 @@ fn a_spare_takes_over_at_once_unless_its_peers_have_restarted_and_the_twin_has_y
         assert!(net.signs(10));
     }
 }
+
+#[test]
+fn a_process_that_knows_of_a_twin_signs_only_while_a_peer_hears_it() {
+    for has_twin in [false, true] {
+        let (mut net, mut spare) = with_spare();
+        if has_twin {
+            introduce(&mut net.nodes[0], &mut spare, net.now);
+        }
+        net.run(10.0);
+        assert!(net.signs(10));
+        net.tamper = Box::new(|_, message| {
+            if let Signing::Ask { nonce } = message {
+                *nonce = [0; 16];
+            }
+        });
+        net.run(2.0);
+        assert_eq!(net.signs(10), !has_twin);
+    }
+}

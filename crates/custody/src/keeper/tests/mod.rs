@@ -4,10 +4,13 @@ mod drains;
 mod model;
 mod rig;
 
+use std::sync::Arc;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swell_codec::Root;
-use swell_types::{Config, Event, PinRecord, Term};
+use swell_types::seam::Report;
+use swell_types::{Config, Epoch, Event, Listed, PeerId, PinRecord, Term};
 
 use self::rig::Net;
 use crate::SupplyError;
@@ -238,6 +241,63 @@ fn a_false_jump_deletes_nothing_until_it_has_stood_and_does_not_keep_later_pins(
 }
 
 #[test]
+fn keepers_forget_the_record_of_a_pin_that_took_a_false_slot() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    net.tell(1, 1_000_000);
+    supplied(&mut net, [1]);
+    net.run(5);
+    net.wipe(1);
+    for _ in 0..110 {
+        net.advance(1);
+        published(&mut net, 0..4);
+        net.run(1);
+    }
+    net.advance(220);
+    assert!(net.run_until(700, is_empty));
+}
+
+#[test]
+fn nothing_expires_after_the_last_slot_of_the_last_set() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let (roster, schedule) = (net.epoch.roster().clone(), Arc::new(Listed(vec![0])));
+    net.epoch = Epoch::first(0, roster, [1; 32], schedule).ending_with(100).into();
+    (0..4).for_each(|node| net.restart(node));
+    let roots = [published(&mut net, 0..4), supplied(&mut net, [1])];
+    net.run(5);
+    net.advance(300);
+    net.run(700);
+    net.restart(1);
+    net.run(700);
+    assert!(roots.iter().all(|&root| net.hold([1], root)));
+}
+
+#[test]
+fn a_process_that_takes_over_is_not_ready_without_what_its_twin_has_confirmed() {
+    let mut net = Net::new(4, 0, by_default);
+    let mut spare = net.nodes[1].clone();
+    net.wipe(1);
+    let roots = [published(&mut net, 0..4), supplied(&mut net, [1, 2])];
+    net.run(5);
+    net.stop(1);
+    std::mem::swap(&mut net.nodes[1], &mut spare);
+    (0..4).for_each(|peer| net.report(1, Report::LinkDown(PeerId(peer))));
+    net.call(1, |custody, now, members| custody.on_twin(now, members));
+    net.wait_until_ready(1);
+    assert!(roots.iter().all(|&root| net.hold([1], root)));
+}
+
+#[test]
+fn a_pin_is_listed_with_a_slot_while_a_full_disk_refuses_its_new_one() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = supplied(&mut net, [1]);
+    net.nodes[1].disk.is_full = true;
+    net.run(5);
+    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+    let listing = custody.keeper().listing(net.now, root, custody.view(), members);
+    assert_eq!(listing.unwrap().slot, Some(1));
+}
+
+#[test]
 fn readiness_stops_waiting_for_a_withheld_block_and_repair_goes_on() {
     let mut net = Net::new(4, 0, by_default);
     net.nodes[0].withholds = true;
@@ -263,6 +323,20 @@ fn readiness_waits_for_a_slow_holder_as_long_as_it_delivers() {
     }
     net.wait_until_ready(1);
     assert_eq!(net.nodes[1].disk.roots.len(), 12);
+}
+
+#[test]
+fn readiness_waits_for_a_busy_holder_that_offers_one_block_at_a_time() {
+    let mut net = Net::new(4, 0, by_default);
+    let roots = Vec::from_iter((0..12).map(|_| supplied(&mut net, [0, 1])));
+    (net.nodes[0].withholds, net.nodes[0].is_busy) = (true, true);
+    net.wipe(1);
+    for root in roots {
+        net.run(8);
+        assert!(net.keeper(1).status().refilling && net.keeper(1).unobtainable().is_empty());
+        net.nodes[0].serves.insert(root);
+    }
+    net.wait_until_ready(1);
 }
 
 #[test]

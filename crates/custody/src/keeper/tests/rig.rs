@@ -46,6 +46,8 @@ pub struct Node {
     pub delayed_mail: Option<Vec<(usize, Box<Control>)>>,
     /// True if it lists and offers its chunks, and sends none.
     pub withholds: bool,
+    /// True if it does not even offer what it withholds, like a holder that has no room for more transfers.
+    pub is_busy: bool,
     /// It sends these roots even if it withholds.
     pub serves: BTreeSet<Root>,
     stored: BTreeMap<Root, IndexSet>,
@@ -65,7 +67,7 @@ pub struct Net {
     pub slot: Slot,
     pub now: Time,
     pub tamper: Tamper,
-    epoch: Arc<Epoch>,
+    pub epoch: Arc<Epoch>,
     configure: fn(&mut Config),
     pub blocks: BTreeMap<Root, Arc<Encoded>>,
     /// Until when each link is kept. Both directions have an entry.
@@ -360,7 +362,9 @@ impl Net {
             if holder.loans.contains(&(root, peer(node))) {
                 chunks.insert_run(0..commitment.layout().n());
             }
-            offered.add_all(&chunks);
+            if !holder.is_busy || holder.serves.contains(&root) {
+                offered.add_all(&chunks);
+            }
             given.add_all(&if holder.withholds && !holder.serves.contains(&root) {
                 IndexSet::EMPTY
             } else {
@@ -399,7 +403,7 @@ impl Net {
         }
     }
 
-    fn call(&mut self, node: usize, step: impl FnOnce(&mut Custody, Time, &mut Membership)) {
+    pub fn call(&mut self, node: usize, step: impl FnOnce(&mut Custody, Time, &mut Membership)) {
         let Some((custody, members)) = &mut self.nodes[node].process else { return };
         step(custody, self.now, members);
         while let Some(output) = self.nodes[node].process.as_mut().unwrap().0.poll_output() {
