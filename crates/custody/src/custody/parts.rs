@@ -247,7 +247,10 @@ impl Parts {
         self.fetches.update(cx, root, Some((query, &facts)));
         let is_over_limit = matches!(query.commitment, Some((_, false)));
         let is_unjudged = query.header.is_some_and(|header| {
-            cx.members.is_untold(header.slot) && facts.latest_slot < Some(header.slot)
+            // The chain will yet name the proposer of a later slot.
+            header.slot <= *cx.members.live_slots().end()
+                && cx.members.is_untold(header.slot)
+                && facts.latest_slot < Some(header.slot)
         });
         if query.certificate.is_none() && (is_over_limit || is_unjudged) {
             self.search.want_certificate(cx, root);

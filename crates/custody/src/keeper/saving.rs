@@ -277,11 +277,12 @@ impl Keeper {
                 cx.command(Command::Receipt(Box::new(receipt)));
             }
         }
-        // An event with no slot promises a retention from now, which an inherited term does not give.
-        let mut fresh = others
-            .iter()
-            .filter(|it| matches!(it.lease.claim, Claim::Pinned { .. } | Claim::Fetched { .. }));
-        if let Some(synced) = fresh.next().filter(|_| has_gained && published.is_empty()) {
+        // An event with no slot promises a retention from now, which only a new claim gives.
+        let fresh = others.iter().find(|it| {
+            matches!(it.lease.claim, Claim::Pinned { .. } | Claim::Fetched { .. })
+                && saved.contains(&it.lease.claim)
+        });
+        if let Some(synced) = fresh.filter(|_| has_gained && published.is_empty()) {
             let slot = synced.lease.claim.slot().unwrap_or(u64::MAX).min(cx.members.slot());
             let (block, receipt) = synced.receipt(cx.config, slot);
             cx.report(Event::Custody { block, has_header: false, receipt: Box::new(receipt) });
