@@ -213,7 +213,8 @@ impl State {
         let Process { node, headers, starts, has_met_twin, .. } = &mut self.processes[index];
         (*starts, *has_met_twin) = (*starts + 1, false);
         node.config.seed = *blake3::hash(&[index as u8, *starts]).as_bytes();
-        node.config.last_signed = headers.last().filter(|_| index % 4 == 0).map(|it| it.slot);
+        node.config.last_signed =
+            headers.last().filter(|_| HOSTS.contains(&index)).map(|it| it.slot);
         let epoch = node.members.current_epoch().clone();
         node.members = Membership::new(self.now, &node.config, epoch, self.slot);
         node.signer = Signer::new(node.config.clone(), &node.members, self.now);
