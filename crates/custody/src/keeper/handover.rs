@@ -238,12 +238,14 @@ impl Keeper {
         if self.draining.offers.get(&key).is_none_or(|first| first.0 != nonce) {
             self.draining.offers.insert(key, (nonce, cx.now));
         }
+        let mut room = self.jobs.room_for_offers(peer);
         for &(commitment, term) in blocks {
             let (root, entry) = (commitment.root(), self.ledger.get(commitment.root()));
             let is_covered =
                 entry.is_some_and(|it| it.latest().any(|it| self.covers(cx, key, it, term)));
-            let fits =
-                entry.is_some() || commitment.layout().block_bytes() <= cx.config.max_block_bytes;
+            let fits = entry.is_some()
+                || (room > 0 && commitment.layout().block_bytes() <= cx.config.max_block_bytes);
+            room -= usize::from(fits && entry.is_none());
             if !is_covered {
                 if !fits || self.is_full() || !self.take_on_trust(cx, key, root) {
                     continue;

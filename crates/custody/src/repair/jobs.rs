@@ -17,6 +17,8 @@ use crate::links;
 
 const MAX_FETCHES: usize = 128;
 const MAX_LISTERS: usize = 8;
+/// So many offered blocks of one peer may wait for their fetch: before it has delivered one, and afterwards.
+const OFFERS_PER_PEER: [usize; 2] = [4, 256];
 /// A fetch that gains nothing for this long makes way for others, and then rests twice as long each time.
 const TURN: Duration = Duration::from_secs(12);
 const FIRST_REST: Duration = Duration::from_millis(500);
@@ -157,6 +159,12 @@ impl Jobs {
             Wait::Offered(_) | Wait::Background => job.wait = Wait::Offered(peer),
             Wait::Awaited | Wait::Unobtainable => {}
         }
+    }
+
+    /// How many more of a peer's offered blocks may get a job. False offers thus cost little memory.
+    pub fn room_for_offers(&self, peer: PeerId) -> usize {
+        let room = OFFERS_PER_PEER[usize::from(self.failed_offers.get(&peer) == Some(&0))];
+        room.saturating_sub(self.with(Wait::Offered(peer)).count())
     }
 
     /// Gives the next awaited block of these slots whose holders have not been counted, and begins the count.

@@ -75,6 +75,23 @@ fn a_drain_outlasts_a_restart_and_confirms_nothing_until_it_is_cancelled() {
 }
 
 #[test]
+fn false_offers_take_little_room_and_hold_up_no_true_drain() {
+    let mut net = Net::new(4, 0, by_default);
+    let term = Term { slot: Some(1), left_ms: u64::MAX };
+    let roots = Vec::from_iter((0..140).map(|_| net.block(100)));
+    for some in roots.chunks(14) {
+        let blocks = List(some.iter().map(|&root| (net.commitment(root), term)).collect());
+        net.send(3, 1, Repair::Offer { nonce: [0; 16], blocks });
+    }
+    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+    assert!(roots.iter().filter_map(|&root| custody.commitment(root, members)).count() <= 4);
+
+    net.stop(3);
+    let roots = Vec::from_iter((0..400).map(|_| supplied(&mut net, [0])));
+    assert!(drains(&mut net, 0) && roots.iter().all(|&root| net.hold([1], root)));
+}
+
+#[test]
 fn a_sole_validator_is_safe_to_wipe_once_its_blocks_have_expired() {
     let mut net = Net::new(1, 0, only_slots_count);
     published(&mut net, [0]);
