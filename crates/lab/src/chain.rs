@@ -79,6 +79,7 @@ impl Chain {
             last_slot: None,
             seed,
             schedule: Some((0..plan.schedule.len() as Slot).map(position).collect()),
+            slots_per_turn: None,
             told_proposers: false,
             validators: members.iter().map(|&v| Self::validator(plan, v, address(v))).collect(),
         }

@@ -377,7 +377,9 @@ impl Builder {
             self.sets[..place].iter().try_for_each(|it| it.check_successor(set.first_slot))?;
             newest = newest.max(Some(set.first_slot));
         }
-        Ok(())
+        // An earlier set cannot be withdrawn, so a mistake in it must not keep a node from starting.
+        let newest = self.sets.iter().max_by_key(|set| set.first_slot);
+        Ok(newest.map_or(Ok(()), ValidatorSet::check_entries)?)
     }
 
     fn terms(&self) -> Terms {

@@ -5,7 +5,6 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use swell_codec::MAX_BLOCK_BYTES;
 use swell_protocol::{Config, Epoch, PublicKey, SecretKey, Slot};
 
-use crate::{EpochFile, Upstream, ValidatorSet, files};
+use crate::{EpochFile, Upstream, ValidatorSet, files, permissions};
 
 /// A shorter token could be guessed.
 const MIN_TOKEN_CHARS: usize = 16;
@@ -31,12 +30,12 @@ pub struct FileError {
 }
 
 impl FileError {
-    fn new(path: &Path, problem: impl ToString) -> Self {
+    pub(crate) fn new(path: &Path, problem: impl ToString) -> Self {
         Self { path: path.into(), problem: problem.to_string() }
     }
 }
 
-/// One node's config. Relative paths start at the folder of the file.
+/// One node's config. Relative paths start at the folder of the file, and `~` is the user's home.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConfigFile {
@@ -127,7 +126,7 @@ impl ConfigFile {
         let folder = path.parent().unwrap_or(Path::new(""));
         let Self { roster, key_file, data_dir, token_file, .. } = &mut config;
         for relative in [roster, key_file, data_dir, token_file] {
-            *relative = folder.join(&*relative);
+            *relative = folder.join(expand_home(relative)?);
         }
         Ok(config)
     }
@@ -217,6 +216,21 @@ impl RosterFile {
     }
 }
 
+/// Replaces a leading `~` with the user's home, as a shell would have. Other forms that only a shell
+/// or systemd could expand are refused, since they would make a folder of that name.
+pub fn expand_home(path: &Path) -> Result<PathBuf, FileError> {
+    let refuse = |cause| FileError::new(path, format!("{cause}; write the whole path"));
+    if let Ok(rest) = path.strip_prefix("~") {
+        let home = std::env::home_dir().filter(|home| home.is_absolute());
+        return Ok(home.ok_or_else(|| refuse("this user has no home for the ~"))?.join(rest));
+    }
+    match path.as_os_str().as_encoded_bytes().first() {
+        Some(b'~') => Err(refuse("only ~/ is expanded, and not ~NAME")),
+        Some(b'$' | b'%') => Err(refuse("variables are not expanded here")),
+        _ => Ok(path.into()),
+    }
+}
+
 /// Thirty-two bytes from the operating system, for a key, a token or a seed.
 ///
 /// # Panics
@@ -249,9 +263,7 @@ pub fn write_secret(path: &Path, secret: [u8; 32]) -> Result<(), FileError> {
 
 /// Reads a validator's key.
 pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
-    hex::FromHex::from_hex(read_secret(path)?)
-        .map(SecretKey::from_bytes)
-        .map_err(|_| FileError::new(path, "this is not a key; it must be 64 hexadecimal digits"))
+    read_secret(path)?.parse().map_err(|error| FileError::new(path, error))
 }
 
 /// Reads the API's token.
@@ -264,26 +276,32 @@ pub fn read_token(path: &Path) -> Result<String, FileError> {
     Ok(token)
 }
 
-fn read_secret(path: &Path) -> Result<String, FileError> {
-    let text = read(path)?;
-    if fs::metadata(path).is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
-        return Err(FileError::new(path, "other users can read this secret; run chmod 600 on it"));
+pub(crate) fn read_secret(path: &Path) -> Result<String, FileError> {
+    let text = read_text(path)?;
+    if !permissions::is_private(path) {
+        let problem = "other users can read this secret; run chmod 600 on it, or in Kubernetes \
+                       mount it with defaultMode 0440 and an fsGroup";
+        return Err(FileError::new(path, problem));
     }
     Ok(text.trim().into())
 }
 
-fn read(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|error| {
+/// Reads a file of UTF-8, without any byte-order mark.
+pub fn read_text(path: &Path) -> Result<String, FileError> {
+    let text = fs::read_to_string(path).map_err(|error| {
         let advice = match error.kind() {
             io::ErrorKind::PermissionDenied => "run as the user who owns it",
+            io::ErrorKind::InvalidData => "save it as UTF-8",
             _ => "check the path, or run swell init or swell join",
         };
         FileError::new(path, format!("cannot read it ({error}); {advice}"))
-    })
+    })?;
+    Ok(text.trim_start_matches('\u{feff}').into())
 }
 
-fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let text = read(path)?;
+/// Reads a TOML file. An error names the line, and does not quote the file.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    let text = read_text(path)?;
     // The parser's error quotes the file, which may be a secret that was given by mistake.
     toml::from_str(&text).map_err(|error| {
         if text.split_whitespace().count() == 1 {

@@ -2,7 +2,7 @@
 //!
 //! SIGTERM and SIGINT stop the node, but first let it finish with a block that nobody else could
 //! rebuild yet. A second signal stops it at once. A thread of its own sees to both limits, whatever the
-//! disk and the clients do. SIGHUP reads the roster again.
+//! disk and the clients do. SIGHUP reads the roster and the list of followers again.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::config::{self, ConfigFile, RosterFile};
+use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::sets::Source;
 use crate::handle::MAX_BLOCKING_JOBS;
 use crate::http::Server;
@@ -47,6 +47,7 @@ pub struct Daemon {
     terminate: Signal,
     interrupt: Signal,
     hangup: Signal,
+    version: &'static str,
 }
 
 impl Daemon {
@@ -61,7 +62,13 @@ impl Daemon {
             (catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?);
         let hangup = catch(SignalKind::hangup())?;
         start_watchdog()?;
-        Ok(Self { runtime, terminate, interrupt, hangup })
+        Ok(Self { runtime, terminate, interrupt, hangup, version: env!("CARGO_PKG_VERSION") })
+    }
+
+    /// Names the build in the log.
+    #[must_use]
+    pub fn of_version(self, version: &'static str) -> Self {
+        Self { version, ..self }
     }
 }
 
@@ -89,14 +96,14 @@ async fn asked_to_stop(terminate: &mut Signal, interrupt: &mut Signal) {
     }
 }
 
-/// Runs the node and its API until SIGTERM or SIGINT. At each SIGHUP it asks whether the config `has_changed`.
+/// Runs the node and its API until SIGTERM or SIGINT. At each SIGHUP it will `reread` the config.
 pub fn run(
     daemon: Daemon,
     builder: Builder,
     config: &ConfigFile,
-    has_changed: impl Fn() -> bool,
+    reread: impl Fn() -> Result<ConfigFile, FileError>,
 ) -> Result<(), StartError> {
-    let Daemon { runtime, mut terminate, mut interrupt, mut hangup } = daemon;
+    let Daemon { runtime, mut terminate, mut interrupt, mut hangup, version } = daemon;
     raise_descriptor_limit();
     let token = config::read_token(&config.token_file)?;
     let api = Server::bind(config.api, &token)?;
@@ -106,7 +113,7 @@ pub fn run(
     runtime.block_on(async {
         let node = builder.start()?;
         tracing::info!(
-            version = env!("CARGO_PKG_VERSION"),
+            version,
             wire = VERSIONS.end(),
             disk = FORMAT_VERSION,
             listen = %node.local_addr(),
@@ -116,9 +123,17 @@ pub fn run(
         let servers = monitor.into_iter().chain([api]);
         let serving: JoinSet<_> = servers.map(|server| server.serve(node.clone())).collect();
         let reloads = async {
+            let mut in_use = config.clone();
             while hangup.recv().await.is_some() {
+                let file = reread().unwrap_or_else(|error| {
+                    tracing::error!(%error, "the config cannot be read, and the old one stays");
+                    in_use.clone()
+                });
+                reload_followers(&node, &mut in_use, &file).await;
+                let (followers, other_followers) =
+                    (in_use.followers.clone(), in_use.other_followers);
                 let changes = [
-                    ("config", has_changed()),
+                    ("config", ConfigFile { followers, other_followers, ..file } != in_use),
                     ("token", config::read_token(&config.token_file).is_ok_and(|it| it != token)),
                     ("key", key_now().is_some_and(|now| Some(now) != key)),
                 ];
@@ -175,6 +190,22 @@ async fn finish_publishing(node: &Node) {
     };
     if timeout(DRAIN.0, dispersed).await.is_err() {
         tracing::warn!("this node's block was not dispersed in time, and may be lost");
+    }
+}
+
+/// Gives the node the file's followers, if they have changed. Those that its chain has given stay otherwise.
+async fn reload_followers(node: &Node, in_use: &mut ConfigFile, file: &ConfigFile) {
+    if (&file.followers, file.other_followers) == (&in_use.followers, in_use.other_followers) {
+        return;
+    }
+    let others = file.other_followers.unwrap_or(0);
+    match node.set_followers(file.followers.clone(), others).await {
+        Ok(()) => {
+            (in_use.followers, in_use.other_followers) =
+                (file.followers.clone(), file.other_followers);
+            tracing::info!(listed = file.followers.len(), others, "took the config's followers");
+        }
+        Err(error) => tracing::error!(%error, "the followers stay as they were"),
     }
 }
 
@@ -239,5 +270,27 @@ async fn log_readiness(node: &Node) {
             (said_ready, said_unready) = (false, true);
         }
         sleep(READINESS_POLL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The number that a file in deploy/ gives a setting.
+    fn deployed(file: &str, setting: &str) -> u64 {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy");
+        let text = config::read_text(&folder.join(file)).unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix(setting)).expect(setting);
+        value.trim_start_matches([' ', '=']).parse().unwrap()
+    }
+
+    #[test]
+    fn the_service_gets_the_time_descriptors_and_buffers_that_a_node_wants() {
+        assert!(deployed("swell.service", "TimeoutStopSec") > LAST_MOMENT.0.as_secs());
+        assert_eq!(deployed("swell.service", "LimitNOFILE"), WANTED_DESCRIPTORS);
+        for buffer in ["net.core.rmem_max", "net.core.wmem_max"] {
+            assert!(deployed("60-swell.conf", buffer) >= crate::SOCKET_BUFFER_BYTES as u64);
+        }
     }
 }

@@ -1,11 +1,12 @@
 //! Whom a node follows, and who may follow it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use swell_protocol::live::Live;
-use swell_protocol::{FollowerId, PeerId, PublicKey};
+use swell_protocol::{BadAddress, BadKey, FollowerId, PeerId, PublicKey, check_address};
 
 use crate::ValidatorSet;
 use crate::transport::Kind;
@@ -27,10 +28,13 @@ impl FromStr for Upstream {
     type Err = BadFollowing;
 
     fn from_str(text: &str) -> Result<Self, BadFollowing> {
+        let text = text.trim();
         let (key, address) = text.split_once('@').map_or((text, None), |(k, at)| (k, Some(at)));
-        let has_port = |at: &str| at.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok());
-        let key = key.parse().ok().filter(|_| address.is_none_or(has_port));
-        Ok(Self { key: key.ok_or(BadFollowing::Syntax)?, address: address.map(Into::into) })
+        address.map(check_address).transpose().map_err(|fault| match fault {
+            BadAddress::Port => BadFollowing::Syntax,
+            fault => BadFollowing::Address(fault),
+        })?;
+        Ok(Self { key: key.parse().map_err(BadFollowing::Key)?, address: address.map(Into::into) })
     }
 }
 
@@ -58,9 +62,15 @@ impl From<Upstream> for String {
 /// Why a node cannot follow, or be followed, as it was told to.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadFollowing {
-    /// The text names no upstream.
-    #[error("this is not an upstream; write KEY or KEY@HOST:PORT, with 64 hexadecimal digits")]
+    /// An upstream's address has no port.
+    #[error("this is not an upstream; write KEY or KEY@HOST:PORT")]
     Syntax,
+    /// An upstream does not begin with a key.
+    #[error("an upstream is KEY or KEY@HOST:PORT, and {0}")]
+    Key(BadKey),
+    /// Nobody could dial an upstream's address.
+    #[error("an upstream's address {0}")]
+    Address(BadAddress),
     /// There are too many upstreams, or they are not all different nodes.
     #[error(
         "these upstreams will not do; name {} at most, each once, and not this node itself",
@@ -96,10 +106,7 @@ impl Following {
         if self.upstreams.len() > Live::MAX_UPSTREAMS || keys.iter().enumerate().any(is_repeated) {
             return Err(BadFollowing::Upstreams);
         }
-        if self.followers.len().saturating_add(self.other_followers) > MAX_FOLLOWERS {
-            return Err(BadFollowing::Followers);
-        }
-        Ok(())
+        check_followers(&self.followers, self.other_followers)
     }
 
     /// Warns of upstreams that cannot be dialled. One is enough, and a later set may have the others.
@@ -116,36 +123,117 @@ impl Following {
     }
 
     pub fn seats(&self) -> Seats {
-        let listed = self.followers.iter().copied().map(Some);
-        let keys = listed.chain(std::iter::repeat_n(None, self.other_followers)).collect();
-        Seats { keys, listed: self.followers.len() }
+        let mut seats = Seats::default();
+        seats.assign(&self.followers, self.other_followers, |_| false);
+        seats
     }
 }
 
-/// The key that has each [`FollowerId`], or had it last. The listed ones come first, and keep theirs.
+pub(crate) fn check_followers(listed: &[PublicKey], others: usize) -> Result<(), BadFollowing> {
+    let fit = listed.len().saturating_add(others) <= MAX_FOLLOWERS;
+    if fit { Ok(()) } else { Err(BadFollowing::Followers) }
+}
+
+/// Who may have one [`FollowerId`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Seat {
+    /// Only this key, which the operator has named.
+    Listed(PublicKey),
+    /// Any key. This one has it, or had it last.
+    Open(Option<PublicKey>),
+    /// Nobody.
+    Closed,
+}
+
+impl Seat {
+    fn key(self) -> Option<PublicKey> {
+        match self {
+            Self::Listed(key) | Self::Open(Some(key)) => Some(key),
+            Self::Open(None) | Self::Closed => None,
+        }
+    }
+}
+
+/// The seats, by [`FollowerId`].
 #[derive(Default)]
-pub(crate) struct Seats {
-    keys: Vec<Option<PublicKey>>,
-    listed: usize,
+pub(crate) struct Seats(Vec<Seat>);
+
+fn connection(seat: usize) -> PeerId {
+    FollowerId(seat as u16).connection()
 }
 
 impl Seats {
+    /// Makes a seat for each `listed` key, and so many for `others`. A follower that is connected keeps its
+    /// seat while there is room for it. Gives the connections of those that have lost theirs.
+    pub fn assign(
+        &mut self,
+        listed: &[PublicKey],
+        mut others: usize,
+        is_taken: impl Fn(PeerId) -> bool,
+    ) -> Vec<PeerId> {
+        let (mut waiting, mut unseated) = (BTreeSet::from_iter(listed), Vec::new());
+        for (at, seat) in self.0.iter_mut().enumerate() {
+            *seat = match seat.key() {
+                Some(key) if waiting.remove(&key) => Seat::Listed(key),
+                Some(key) if others > 0 && is_taken(connection(at)) => {
+                    others -= 1;
+                    Seat::Open(Some(key))
+                }
+                _ => {
+                    unseated.push(connection(at));
+                    Seat::Closed
+                }
+            };
+        }
+        let open = std::iter::repeat_n(Seat::Open(None), others);
+        let mut new = waiting.into_iter().copied().map(Seat::Listed).chain(open);
+        for closed in self.0.iter_mut().filter(|seat| **seat == Seat::Closed) {
+            *closed = new.next().unwrap_or(Seat::Closed);
+        }
+        self.0.extend(new);
+        unseated
+    }
+
     /// The connection that a follower gets, if any. Nobody is pushed out for it.
     pub fn take(&mut self, key: PublicKey, is_taken: impl Fn(PeerId) -> bool) -> Option<PeerId> {
-        let connection = |seat: usize| FollowerId(seat as u16).connection();
-        let free = || (self.listed..self.keys.len()).find(|&seat| !is_taken(connection(seat)));
-        let seat = self.keys.iter().position(|&it| it == Some(key)).or_else(free)?;
-        self.keys[seat] = Some(key);
-        Some(connection(seat))
+        if let Some(own) = self.0.iter().position(|seat| seat.key() == Some(key)) {
+            return Some(connection(own));
+        }
+        let is_free =
+            |&at: &usize| matches!(self.0[at], Seat::Open(_)) && !is_taken(connection(at));
+        let free = (0..self.0.len()).find(is_free)?;
+        self.0[free] = Seat::Open(Some(key));
+        Some(connection(free))
     }
 
     /// Whether some are for keys that the operator has not named.
     pub fn are_open(&self) -> bool {
-        self.keys.len() > self.listed
+        self.0.iter().any(|seat| matches!(seat, Seat::Open(_)))
     }
 
     /// The keys that the operator has named.
     pub fn listed(&self) -> impl Iterator<Item = PublicKey> {
-        self.keys[..self.listed].iter().flatten().copied()
+        self.0.iter().filter(|seat| matches!(seat, Seat::Listed(_))).filter_map(|seat| seat.key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_list_unseats_only_those_for_whom_there_is_no_room() {
+        let [a, b, c, d] = [1, 2, 3, 4].map(|byte| PublicKey([byte; 32]));
+        let mut seats = Seats::default();
+        seats.assign(&[a, b], 1, |_| false);
+        let [of_a, of_b, of_c] = [a, b, c].map(|key| seats.take(key, |_| false).unwrap());
+        assert_eq!(seats.take(d, |_| true), None);
+
+        // One is no longer listed and finds an open seat, and a stranger is listed now.
+        assert_eq!(seats.assign(&[b, c], 1, |_| true), []);
+        assert_eq!([a, b, c].map(|key| seats.take(key, |_| true)), [of_a, of_b, of_c].map(Some));
+        assert_eq!(seats.assign(&[d, c, d], 0, |_| true), [of_a, of_b]);
+        assert_eq!([a, b, d].map(|key| seats.take(key, |_| false)), [None, None, Some(of_a)]);
+        assert_eq!((seats.0.len(), seats.are_open()), (3, false));
     }
 }

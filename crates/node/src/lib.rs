@@ -63,6 +63,7 @@ pub mod items;
 mod log;
 #[cfg(feature = "metrics")]
 mod metrics;
+mod permissions;
 mod prints;
 mod shed;
 mod socket;
@@ -87,9 +88,9 @@ pub use swell_codec::{
     BadEvidence, BadRoot, Chunk, Commitment, Evidence, Layout, Proof, Root, TooLarge,
 };
 pub use swell_protocol::{
-    AheadError, Answer, BadCertificate, BlockId, Certificate, ChainId, Confidence, Epoch, Header,
-    IndexSet, PeerId, ProposerError, PublicKey, PublishError, Receipt, Roster, RosterError,
-    Schedule, SecretKey, Signature, Slot, Validator, explain,
+    AheadError, Answer, BadAddress, BadCertificate, BadEntry, BadKey, BlockId, Certificate,
+    ChainId, Confidence, Epoch, Header, IndexSet, PeerId, ProposerError, PublicKey, PublishError,
+    Receipt, Roster, RosterError, Schedule, SecretKey, Signature, Slot, Validator, explain,
 };
 pub use swell_store::{Fault, GuardError, OpenError};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};

@@ -1,10 +1,12 @@
 //! Validator sets: as a chain gives them, and as they are written in files and requests.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use swell_protocol::{
-    Calendar, Epoch, Listed, Roster, RosterError, Schedule, Slot, StakeWeighted, Told, Validator,
+    BadEntry, Calendar, Consecutive, Epoch, Listed, Roster, RosterError, Schedule, Slot,
+    StakeWeighted, Told, Validator,
 };
 
 /// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
@@ -35,6 +37,8 @@ pub struct ValidatorSet {
     pub seed: [u8; 32],
     /// Whose turn each slot is.
     pub turns: Turns,
+    /// How many slots a turn lasts. See [`with_slots_per_turn`](Self::with_slots_per_turn).
+    pub slots_per_turn: NonZeroU64,
 }
 
 /// How each slot's proposer is chosen.
@@ -54,7 +58,23 @@ pub enum Turns {
 impl ValidatorSet {
     /// A set whose proposers are drawn by stake.
     pub fn new(first_slot: Slot, roster: Roster, seed: [u8; 32]) -> Self {
-        Self { first_slot, last_slot: None, roster, seed, turns: Turns::ByStake }
+        let (turns, slots_per_turn) = (Turns::ByStake, NonZeroU64::MIN);
+        Self { first_slot, last_slot: None, roster, seed, turns, slots_per_turn }
+    }
+
+    /// The same set, in which each proposer holds so many slots in a row. A turn begins at each multiple of
+    /// that number. The turns must be drawn by stake or listed.
+    #[must_use]
+    pub fn with_slots_per_turn(self, slots_per_turn: NonZeroU64) -> Self {
+        Self { slots_per_turn, ..self }
+    }
+
+    /// Checks each [entry](Validator::check), as a node does before it takes a new set.
+    pub fn check_entries(&self) -> Result<(), BadEpoch> {
+        self.roster.validators().iter().enumerate().try_for_each(|(position, entry)| {
+            let first_slot = self.first_slot;
+            entry.check().map_err(|fault| BadEpoch::Entry { first_slot, position, fault })
+        })
     }
 
     /// The same set, with a last slot. No other set may begin within it, and the node signs, certifies and
@@ -99,6 +119,9 @@ impl ValidatorSet {
             Turns::Listed(turns) if turns.iter().max().is_none_or(|&position| position > last) => {
                 Err(BadEpoch::Schedule(last))
             }
+            Turns::Computed(_) | Turns::Told if self.slots_per_turn.get() > 1 => {
+                Err(BadEpoch::SlotsPerTurn)
+            }
             _ => Ok(()),
         }
     }
@@ -119,7 +142,16 @@ impl ValidatorSet {
         let validators = self.roster.validators().to_vec();
         let Self { first_slot, last_slot, seed, .. } = *self;
         let told_proposers = matches!(self.turns, Turns::Told);
-        Some(EpochFile { first_slot, last_slot, seed, schedule, told_proposers, validators })
+        let slots_per_turn = Some(self.slots_per_turn).filter(|slots| slots.get() > 1);
+        Some(EpochFile {
+            first_slot,
+            last_slot,
+            seed,
+            schedule,
+            slots_per_turn,
+            told_proposers,
+            validators,
+        })
     }
 
     /// Whether the two are the same, as far as can be told: code cannot be compared.
@@ -135,7 +167,9 @@ impl ValidatorSet {
         let seats = |set: &Self| {
             Vec::from_iter(set.roster.validators().iter().map(|it| (it.key, it.stake)))
         };
-        let turns = |set: &Self| set.written().map(|it| (it.schedule, it.told_proposers));
+        let turns = |set: &Self| {
+            set.written().map(|it| (it.schedule, it.slots_per_turn, it.told_proposers))
+        };
         self.first_slot > 0
             && (self.seed, self.last_slot, seats(self), turns(self))
                 != (other.seed, other.last_slot, seats(other), turns(other))
@@ -150,10 +184,12 @@ impl ValidatorSet {
 
     /// The set with its lanes dealt, as the protocol takes it.
     pub fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
-        let Self { first_slot, last_slot, roster, seed, turns } = self;
+        let Self { first_slot, last_slot, roster, seed, turns, slots_per_turn: slots } = self;
         let schedule: Arc<dyn Schedule> = match turns {
-            Turns::ByStake => Arc::new(StakeWeighted::new(&roster, seed)),
-            Turns::Listed(turns) => Arc::new(Listed(turns)),
+            Turns::ByStake => {
+                Arc::new(Consecutive { turns: StakeWeighted::new(&roster, seed), slots })
+            }
+            Turns::Listed(turns) => Arc::new(Consecutive { turns: Listed(turns), slots }),
             Turns::Computed(schedule) => schedule,
             Turns::Told => Arc::new(Told),
         };
@@ -177,13 +213,17 @@ pub struct EpochFile {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_slot: Option<u64>,
     /// Deals the lanes, and draws the default schedule. 32 bytes, in hex.
-    #[serde(with = "hex")]
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "read_seed")]
     #[cfg_attr(feature = "http", schema(value_type = String))]
     pub seed: [u8; 32],
     /// Proposers, as positions in the list of validators: slot `s` takes entry `s`, and the list
     /// repeats. Without it, proposers are drawn by stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Vec<usize>>,
+    /// Each proposer holds so many slots in a row, and slot `s` is in turn `s / slots_per_turn`. The default is 1.
+    #[serde(default, skip_serializing_if = "is_one_slot")]
+    #[cfg_attr(feature = "http", schema(value_type = Option<u64>, minimum = 1))]
+    pub slots_per_turn: Option<NonZeroU64>,
     /// There is no schedule at all: the chain names each slot's proposer to each node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub told_proposers: bool,
@@ -192,12 +232,35 @@ pub struct EpochFile {
     pub validators: Vec<Validator>,
 }
 
+/// The default is never written, so that a set has one fingerprint.
+fn is_one_slot(slots: &Option<NonZeroU64>) -> bool {
+    slots.is_none_or(|slots| slots.get() == 1)
+}
+
+fn read_seed<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+    swell_protocol::decode_key(&String::deserialize(deserializer)?)
+        .map_err(|_| de::Error::custom("this is not a seed; give 64 hexadecimal digits"))
+}
+
 /// What is wrong with a validator set.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadEpoch {
     /// The list of validators is wrong.
     #[error(transparent)]
     Roster(#[from] RosterError),
+    /// One entry is of no use.
+    #[error("validator {position} of the set of slot {first_slot}: {fault}")]
+    Entry {
+        /// The set's first slot.
+        first_slot: Slot,
+        /// The entry's position in the set.
+        position: usize,
+        /// What is wrong with the entry.
+        fault: BadEntry,
+    },
+    /// The chain names the proposers, so turns have no length.
+    #[error("the chain names this set's proposers; remove slots_per_turn")]
+    SlotsPerTurn,
     /// The schedule names nobody, or somebody who is not listed.
     #[error("the schedule is empty or names no validator; list positions from 0 to {0}")]
     Schedule(usize),
@@ -241,7 +304,8 @@ impl TryFrom<EpochFile> for ValidatorSet {
         };
         let set =
             Self::new(file.first_slot, Roster::new(file.validators)?, file.seed).taking(turns);
-        let set = Self { last_slot: file.last_slot, ..set };
+        let slots_per_turn = file.slots_per_turn.unwrap_or(NonZeroU64::MIN);
+        let set = Self { last_slot: file.last_slot, slots_per_turn, ..set };
         set.check()?;
         Ok(set)
     }

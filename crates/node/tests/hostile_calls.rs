@@ -214,6 +214,7 @@ impl Network {
             last_slot: None,
             seed: [2; 32],
             schedule: set.schedule,
+            slots_per_turn: None,
             told_proposers: false,
             validators,
         };

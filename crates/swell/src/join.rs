@@ -4,12 +4,13 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use swell_node::Upstream;
 use swell_node::config::{random_bytes, write_file};
-use swell_protocol::{Roster, SecretKey, Validator};
+use swell_protocol::{SecretKey, Validator};
 
 use crate::init::write_validator;
+use crate::roster::Entry;
 
 const DEFAULT_PORT: u16 = 7400;
 
@@ -37,6 +38,9 @@ pub struct Args {
     /// Its weight in the schedule of proposers
     #[arg(long, default_value_t = 1)]
     stake: u64,
+    /// Its validator in CometBFT, for `swell roster --stakes`: the address, the public key or the name
+    #[arg(long, value_name = "ID", conflicts_with = "follow")]
+    consensus: Option<String>,
     /// Any label that nearby validators share, such as europe
     #[arg(long)]
     region: Option<String>,
@@ -58,9 +62,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let Args { out, address, up_mbps, down_mbps, stake, region, .. } = args;
     let key = SecretKey::from_bytes(random_bytes());
     let entry = Validator { key: key.public(), address, stake, up_mbps, down_mbps, region };
-    // An entry alone may have no stake, though a roster may not.
-    Roster::new(vec![Validator { stake: 1, ..entry.clone() }])
-        .map_err(|error| anyhow!(error.to_string().replace("validator 0", "this validator")))?;
+    entry.check()?;
     let (config, entry_file) = (out.join("config.toml"), out.join("entry.toml"));
     ensure!(
         ["key", "token", "config.toml"].iter().all(|name| !out.join(name).exists()),
@@ -85,7 +87,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         eprintln!("\nHave each upstream's operator add it to `followers`.");
         return Ok(next_steps(&out.join(roster), &config));
     }
-    let entry = toml::to_string(&entry)?;
+    let entry = Entry { validator: entry, consensus: args.consensus }.to_toml()?;
     write_file(&entry_file, &entry)?;
 
     eprintln!("Wrote a key, a token and {}. The roster entry is:\n", config.display());

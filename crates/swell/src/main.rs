@@ -16,11 +16,17 @@ mod run;
 mod status;
 mod verify;
 
+use std::any::TypeId;
 use std::io;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::Parser;
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+/// The release, and after the `+` its commit and a digest of its sources.
+const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SWELL_BUILD"));
 
 /// Releases work together if they have a wire version in common, and share data if their disk formats do.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
@@ -29,7 +35,10 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
         (_, newest) => newest.to_string(),
     };
     let disk = swell_store::FORMAT_VERSION;
-    format!("{} (wire version {wire}, disk format {disk})", env!("CARGO_PKG_VERSION"))
+    let lab = if cfg!(feature = "lab") { " with the lab" } else { "" };
+    let debug = if cfg!(debug_assertions) { ", for debugging" } else { "" };
+    let (release, build) = (env!("CARGO_PKG_VERSION"), env!("SWELL_BUILD"));
+    format!("{release} (wire version {wire}, disk format {disk}) build {build}{lab}{debug}")
 });
 
 /// Swell gets each new block to every validator.
@@ -101,9 +110,22 @@ fn keep_freed_memory() {
     }
 }
 
+/// Has every path expand a leading `~`. No shell does that in `--out=~/net`, or in a service's variables.
+fn expanding_home(command: clap::Command) -> clap::Command {
+    let expand = |path: PathBuf| swell_node::config::expand_home(&path);
+    let command = command.mut_args(|arg| match arg.get_value_parser().type_id() {
+        kind if kind == TypeId::of::<PathBuf>() => {
+            arg.value_parser(PathBufValueParser::new().try_map(expand))
+        }
+        _ => arg,
+    });
+    command.mut_subcommands(expanding_home)
+}
+
 fn main() -> ExitCode {
     keep_freed_memory();
-    let outcome = match Command::parse() {
+    let command = Command::from_arg_matches(&expanding_home(Command::command()).get_matches());
+    let outcome = match command.unwrap_or_else(|error| error.exit()) {
         Command::Init(args) => init::run(args),
         Command::Join(args) => join::run(args),
         Command::Roster(args) => roster::run(args),

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use swell_node::config::FileError;
 use swell_node::daemon::Daemon;
 use swell_node::{Builder, ConfigFile};
 use tracing_subscriber::filter::Targets;
@@ -87,7 +88,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn load(self) -> Result<ConfigFile> {
+    pub fn load(self) -> Result<ConfigFile, FileError> {
         let file = ConfigFile::load(&self.config)?;
         Ok(ConfigFile {
             roster: self.roster.unwrap_or(file.roster),
@@ -113,7 +114,7 @@ impl Settings {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let daemon = Daemon::new()?;
+    let daemon = Daemon::new()?.of_version(crate::BUILD);
     let log = Log::start()?;
     let writer = log.clone();
     let lines =
@@ -129,8 +130,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn serve(daemon: Daemon, settings: Settings) -> Result<ExitCode> {
     let config = settings.clone().load()?;
-    let has_changed = || !settings.clone().load().is_ok_and(|now| now == config);
-    swell_node::daemon::run(daemon, Builder::from_config(&config)?, &config, has_changed)?;
+    let reread = || settings.clone().load();
+    swell_node::daemon::run(daemon, Builder::from_config(&config)?, &config, reread)?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -65,7 +65,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
     tracing_subscriber::registry().with(lines).with(args.log).init();
     let (builder, config) = assemble(Setup::load(&args.dir)?, args.index)?;
-    swell_node::daemon::run(swell_node::daemon::Daemon::new()?, builder, &config, || false)?;
+    swell_node::daemon::run(swell_node::daemon::Daemon::new()?, builder, &config, || {
+        Ok(config.clone())
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -10,13 +10,14 @@ use swell_store::Store;
 use super::{Error, Node, permit, run_blocking};
 use crate::driver::Driver;
 use crate::driver::sets::{self, Source};
+use crate::followers::check_followers;
 use crate::{MAX_SLOT, Turns, ValidatorSet};
 
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.
     ///
     /// When this returns the set is on disk, with all before it, unless its turns are [computed](crate::Turns::Computed).
-    /// Giving the same set again is harmless.
+    /// Giving the same set again is harmless. A new one is refused if an entry fails its [check](crate::Validator::check).
     pub async fn set_validators(&self, set: ValidatorSet) -> Result<(), Error> {
         self.unattended(async |node| node.give_set(set, Source::Chain).await).await
     }
@@ -24,7 +25,16 @@ impl Node {
     pub(crate) async fn give_set(&self, set: ValidatorSet, source: Source) -> Result<(), Error> {
         let permit = permit(&self.0.jobs.saving_epoch).await;
         let (slot, is_computed) = (set.first_slot, matches!(set.turns, Turns::Computed(_)));
-        let found = match self.ask(move |driver| driver.has_only_file_of_set(slot)).await? {
+        let places = move |driver: &mut Driver| {
+            (driver.addresses.set(slot).is_some(), driver.has_only_file_of_set(slot))
+        };
+        let (is_in_use, has_only_file) = self.ask(places).await?;
+        // A set that was taken before cannot be withdrawn, whatever its entries are.
+        let set = match is_in_use || has_only_file {
+            true => set,
+            false => run_blocking(&permit, || set.check_entries().map(|()| set)).await??,
+        };
+        let found = match has_only_file {
             true => {
                 Some(self.on_disk(&permit, move |store| sets::read(store.epochs(), slot)).await?)
             }
@@ -39,6 +49,21 @@ impl Node {
         };
         let outcome = self.ask(note).await?;
         if is_computed { Ok(()) } else { outcome.map_err(Error::EpochNotKept) }
+    }
+
+    /// Replaces the keys that may [follow](crate::Builder::followers) this node, and the number of
+    /// [others](crate::Builder::other_followers), until it stops. Only those that lose their place are disconnected.
+    pub async fn set_followers(
+        &self,
+        followers: Vec<PublicKey>,
+        others: usize,
+    ) -> Result<(), Error> {
+        check_followers(&followers, others)?;
+        self.ask(move |driver| {
+            driver.transport.set_followers(driver.now, &followers, others);
+            driver.addresses.brief(&mut driver.transport);
+        })
+        .await
     }
 
     /// Begins `slot`, on a node with no genesis time. Slots may be skipped; going back is ignored.

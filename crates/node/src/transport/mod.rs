@@ -176,6 +176,19 @@ impl Transport {
         self.gate.set_listed(addresses);
     }
 
+    /// Says who may follow this node, and ends the connections of those who no longer may.
+    pub fn set_followers(&mut self, now: Now, listed: &[PublicKey], others: usize) {
+        let unseated = self.seats.assign(listed, others, |seat| self.by_peer.contains_key(&seat));
+        for handle in (0..self.sessions.len()).map(ConnectionHandle) {
+            if let Some(session) = &self.sessions[handle.0]
+                && let Stage::Settled(seat) | Stage::Aside(seat) = session.stage
+                && unseated.contains(&seat)
+            {
+                self.lose(now, handle, STRANGER);
+            }
+        }
+    }
+
     /// Changes only which addresses come first.
     pub fn list(&mut self, addresses: HashSet<SocketAddr>) {
         self.gate.set_listed(addresses);

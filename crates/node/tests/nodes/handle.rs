@@ -63,6 +63,7 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
         retained_slots: None,
         max_block_bytes: MAX_BLOCK_BYTES,
         epochs: vec![swell_node::EpochFile {
+            slots_per_turn: None,
             told_proposers: false,
             last_slot: None,
             first_slot: 0,

@@ -410,7 +410,7 @@ async fn sets_and_slots_that_are_too_large_are_refused() {
     let cluster = Cluster::new(1);
     let node = cluster.builder(0).start().unwrap();
     let strangers = |numbers: std::ops::Range<u32>| -> Vec<_> {
-        let key = |number| swell_node::PublicKey(*absent(number).as_bytes());
+        let key = |number| swell_node::SecretKey::from_bytes(*absent(number).as_bytes()).public();
         let template = &cluster.validators[0];
         numbers.map(|n| swell_node::Validator { key: key(n), ..template.clone() }).collect()
     };

@@ -361,6 +361,7 @@ fn write_sets(cluster: &Cluster, first_slots: std::ops::RangeInclusive<Slot>) {
             last_slot: None,
             seed: [1; 32],
             schedule,
+            slots_per_turn: None,
             told_proposers: false,
             validators,
         };

@@ -121,6 +121,16 @@ impl Network {
         serde_json::from_str(&self.succeeds(&format!("status --json @{validator}"))).unwrap()
     }
 
+    /// Posts JSON to a validator's API, and gives the status.
+    pub fn post(&self, validator: u16, path: &str, json: &str) -> u16 {
+        let token = config::read_token(&self.path(format!("net/validator-{validator}/token")));
+        let request = ureq::post(format!("http://127.0.0.1:{}{path}", self.port + validator))
+            .header("Authorization", format!("Bearer {}", token.unwrap()))
+            .content_type("application/json");
+        let request = request.config().proxy(None).http_status_as_error(false).build();
+        request.send(json).unwrap().status().as_u16()
+    }
+
     /// Starts these validators, and waits until all are ready.
     pub fn start(&self, validators: std::ops::Range<usize>) -> Vec<Running> {
         let spawn = |index| Running::spawn(&mut self.command(&format!("run @{index}")));

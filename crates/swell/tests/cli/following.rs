@@ -1,6 +1,8 @@
 //! A follower, as its operator sets it up.
 
-use crate::common::{Network, Running};
+use rustix::process::Signal;
+
+use crate::common::{Network, Running, eventually};
 
 #[test]
 fn a_follower_joins_is_let_in_and_gets_a_block() {
@@ -28,4 +30,36 @@ fn a_follower_joins_is_let_in_and_gets_a_block() {
     assert!(std::fs::read(network.path("copy")).unwrap() == vec![7; 300_000]);
     assert!(network.succeeds("status @5").starts_with(&format!("follower   {key}")));
     assert_eq!(network.status(1).swarm.followers, 1);
+}
+
+#[test]
+fn a_sighup_lets_a_follower_in_and_puts_it_out() {
+    let network = Network::init(1, "--slot-ms 1000");
+    let upstream = network.start(0..1).remove(0);
+    let key = network.succeeds(&format!(
+        "join --out net/validator-5 --roster net/roster.toml --listen 127.0.0.1:{} --follow {}",
+        network.port + 5,
+        network.status(0).swarm.key
+    ));
+    let path = network.path("net/validator-0/config.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    let reload = |followers: &[&str]| {
+        std::fs::write(&path, format!("{config}followers = {followers:?}")).unwrap();
+        upstream.signal(Signal::HUP);
+    };
+    let refusals = || network.status(0).counters.transport.dropped.stranger;
+    let _follower = Running::spawn(&mut network.command("run @5"));
+    eventually("a refusal", || refusals() > 0);
+
+    reload(&[&key]);
+    network.succeeds("status --wait-ready 60 @5");
+    std::fs::write(network.path("block"), [7; 30_000]).unwrap();
+    let root = network.succeeds("publish block @0");
+    assert!(network.output(&format!("get {root} --timeout-ms 60000 @5")).stdout == [7; 30_000]);
+
+    let before = refusals();
+    reload(&[]);
+    eventually("another refusal", || refusals() > before);
+    assert_eq!(network.status(0).swarm.followers, 0);
+    assert!(!upstream.terminate().contains("only a restart"));
 }

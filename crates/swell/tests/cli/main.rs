@@ -8,6 +8,7 @@ mod common;
 mod disks;
 mod explain;
 mod following;
+mod inputs;
 mod operating;
 mod roster;
 mod sets;

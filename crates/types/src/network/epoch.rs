@@ -108,6 +108,9 @@ impl Epoch {
         for &position in schedule.listed() {
             hasher.update(&(position as u64).to_be_bytes());
         }
+        if let slots @ 2.. = schedule.slots_per_turn().get() {
+            hasher.update(b"slots").update(&slots.to_be_bytes());
+        }
         let fingerprint = (&hasher.finalize().as_bytes()[..]).get_u64();
         Self {
             first_slot,

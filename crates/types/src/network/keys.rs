@@ -1,13 +1,12 @@
 //! Ed25519 keys and signatures, written as hex in files and JSON.
 
 use std::fmt;
-use std::str::FromStr;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 /// A validator's identity.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 /// A signature by a [`SecretKey`].
@@ -55,6 +54,12 @@ impl PublicKey {
         VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
     }
 
+    /// True if some seed gives this key. Of 16 mistyped keys, 15 fail this.
+    pub fn is_well_formed(&self) -> bool {
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| !key.is_weak() && key.to_edwards().is_torsion_free())
+    }
+
     /// True if this key has signed the statement.
     pub fn signed(&self, statement: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
@@ -78,13 +83,5 @@ impl fmt::Display for PublicKey {
 impl fmt::Debug for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{self:.12}")
-    }
-}
-
-impl FromStr for PublicKey {
-    type Err = hex::FromHexError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        hex::FromHex::from_hex(text).map(Self)
     }
 }

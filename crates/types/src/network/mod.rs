@@ -1,17 +1,21 @@
 //! Who may speak, and where each validator stands in the swarm.
 
+mod address;
 mod epoch;
+mod key_text;
 mod keys;
 mod lanes;
 mod roster;
 mod schedule;
 
+pub use address::{BadAddress, check_address};
 pub use epoch::{Epoch, FollowerId, PeerId};
+pub use key_text::{BadKey, decode_key};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use lanes::Lanes;
 pub use lanes::Seat;
-pub use roster::{BYTES_PER_MBIT, Roster, RosterError, Validator};
-pub use schedule::{Listed, Schedule, StakeWeighted, Told};
+pub use roster::{BYTES_PER_MBIT, BadEntry, Roster, RosterError, Validator};
+pub use schedule::{Consecutive, Listed, Schedule, StakeWeighted, Told};
 
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::PublicKey;
+use super::{BadAddress, PublicKey, check_address};
 
 /// Rates outside this range, in Mbit/s, are taken for mistakes.
 const PLAUSIBLE_MBPS: std::ops::RangeInclusive<f64> = 0.1..=1e6;
@@ -32,6 +32,38 @@ pub struct Validator {
     /// Any label. Validators with the same label are assumed to be close to each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
+}
+
+/// Why an entry must not go into a new validator set.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadEntry {
+    /// Nobody has the secret of this key, or everybody has. It is not shown, since it may be a secret itself.
+    #[error("the key is no Ed25519 public key; copy the one that swell join printed")]
+    Key,
+    /// Nobody could dial this address.
+    #[error("the address {0:?} {1}")]
+    Address(String, BadAddress),
+    /// A link rate is missing its unit, or is not a number.
+    #[error("it has an impossible rate; give up_mbps and down_mbps in 0.1..1000000")]
+    Rate,
+}
+
+impl Validator {
+    /// Checks that the key can sign, and that the address can be dialled. A node refuses a new set
+    /// with an entry that fails, so a chain should call this when a validator registers.
+    pub fn check(&self) -> Result<(), BadEntry> {
+        if let Some(address) = &self.address {
+            check_address(address).map_err(|fault| BadEntry::Address(address.clone(), fault))?;
+        }
+        if !self.has_plausible_rates() {
+            return Err(BadEntry::Rate);
+        }
+        if self.key.is_well_formed() { Ok(()) } else { Err(BadEntry::Key) }
+    }
+
+    fn has_plausible_rates(&self) -> bool {
+        [self.up_mbps, self.down_mbps].iter().flatten().all(|mbps| PLAUSIBLE_MBPS.contains(mbps))
+    }
 }
 
 /// A checked list of validators. Every node must hold the same list, in the same order.
@@ -63,8 +95,7 @@ impl Roster {
             if !keys.insert(validator.key) {
                 return Err(RosterError::RepeatedKey(index));
             }
-            let rates = [validator.up_mbps, validator.down_mbps];
-            if !rates.iter().flatten().all(|mbps| PLAUSIBLE_MBPS.contains(mbps)) {
+            if !validator.has_plausible_rates() {
                 return Err(RosterError::BadRate(index));
             }
             if !validator.address.as_deref().is_none_or(has_host_and_port) {

@@ -1,6 +1,7 @@
 //! Whose turn it is.
 
 use std::fmt::Debug;
+use std::num::NonZeroU64;
 
 use super::Roster;
 use crate::Slot;
@@ -21,6 +22,11 @@ pub trait Schedule: Debug + Send + Sync {
     /// The turns, if they are written out, so that nodes can compare them. Code cannot be compared.
     fn listed(&self) -> &[usize] {
         &[]
+    }
+
+    /// How many slots in a row each proposer holds, so that nodes can compare that too.
+    fn slots_per_turn(&self) -> NonZeroU64 {
+        NonZeroU64::MIN
     }
 }
 
@@ -63,6 +69,29 @@ impl Schedule for Listed {
 
     fn listed(&self) -> &[usize] {
         &self.0
+    }
+}
+
+/// A schedule in which each turn lasts several slots: slot `s` goes to the proposer of turn `s / slots`.
+#[derive(Clone, Debug)]
+pub struct Consecutive<S> {
+    /// Names the proposer of each turn.
+    pub turns: S,
+    /// The slots in a turn.
+    pub slots: NonZeroU64,
+}
+
+impl<S: Schedule> Schedule for Consecutive<S> {
+    fn proposer(&self, slot: Slot) -> Option<usize> {
+        self.turns.proposer(slot / self.slots)
+    }
+
+    fn listed(&self) -> &[usize] {
+        self.turns.listed()
+    }
+
+    fn slots_per_turn(&self) -> NonZeroU64 {
+        self.slots
     }
 }
 

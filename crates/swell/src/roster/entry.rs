@@ -1,0 +1,59 @@
+//! The file `entry.toml`, which an operator sends to whoever keeps the roster.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Result, anyhow, bail};
+use swell_node::config::read_toml;
+use swell_protocol::Validator;
+
+const CONSENSUS: &str = "consensus";
+
+pub struct Entry {
+    pub validator: Validator,
+    /// What CometBFT calls this validator. It does not go into the roster.
+    pub consensus: Option<String>,
+}
+
+impl Entry {
+    /// Reads and checks an entry.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut table: toml::Table = read_toml(path)?;
+        let malformed = |error: toml::de::Error| {
+            let (path, problem) = (path.display(), error.message());
+            anyhow!("{path} is not an entry.toml as swell join writes it: {problem}")
+        };
+        let consensus =
+            table.remove(CONSENSUS).map(|it| it.try_into()).transpose().map_err(malformed)?;
+        let validator: Validator = table.try_into().map_err(malformed)?;
+        validator.check().map_err(|fault| anyhow!("{}: {fault}", path.display()))?;
+        Ok(Self { validator, consensus })
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        let consensus = toml::Table::from_iter(
+            self.consensus.as_deref().map(|name| (CONSENSUS.into(), name.into())),
+        );
+        Ok(toml::to_string(&self.validator)? + &toml::to_string(&consensus)?)
+    }
+
+    /// Refuses an address that another of the `validators` has.
+    ///
+    /// A node accepts such a set, or one validator could keep another out by taking its address.
+    pub fn check_among(&self, validators: &[Validator]) -> Result<()> {
+        let Validator { key, address: Some(address), .. } = &self.validator else { return Ok(()) };
+        let socket = address.parse::<SocketAddr>().ok();
+        let is_same = |other: &str| {
+            other.eq_ignore_ascii_case(address)
+                || (socket.is_some() && other.parse().ok() == socket)
+        };
+        let mut others = validators.iter().filter(|other| other.key != *key);
+        if let Some(other) = others.find(|other| other.address.as_deref().is_some_and(is_same)) {
+            bail!(
+                "validators {key:.12} and {:.12} both have the address {address}; give each its own",
+                other.key
+            );
+        }
+        Ok(())
+    }
+}
