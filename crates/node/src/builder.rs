@@ -83,8 +83,16 @@ pub enum StartError {
         cause: io::Error,
     },
     /// The API would be open to the network.
-    #[error("the API at {0} would send its token in the clear; set `api` to a loopback address")]
+    #[error(
+        "the API at {0} would send its token in the clear; set `api` to a loopback address, and `api_tls` for other hosts"
+    )]
     ApiNotLoopback(SocketAddr),
+    /// HTTPS has no certificate, or no key.
+    #[error("`api_tls` has no certificate; set both `tls_cert_file` and `tls_key_file`")]
+    NoCertificate,
+    /// The read-only token is the full one.
+    #[error("the read-only token is the same as the full one; write another to `read_token_file`")]
+    SameTokens,
     /// The data directory cannot be used.
     #[error("{}: {cause}", path.display())]
     Store {
@@ -483,7 +491,7 @@ impl Builder {
             is_stopping: false.into(),
             jobs: BlockingJobs::default(),
             shed: driver.clients.shed.clone(),
-            events: driver.clients.events.downgrade(),
+            events: driver.clients.events.reader(),
             running,
             refusal: refusal.into(),
             local_addr,

@@ -51,6 +51,21 @@ pub struct ConfigFile {
     pub api: SocketAddr,
     /// The API's bearer token.
     pub token_file: PathBuf,
+    /// A second token, with which a client can only read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_token_file: Option<PathBuf>,
+    /// A Unix socket on which the API is served too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_socket: Option<PathBuf>,
+    /// Any address, on which the API is served too, over TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub api_tls: Option<SocketAddr>,
+    /// The certificate chain for that, in PEM.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls_cert_file: Option<PathBuf>,
+    /// The certificate's key, in PEM.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls_key_file: Option<PathBuf>,
     /// Where monitors on other hosts find the probes and metrics, if anywhere.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monitor: Option<SocketAddr>,
@@ -105,6 +120,11 @@ impl ConfigFile {
             listen,
             api,
             token_file: "token".into(),
+            read_token_file: None,
+            api_socket: None,
+            api_tls: None,
+            tls_cert_file: None,
+            tls_key_file: None,
             monitor: None,
             max_up_mbps: None,
             max_down_mbps: None,
@@ -124,11 +144,37 @@ impl ConfigFile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        let Self { roster, key_file, data_dir, token_file, .. } = &mut config;
-        for relative in [roster, key_file, data_dir, token_file] {
+        let required = [
+            &mut config.roster,
+            &mut config.key_file,
+            &mut config.data_dir,
+            &mut config.token_file,
+        ];
+        let optional = [
+            &mut config.read_token_file,
+            &mut config.api_socket,
+            &mut config.tls_cert_file,
+            &mut config.tls_key_file,
+        ];
+        for relative in required.into_iter().chain(optional.into_iter().flatten()) {
             *relative = folder.join(expand_home(relative)?);
         }
         Ok(config)
+    }
+
+    /// Reads the read-only token, if there is one.
+    pub fn read_only_token(&self) -> Result<Option<String>, FileError> {
+        self.read_token_file.as_deref().map(read_token).transpose()
+    }
+
+    /// Reads the certificate and its key, if the API is served over TLS.
+    #[cfg(feature = "http")]
+    pub fn tls(&self) -> Result<Option<(SocketAddr, crate::http::Tls)>, crate::StartError> {
+        match (self.api_tls, &self.tls_cert_file, &self.tls_key_file) {
+            (None, ..) => Ok(None),
+            (Some(at), Some(cert), Some(key)) => Ok(Some((at, crate::http::Tls::load(cert, key)?))),
+            _ => Err(crate::StartError::NoCertificate),
+        }
     }
 
     /// Writes the config.

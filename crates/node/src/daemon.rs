@@ -2,7 +2,7 @@
 //!
 //! SIGTERM and SIGINT stop the node, but first let it finish with a block that nobody else could
 //! rebuild yet. A second signal stops it at once. A thread of its own sees to both limits, whatever the
-//! disk and the clients do. SIGHUP reads the roster and the list of followers again.
+//! disk and the clients do. SIGHUP reads the roster, the list of followers and the certificate again.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -106,7 +106,17 @@ pub fn run(
     let Daemon { runtime, mut terminate, mut interrupt, mut hangup, version } = daemon;
     raise_descriptor_limit();
     let token = config::read_token(&config.token_file)?;
-    let api = Server::bind(config.api, &token)?;
+    let (read_only_token, tls) = (config.read_only_token()?, config.tls()?);
+    let mut api = Server::bind(config.api, &token)?;
+    if let Some(token) = &read_only_token {
+        api = api.with_read_only_token(token)?;
+    }
+    if let Some((address, tls)) = tls.clone() {
+        api = api.with_tls(address, tls)?;
+    }
+    if let Some(path) = &config.api_socket {
+        api = api.with_unix_socket(path)?;
+    }
     let key_now = || config::read_key(&config.key_file).ok().map(|key| key.public());
     let key = key_now();
     let monitor = config.monitor.map(Server::bind_monitor).transpose()?;
@@ -135,10 +145,17 @@ pub fn run(
                 let changes = [
                     ("config", ConfigFile { followers, other_followers, ..file } != in_use),
                     ("token", config::read_token(&config.token_file).is_ok_and(|it| it != token)),
+                    (
+                        "read-only token",
+                        config.read_only_token().is_ok_and(|it| it != read_only_token),
+                    ),
                     ("key", key_now().is_some_and(|now| Some(now) != key)),
                 ];
                 for (what, _) in changes.into_iter().filter(|(_, has_changed)| *has_changed) {
                     tracing::warn!("the {what} has changed, and only a restart takes that");
+                }
+                if let Some(Err(error)) = tls.as_ref().map(|(_, tls)| tls.reload()) {
+                    tracing::error!(%error, "the old certificate stays in use");
                 }
                 if let Err(error) = reload(&node, &config.roster).await {
                     tracing::error!(error, "the roster was not reloaded");

@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::{BlockId, Event as News, Header, PublicKey, Receipt};
-use tokio::sync::broadcast::{Receiver, error::RecvError};
 
 /// Something that happened at this node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,9 +99,9 @@ pub enum Event {
         #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
     },
-    /// This reader was too slow. The node's status lists the blocks that it may have missed.
+    /// This reader was too slow, or cannot go on from where it was. The node's status lists the blocks that it may have missed.
     Lagged {
-        /// How many events it lost.
+        /// How many events it lost, or zero if that is not known, as after a restart of the node.
         missed: u64,
     },
 }
@@ -155,27 +154,6 @@ impl Event {
             Self::Equivocation { .. } => "equivocation",
             Self::Wanted { .. } => "wanted",
             Self::Lagged { .. } => "lagged",
-        }
-    }
-}
-
-/// The events since [`Node::events`](crate::Node::events) was called. The node never waits for it.
-#[derive(Debug)]
-pub struct Events(pub(crate) Option<Receiver<Event>>);
-
-impl Events {
-    /// How many events have happened that were not given.
-    #[cfg(feature = "http")]
-    pub(crate) fn unread(&self) -> u64 {
-        self.0.as_ref().map_or(0, |events| events.len() as u64)
-    }
-
-    /// The next event, or `None` once the node has stopped. Cancelling it loses nothing.
-    pub async fn next(&mut self) -> Option<Event> {
-        match self.0.as_mut()?.recv().await {
-            Ok(event) => Some(event),
-            Err(RecvError::Lagged(missed)) => Some(Event::Lagged { missed }),
-            Err(RecvError::Closed) => None,
         }
     }
 }

@@ -21,7 +21,7 @@ use swell_protocol::{
     Absence, Answer, Certificate, Epoch, Header, IndexSet, PublicKey, PublishError, Slot,
 };
 use swell_store::Store;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::timeout_at;
 
 pub use self::drain::DrainStatus;
@@ -32,7 +32,7 @@ use crate::items::Hint;
 #[cfg(feature = "metrics")]
 use crate::metrics::SocketId;
 use crate::shed::{Shed, ShedCounts};
-use crate::{Event, Events, Status};
+use crate::{EventId, Events, Status};
 
 /// After a get's timeout, the network thread has this long to confirm that the block is missing, and
 /// the disk this long to give back one that it holds. A get is promised to end within 0.5 s.
@@ -172,7 +172,7 @@ pub(crate) struct Shared {
     pub is_stopping: std::sync::atomic::AtomicBool,
     pub jobs: BlockingJobs,
     pub shed: ShedCounts,
-    pub events: broadcast::WeakSender<Event>,
+    pub events: Events,
     /// Closes when the network thread has ended.
     pub running: watch::Receiver<()>,
     /// Why it has ended, if nobody asked it to.
@@ -408,7 +408,12 @@ impl Node {
 
     /// Everything that happens from now on.
     pub fn events(&self) -> Events {
-        Events(self.0.events.upgrade().map(|events| events.subscribe()))
+        self.0.events.fork(None)
+    }
+
+    /// The events after [`Events::last_id`]. If some are gone, [`Lagged`](crate::Event::Lagged) comes first.
+    pub fn events_after(&self, id: EventId) -> Events {
+        self.0.events.fork(Some(id))
     }
 
     /// The signed header of the latest retained block with this root. A block whose slot a later

@@ -68,7 +68,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Writes a key, a token and a commented config.
+/// Writes a key, two tokens and a commented config.
 pub fn write_validator(
     folder: &Path,
     key: &SecretKey,
@@ -82,6 +82,7 @@ pub fn write_validator(
     swell_store::Directory::new(folder).with_context(unwritable)?;
     write_secret(&folder.join("key"), key.to_bytes())?;
     write_secret(&folder.join("token"), random_bytes())?;
+    write_secret(&folder.join("read-token"), random_bytes())?;
     // A JSON string is also a TOML string.
     let (roster, data_dir) = (serde_json::to_string(roster)?, serde_json::to_string(data_dir)?);
     let config = format!(

@@ -65,7 +65,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     entry.check()?;
     let (config, entry_file) = (out.join("config.toml"), out.join("entry.toml"));
     ensure!(
-        ["key", "token", "config.toml"].iter().all(|name| !out.join(name).exists()),
+        ["key", "token", "read-token", "config.toml"].iter().all(|name| !out.join(name).exists()),
         "{} already holds a validator, and keys are never overwritten; give another --out",
         out.display()
     );

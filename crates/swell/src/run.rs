@@ -49,6 +49,21 @@ pub struct Settings {
     /// The API's bearer token
     #[arg(long, env = "SWELL_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// A second token, with which a client can only read
+    #[arg(long, env = "SWELL_READ_TOKEN_FILE", value_name = "FILE")]
+    read_token_file: Option<PathBuf>,
+    /// A Unix socket on which the API is served too
+    #[arg(long, env = "SWELL_API_SOCKET", value_name = "PATH")]
+    api_socket: Option<PathBuf>,
+    /// Any address, on which the API is served too, over TLS
+    #[arg(long, env = "SWELL_API_TLS", value_name = "IP:PORT")]
+    api_tls: Option<SocketAddr>,
+    /// The certificate chain for that, in PEM
+    #[arg(long, env = "SWELL_TLS_CERT_FILE", value_name = "FILE")]
+    tls_cert_file: Option<PathBuf>,
+    /// The certificate's key, in PEM
+    #[arg(long, env = "SWELL_TLS_KEY_FILE", value_name = "FILE")]
+    tls_key_file: Option<PathBuf>,
     /// A second address, for metrics and probes alone
     #[arg(long, env = "SWELL_MONITOR", value_name = "IP:PORT")]
     monitor: Option<SocketAddr>,
@@ -97,6 +112,11 @@ impl Settings {
             listen: self.listen.unwrap_or(file.listen),
             api: self.api.unwrap_or(file.api),
             token_file: self.token_file.unwrap_or(file.token_file),
+            read_token_file: self.read_token_file.or(file.read_token_file),
+            api_socket: self.api_socket.or(file.api_socket),
+            api_tls: self.api_tls.or(file.api_tls),
+            tls_cert_file: self.tls_cert_file.or(file.tls_cert_file),
+            tls_key_file: self.tls_key_file.or(file.tls_key_file),
             monitor: self.monitor.or(file.monitor),
             max_up_mbps: self.max_up_mbps.or(file.max_up_mbps),
             max_down_mbps: self.max_down_mbps.or(file.max_down_mbps),

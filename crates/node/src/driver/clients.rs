@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 use swell_codec::Root;
 use swell_protocol::{Answer, BlockId, Calendar, Certificate, Event as News, Swarm};
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::oneshot;
 
+use crate::event_log::EventLog;
 #[cfg(feature = "metrics")]
 use crate::metrics::Metrics;
 use crate::shed::ShedCounts;
@@ -49,9 +50,6 @@ impl Holding {
 
 /// A full table is swept at most this often, so that a flood of refused clients costs little.
 const MIN_SWEEP_GAP: Duration = Duration::from_millis(10);
-
-/// A reader may fall some 150 blocks behind before it misses anything.
-const EVENT_CAPACITY: usize = 1024;
 
 /// Clients that wait for a `V`, by what they asked for.
 pub struct Waiting<K, V> {
@@ -116,7 +114,7 @@ pub type Supplier = Box<dyn FnOnce(Result<Root, Error>) + Send>;
 pub struct Clients {
     pub verdicts: Waiting<Root, Answer>,
     pub certificates: Waiting<BlockId, Arc<Certificate>>,
-    pub events: broadcast::Sender<Event>,
+    pub events: EventLog,
     #[cfg(feature = "metrics")]
     pub metrics: Metrics,
     pub shed: ShedCounts,
@@ -132,7 +130,7 @@ impl Clients {
         Self {
             verdicts: Waiting::new(2 * FETCH_LEASE),
             certificates: Waiting::new(Duration::MAX),
-            events: broadcast::Sender::new(EVENT_CAPACITY),
+            events: EventLog::new(),
             #[cfg(feature = "metrics")]
             metrics: Metrics::new(calendar),
             shed: ShedCounts::default(),
@@ -182,8 +180,7 @@ impl Clients {
             _ => {}
         }
         if let Some(event) = Event::of(news) {
-            // It fails only if nobody is listening.
-            self.events.send(event).ok();
+            self.events.push(event);
         }
     }
 }

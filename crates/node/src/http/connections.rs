@@ -1,8 +1,9 @@
 //! Accepting connections, so that no crowd of them can use up descriptors or lock others out.
 //!
 //! A connection starts in the strangers' pool, and moves to the trusted pool with its first request
-//! that shows the token. A full pool never refuses a newcomer. It closes its quietest member instead,
+//! that shows a token. A full pool never refuses a newcomer. It closes its quietest member instead,
 //! so merely holding connections open gains nothing, and a stranger can only displace strangers.
+//! Those with the read-only token are closed before any with the full one.
 //!
 //! All connections share a thread. So after its first request a stranger is served only in its turn,
 //! and the turns of all strangers together come at a bounded rate.
@@ -10,30 +11,36 @@
 //! A connection that the node ends still brings its client the last word. After a refusal the rest of the
 //! body is read and dropped, and a stream of events has room kept for a last `lagged`.
 
+mod socket;
+
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
 use futures_util::FutureExt;
+use futures_util::future::select_all;
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, Sleep, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_rustls::TlsAcceptor;
 
-use super::lobby::{ACCEPT_PAUSE, Lobby, MAX_GUESTS};
+use self::socket::Socket;
+use super::access::Access;
+use super::doors::{Door, Stream};
+use super::lobby::{ACCEPT_PAUSE, MAX_GUESTS};
 use super::{SEND_BUFFER_BYTES, locked};
 use crate::Node;
 use crate::shed::{Shed, ShedCounts};
@@ -95,13 +102,16 @@ const GRACE: Duration = Duration::from_secs(1);
 /// One client's connection. Handlers find it among their request's extensions.
 pub struct Connection {
     id: u64,
+    /// True if it has come over TLS, and so may be from any host.
+    is_remote: bool,
     pools: Arc<Pools>,
     activity: Mutex<Activity>,
     evicted: watch::Sender<bool>,
 }
 
 struct Activity {
-    is_trusted: bool,
+    /// What the last token that it has shown allows.
+    access: Option<Access>,
     is_streaming: bool,
     /// Whether a request with the token waits for its answer.
     is_waiting: bool,
@@ -121,12 +131,20 @@ impl Connection {
         self.id
     }
 
-    /// Notes a request that has shown the token.
-    pub fn trust(self: &Arc<Self>) {
+    pub fn is_remote(&self) -> bool {
+        self.is_remote
+    }
+
+    pub fn access(&self) -> Option<Access> {
+        locked(&self.activity).access
+    }
+
+    /// Notes a request that has shown a token.
+    pub fn trust(self: &Arc<Self>, access: Access) {
         let mut activity = locked(&self.activity);
         activity.active_at = Instant::now();
         (activity.is_streaming, activity.is_waiting) = (false, true);
-        let was_trusted = std::mem::replace(&mut activity.is_trusted, true);
+        let was_trusted = activity.access.replace(access).is_some();
         drop(activity);
         if !was_trusted && locked(&self.pools.strangers).remove(&self.id).is_some() {
             self.pools.admit(&self.pools.trusted, self, Shed::Connection);
@@ -148,7 +166,7 @@ impl Connection {
     }
 
     fn is_trusted(&self) -> bool {
-        locked(&self.activity).is_trusted
+        self.access().is_some()
     }
 
     fn is_streaming(&self) -> bool {
@@ -156,7 +174,8 @@ impl Connection {
     }
 
     fn send_buffer_bytes(&self) -> usize {
-        let is_open_stream = self.is_streaming() && !*self.evicted.borrow();
+        // A fixed buffer would limit the rate of a long path, so the kernel sizes a remote client's.
+        let is_open_stream = !self.is_remote && self.is_streaming() && !*self.evicted.borrow();
         if is_open_stream { STREAM_BUFFER_BYTES } else { SEND_BUFFER_BYTES }
     }
 
@@ -199,23 +218,26 @@ impl Connection {
     /// Returns once the client has hung up on a request that waits. hyper sees that by itself only if it
     /// has no further request in its buffer. If the socket is full of those, the end of the stream cannot
     /// come either. The client is then written to, which a dead one's kernel answers with a reset.
-    async fn abandoned(&self, stream: &Mutex<TcpStream>) {
+    /// Under TLS, the kernel's keepalive does that.
+    async fn abandoned(&self, stream: &Mutex<Box<dyn Stream>>) {
         loop {
             sleep(LOOK).await;
             let (stream, activity) = (locked(stream), locked(&self.activity));
             if !activity.is_waiting {
                 continue;
             }
-            let readiness = stream.ready(Interest::READABLE).now_or_never();
-            if readiness.is_some_and(|it| it.is_ok_and(|it| it.is_read_closed())) {
+            if stream.has_hung_up() {
                 return;
             }
             let is_far_ahead = !activity.has_body
+                && !self.is_remote
                 && rustix::io::ioctl_fionread(&*stream).is_ok_and(|it| it >= FAR_AHEAD_BYTES);
             let is_between_answers = activity.blocked_since.is_none();
             if is_far_ahead
                 && is_between_answers
-                && stream.try_write(INTERIM).is_ok_and(|written| written < INTERIM.len())
+                && SockRef::from(&*stream)
+                    .send(INTERIM)
+                    .is_ok_and(|written| written < INTERIM.len())
             {
                 return;
             }
@@ -227,7 +249,7 @@ impl Connection {
         match activity.blocked_since {
             Some(since) => (since + STALL, Shed::SlowReader),
             None if activity.is_waiting => (Instant::now() + TRUSTED_IDLE, Shed::Idle),
-            None if activity.is_trusted => (activity.active_at + TRUSTED_IDLE, Shed::Idle),
+            None if activity.access.is_some() => (activity.active_at + TRUSTED_IDLE, Shed::Idle),
             None => (activity.active_at + STALL, Shed::Idle),
         }
     }
@@ -263,7 +285,7 @@ impl Pools {
         if members.len() >= if is_trusted { self.max_trusted } else { self.max_strangers } {
             let quietest = members.values().min_by_key(|member| {
                 let activity = locked(&member.activity);
-                (activity.is_streaming, activity.active_at)
+                (activity.access, activity.is_streaming, activity.active_at)
             });
             if let Some(member) = quietest.map(|m| m.id).and_then(|id| members.remove(&id)) {
                 member.evict();
@@ -274,33 +296,9 @@ impl Pools {
     }
 }
 
-/// Where new connections come from. Monitors have no token by which a lobby could tell them apart.
-pub enum Door {
-    Api(Lobby),
-    Monitor(TcpListener),
-}
-
-impl Door {
-    pub fn open(
-        listener: std::net::TcpListener,
-        token: Option<blake3::Hash>,
-        node: &Node,
-    ) -> io::Result<Self> {
-        let capacity = Shares::of(descriptors(), MAX_API_POOL, true).guests;
-        match token {
-            Some(token) => {
-                Lobby::open(listener, token, capacity, node.0.shed.clone()).map(Self::Api)
-            }
-            None => TcpListener::from_std(listener).map(Self::Monitor),
-        }
-    }
-
-    async fn next(&self) -> io::Result<TcpStream> {
-        match self {
-            Self::Api(lobby) => TcpStream::from_std(lobby.next().await),
-            Self::Monitor(listener) => Ok(listener.accept().await?.0),
-        }
-    }
+/// How many connections may wait in the lobby.
+pub fn lobby_capacity() -> usize {
+    Shares::of(descriptors(), MAX_API_POOL, true).guests
 }
 
 fn descriptors() -> u64 {
@@ -326,8 +324,9 @@ impl Shares {
 }
 
 /// Serves `router` until the node stops, with at most `max_pool` connections in each pool.
-pub async fn serve(door: Door, router: Router, max_pool: usize, node: Node) {
-    let shares = Shares::of(descriptors(), max_pool, matches!(door, Door::Api(_)));
+pub async fn serve(mut doors: Vec<Door>, router: Router, max_pool: usize, node: Node) {
+    let has_lobby = doors.iter().any(|door| matches!(door, Door::Loopback(_)));
+    let shares = Shares::of(descriptors(), max_pool, has_lobby);
     let pools = Arc::new(Pools {
         max_strangers: shares.strangers,
         max_trusted: shares.trusted,
@@ -344,12 +343,16 @@ pub async fn serve(door: Door, router: Router, max_pool: usize, node: Node) {
             if tasks.len() >= members + MAX_CLOSING {
                 tasks.join_next().await;
             }
-            let Ok(stream) = door.next().await else {
+            // Each door comes first in turn, so that a flood at one does not close the others.
+            doors.rotate_left(1);
+            let next = select_all(doors.iter_mut().map(|door| Box::pin(door.next()))).await.0;
+            let Ok((stream, tls)) = next else {
                 pools.shed.count(Shed::Accept);
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };
-            tasks.spawn(converse(Socket::admit(stream, id, &pools), router.clone(), node.clone()));
+            let socket = Socket::admit(stream, id, tls.is_some(), &pools);
+            tasks.spawn(greet(socket, tls, router.clone(), node.clone()));
             // A flood must not evict this connection before its first request has been read.
             tokio::task::yield_now().await;
         }
@@ -358,13 +361,38 @@ pub async fn serve(door: Door, router: Router, max_pool: usize, node: Node) {
         () = accepting => {}
         () = node.stopped() => {}
     }
-    drop(door);
+    drop(doors);
     tokio::time::timeout(GRACE, tasks.join_all()).await.ok();
 }
 
-/// Answers one connection's requests.
-async fn converse(socket: Socket, router: Router, node: Node) {
+/// Makes the TLS handshake, if there is one, in the time that a stranger has for its first request.
+async fn greet(socket: Socket, tls: Option<TlsAcceptor>, router: Router, node: Node) {
     let (connection, stream) = (socket.connection.clone(), socket.stream.clone());
+    let Some(tls) = tls else { return converse(socket, connection, stream, router, node).await };
+    let (mut handshake, mut secured) = (tls.accept(socket), None);
+    {
+        let shaking = pin!(async { secured = (&mut handshake).await.ok() });
+        let no_requests = AtomicUsize::new(0);
+        tokio::select! {
+            () = connection.take_turns(shaking, &no_requests) => {}
+            reason = connection.overdue() => connection.pools.shed.count(reason),
+            () = connection.evicted() => {}
+            () = node.stopped() => {}
+        }
+    }
+    if let Some(secured) = secured {
+        Box::pin(converse(secured, connection, stream, router, node)).await;
+    }
+}
+
+/// Answers one connection's requests, which come through `socket` from `stream`.
+async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    connection: Arc<Connection>,
+    stream: Arc<Mutex<Box<dyn Stream>>>,
+    router: Router,
+    node: Node,
+) {
     let router = TowerToHyperService::new(router);
     let requests = AtomicUsize::new(0);
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
@@ -411,109 +439,10 @@ async fn converse(socket: Socket, router: Router, node: Node) {
     }
 }
 
-/// A connection's stream. It reports how writes fare, and leaves its pool when it is dropped.
-struct Socket {
-    stream: Arc<Mutex<TcpStream>>,
-    connection: Arc<Connection>,
-    send_buffer_bytes: usize,
-    /// Once nothing more is written: until when what comes is read and dropped.
-    lingering: Option<Pin<Box<Sleep>>>,
-}
-
-impl Socket {
-    fn admit(stream: TcpStream, id: u64, pools: &Arc<Pools>) -> Self {
-        stream.set_nodelay(true).ok();
-        let activity = Mutex::new(Activity {
-            is_trusted: false,
-            is_streaming: false,
-            is_waiting: false,
-            has_body: false,
-            is_refused: false,
-            active_at: Instant::now(),
-            blocked_since: None,
-        });
-        let evicted = watch::Sender::new(false);
-        let connection = Arc::new(Connection { id, pools: pools.clone(), activity, evicted });
-        pools.admit(&pools.strangers, &connection, Shed::Stranger);
-        let stream = Arc::new(Mutex::new(stream));
-        Self { stream, connection, send_buffer_bytes: SEND_BUFFER_BYTES, lingering: None }
-    }
-}
-
-impl Drop for Socket {
-    fn drop(&mut self) {
-        let Connection { id, pools, .. } = &*self.connection;
-        locked(&pools.strangers).remove(id);
-        locked(&pools.trusted).remove(id);
-    }
-}
-
-impl AsyncRead for Socket {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *locked(&self.stream)).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for Socket {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let bytes = self.connection.send_buffer_bytes();
-        if std::mem::replace(&mut self.send_buffer_bytes, bytes) != bytes {
-            socket2::SockRef::from(&*locked(&self.stream)).set_send_buffer_size(bytes).ok();
-        }
-        let outcome = Pin::new(&mut *locked(&self.stream)).poll_write_vectored(context, slices);
-        self.connection.note_write(outcome)
-    }
-
-    /// Otherwise hyper would copy each block into a buffer of its own.
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *locked(&self.stream)).poll_flush(context)
-    }
-
-    /// Closing a socket with bytes unread resets it, and a client that is still sending then never
-    /// reads its refusal. One buffer is dropped in each poll, so a stranger's body waits for its turns.
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, connection, lingering, .. } = &mut *self;
-        let stream = &mut *locked(stream);
-        if lingering.is_none() {
-            ready!(Pin::new(&mut *stream).poll_shutdown(context))?;
-        }
-        let until = lingering.get_or_insert_with(|| Box::pin(sleep(STALL)));
-        if !locked(&connection.activity).is_refused || until.as_mut().poll(context).is_ready() {
-            return Poll::Ready(Ok(()));
-        }
-        let mut unread = [std::mem::MaybeUninit::uninit(); BUFFER_BYTES];
-        let mut unread = ReadBuf::uninit(&mut unread);
-        ready!(Pin::new(stream).poll_read(context, &mut unread))?;
-        if unread.filled().is_empty() {
-            return Poll::Ready(Ok(()));
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use tokio::net::{TcpListener, TcpStream};
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -523,7 +452,7 @@ mod tests {
             let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             let (strangers, trusted, turns, shed) = Default::default();
             let pools = Pools { max_strangers: 1, max_trusted: 1, strangers, trusted, turns, shed };
-            let socket = Socket::admit(stream, 0, &Arc::new(pools));
+            let socket = Socket::admit(Box::new(stream), 0, false, &Arc::new(pools));
             let connection = &socket.connection;
             _ = connection.note_write(Poll::<()>::Pending);
             let mut overdue = pin!(connection.overdue());
@@ -533,6 +462,22 @@ mod tests {
             _ = connection.note_write(if has_read { Poll::Ready(()) } else { Poll::Pending });
             assert_eq!(tokio::time::timeout(STALL / 10, overdue).await.is_err(), has_read);
         }
+    }
+
+    #[tokio::test]
+    async fn readers_make_way_before_the_full_token_however_quiet_that_is() {
+        let (strangers, trusted, turns, shed) = Default::default();
+        let pools =
+            Arc::new(Pools { max_strangers: 1, max_trusted: 2, strangers, trusted, turns, shed });
+        let accesses = [Access::Full, Access::ReadOnly, Access::ReadOnly, Access::ReadOnly];
+        let sockets = Vec::from_iter(accesses.into_iter().zip(0..).map(|(access, id)| {
+            let (stream, _) = tokio::net::UnixStream::pair().unwrap();
+            let socket = Socket::admit(Box::new(stream), id, false, &pools);
+            socket.connection.trust(access);
+            socket
+        }));
+        let evicted = sockets.iter().map(|socket| *socket.connection.evicted.borrow());
+        assert_eq!(Vec::from_iter(evicted), [false, true, true, false]);
     }
 
     #[test]

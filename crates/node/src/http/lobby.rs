@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::sync::Notify;
 
-use super::{hash_of_token, locked};
+use super::access::hash_of_token;
+use super::locked;
 use crate::shed::{Shed, ShedCounts};
 
 /// So many connections wait here at most.
@@ -285,7 +286,7 @@ mod tests {
 
     fn lobby(capacity: usize) -> (Lobby, SocketAddr) {
         let server = Server::bind(([127, 0, 0, 1], 0).into(), TOKEN).unwrap();
-        let (address, token) = (server.local_addr().unwrap(), server.token.unwrap());
+        let (address, token) = (server.local_addr().unwrap(), server.tokens.unwrap().full);
         (Lobby::open(server.listener, token, capacity, ShedCounts::default()).unwrap(), address)
     }
 
@@ -325,7 +326,7 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn a_small_lobby_does_not_wait_for_strangers_that_have_had_their_time_in_the_kernels_queue() {
         let server = Server::bind(([127, 0, 0, 1], 0).into(), TOKEN).unwrap();
-        let (address, token) = (server.local_addr().unwrap(), server.token.unwrap());
+        let (address, token) = (server.local_addr().unwrap(), server.tokens.unwrap().full);
         let lobby = Shared::new(server.listener, token, 1, ShedCounts::default());
         locked(&lobby.waiting).in_a_row = FLOOD;
         let strangers = ["", "GET /"].repeat(5).into_iter().map(|it| connect(address, it));
@@ -341,7 +342,7 @@ mod tests {
     #[test]
     fn a_lobby_that_falls_behind_just_as_a_flood_seems_over_still_makes_room() {
         let server = Server::bind(([127, 0, 0, 1], 0).into(), TOKEN).unwrap();
-        let (address, token) = (server.local_addr().unwrap(), server.token.unwrap());
+        let (address, token) = (server.local_addr().unwrap(), server.tokens.unwrap().full);
         let lobby = Shared::new(server.listener, token, 1, ShedCounts::default());
         lobby.is_behind.store(true, Ordering::Relaxed);
         let _stranger = connect(address, "GET / HTTP/1.1\r\n\r\n");

@@ -1,31 +1,38 @@
 //! The HTTP API: a thin layer on [`Node`], for chains that are not written in Rust.
 //!
-//! It listens on loopback only. Everything under `/v1` needs the bearer token. Probes, metrics and
-//! the OpenAPI document do not, since they change nothing and hold no secret. A second
-//! server, for monitors on other hosts, can offer the probes and metrics alone.
+//! It listens on loopback, and may also on a Unix socket, and for other hosts over TLS. Everything under `/v1`
+//! needs a bearer token. Probes and the OpenAPI document do not, and nor do metrics on this host, since they change
+//! nothing and hold no secret. A second server, for monitors on other hosts, can offer the probes and metrics alone.
 //!
 //! No client can use up what others need: `lobby` keeps strangers from filling the queue of new connections,
 //! `connections` limits descriptors and time, `memory` limits bodies, and `scrapes` limits the work that needs no token.
 
+mod access;
 mod connections;
+mod doors;
 mod drain;
+mod events;
 mod failure;
 mod lobby;
+mod members;
 mod memory;
 pub mod model;
+mod range;
 mod routes;
 mod scrapes;
+mod tls;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::net::UnixListener;
+use std::path::Path;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
-use axum::extract::{DefaultBodyLimit, FromRef, Request, State};
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, FromRef};
 use axum::http::{StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use axum::{Extension, Router};
 use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -33,10 +40,14 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use crate::shed::Shed;
 use crate::{Node, StartError};
-use connections::{Connection, Door, MAX_API_POOL, MAX_MONITOR_POOL};
+use access::{Access, Tokens};
+use connections::{Connection, MAX_API_POOL, MAX_MONITOR_POOL};
+use doors::{Door, SocketName};
 use failure::Failure;
+use lobby::Lobby;
 use memory::Budget;
 use scrapes::Scrapes;
+pub use tls::{Tls, read_certificates};
 
 /// Connections that may wait to be accepted. The usual 128 are too few for a client that asks for a
 /// backlog of blocks at once, and each one beyond them is retried only after a second.
@@ -58,9 +69,21 @@ static DOCUMENT: LazyLock<String> =
 struct Shared {
     node: Node,
     uploads: Arc<Budget>,
+    /// By [`Access`], so that readers cannot use up what the chain needs.
+    quotas: Arc<[Quota; 2]>,
+    scrapes: Arc<Scrapes>,
+}
+
+/// What the holders of one token share.
+struct Quota {
     downloads: Arc<Budget>,
     event_streams: Arc<Semaphore>,
-    scrapes: Arc<Scrapes>,
+}
+
+impl Shared {
+    fn quota(&self, client: &Connection) -> &Quota {
+        &self.quotas[client.access().unwrap_or(Access::ReadOnly) as usize]
+    }
 }
 
 impl FromRef<Shared> for Node {
@@ -80,6 +103,8 @@ impl FromRef<Shared> for Node {
         routes::advance_slot,
         routes::set_proposer,
         routes::set_validators,
+        members::check_validator,
+        members::set_followers,
         routes::supply,
         routes::block,
         routes::header,
@@ -88,7 +113,7 @@ impl FromRef<Shared> for Node {
         routes::evidence,
         routes::explain,
         routes::explain_slot,
-        routes::events,
+        events::events,
         routes::status,
         drain::begin_drain,
         drain::drain_status,
@@ -103,7 +128,10 @@ struct Api;
 /// The API's OpenAPI document.
 pub fn openapi() -> utoipa::openapi::OpenApi {
     let mut document = Api::openapi();
-    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    let mut token = Http::new(HttpAuthScheme::Bearer);
+    token.description =
+        Some("The node's token, or its read-only token, which allows only GET".into());
+    let token = SecurityScheme::Http(token);
     document.components.get_or_insert_default().add_security_scheme("token", token);
     let problem = |description| {
         let body = Content::new(Some(Ref::from_schema_name("Problem")));
@@ -115,7 +143,8 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
             if path.starts_with("/v1/") {
                 responses.insert("401".into(), problem("The token is missing or wrong").into());
             }
-            let other = "Any other failure: a malformed request (400), a body that stopped \
+            let other = "Any other failure: a malformed request (400), a token that is `read_only` (403), \
+                         a body that stopped \
                          arriving (408), too many requests (429), a node that cannot answer just \
                          now (503), or a disk that has failed (507). 429 and 503 have Retry-After";
             responses.insert("default".into(), problem(other).into());
@@ -124,11 +153,13 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     document
 }
 
-/// The API's socket, bound before the node starts so that a port in use harms nothing.
+/// The API's sockets, bound before the node starts so that a port in use harms nothing.
 pub struct Server {
-    listener: std::net::TcpListener,
-    /// Hashes compare in constant time. A server for monitors has none, and no `/v1`.
-    token: Option<blake3::Hash>,
+    listener: TcpListener,
+    /// A server for monitors has none, and no `/v1`.
+    tokens: Option<Tokens>,
+    unix: Option<(UnixListener, SocketName)>,
+    tls: Option<(TcpListener, Tls)>,
 }
 
 impl Server {
@@ -137,7 +168,8 @@ impl Server {
         if !address.ip().is_loopback() {
             return Err(StartError::ApiNotLoopback(address));
         }
-        Self::listen(address, "api", Some(blake3::hash(token.as_bytes())))
+        let tokens = Tokens { full: blake3::hash(token.as_bytes()), read_only: None };
+        Self::listen(address, "api", Some(tokens))
     }
 
     /// Binds to any address, to serve `/healthz`, `/readyz` and `/metrics` and nothing else.
@@ -148,22 +180,37 @@ impl Server {
     fn listen(
         address: SocketAddr,
         setting: &'static str,
-        token: Option<blake3::Hash>,
+        tokens: Option<Tokens>,
     ) -> Result<Self, StartError> {
-        let listener = std::net::TcpListener::bind(address).map_err(|cause| StartError::Bind {
-            address,
-            setting,
-            cause,
-        })?;
+        let listener = doors::listen(address, setting)?;
         let socket = socket2::SockRef::from(&listener);
         // Connections inherit both settings, and are only slower without them. Loopback has no
         // congestion, so a system's default that paces, such as BBR, would cost timers for nothing.
         socket.set_send_buffer_size(SEND_BUFFER_BYTES).ok();
         #[cfg(target_os = "linux")]
         socket.set_tcp_congestion(b"reno").ok();
-        socket.listen(BACKLOG)?;
-        listener.set_nonblocking(true)?;
-        Ok(Self { listener, token })
+        Ok(Self { listener, tokens, unix: None, tls: None })
+    }
+
+    /// Also takes this token, for requests that only read. It must not be the other.
+    pub fn with_read_only_token(mut self, token: &str) -> Result<Self, StartError> {
+        let hash = blake3::hash(token.as_bytes());
+        match &mut self.tokens {
+            Some(Tokens { full, .. }) if *full == hash => return Err(StartError::SameTokens),
+            Some(Tokens { read_only, .. }) => *read_only = Some(hash),
+            None => {}
+        }
+        Ok(self)
+    }
+
+    /// Also serves a Unix socket at this path, and removes it in the end.
+    pub fn with_unix_socket(self, path: &Path) -> Result<Self, StartError> {
+        Ok(Self { unix: Some(doors::listen_unix(path)?), ..self })
+    }
+
+    /// Also serves HTTPS, on any address.
+    pub fn with_tls(self, address: SocketAddr, tls: Tls) -> Result<Self, StartError> {
+        Ok(Self { tls: Some((doors::listen(address, "api_tls")?, tls)), ..self })
     }
 
     /// Where it is bound.
@@ -171,21 +218,40 @@ impl Server {
         self.listener.local_addr()
     }
 
+    /// Where it serves HTTPS, if it does.
+    pub fn tls_addr(&self) -> Option<SocketAddr> {
+        self.tls.as_ref()?.0.local_addr().ok()
+    }
+
     /// Serves until the node stops.
     pub async fn serve(self, node: Node) -> io::Result<()> {
-        let door = Door::open(self.listener, self.token, &node)?;
-        let shared = Shared {
-            uploads: Budget::new(&node, Shed::UploadMemory),
+        let (door, router, max_pool) = match self.tokens {
+            Some(tokens) => {
+                let (capacity, shed) = (connections::lobby_capacity(), node.0.shed.clone());
+                let lobby = Lobby::open(self.listener, tokens.full, capacity, shed)?;
+                (Door::Loopback(lobby), router(tokens), MAX_API_POOL)
+            }
+            None => (Door::Monitor(self.listener.try_into()?), probes(), MAX_MONITOR_POOL),
+        };
+        let mut doors = vec![door];
+        if let Some((listener, _name)) = self.unix {
+            doors.push(Door::Unix { listener: listener.try_into()?, _name });
+        }
+        if let Some((listener, tls)) = self.tls {
+            let next_at = tokio::time::Instant::now();
+            doors.push(Door::Tls { listener: listener.try_into()?, tls, next_at });
+        }
+        let quota = |_| Quota {
             downloads: Budget::new(&node, Shed::DownloadMemory),
             event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
+        };
+        let shared = Shared {
+            uploads: Budget::new(&node, Shed::UploadMemory),
+            quotas: Arc::new(std::array::from_fn(quota)),
             scrapes: Arc::default(),
             node: node.clone(),
         };
-        let (router, max_pool) = match self.token {
-            Some(token) => (router(token), MAX_API_POOL),
-            None => (probes(), MAX_MONITOR_POOL),
-        };
-        connections::serve(door, router.with_state(shared), max_pool, node).await;
+        connections::serve(doors, router.with_state(shared), max_pool, node).await;
         Ok(())
     }
 }
@@ -197,7 +263,7 @@ fn probes() -> Router<Shared> {
         .route("/metrics", get(routes::metrics))
 }
 
-fn router(token: blake3::Hash) -> Router<Shared> {
+fn router(tokens: Tokens) -> Router<Shared> {
     let unknown = async || {
         Failure::new(StatusCode::NOT_FOUND, "no_such_path", "no such path; see /openapi.json")
     };
@@ -210,6 +276,8 @@ fn router(token: blake3::Hash) -> Router<Shared> {
         .route("/v1/blocks", post(routes::supply))
         .route("/v1/known", post(routes::known))
         .route("/v1/epochs", post(routes::set_validators))
+        .route("/v1/validators/check", post(members::check_validator))
+        .route("/v1/followers", post(members::set_followers))
         .route("/v1/blocks/{root}", get(routes::block))
         .route("/v1/blocks/{root}/header", get(routes::header))
         .route("/v1/blocks/{root}/custody", get(routes::custody))
@@ -217,13 +285,13 @@ fn router(token: blake3::Hash) -> Router<Shared> {
         .route("/v1/blocks/{root}/evidence", get(routes::evidence))
         .route("/v1/blocks/{root}/explain", get(routes::explain))
         .route("/v1/slots/{slot}/explain", get(routes::explain_slot))
-        .route("/v1/events", get(routes::events))
+        .route("/v1/events", get(events::events))
         .route("/v1/status", get(routes::status))
         .route(
             "/v1/drain",
             post(drain::begin_drain).get(drain::drain_status).delete(drain::cancel_drain),
         )
-        .route_layer(from_fn_with_state(token, authorise))
+        .route_layer(from_fn_with_state(tokens, access::authorise))
         .merge(probes())
         .route("/openapi.json", get(document))
         .fallback(unknown)
@@ -233,49 +301,7 @@ fn router(token: blake3::Hash) -> Router<Shared> {
         })
         // Bodies are read through a budget, which has its own limits.
         .layer(DefaultBodyLimit::disable())
-        .layer(from_fn_with_state(token, recognise))
-}
-
-/// The token counts on any path: a chain may ask `/readyz`, and then publish on the same connection.
-async fn recognise(
-    State(token): State<blake3::Hash>,
-    Extension(connection): Extension<Arc<Connection>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    if shows(&request, token) {
-        connection.trust();
-    }
-    next.run(request).await
-}
-
-fn shows(request: &Request, token: blake3::Hash) -> bool {
-    let shown = request.headers().get(header::AUTHORIZATION);
-    shown.and_then(|value| hash_of_token(value.to_str().ok()?.as_bytes())) == Some(token)
-}
-
-async fn authorise(
-    State(token): State<blake3::Hash>,
-    Extension(connection): Extension<Arc<Connection>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Failure> {
-    if !shows(&request, token) {
-        let advice = "the token is missing or wrong; send `Authorization: Bearer TOKEN`, \
-                      with the contents of this node's token file";
-        return Err(Failure::new(StatusCode::UNAUTHORIZED, "unauthorized", advice));
-    }
-    tokio::select! {
-        biased;
-        () = connection.evicted() => Err(Failure::busy()),
-        response = next.run(request) => Ok(response),
-    }
-}
-
-/// The hash of the token in the value of an `Authorization` header.
-fn hash_of_token(value: &[u8]) -> Option<blake3::Hash> {
-    let (scheme, token) = str::from_utf8(value).ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| blake3::hash(token.trim().as_bytes()))
+        .layer(from_fn_with_state(tokens, access::recognise))
 }
 
 /// Nothing here can panic halfway through a change, so a poisoned lock still guards a true state.

@@ -40,6 +40,18 @@ pub struct Proposer {
     pub key: PublicKey,
 }
 
+/// Who may follow a node.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Followers {
+    /// These keys are always served.
+    #[schema(value_type = Vec<String>)]
+    pub followers: Vec<PublicKey>,
+    /// So many others are served at a time, whatever their keys.
+    #[serde(default)]
+    pub other_followers: usize,
+}
+
 /// An old block that peers can now fetch.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Supplied {

@@ -6,12 +6,10 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{FromRequest, Path, Query, Request, State};
-use axum::http::{StatusCode, header::CONTENT_TYPE};
-use axum::response::sse::{self, KeepAlive, Sse};
+use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use futures_util::stream;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use swell_codec::Root;
@@ -19,14 +17,13 @@ use swell_protocol::explain::Explanation;
 use swell_protocol::{Header, PublishError};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Shared;
 use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::{Hold, Turn};
 use super::model::{Custody, Problem, Proposer, ProvenChunk, Published, Supplied};
+use super::{Shared, range};
 use crate::items::Batch;
-use crate::shed::Shed;
-use crate::{EpochFile, Error, Event, Node, Outcome, Status, ValidatorSet};
+use crate::{EpochFile, Error, Node, Outcome, Status, ValidatorSet};
 
 /// Two slots.
 const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
@@ -42,8 +39,8 @@ const MAX_JSON_BYTES: u64 = 8 << 20;
 /// One request may have a block's worth of items, or this much where blocks are smaller.
 const LEAST_ITEMS_BYTES: u64 = 8 << 20;
 
-type Client = Extension<Arc<Connection>>;
-type Reply<T> = Result<T, Failure>;
+pub type Client = Extension<Arc<Connection>>;
+pub type Reply<T> = Result<T, Failure>;
 type InPath<T> = Result<Path<T>, PathRejection>;
 type InQuery<T> = Result<Query<T>, QueryRejection>;
 
@@ -295,7 +292,7 @@ pub async fn set_validators(
     Ok(StatusCode::NO_CONTENT)
 }
 
-async fn receive_json<T: DeserializeOwned>(
+pub async fn receive_json<T: DeserializeOwned>(
     shared: &Shared,
     client: Arc<Connection>,
     request: Request,
@@ -311,13 +308,19 @@ async fn receive_json<T: DeserializeOwned>(
 /// Get a block
 ///
 /// The root need not have been announced yet. Missing is not final, and is never said of a block
-/// that this node holds.
+/// that this node holds. The whole block is checked before any range of it is given.
 #[utoipa::path(
     get,
     path = "/v1/blocks/{root}",
-    params(("root" = String, Path), Patience),
+    params(
+        ("root" = String, Path),
+        Patience,
+        ("Range" = Option<String>, Header, description = "One range of bytes, such as `bytes=0-39`"),
+    ),
     responses(
         (status = 200, body = [u8], content_type = "application/octet-stream"),
+        (status = 206, body = [u8], content_type = "application/octet-stream", description = "The range that `Content-Range` names"),
+        (status = 416, body = Problem, description = "The range begins after the block's end"),
         (status = 404, body = Problem, description = "`missing`: no verdict in time; or `expired`: past retention"),
         (status = 422, body = Problem, description = "Invalid: no block has this root"),
         (status = 429, body = Problem, description = "Too many requests are waiting"),
@@ -325,14 +328,18 @@ async fn receive_json<T: DeserializeOwned>(
     )
 )]
 pub async fn block(
-    State(Shared { node, downloads, .. }): State<Shared>,
+    State(shared): State<Shared>,
     Extension(client): Client,
     root: InPath<Root>,
     query: InQuery<Patience>,
-) -> Reply<Bytes> {
+    headers: HeaderMap,
+) -> Reply<Response> {
     let (query, Path(root)) = (query?, root?);
+    let (node, downloads) = (&shared.node, &shared.quota(&client).downloads);
     match node.get_or_recall(root, query.slot, query.timeout(), RECALL_AFTER).await? {
-        Outcome::Available(bytes) => downloads.send(bytes, client),
+        Outcome::Available(bytes) => {
+            Ok(range::answer(&headers, root, downloads.send(bytes, client)?))
+        }
         Outcome::Invalid(_) => Err(Failure::new(
             StatusCode::UNPROCESSABLE_ENTITY,
             "invalid",
@@ -421,13 +428,14 @@ pub async fn chunk(State(node): State<Node>, at: InPath<(Root, u32)>) -> Reply<J
     )
 )]
 pub async fn evidence(
-    State(Shared { node, downloads, .. }): State<Shared>,
+    State(shared): State<Shared>,
     Extension(client): Client,
     root: InPath<Root>,
     query: InQuery<Patience>,
 ) -> Reply<Bytes> {
     let Path(root) = root?;
     let query = query?;
+    let (node, downloads) = (&shared.node, &shared.quota(&client).downloads);
     match node.look_for(root, query.slot, query.timeout()).await? {
         Outcome::Invalid(Some(evidence)) => downloads.send(evidence.to_bytes(), client),
         Outcome::Invalid(None) if node.may_hold(root).await? => {
@@ -476,40 +484,6 @@ pub async fn explain_slot(
     let advice = "this node has no header for that slot, which may have been skipped, be yet to \
                   come or have expired; if it had a block, run swell doctor";
     blocks.map(Json).ok_or_else(|| Failure::missing(advice))
-}
-
-/// Follow what happens, as server-sent events
-///
-/// Each event's name is its `type`. A reader that falls behind gets `lagged`. One that takes next to nothing
-/// for 10 s gets it too, and is cut off. Whatever happens after a stream has ended is lost to its reader.
-#[utoipa::path(
-    get,
-    path = "/v1/events",
-    responses(
-        (status = 200, body = Event, content_type = "text/event-stream"),
-        (status = 429, body = Problem, description = "64 streams are open"),
-    )
-)]
-pub async fn events(
-    State(Shared { node, event_streams, .. }): State<Shared>,
-    Extension(client): Client,
-) -> Reply<Response> {
-    let place = event_streams.try_acquire_owned().map_err(|_| {
-        node.0.shed.count(Shed::EventStream);
-        Failure::busy()
-    })?;
-    client.mark_streaming();
-    let events = stream::unfold(Some((node.events(), client, place)), async |open| {
-        let (mut events, client, place) = open?;
-        let (event, is_last) = tokio::select! {
-            biased;
-            () = client.evicted() => (Event::Lagged { missed: events.unread() }, true),
-            event = events.next() => (event?, false),
-        };
-        let open = (!is_last).then_some((events, client, place));
-        Some((sse::Event::default().event(event.name()).json_data(&event), open))
-    });
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }
 
 /// Get the node's peers, lanes, blocks, custody and counters

@@ -47,12 +47,24 @@ fn serve_with(nodes: usize, set_up: impl Fn(Builder) -> Builder) -> Served {
 
 impl Api {
     fn open(self, method: &str, path: &str, body: &[u8]) -> Response<ureq::Body> {
+        self.open_with(method, path, body, &[])
+    }
+
+    fn open_with(
+        self,
+        method: &str,
+        path: &str,
+        body: &[u8],
+        headers: &[(&str, &str)],
+    ) -> Response<ureq::Body> {
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let request = Request::builder()
             .method(method)
             .uri(format!("http://{}{path}", self.0))
             .header("Authorization", format!("Bearer {}", self.1))
             .header("Content-Type", "application/json");
+        let request =
+            headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
         let agent = agent.timeout_global(Some(2 * crate::common::PATIENCE)).build().new_agent();
         match method {
             "GET" => agent.run(request.body(()).unwrap()).unwrap(),
@@ -346,4 +358,65 @@ fn evidence_that_is_on_the_disk_is_not_called_gone() {
     let root = served.runtime.block_on(served.nodes[0].supply(block(1, 10_000))).unwrap();
     let refusal = served.apis[0].refusal("GET", &format!("/v1/blocks/{root}/evidence"), b"");
     assert!(refusal.starts_with("503"), "{refusal}");
+}
+
+#[test]
+fn a_get_honours_one_range_and_ignores_what_is_none() {
+    let (served, bytes) = (serve(1), block(1, 1000));
+    let root = served.runtime.block_on(served.nodes[0].supply(bytes.clone())).unwrap();
+    let get = |headers: &[_]| {
+        let mut answer =
+            served.apis[0].open_with("GET", &format!("/v1/blocks/{root}"), b"", headers);
+        let range = answer.headers().get("content-range").map(|it| it.to_str().unwrap().to_owned());
+        (answer.status().as_u16(), range, answer.body_mut().read_to_vec().unwrap())
+    };
+    let tag = format!("\"{root}\"");
+    for (range, first, last) in [
+        ("bytes=0-0", 0, 0),
+        ("bytes=10-39", 10, 39),
+        ("bytes=999-", 999, 999),
+        ("Bytes=-7", 993, 999),
+        ("bytes=-5000", 0, 999),
+        ("bytes=990-99999999999999999999999", 990, 999),
+    ] {
+        let expected =
+            (206, Some(format!("bytes {first}-{last}/1000")), bytes[first..=last].to_vec());
+        assert_eq!(get(&[("Range", range), ("If-Range", &tag)]), expected);
+    }
+    for range in ["bytes=1000-", "bytes=1000-1001", "bytes=-0"] {
+        let (status, range, _) = get(&[("Range", range)]);
+        assert_eq!((status, range.as_deref()), (416, Some("bytes */1000")));
+    }
+    let whole = (200, None, bytes.to_vec());
+    for range in ["bytes=5-4", "bytes=0-1,5-6", "chunks=0-1", "bytes=-", "bytes=+1-2"] {
+        assert_eq!(get(&[("Range", range)]), whole, "{range}");
+    }
+    assert_eq!(get(&[("Range", "bytes=0-1"), ("If-Range", "\"another\"")]), whole);
+}
+
+#[test]
+fn events_go_on_after_the_last_event_id_or_say_that_they_cannot() {
+    let served = serve(1);
+    let open =
+        |id: &str| served.apis[0].open_with("GET", "/v1/events", b"", &[("Last-Event-ID", id)]);
+    // Each event's name, data and id.
+    let read = |answer: Response<ureq::Body>, count: usize| {
+        let lines = BufReader::new(answer.into_body().into_reader()).lines().map(Result::unwrap);
+        let values = lines.filter_map(|line| Some(line.split_once(": ")?.1.to_owned()));
+        Vec::from_iter(values.take(3 * count)).as_chunks::<3>().0.to_vec()
+    };
+    let live = open("");
+    assert_eq!(live.headers()["x-accel-buffering"], "no");
+    let start = live.headers()["swell-event-id"].to_str().unwrap().to_owned();
+    for slot in 0..3 {
+        served.apis[0].call("POST", &format!("/v1/slots/{slot}"), b"");
+        served.apis[0].json("POST", &format!("/v1/slots/{slot}/block"), &block(slot, 100));
+    }
+    let all = read(live, 6);
+    assert_eq!(read(open(&start), 6), all);
+    assert_eq!(read(open(&all[1][2]), 4), all[2..]);
+    for unknown in ["0000000000000001-2", "17", "nonsense"] {
+        let events = read(open(unknown), 7);
+        assert_eq!((&*events[0][0], &events[1..]), ("lagged", &all[..]));
+    }
 }

@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 use swell_node::status::Mismatch;
-use swell_node::{Builder, ConfigFile, EpochFile, RosterFile, Status, config};
+use swell_node::{Builder, ConfigFile, EpochFile, RosterFile, StartError, Status, config};
 use swell_protocol::{Certificate, PublicKey, Slot, Validator};
 
 use crate::client::{Client, status_of};
@@ -119,10 +119,17 @@ fn print(Finding { check, level, found, fix }: &Finding) {
 fn examine(findings: &mut Findings, config: &ConfigFile) {
     let token = findings.require("config", config::read_token(&config.token_file));
     if !config.api.ip().is_loopback() {
-        let fix = "set `api` to a loopback address; `monitor` serves metrics to other hosts";
+        let fix = "set `api` to a loopback address; `api_tls` and `monitor` serve other hosts";
         findings.fail("config", format!("the API at {} is not on loopback", config.api), fix);
     } else if token.is_some() {
         findings.ok("config", format!("peers on UDP {}, the API on {}", config.listen, config.api));
+    }
+    let read_only_token = findings.require("config", config.read_only_token()).flatten();
+    if token.is_some() && read_only_token == token {
+        findings.error(Level::Fail, "config", StartError::SameTokens);
+    }
+    if let Some(Some((address, _))) = findings.require("config", config.tls()) {
+        findings.ok("config", format!("the API is on {address} too, over TLS"));
     }
     let secret = findings.require("key", config::read_key(&config.key_file));
     let key = secret.as_ref().map(|secret| secret.public());
@@ -131,8 +138,12 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
         findings
             .require("config", Builder::from_config(config).and_then(|builder| builder.check()));
     }
-    if config.monitor.is_some_and(|monitor| overlap(monitor, config.api)) {
+    let apis = || [config.api].into_iter().chain(config.api_tls);
+    if config.monitor.is_some_and(|monitor| apis().any(|api| overlap(monitor, api))) {
         findings.fail("config", "`monitor` has the API's port", "give it another");
+    }
+    if config.api_tls.is_some_and(|tls| overlap(tls, config.api)) {
+        findings.fail("config", "`api_tls` has the port of `api`", "give it another");
     }
     let running = ask_status(config, key);
     let status = running.as_ref().ok().and_then(Option::as_ref);
@@ -312,8 +323,11 @@ fn check_node(findings: &mut Findings, config: &ConfigFile, status: Option<&Stat
     let tcp = |setting, address| (setting, address, TcpListener::bind(address).err());
     let udp = ("listen", config.listen, UdpSocket::bind(config.listen).err());
     let monitor = config.monitor.map(|address| tcp("monitor", address));
+    let tls = config.api_tls.map(|address| tcp("api_tls", address));
     let mut free = true;
-    for (setting, address, error) in [udp, tcp("api", config.api)].into_iter().chain(monitor) {
+    for (setting, address, error) in
+        [udp, tcp("api", config.api)].into_iter().chain(monitor).chain(tls)
+    {
         let Some(error) = error else { continue };
         let fix = match error.kind() {
             ErrorKind::AddrInUse => "stop what is using it (ss -lntup tells what), or change",

@@ -10,6 +10,7 @@ mod explain;
 mod following;
 mod inputs;
 mod operating;
+mod remote;
 mod roster;
 mod sets;
 #[path = "../../../node/tests/common/slow_motion.rs"]

@@ -1,7 +1,10 @@
 //! How the commands that need a running validator find it and speak to it.
 
+mod endpoint;
+mod tls;
+mod unix;
+
 use std::io::Read;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,6 +13,8 @@ use swell_node::http::model::Problem;
 use swell_node::{ConfigFile, Status, config};
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
+
+use self::endpoint::Endpoint;
 
 /// How long a node may take beyond the wait that it was asked for.
 const GRACE: Duration = Duration::from_secs(30);
@@ -27,9 +32,12 @@ pub struct Target {
     /// Its config, which names its API and its token
     #[arg(long, env = "SWELL_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Its API, in place of the config's
-    #[arg(long, env = "SWELL_API", value_name = "IP:PORT")]
-    api: Option<SocketAddr>,
+    /// Its API, in place of the config's: HOST:PORT, https://HOST:PORT or unix:PATH
+    #[arg(long, env = "SWELL_API", value_name = "ADDRESS")]
+    api: Option<Endpoint>,
+    /// For https, its certificate or its authority's, in PEM [default: the system's authorities]
+    #[arg(long, env = "SWELL_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
     /// Its token, in place of the config's
     #[arg(long, env = "SWELL_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -40,7 +48,7 @@ pub type Reply = Result<Vec<u8>, Problem>;
 
 pub struct Client {
     agent: Agent,
-    api: SocketAddr,
+    api: Endpoint,
     authorization: String,
 }
 
@@ -48,26 +56,31 @@ impl Client {
     /// A client whose requests ask the node to wait for `patience` at most.
     pub fn new(target: Target, patience: Duration) -> Result<Self> {
         let file = target.config.as_deref().map(ConfigFile::load).transpose()?;
-        let api = target.api.or(file.as_ref().map(|file| file.api));
+        let api = target.api.or(file.as_ref().map(|file| file.api.into()));
         let token_file = target.token_file.or(file.map(|file| file.token_file));
         let (Some(api), Some(token_file)) = (api, token_file) else {
             bail!("say which validator to ask: give --config FILE, or --api and --token-file");
         };
-        Self::at(api, &token_file, patience + GRACE)
+        Self::at(api, target.ca_file.as_deref(), &token_file, patience + GRACE)
     }
 
     /// A client for quick questions, which soon gives up on a node that is stuck.
     pub fn of(config: &ConfigFile) -> Result<Self> {
-        Self::at(config.api, &config.token_file, QUICK)
+        Self::at(config.api.into(), None, &config.token_file, QUICK)
     }
 
-    fn at(api: SocketAddr, token_file: &Path, timeout: Duration) -> Result<Self> {
+    fn at(
+        api: Endpoint,
+        ca_file: Option<&Path>,
+        token_file: &Path,
+        timeout: Duration,
+    ) -> Result<Self> {
         let settings = Agent::config_builder()
             .http_status_as_error(false)
             .proxy(None)
             .timeout_global(Some(timeout));
         let authorization = format!("Bearer {}", config::read_token(token_file)?);
-        Ok(Self { agent: settings.build().into(), api, authorization })
+        Ok(Self { agent: api.agent(settings.build(), ca_file)?, api, authorization })
     }
 
     pub fn get(&self, path: &str) -> Result<Reply> {
@@ -75,7 +88,7 @@ impl Client {
     }
 
     fn get_within(&self, path: &str, timeout: Option<Duration>) -> Result<Reply> {
-        let request = self.agent.get(format!("http://{}{path}", self.api));
+        let request = self.agent.get(self.api.url(path));
         let request = request.config().timeout_global(timeout).build();
         self.read(request.header("Authorization", &self.authorization).call(), StatusCode::OK)
     }
@@ -85,7 +98,7 @@ impl Client {
     }
 
     pub fn delete(&self, path: &str) -> Result<Reply> {
-        let request = self.agent.delete(format!("http://{}{path}", self.api));
+        let request = self.agent.delete(self.api.url(path));
         self.read(request.header("Authorization", &self.authorization).call(), StatusCode::OK)
     }
 
@@ -95,7 +108,7 @@ impl Client {
     }
 
     fn send(&self, path: &str, body: &[u8], success: StatusCode) -> Result<Reply> {
-        let request = self.agent.post(format!("http://{}{path}", self.api));
+        let request = self.agent.post(self.api.url(path));
         self.read(request.header("Authorization", &self.authorization).send(body), success)
     }
 
@@ -113,10 +126,17 @@ impl Client {
         response: Result<Response<Body>, ureq::Error>,
         success: StatusCode,
     ) -> Result<Reply> {
-        let api = self.api;
+        let api = &self.api;
         let response = response.map_err(|error| {
             let advice = match error {
                 ureq::Error::Timeout(_) => "see whether it is paused or stuck",
+                ureq::Error::Io(ref cause) if tls::is_about_certificate(cause) => {
+                    "give --ca-file with its certificate or its authority's, and a name that it has"
+                }
+                ureq::Error::Io(ref cause) if cause.kind() == std::io::ErrorKind::InvalidData => {
+                    "write https:// only for the port of `api_tls`"
+                }
+                ureq::Error::Protocol(_) => "write https:// for the port of `api_tls`",
                 _ => "start it with swell run",
             };
             anyhow!("no validator answers at {api} ({error}); {advice}")

@@ -1,0 +1,63 @@
+//! The certificate with which the API meets other hosts.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::TlsAcceptor;
+
+use super::locked;
+use crate::config::{FileError, read_secret, read_text};
+
+/// A certificate chain and its key, from PEM files. Clones share them.
+#[derive(Clone)]
+pub struct Tls {
+    cert_file: PathBuf,
+    key_file: PathBuf,
+    config: Arc<Mutex<Arc<ServerConfig>>>,
+}
+
+impl Tls {
+    /// Reads the files. The server's own certificate comes first in its chain.
+    pub fn load(cert_file: &Path, key_file: &Path) -> Result<Self, FileError> {
+        let config = Arc::new(Mutex::new(read(cert_file, key_file)?));
+        Ok(Self { cert_file: cert_file.into(), key_file: key_file.into(), config })
+    }
+
+    /// Reads them again, for new connections. If that fails, the old certificate stays in use.
+    pub fn reload(&self) -> Result<(), FileError> {
+        let config = read(&self.cert_file, &self.key_file)?;
+        *locked(&self.config) = config;
+        Ok(())
+    }
+
+    pub(super) fn acceptor(&self) -> TlsAcceptor {
+        locked(&self.config).clone().into()
+    }
+}
+
+/// Reads a PEM file that has one certificate or more.
+pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, FileError> {
+    let text = read_text(path)?;
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
+    let problem = "it has no certificate; give a PEM file with a BEGIN CERTIFICATE";
+    all.ok().filter(|all| !all.is_empty()).ok_or_else(|| FileError::new(path, problem))
+}
+
+fn read(cert_file: &Path, key_file: &Path) -> Result<Arc<ServerConfig>, FileError> {
+    let chain = read_certificates(cert_file)?;
+    let key = PrivateKeyDer::from_pem_slice(read_secret(key_file)?.as_bytes()).map_err(|_| {
+        FileError::new(key_file, "it has no private key; give one in PEM, with no passphrase")
+    })?;
+    #[allow(deprecated, reason = "it lacks post-quantum keys, which would take a second library")]
+    let provider = rustls::crypto::ring::default_provider();
+    let config = ServerConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
+    config.map(Arc::new).map_err(|error| {
+        let advice = "give the key of the first certificate, in RSA, P-256, P-384 or Ed25519";
+        FileError::new(key_file, format!("it does not suit the certificate ({error}); {advice}"))
+    })
+}
