@@ -6,8 +6,7 @@ FROM rust:1.95-slim-bookworm AS build
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-RUN cargo build --release --locked -p swell-cli --no-default-features \
- && strip --strip-debug target/release/swell
+RUN cargo build --release --locked -p swell-cli --no-default-features
 
 FROM debian:bookworm-slim
 RUN useradd --uid 7400 --user-group --no-create-home swell \

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-"""A client of Swell's HTTP API, in Python's standard library.
-
-Import `Swell`, or run this against a testnet that was started with --keep:
+"""Uses the package in clients/python on a testnet that was started with --keep:
 
     swell testnet --keep --out runs/demo
     python3 examples/client.py runs/demo/nodes.json
@@ -11,81 +9,20 @@ the block's transactions are known to everybody, and the rest are sent ahead.
 """
 
 import hashlib
-import http.client
 import json
 import os
 import sys
 import time
-import urllib.error
-import urllib.request
+from pathlib import Path
 
+# So that this runs from a checkout, without `pip install clients/python`.
+sys.path.append(str(Path(__file__).resolve().parent.parent / "clients/python"))
 
-class Refused(Exception):
-    """The node said no. `error` is a word for programs, such as "invalid" or "out_of_turn"."""
-
-    def __init__(self, problem):
-        super().__init__(problem["message"])
-        self.error = problem["error"]
+from swell_client import Refused, Swell
 
 
 def listed(items):
     return b"".join(len(item).to_bytes(4, "big") + item for item in items)
-
-
-def read_events(lines):
-    try:
-        for line in lines:
-            if line.startswith(b"data:") and line.endswith(b"\n"):
-                yield json.loads(line[5:])
-    except http.client.IncompleteRead:
-        pass
-    raise ConnectionError("the stream of events has ended, and later ones are lost; open another")
-
-
-class Swell:
-    """One node."""
-
-    def __init__(self, api, token_file):
-        with open(token_file) as token:
-            self.api, self.token = api, token.read().strip()
-        # The API is on loopback, whatever proxy the environment names.
-        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-    def call(self, path, body=None):
-        headers = {"Authorization": f"Bearer {self.token}"}
-        try:
-            return self.opener.open(urllib.request.Request(self.api + path, body, headers))
-        except urllib.error.HTTPError as refusal:
-            raise Refused(json.load(refusal)) from None
-
-    def status(self):
-        return json.load(self.call("/v1/status"))
-
-    def known(self, items):
-        """Says that the chain has these byte strings, and that the other validators probably have."""
-        self.call("/v1/known", listed(items))
-
-    def ahead(self, slot, items):
-        """Sends byte strings to every validator now, because this slot's block may have them."""
-        self.call(f"/v1/slots/{slot}/ahead", listed(items))
-
-    def publish(self, slot, block):
-        """Returns the root and the certificate, once the block no longer needs this node."""
-        return json.load(self.call(f"/v1/slots/{slot}/block?wait=dispersed", block))
-
-    def get(self, root, timeout_ms=2000):
-        """The block's bytes, or None if it is missing so far or has expired. An invalid one raises Refused."""
-        try:
-            return self.call(f"/v1/blocks/{root}?timeout_ms={timeout_ms}").read()
-        except Refused as refusal:
-            if refusal.error not in ("missing", "expired"):
-                raise
-            return None
-
-    def events(self):
-        """Everything that happens from now on. Events that are lost have one of the type "lagged" in
-        their place, and the end of the stream, as when the node stops, raises ConnectionError."""
-        return read_events(self.call("/v1/events"))
 
 
 def publish_in_turn(nodes, private, block):

@@ -128,6 +128,9 @@ def check_selectors(ask, query):
     assert selectors, query
     for selector in selectors:
         assert ask("query", query=selector)["result"], f"nothing matches {selector}"
+        for choices in re.findall(r'=~"(\w+(?:\|\w+)+)"', selector):
+            for one in (selector.replace(choices, choice) for choice in choices.split("|")):
+                assert ask("query", query=one)["result"], f"nothing matches {one}"
 
 
 def check_panel(ask, query):

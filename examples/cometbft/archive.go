@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"swell/examples/cometbft/swell"
+	"swell"
 )
 
 // An archive is a folder with every decided payload, named by its root. Each validator has one. A height

@@ -13,7 +13,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"swell/examples/cometbft/swell"
+	"swell"
 )
 
 // lateValidatorGetsTheDecidedPayload has validator 3 publish the payload of height 100 at height `made`,

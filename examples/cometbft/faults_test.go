@@ -16,7 +16,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/config"
 
-	"swell/examples/cometbft/swell"
+	"swell"
 )
 
 // absent is a carrier whose payloads do not come.

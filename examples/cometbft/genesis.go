@@ -16,7 +16,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
 
-	"swell/examples/cometbft/swell"
+	"swell"
 )
 
 var keyInEntry = regexp.MustCompile(`(?m)^key = "([0-9a-f]{64})"`)

@@ -2,7 +2,12 @@ module swell/examples/cometbft
 
 go 1.25.0
 
-require github.com/cometbft/cometbft v0.38.27
+require (
+	github.com/cometbft/cometbft v0.38.27
+	swell v0.0.0
+)
+
+replace swell => ../../clients/go
 
 require (
 	github.com/DataDog/zstd v1.4.5 // indirect

@@ -17,7 +17,7 @@ import (
 	rpc "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/cometbft/cometbft/types"
 
-	"swell/examples/cometbft/swell"
+	"swell"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	rpc "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/cometbft/cometbft/types"
 
-	"swell/examples/cometbft/swell"
+	"swell"
 )
 
 const (
@@ -152,7 +152,7 @@ func followRounds(ctx context.Context, rounds types.Subscription, side *sidecar)
 }
 
 func newSidecar(home string, s settings, c *config.Config, me types.Address) (*sidecar, error) {
-	token, err := os.ReadFile(filepath.Join(home, "swell", "token"))
+	client, err := swell.Open(s.API, filepath.Join(home, "swell", "token"), "")
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +160,6 @@ func newSidecar(home string, s settings, c *config.Config, me types.Address) (*s
 	if err != nil {
 		return nil, err
 	}
-	client := swell.New(s.API, strings.TrimSpace(string(token)))
 	side := &sidecar{node: client, me: me.String(), turn: make(chan uint64, 1)}
 	for _, address := range s.Others {
 		peer, err := rpc.New(fmt.Sprintf("tcp://%s:%d", address, rpcPort), "/websocket")

@@ -8,6 +8,6 @@
 
 **Fix.** `Event.HasSlot` says whether the node gave one. `Slot` keeps its type, so that callers still compile.
 
-**Test.** `TestAnEventWithNoSlotIsToldFromOneOfSlotZero` in `examples/cometbft/swell/client_test.go`.
+**Test.** `TestAnEventWithNoSlotIsToldFromOneOfSlotZero` in `clients/go/client_test.go`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `Follow` begins with `lagged` if that took more than one try.
 
-**Test.** `TestFollowSaysThatEventsMayBeLostIfItsFirstStreamWasRefused` in `examples/cometbft/swell/client_test.go`.
+**Test.** `TestFollowSaysThatEventsMayBeLostIfItsFirstStreamWasRefused` in `clients/go/client_test.go`.
 
 **Cost.** None.

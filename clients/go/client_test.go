@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// The chain's tests use this client on real nodes. These show the answers that are rare there.
+// nodes_test.go uses this client on real nodes. These tests show the answers that are rare there.
 
 func serve(t *testing.T, handler http.HandlerFunc) *Client {
 	server := httptest.NewServer(handler)

@@ -1,0 +1,3 @@
+module swell
+
+go 1.24

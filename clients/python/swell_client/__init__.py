@@ -1,0 +1,35 @@
+"""A client of a Swell node's HTTP API. It needs only the standard library."""
+
+from ._client import Swell
+from ._http import Refused
+from ._types import (
+    Block,
+    Certificate,
+    Chunk,
+    Custody,
+    DrainStatus,
+    Event,
+    Header,
+    Published,
+    Receipt,
+    Status,
+    Validator,
+    ValidatorSet,
+)
+
+__all__ = [
+    "Block",
+    "Certificate",
+    "Chunk",
+    "Custody",
+    "DrainStatus",
+    "Event",
+    "Header",
+    "Published",
+    "Receipt",
+    "Refused",
+    "Status",
+    "Swell",
+    "Validator",
+    "ValidatorSet",
+]

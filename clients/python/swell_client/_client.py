@@ -1,0 +1,253 @@
+"""One method for each request of the API."""
+
+import json
+import math
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from typing import Any, Self, cast
+
+from ._http import RETRY_PAUSE_S, Path, Refused, Transport, insist
+from ._types import (
+    Chunk,
+    Custody,
+    DrainStatus,
+    Event,
+    Header,
+    Published,
+    Status,
+    Validator,
+    ValidatorSet,
+)
+
+# A stream of events that is alive has a comment this often.
+KEEPALIVE_S = 15.0
+
+
+class Swell:
+    """One node, at "127.0.0.1:7400", "https://HOST:PORT" or "unix:PATH". Threads may share it.
+
+    Over TLS it trusts the certificates in `ca_file`, or else the system's authorities. A call is
+    repeated for `patience_s` while the node is busy or cannot be reached. That is safe, since the
+    API takes every request twice without harm. A node's refusal raises `Refused`.
+    """
+
+    def __init__(
+        self,
+        api: str,
+        token_file: Path | None = None,
+        *,
+        token: str | None = None,
+        ca_file: Path | None = None,
+        patience_s: float = 10.0,
+    ) -> None:
+        if token_file is not None and token is None:
+            with open(token_file, encoding="utf-8-sig") as file:
+                token = file.read()
+        elif token_file is not None or token is None:
+            raise TypeError("give either token_file or token")
+        self.api, self.patience_s = api, patience_s
+        self._transport = Transport(api, token.strip(), ca_file)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections that are idle."""
+        self._transport.close()
+
+    def advance_slot(self, slot: int) -> None:
+        """Begins a slot. Slots may be skipped, and going back is ignored."""
+        self._call("POST", f"/v1/slots/{slot}")
+
+    def set_validators(self, validators: ValidatorSet) -> None:
+        """Gives the next validator set."""
+        self._tell("/v1/epochs", validators)
+
+    def check_validator(self, entry: Validator) -> None:
+        """Raises `Refused` for an entry with which a set would be refused."""
+        self._tell("/v1/validators/check", entry)
+
+    def set_proposer(self, slot: int, key: str) -> None:
+        """Names a slot's proposer, in a set with `told_proposers`."""
+        self._tell(f"/v1/slots/{slot}/proposer", {"key": key})
+
+    def set_followers(self, keys: Iterable[str], others: int = 0) -> None:
+        """Says which keys may follow the node, and how many others, until it stops."""
+        self._tell("/v1/followers", {"followers": list(keys), "other_followers": others})
+
+    def known(self, items: Iterable[bytes]) -> None:
+        """Says that the chain has these items, and that the other validators probably have."""
+        self._call("POST", "/v1/known", _join(items))
+
+    def ahead(self, slot: int, items: Iterable[bytes]) -> None:
+        """Sends items to every validator now, because this slot's block may have them."""
+        self._call("POST", f"/v1/slots/{slot}/ahead", _join(items))
+
+    def publish(
+        self, slot: int, block: bytes, *, dispersed: bool = True, timeout_ms: int = 12_000
+    ) -> Published:
+        """Sends a block to every validator, and waits until it no longer needs this node.
+
+        With `dispersed=False` it returns as soon as the root is known, with no certificate.
+        """
+        query = f"?wait=dispersed&timeout_ms={timeout_ms}" if dispersed else ""
+        answer = self._call("POST", f"/v1/slots/{slot}/block{query}", block, wait_ms=timeout_ms)
+        return cast(Published, json.loads(answer))
+
+    def supply(self, block: bytes) -> str:
+        """Gives a block's root, once it is on the node's disk and is retained as if it were new."""
+        return cast(str, json.loads(self._call("POST", "/v1/blocks", block))["root"])
+
+    def get(self, root: str, timeout_ms: int = 2000, *, slot: int | None = None) -> bytes | None:
+        """Gives a block, or None if it is missing so far or has expired. Invalid ones raise."""
+        try:
+            return self.fetch(root, timeout_ms, slot=slot)
+        except Refused as refusal:
+            if refusal.error not in ("missing", "expired"):
+                raise
+            return None
+
+    def fetch(
+        self,
+        root: str,
+        timeout_ms: int = 2000,
+        *,
+        slot: int | None = None,
+        part: range | None = None,
+    ) -> bytes:
+        """Gives a block or a `part` of it, or raises `Refused` with missing, expired or invalid."""
+        if part is not None and not (part and part.step == 1 and part.start >= 0):
+            raise ValueError("a part is a range of one byte or more, with no step")
+        headers = {"Range": f"bytes={part.start}-{part.stop - 1}"} if part else {}
+        query = f"timeout_ms={timeout_ms}" + ("" if slot is None else f"&slot={slot}")
+        return self._call("GET", f"/v1/blocks/{root}?{query}", None, headers, timeout_ms)
+
+    def header(self, root: str) -> Header:
+        """Gives the signed header of the latest retained block with this root."""
+        return cast(Header, self._ask(f"/v1/blocks/{root}/header"))
+
+    def custody(self, root: str) -> Custody:
+        """Lists the chunks that the node has acknowledged."""
+        return cast(Custody, self._ask(f"/v1/blocks/{root}/custody"))
+
+    def chunk(self, root: str, index: int) -> Chunk:
+        """Gives one chunk and its proof, from the node's own disk."""
+        return cast(Chunk, self._ask(f"/v1/blocks/{root}/chunks/{index}"))
+
+    def evidence(self, root: str, timeout_ms: int = 2000) -> bytes:
+        """Gives the proof that a root is invalid, for `swell verify evidence`."""
+        path = f"/v1/blocks/{root}/evidence?timeout_ms={timeout_ms}"
+        return self._call("GET", path, wait_ms=timeout_ms)
+
+    def explain(self, root: str) -> list[dict[str, Any]]:
+        """Says where a block's time went, for each retained slot that has the root."""
+        return list(self._ask(f"/v1/blocks/{root}/explain"))
+
+    def explain_slot(self, slot: int) -> list[dict[str, Any]]:
+        """Says where the time went, for each block of a slot."""
+        return list(self._ask(f"/v1/slots/{slot}/explain"))
+
+    def status(self) -> Status:
+        """Says what the node knows and is doing."""
+        return cast(Status, self._ask("/v1/status"))
+
+    def drain(self) -> DrainStatus:
+        """Begins a drain. Poll `drain_status` until the disk is safe to wipe."""
+        return cast(DrainStatus, self._ask("/v1/drain", "POST"))
+
+    def drain_status(self) -> DrainStatus:
+        """Says how far a drain has come."""
+        return cast(DrainStatus, self._ask("/v1/drain"))
+
+    def cancel_drain(self) -> DrainStatus:
+        """Has the node confirm blocks again."""
+        return cast(DrainStatus, self._ask("/v1/drain", "DELETE"))
+
+    def wait_alive(self, timeout_s: float = 60.0) -> None:
+        """Returns once the node answers."""
+        insist(timeout_s, lambda: self._transport.call("GET", "/healthz", None, {}, 0))
+
+    def wait_ready(self, timeout_s: float = 60.0) -> None:
+        """Returns once the node is ready."""
+        insist(timeout_s, lambda: self._transport.call("GET", "/readyz", None, {}, 0))
+
+    def metrics(self) -> str:
+        """Gives the text that Prometheus scrapes."""
+        return self._call("GET", "/metrics").decode()
+
+    def events(self, after: str = "") -> Iterator[Event]:
+        """Gives what happens from now on, or `after` the event with that id.
+
+        Events that are lost have one of the type "lagged" in their place. The end of the stream,
+        as when the node stops, raises ConnectionError.
+        """
+        return _read_events(*self._open_events(after, self.patience_s))
+
+    def follow(self, after: str = "") -> Iterator[Event]:
+        """Gives the same as `events`, but waits for a node that is away, and then goes on."""
+        connection, response = self._open_events(after, self.patience_s)
+        start = response.getheader("Swell-Event-ID", "")
+        return self._resume(_read_events(connection, response), start)
+
+    def _resume(self, events: Iterator[Event], last_id: str) -> Iterator[Event]:
+        while True:
+            try:
+                for event in events:
+                    last_id = event["id"]
+                    yield event
+            except ConnectionError:
+                time.sleep(RETRY_PAUSE_S)
+                events = _read_events(*self._open_events(last_id, math.inf))
+
+    def _open_events(self, after: str, patience_s: float) -> tuple[HTTPConnection, HTTPResponse]:
+        connection, headers = self._transport.connection(), {"Last-Event-ID": after}
+
+        def attempt() -> HTTPResponse:
+            connection.close()
+            begin = self._transport.begin
+            return begin(connection, "GET", "/v1/events", None, headers, KEEPALIVE_S)
+
+        return connection, insist(patience_s, attempt)
+
+    def _call(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+        wait_ms: int = 0,
+    ) -> bytes:
+        def attempt() -> bytes:
+            return self._transport.call(method, path, body, headers or {}, wait_ms / 1000)
+
+        return insist(self.patience_s, attempt)
+
+    def _ask(self, path: str, method: str = "GET") -> Any:
+        return json.loads(self._call(method, path))
+
+    def _tell(self, path: str, value: object) -> None:
+        self._call("POST", path, json.dumps(value).encode(), {"Content-Type": "application/json"})
+
+
+def _join(items: Iterable[bytes]) -> bytes:
+    return b"".join(len(item).to_bytes(4, "big") + item for item in items)
+
+
+def _read_events(connection: HTTPConnection, response: HTTPResponse) -> Iterator[Event]:
+    fields: dict[bytes, bytes] = {}
+    cause = None
+    with closing(connection), response:
+        try:
+            for line in response:
+                name, _, value = line.partition(b":")
+                fields[name] = value.strip()
+                if line == b"\n" and (data := fields.pop(b"data", None)):
+                    yield cast(Event, json.loads(data) | {"id": fields[b"id"].decode()})
+        except (OSError, HTTPException) as error:
+            cause = error
+    raise ConnectionError("the stream of events has ended; go on with `after`") from cause

@@ -1,0 +1,145 @@
+"""Connections to a node, and repeating the requests that may yet succeed."""
+
+import json
+import socket
+import ssl
+import time
+from collections.abc import Callable, Mapping
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from os import PathLike
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+Path = str | PathLike[str]
+T = TypeVar("T")
+
+RETRY_PAUSE_S = 0.1
+# A proxy gives 502 while its node is away.
+TRANSIENT_STATUSES = (408, 429, 502, 503)
+# A node may be silent this long beyond the wait that it was asked for.
+GRACE_S = 30.0
+MAX_IDLE_CONNECTIONS = 16
+
+
+class Refused(Exception):
+    """The node said no. `error` is a word for programs, such as "invalid" or "out_of_turn"."""
+
+    def __init__(self, status: int, error: str, message: str) -> None:
+        super().__init__(status, error, message)
+        self.status, self.error, self.message = status, error, message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+class UnixConnection(HTTPConnection):
+    def __init__(self, path: str) -> None:
+        super().__init__("localhost")
+        self.path = path
+
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(self.timeout)
+        self.sock.connect(self.path)
+
+
+def is_transient(error: Exception) -> bool:
+    """True if the same request may succeed later. Waiting mends no certificate or wrong port."""
+    if isinstance(error, Refused):
+        return error.status in TRANSIENT_STATUSES
+    if isinstance(error, ssl.SSLError):
+        return isinstance(error, ssl.SSLEOFError | ssl.SSLSyscallError | ssl.SSLZeroReturnError)
+    return isinstance(error, OSError | HTTPException)
+
+
+def insist(patience_s: float, attempt: Callable[[], T]) -> T:
+    """Repeats `attempt` after each transient failure, for so long from the first."""
+    deadline = None
+    while True:
+        try:
+            return attempt()
+        except Exception as error:
+            deadline = deadline or time.monotonic() + patience_s
+            if not is_transient(error) or time.monotonic() >= deadline:
+                raise
+        time.sleep(RETRY_PAUSE_S)
+
+
+class Transport:
+    """Makes requests to one node. It uses no proxy, which would see the token."""
+
+    def __init__(self, api: str, token: str, ca_file: Path | None) -> None:
+        self.url = urlsplit(api if "://" in api or api.startswith("unix:") else f"http://{api}")
+        if self.url.scheme not in ("http", "https", "unix"):
+            raise ValueError("write HOST:PORT, https://HOST:PORT or unix:PATH")
+        if ca_file is not None and self.url.scheme != "https":
+            raise ValueError("a certificate has no effect without TLS; write https://HOST:PORT")
+        is_tls = self.url.scheme == "https"
+        self.tls = ssl.create_default_context(cafile=ca_file) if is_tls else None
+        self.prefix = "" if self.url.scheme == "unix" else self.url.path.rstrip("/")
+        self.authorization = {"Authorization": f"Bearer {token}"}
+        self.idle: list[HTTPConnection] = []
+
+    def connection(self) -> HTTPConnection:
+        if self.url.scheme == "unix":
+            return UnixConnection(self.url.netloc + self.url.path)
+        if self.tls:
+            return HTTPSConnection(self.url.netloc, context=self.tls)
+        return HTTPConnection(self.url.netloc)
+
+    def begin(
+        self,
+        connection: HTTPConnection,
+        method: str,
+        path: str,
+        body: bytes | None,
+        headers: Mapping[str, str],
+        wait_s: float,
+    ) -> HTTPResponse:
+        """Gives a successful response, whose body is yet to be read."""
+        connection.timeout = wait_s + GRACE_S
+        if connection.sock:
+            connection.sock.settimeout(connection.timeout)
+        connection.request(method, self.prefix + path, body, {**headers, **self.authorization})
+        response = connection.getresponse()
+        if response.status < 300:
+            return response
+        try:
+            problem = json.loads(response.read())
+            refusal = Refused(response.status, problem["error"], problem["message"])
+        except (ValueError, KeyError, TypeError):
+            refusal = Refused(response.status, "unknown", f"{response.status} {response.reason}")
+        raise refusal
+
+    def call(
+        self, method: str, path: str, body: bytes | None, headers: Mapping[str, str], wait_s: float
+    ) -> bytes:
+        """Gives the whole of a successful answer."""
+        while True:
+            try:
+                connection, was_idle = self.idle.pop(), True
+            except IndexError:
+                connection, was_idle = self.connection(), False
+            is_sound = False
+            try:
+                answer = self.begin(connection, method, path, body, headers, wait_s).read()
+                is_sound = True
+                return answer
+            except Refused as refusal:
+                # The node may close a connection on which it has refused a body.
+                is_sound = not body and refusal.error != "unknown"
+                raise
+            except (ConnectionError, ssl.SSLEOFError):
+                # The node may have closed it while it was idle.
+                if not was_idle:
+                    raise
+            finally:
+                if is_sound and len(self.idle) < MAX_IDLE_CONNECTIONS:
+                    self.idle.append(connection)
+                else:
+                    connection.close()
+
+    def close(self) -> None:
+        idle, self.idle = self.idle, []
+        for connection in idle:
+            connection.close()

@@ -1,0 +1,143 @@
+"""The API's JSON. Roots, keys and other bytes are in hex."""
+
+from typing import Any, NotRequired, TypedDict
+
+
+class Validator(TypedDict):
+    """One entry of a validator set. One with no address can only dial out."""
+
+    key: str
+    stake: int
+    address: NotRequired[str]
+    region: NotRequired[str]
+
+
+class ValidatorSet(TypedDict):
+    """Who validates from `first_slot` on. Without a schedule, turns are drawn by stake."""
+
+    first_slot: int
+    seed: str
+    validators: list[Validator]
+    last_slot: NotRequired[int]
+    schedule: NotRequired[list[int]]
+    slots_per_turn: NotRequired[int]
+    told_proposers: NotRequired[bool]
+
+
+class Header(TypedDict):
+    """A block's commitment, signed by its proposer."""
+
+    slot: int
+    root: str
+    block_bytes: int
+    tree: str
+    proposer: str
+    signature: str
+
+
+class Receipt(TypedDict):
+    """A validator's word that these ranges of chunks, each without its end, are on its disk."""
+
+    signer: str
+    chunks: list[list[int]]
+    signature: str
+
+
+class Certificate(TypedDict):
+    """Shows that a block can be rebuilt without its proposer, even if `margin` signers fail."""
+
+    header: Header
+    margin: int
+    receipts: list[Receipt]
+
+
+class Published(TypedDict):
+    """A block on its way. The certificate and the stakes are there once it is dispersed."""
+
+    slot: int
+    root: str
+    block_bytes: int
+    k: int
+    n: int
+    certificate: NotRequired[Certificate]
+    signed_stake: NotRequired[int]
+    total_stake: NotRequired[int]
+
+
+class Custody(TypedDict):
+    """The chunks of a root that a node has acknowledged."""
+
+    root: str
+    slot: int | None
+    chunks: list[int]
+
+
+class Chunk(TypedDict):
+    """All that it takes to check one chunk against its root."""
+
+    root: str
+    block_bytes: int
+    tree: str
+    index: int
+    group: int
+    chunk: str
+    proof: str
+
+
+class DrainStatus(TypedDict):
+    """How far a drain has come, and the roots that it still waits for."""
+
+    draining: bool
+    safe_to_wipe: bool
+    roots: list[str]
+
+
+class Block(TypedDict):
+    """How far one block has come at a node."""
+
+    slot: int | None
+    root: str
+    block_bytes: int
+    state: str
+    verdict_ms: float | None
+    custody_chunks: int
+
+
+class Status(TypedDict):
+    """What a chain needs of a node's status. The dictionary has the operator's fields too."""
+
+    key: str
+    slot: int
+    epoch: int
+    validators: int
+    ready: bool
+    standby: bool
+    safe_to_wipe: bool
+    next_turn: int | None
+    next_turn_in_ms: int | None
+    max_block_bytes: int
+    up_mbps: float
+    down_mbps: float
+    followers: int
+    blocks: list[Block]
+    items: dict[str, Any]
+    counters: dict[str, Any]
+
+
+class Event(TypedDict):
+    """Something that happened at a node. /openapi.json says which fields each type has."""
+
+    type: str
+    id: str
+    slot: NotRequired[int | None]
+    root: NotRequired[str]
+    block_bytes: NotRequired[int]
+    proposer: NotRequired[str]
+    first_chunk_ms: NotRequired[float]
+    last_chunk_ms: NotRequired[float]
+    verdict_ms: NotRequired[float]
+    valid: NotRequired[bool]
+    receipt: NotRequired[Receipt]
+    receipt_slot: NotRequired[int]
+    headers: NotRequired[list[Header]]
+    missed: NotRequired[int]
