@@ -7,12 +7,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use commonware_consensus::{Automaton, CertifiableAutomaton, Viewable};
+use commonware_cryptography::blake3::Digest;
 use swell_codec::Encoded;
+use swell_node::Root;
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Swarm, Time, live};
+use swell_simplex::Archive;
+use tokio::sync::oneshot;
+
+use crate::ledger::{Entry, Log};
 
 /// What it sends in the place of a block.
-pub fn encode(block: Bytes) -> Encoded {
+fn encode(block: Bytes) -> Encoded {
     let honest = swell_codec::encode(block).expect("the node has taken this block");
     let layout = honest.commitment().layout();
     let mut chunks: Vec<_> = (0..layout.n()).map(|i| honest.chunk(i).bytes().clone()).collect();
@@ -68,3 +75,35 @@ impl Engine for Crooked {
         &self.swarm
     }
 }
+
+/// An honest automaton. At a crooked validator, its proposals are swapped for the roots that are sent.
+#[derive(Clone)]
+pub struct Proposer<A> {
+    pub honest: A,
+    /// Only a crooked validator has these.
+    pub crooked: Option<(Archive, Log)>,
+}
+
+impl<A: Automaton<Digest = Digest, Context: Viewable + Send>> Automaton for Proposer<A> {
+    type Context = A::Context;
+    type Digest = Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
+        let (view, honest) = (context.view().get(), self.honest.propose(context).await);
+        let Some((archive, log)) = self.crooked.clone() else { return honest };
+        let (sender, swapped) = oneshot::channel();
+        tokio::spawn(async move {
+            let block = archive.get(Root::from_bytes(honest.await.ok()?.0)).await.ok()??;
+            let root = encode(block).commitment().root();
+            log.write(&Entry::Poisoned { view, root });
+            sender.send(Digest(*root.as_bytes())).ok()
+        });
+        swapped
+    }
+
+    async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
+        self.honest.verify(context, payload).await
+    }
+}
+
+impl<A: Automaton<Digest = Digest, Context: Viewable + Send>> CertifiableAutomaton for Proposer<A> {}

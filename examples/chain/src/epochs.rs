@@ -1,4 +1,4 @@
-//! Gives Swell each epoch's validator set, and begins its slots.
+//! Gives Swell each epoch's validator set.
 //!
 //! Every set names its last slot, so a node that has missed one signs nothing until it has it. This chain's
 //! validators never change. A real one would read each epoch's from its state.
@@ -32,13 +32,13 @@ impl Epochs {
         Self { node, validators: validators.into(), next: Mutex::new(1).into() }
     }
 
-    /// Begins a view's slot, once Swell has the sets of its epoch and of those on either side.
-    pub async fn begin(&self, view: Slot) -> Result<()> {
+    /// Returns once Swell has the sets of a view's epoch and of those on either side.
+    pub async fn give_sets_around(&self, view: Slot) -> Result<()> {
         let (current, mut next) = (view / VIEWS_PER_EPOCH, self.next.lock().await);
         for epoch in current.saturating_sub(1).max(*next)..=current + 1 {
             self.node.set_validators(set_of(&self.validators, epoch)).await?;
             *next = epoch + 1;
         }
-        Ok(self.node.advance_slot(view).await?)
+        Ok(())
     }
 }

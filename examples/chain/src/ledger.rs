@@ -9,19 +9,14 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use bytes::Bytes;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use swell_node::{Answer, Node, Root};
+use swell_node::{Node, Root};
+use swell_simplex::{Archive, Place};
 use tokio::sync::watch;
 
-use crate::archive::{Archive, sync_name};
-use crate::block::{GENESIS, Place};
-
-/// The operator is told this often that the ledger waits for a block.
-const PATIENCE: Duration = Duration::from_secs(20);
+use crate::block::GENESIS;
 
 /// A finalised block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +80,7 @@ impl Log {
         file.read_to_end(&mut text)?;
         let (entries, length) = parse(&text);
         file.set_len(length as u64)?;
-        sync_name(path)?;
+        File::open(path.parent().context("a log is in a folder")?)?.sync_all()?;
         Ok((Self(Arc::new(file)), entries))
     }
 
@@ -137,11 +132,10 @@ pub async fn follow(
         let tip = *tips.wait_for(|tip| tip.view > last.view).await?;
         let (mut root, mut newest_first) = (tip.root, Vec::new());
         while root != last.root {
-            let block = obtain(&node, &archive, root).await?;
-            let Place { view, parent } =
-                Place::of(&block).filter(|place| place.view > last.view).with_context(|| {
-                    format!("{root} is finalised and does not extend this chain")
-                })?;
+            let block = archive.obtain(&node, root).await.map_err(anyhow::Error::from_boxed)?;
+            let (Place { slot: view, parent }, _) = Place::split(block.clone())
+                .filter(|(place, _)| place.slot > last.view)
+                .with_context(|| format!("{root} is finalised and does not extend this chain"))?;
             let blake3 = blake3::hash(&block).to_string();
             newest_first.push(Entry::Finalised { view, root, bytes: block.len(), blake3 });
             root = parent;
@@ -149,24 +143,5 @@ pub async fn follow(
         newest_first.iter().rev().for_each(|entry| log.write(entry));
         log.sync().await?;
         last = tip;
-    }
-}
-
-/// Gives a finalised block, which is then in the archive.
-async fn obtain(node: &Node, archive: &Archive, root: Root) -> Result<Bytes> {
-    loop {
-        if let Some(block) = archive.get(root).await? {
-            return Ok(block);
-        }
-        match tokio::time::timeout(PATIENCE, node.verdict(root)).await {
-            Ok(answer) => {
-                let Answer::Available(block) = answer? else {
-                    bail!("{root} is finalised and invalid, so over a third of the validators lie");
-                };
-                archive.keep(root, block.clone()).await?;
-                return Ok(block);
-            }
-            Err(_) => tracing::warn!(%root, "the ledger waits for a block that no peer has given"),
-        }
     }
 }

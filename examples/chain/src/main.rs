@@ -2,16 +2,14 @@
 //!
 //! | module | its part |
 //! |---|---|
-//! | `application` | **start here**: proposing and voting, on a Swell node |
+//! | `application` | **start here**: making and judging blocks, for the crate `swell-simplex` |
 //! | `mempool` | gossiping transactions, and telling Swell of them so that they need not travel twice |
 //! | `ledger` | following finalised roots back through their blocks, and writing them down |
-//! | `archive` | keeping blocks on disk before a vote, and supplying those that Swell has let go |
 //! | `validator` | one process: it starts a node and a consensus engine |
 //! | `block` | what a block is |
 //! | `demonstration`, `crooked` | the other processes, a crash, and a validator that lies |
 
 mod application;
-mod archive;
 mod block;
 mod crooked;
 mod demonstration;

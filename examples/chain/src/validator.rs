@@ -5,13 +5,12 @@
 //! or delayed.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
-use commonware_consensus::simplex::elector::{Config as _, RoundRobin};
+use commonware_consensus::simplex::elector::{Config as _, RoundRobin, RoundRobinElector};
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
@@ -29,14 +28,14 @@ use commonware_utils::{NZDuration, NZU16, NZU32, NZUsize};
 use nix::sys::signal::Signal;
 use swell_lab::chain::Chain;
 use swell_lab::testnet::wiring::Wiring;
-use swell_node::{Builder, Node, Roster, SecretKey, Turns, ValidatorSet};
+use swell_node::{Builder, Node, Roster, SecretKey, ValidatorSet};
+use swell_simplex::{Adapter, Archive, Leaders, Slots};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::application::{Application, Leaders};
-use crate::archive::Archive;
+use crate::application::Application;
 use crate::block::GENESIS;
-use crate::crooked::Crooked;
+use crate::crooked::{Crooked, Proposer};
 use crate::epochs::{self, Epochs};
 use crate::ledger::{self, Log};
 use crate::mempool::Mempool;
@@ -102,10 +101,8 @@ pub fn run(args: Args) -> Result<()> {
         node: node.clone(),
         epochs,
         mempool: Mempool::new((!args.plain).then(|| node.clone()), wiring.plan().max_block_bytes()),
-        archive: archive.clone(),
         block_time: wiring.plan().slot_length(),
         proposed_at: watch::Sender::new(Instant::now()),
-        is_crooked: args.crooked,
         log: log.clone(),
         tip,
     };
@@ -113,9 +110,13 @@ pub fn run(args: Args) -> Result<()> {
         .with_storage_directory(home(&args.dir, args.index).join("simplex"))
         .with_catch_panics(false);
     runtime::Runner::new(config).start(async |context| {
-        let simplex = start_simplex(context, &wiring, args.index, participants, application)?;
+        let mempool = application.mempool.clone();
+        let honest = Adapter::new(node.clone(), archive.clone(), Slots::genesis(), application);
+        let proposer =
+            Proposer { honest, crooked: args.crooked.then(|| (archive.clone(), log.clone())) };
+        let simplex = start_simplex(context, &wiring, args.index, participants, mempool, proposer)?;
         tokio::select! {
-            result = archive.clone().serve(node.clone()) => result,
+            result = archive.clone().serve(node.clone()) => bail!("the node stopped: {result:?}"),
             result = ledger::follow(node, archive, log, last, tips) => result,
             _ = simplex => bail!("the consensus engine stopped"),
         }
@@ -131,9 +132,9 @@ fn start_swell(
     let (plan, index) = (wiring.plan(), args.index);
     let entry = |v| Chain::validator(plan, v, wiring.address(v).to_string());
     let roster = Roster::new(in_turn(wiring).into_iter().map(entry).collect())?;
-    let leaders = Leaders(Elector::default().build(participants));
+    let elector: RoundRobinElector<Scheme> = Elector::default().build(participants);
     let validators = ValidatorSet::new(0, roster, Chain::lane_seed(plan))
-        .taking(Turns::Computed(Arc::new(leaders)));
+        .taking(Leaders::turns(elector, Slots::genesis()));
     let key = SecretKey::from_bytes(plan.validators[index].key_seed);
     let data_dir = home(&args.dir, index).join("swell");
     let first_set = epochs::set_of(&validators, 0);
@@ -152,9 +153,10 @@ fn start_simplex(
     wiring: &Wiring,
     index: usize,
     participants: Set<PublicKey>,
-    application: Application,
+    mempool: Mempool,
+    proposer: Proposer<Adapter<Application, Scheme>>,
 ) -> Result<Handle<()>> {
-    let (me, block_time) = (signer(wiring, index), application.block_time);
+    let (me, block_time) = (signer(wiring, index), wiring.plan().slot_length());
     let handshake = Sake {
         signer: me.clone(),
         synchrony_bound: Duration::from_secs(5),
@@ -177,15 +179,15 @@ fn start_simplex(
     let [votes, certificates, repairs, gossip] =
         [0, 1, 2, 3].map(|channel| network.register(channel, Quota::per_second(NZU32!(128))));
     network.start();
-    tokio::spawn(application.mempool.clone().gossip(gossip, participants.len(), block_time));
+    tokio::spawn(mempool.gossip(gossip, participants.len(), block_time));
 
     let config = simplex::Config {
         scheme: Scheme::signer(CHAIN.as_bytes(), participants, me).context("not a validator")?,
         elector: Elector::default(),
         blocker: oracle,
-        automaton: application.clone(),
-        relay: application.clone(),
-        reporter: application,
+        relay: proposer.honest.clone(),
+        reporter: proposer.honest.clone(),
+        automaton: proposer,
         track_historical_votes: false,
         strategy: commonware_parallel::Sequential,
         partition: "votes".into(),

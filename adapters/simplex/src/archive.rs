@@ -2,18 +2,23 @@
 //!
 //! A vote is in Simplex's journal, and outlasts a crash. So its block must too, and for as long as it
 //! may yet be finalised. Swell's verdict comes before Swell's own save, and its custody ends after so
-//! many views, whether or not they finalise anything. A real chain would prune this store.
+//! many views, whether or not they finalise anything.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use anyhow::{Result, bail};
 use bytes::Bytes;
-use swell_node::{Error, Event, Node, Root};
+use swell_node::{Answer, Error, Event, Node, Root};
 use tokio::task::spawn_blocking;
 
+/// The operator is told this often that a finalised block has not come.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// A folder with the blocks that this validator has voted for or finalised. It grows until the chain
+/// [removes](Self::remove) some.
 #[derive(Clone)]
 pub struct Archive {
     folder: PathBuf,
@@ -22,9 +27,10 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// Makes the folder, if there is none.
     pub fn open(folder: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
-        sync_name(&folder)?;
+        sync_name(&std::path::absolute(&folder)?)?;
         Ok(Self { folder, writing: Arc::default() })
     }
 
@@ -64,8 +70,39 @@ impl Archive {
         Ok(block.ok())
     }
 
-    /// Gives Swell the blocks that peers look for, and that it does not have.
-    pub async fn serve(self, node: Node) -> Result<()> {
+    /// Gives a finalised block, from the archive or else from peers, for as long as that takes. It is then
+    /// in the archive.
+    pub async fn obtain(&self, node: &Node, root: Root) -> Result<Bytes, crate::Error> {
+        loop {
+            if let Some(block) = self.get(root).await? {
+                return Ok(block);
+            }
+            let Ok(answer) = tokio::time::timeout(PATIENCE, node.verdict(root)).await else {
+                tracing::warn!(%root, "no peer has given a finalised block");
+                continue;
+            };
+            let Answer::Available(block) = answer? else {
+                return Err(format!(
+                    "{root} is finalised and invalid, so over a third of the validators lie"
+                )
+                .into());
+            };
+            self.keep(root, block.clone()).await?;
+            return Ok(block);
+        }
+    }
+
+    /// Deletes a block: one that can never be finalised, or that no peer will need from this validator.
+    pub async fn remove(&self, root: Root) -> io::Result<()> {
+        let path = self.folder.join(root.to_string());
+        match spawn_blocking(move || fs::remove_file(path)).await? {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Gives Swell the blocks that peers look for, and that it does not have, until the node stops.
+    pub async fn serve(self, node: Node) -> io::Result<()> {
         let mut events = node.events();
         while let Some(event) = events.next().await {
             if let Event::Wanted { root } = event
@@ -77,11 +114,11 @@ impl Archive {
                 tracing::warn!(%root, %error, "a block was not supplied");
             }
         }
-        bail!("the node stopped")
+        Ok(())
     }
 }
 
 /// Makes a new file's name last through a loss of power.
-pub fn sync_name(path: &Path) -> io::Result<()> {
-    File::open(path.parent().expect("a validator's files are in its folder"))?.sync_all()
+fn sync_name(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
