@@ -36,6 +36,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## Chains and operators
 
+- [In the field](in-the-field.md): where entries are checked, TLS on a second address, and events that resume.
 - [What a real chain needed](chain-api.md), [rounds and old blocks](rounds-and-history.md), and [a chain on CometBFT](cometbft.md).
 - [Followers](followers.md): full nodes that get what validators can spare.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).
