@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use swell_node::{EpochFile, Turns, ValidatorSet};
 use swell_protocol::{
-    BYTES_PER_MBIT, ChainId, Config, Epoch, LinkRates, Listed, PublicKey, RETAINED_SLOTS, Schedule,
-    SecretKey, Slot, Validator,
+    BYTES_PER_MBIT, ChainId, Config, Epoch, LinkRates, Listed, ProposersPerSlot, PublicKey,
+    RETAINED_SLOTS, Schedule, SecretKey, Slot, Validator,
 };
 
 use crate::plan::{self, Plan, Slots};
@@ -29,7 +29,11 @@ struct Veiled {
 
 impl Schedule for Veiled {
     fn proposer(&self, slot: Slot) -> Option<usize> {
-        self.turns.proposer(slot).filter(|_| slot <= self.last_named.load(Relaxed))
+        self.proposers(slot, 1).pop()
+    }
+
+    fn proposers(&self, slot: Slot, count: usize) -> Vec<usize> {
+        self.turns.proposers(slot, if slot <= self.last_named.load(Relaxed) { count } else { 0 })
     }
 }
 
@@ -68,8 +72,8 @@ impl Chain {
 
     fn scheduled(plan: &Plan, epoch: usize, address: impl Fn(usize) -> String) -> EpochFile {
         let plan::Epoch { first_slot, members, .. } = &plan.epochs[epoch];
-        let position = |slot| {
-            let proposer = plan.proposer_under(epoch, slot);
+        let position = |turn| {
+            let proposer = plan.proposer_under(epoch, turn);
             members.binary_search(&proposer).expect("a schedule names members")
         };
         let mut seed = Self::lane_seed(plan);
@@ -78,9 +82,13 @@ impl Chain {
             first_slot: *first_slot,
             last_slot: None,
             seed,
-            schedule: Some((0..plan.schedule.len() as Slot).map(position).collect()),
+            schedule: (!plan.everybody_proposes())
+                .then(|| (0..plan.schedule.len()).map(position).collect()),
             slots_per_turn: None,
             told_proposers: false,
+            proposers_per_slot: ProposersPerSlot::new(plan.proposers_per_slot as u16)
+                .filter(|_| !plan.everybody_proposes())
+                .unwrap_or(ProposersPerSlot::All),
             validators: members.iter().map(|&v| Self::validator(plan, v, address(v))).collect(),
         }
     }
@@ -118,11 +126,10 @@ impl Chain {
         &self.epochs[self.epochs.partition_point(|epoch| epoch.first_slot() <= slot) - 1]
     }
 
-    /// The proposer that the chain names as it begins a slot, if that is not known before.
-    pub fn told_proposer(plan: &Plan, slot: Slot) -> Option<PublicKey> {
-        let proposer =
-            plan.schedule.get(slot as usize).filter(|_| plan.node.slots == Slots::Rounds)?;
-        Some(SecretKey::from_bytes(plan.validators[*proposer].key_seed).public())
+    /// The proposers that the chain names as it begins a slot, if they are not known before.
+    pub fn told_proposers(plan: &Plan, slot: Slot) -> Vec<PublicKey> {
+        let turns = plan.turns(slot).filter(|_| plan.node.slots == Slots::Rounds);
+        Self::keys(plan, turns.filter_map(|turn| plan.schedule.get(turn).copied()))
     }
 
     /// The keys of these nodes.

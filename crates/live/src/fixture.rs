@@ -97,7 +97,13 @@ pub fn receipt_by(signer: PeerId, header: &Header, epoch: &Epoch) -> SignedRecei
     let crate::Receipt { signer, signature, .. } =
         crate::Receipt::sign(&config.chain, &config.key, header.id(), first_k);
     let set = (epoch.first_slot(), epoch.fingerprint());
-    let mut receipt = SignedReceipt { signer, signature, set, set_signature: None };
+    let mut receipt = SignedReceipt {
+        signer,
+        signature,
+        set,
+        binding: crate::Binding::Slot,
+        set_signature: None,
+    };
     receipt.sign_set(&config.chain, &config.key, header.id());
     receipt
 }
@@ -133,6 +139,15 @@ impl Sample {
     /// The same root, as another slot's proposer signs it.
     pub fn signed_for(self, slot: Slot) -> Self {
         Self::of(slot, swell_codec::encode(self.encoded.block()).unwrap())
+    }
+
+    /// The same block, as this node signs it for a slot that a later epoch has given it.
+    pub fn mine_in(self, slot: Slot) -> Self {
+        let config = config(ME);
+        Self {
+            header: Header::sign(&config.chain, &config.key, slot, self.header.commitment),
+            ..self
+        }
     }
 
     pub fn of(slot: Slot, encoded: Encoded) -> Self {

@@ -31,6 +31,9 @@ pub enum Event {
         /// The block's root.
         #[cfg_attr(feature = "http", schema(value_type = String))]
         root: Root,
+        /// Who signed it.
+        #[cfg_attr(feature = "http", schema(value_type = String))]
+        proposer: PublicKey,
         /// Until the first checked chunk.
         first_chunk_ms: f64,
         /// Until the last chunk that was needed.
@@ -67,6 +70,9 @@ pub enum Event {
     Custody {
         /// The block's slot. There is none if it was fetched without its proposer's header.
         slot: Option<u64>,
+        /// The block's proposer, if it has a slot. The receipt signs this key too if the slot may have several.
+        #[cfg_attr(feature = "http", schema(value_type = Option<String>))]
+        proposer: Option<PublicKey>,
         /// The slot that the receipt is signed for: the block's, or else this node's when it fetched the block.
         receipt_slot: u64,
         /// The block's root.
@@ -111,28 +117,32 @@ impl Event {
         let ms = |span: Duration| span.as_micros() as f64 / 1e3;
         Some(match news {
             News::Announced(header, proposer) => {
-                let BlockId { slot, root } = header.id();
+                let BlockId { slot, root, .. } = header.id();
                 let block_bytes = header.commitment.layout().block_bytes();
                 Self::Announced { slot, root, block_bytes, proposer }
             }
-            News::Available(BlockId { slot, root }, timing) => Self::Available {
+            News::Available(BlockId { slot, proposer, root }, timing) => Self::Available {
                 slot,
+                proposer,
                 root,
                 first_chunk_ms: ms(timing.first_chunk),
                 last_chunk_ms: ms(timing.last_chunk),
                 verdict_ms: ms(timing.verdict),
             },
-            News::Invalid(BlockId { slot, root }) => Self::Invalid { slot, root },
+            News::Invalid(BlockId { slot, root, .. }) => Self::Invalid { slot, root },
             News::Verdict(root, valid) => Self::Verdict { root, valid },
-            News::Missing(BlockId { slot, root }) => Self::Missing { slot, root },
-            News::Custody { block: BlockId { slot, root }, has_header, receipt } => Self::Custody {
-                slot: has_header.then_some(slot),
-                receipt_slot: slot,
-                root,
-                receipt,
-            },
+            News::Missing(BlockId { slot, root, .. }) => Self::Missing { slot, root },
+            News::Custody { block: BlockId { slot, proposer, root }, has_header, receipt } => {
+                Self::Custody {
+                    proposer: has_header.then_some(proposer),
+                    slot: has_header.then_some(slot),
+                    receipt_slot: slot,
+                    root,
+                    receipt,
+                }
+            }
             News::Dispersed(certificate) => {
-                let BlockId { slot, root } = certificate.header.id();
+                let BlockId { slot, root, .. } = certificate.header.id();
                 Self::Dispersed { slot, root }
             }
             News::Equivocation(headers) => Self::Equivocation { slot: headers[0].slot, headers },

@@ -8,6 +8,7 @@ mod chain;
 mod drain;
 mod error;
 mod items;
+mod slots;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -26,6 +27,7 @@ use tokio::time::timeout_at;
 
 pub use self::drain::DrainStatus;
 pub use self::error::Error;
+pub use self::slots::{SlotBlock, SlotBlocks};
 use crate::driver::inbox::Mailer;
 use crate::driver::{Driver, FETCH_LEASE, SharedStock};
 use crate::items::Hint;
@@ -487,7 +489,7 @@ impl Node {
         self.ask(move |driver| driver.swarm().explain_root(root)).await
     }
 
-    /// The same for a slot's block. It has several if the proposer equivocated.
+    /// The same for a slot's blocks: one for each proposer, unless that has equivocated.
     pub async fn explain_slot(&self, slot: Slot) -> Result<Vec<Explanation>, Error> {
         self.ask(move |driver| driver.swarm().explain_slot(slot)).await
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 use swell_protocol::{
-    BadEntry, Calendar, Consecutive, Epoch, Listed, Roster, RosterError, Schedule, Slot,
-    StakeWeighted, Told, Validator,
+    BadEntry, Calendar, Consecutive, Epoch, Listed, ProposersPerSlot, Roster, RosterError,
+    Schedule, Slot, StakeWeighted, Told, Validator,
 };
 
 /// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
@@ -39,14 +39,16 @@ pub struct ValidatorSet {
     pub turns: Turns,
     /// How many slots a turn lasts. See [`with_slots_per_turn`](Self::with_slots_per_turn).
     pub slots_per_turn: NonZeroU64,
+    /// How many validators may publish in one slot.
+    pub proposers_per_slot: ProposersPerSlot,
 }
 
-/// How each slot's proposer is chosen.
+/// How each slot's proposers are chosen.
 #[derive(Clone, Debug)]
 pub enum Turns {
-    /// Drawn from the set's seed, in proportion to stake.
+    /// Drawn from the set's seed, in proportion to stake. No validator is drawn twice for one slot.
     ByStake,
-    /// Positions in the roster: slot `s` takes entry `s`, and the list repeats.
+    /// Positions in the roster: each slot takes the next entry for each of its proposers, and the list repeats.
     Listed(Vec<usize>),
     /// By the chain's own code. That cannot be written to disk, so a restarted node must be given
     /// such a set again.
@@ -59,7 +61,22 @@ impl ValidatorSet {
     /// A set whose proposers are drawn by stake.
     pub fn new(first_slot: Slot, roster: Roster, seed: [u8; 32]) -> Self {
         let (turns, slots_per_turn) = (Turns::ByStake, NonZeroU64::MIN);
-        Self { first_slot, last_slot: None, roster, seed, turns, slots_per_turn }
+        let proposers_per_slot = ProposersPerSlot::ONE;
+        Self {
+            first_slot,
+            last_slot: None,
+            roster,
+            seed,
+            turns,
+            slots_per_turn,
+            proposers_per_slot,
+        }
+    }
+
+    /// The same set, with several proposers in each slot. Each of them may publish one block there.
+    #[must_use]
+    pub fn with_proposers_per_slot(self, proposers_per_slot: ProposersPerSlot) -> Self {
+        Self { proposers_per_slot, ..self }
     }
 
     /// The same set, in which each proposer holds so many slots in a row. A turn begins at each multiple of
@@ -114,6 +131,14 @@ impl ValidatorSet {
         if self.last_slot.is_some_and(|last| !(self.first_slot..=MAX_SLOT).contains(&last)) {
             return Err(BadEpoch::LastSlot);
         }
+        let is_listed = matches!(self.turns, Turns::Listed(_));
+        match self.proposers_per_slot {
+            ProposersPerSlot::All if is_listed => return Err(BadEpoch::EverybodyListed),
+            ProposersPerSlot::Count(count) if count.get() > ProposersPerSlot::MAX_COUNT => {
+                return Err(BadEpoch::TooLarge);
+            }
+            _ => {}
+        }
         let last = validators.len() - 1;
         match &self.turns {
             Turns::Listed(turns) if turns.iter().max().is_none_or(|&position| position > last) => {
@@ -128,7 +153,11 @@ impl ValidatorSet {
 
     /// Checks that the rounds which never begin have no proposer. One could fill the disks with them.
     pub(crate) fn check_rounds(&self, calendar: Calendar) -> Result<(), BadEpoch> {
-        let has_every_slot = matches!(self.turns, Turns::ByStake | Turns::Listed(_));
+        let has_every_slot = match self.turns {
+            Turns::ByStake | Turns::Listed(_) => true,
+            Turns::Computed(_) => self.proposers_per_slot == ProposersPerSlot::All,
+            Turns::Told => false,
+        };
         if has_every_slot && calendar.span(1) > 1 { Err(BadEpoch::Rounds) } else { Ok(()) }
     }
 
@@ -140,7 +169,7 @@ impl ValidatorSet {
             Turns::Computed(_) => return None,
         };
         let validators = self.roster.validators().to_vec();
-        let Self { first_slot, last_slot, seed, .. } = *self;
+        let Self { first_slot, last_slot, seed, proposers_per_slot, .. } = *self;
         let told_proposers = matches!(self.turns, Turns::Told);
         let slots_per_turn = Some(self.slots_per_turn).filter(|slots| slots.get() > 1);
         Some(EpochFile {
@@ -150,6 +179,7 @@ impl ValidatorSet {
             schedule,
             slots_per_turn,
             told_proposers,
+            proposers_per_slot,
             validators,
         })
     }
@@ -157,7 +187,8 @@ impl ValidatorSet {
     /// Whether the two are the same, as far as can be told: code cannot be compared.
     pub(crate) fn matches(&self, other: &Self) -> bool {
         (self.first_slot, self.seed, &self.roster) == (other.first_slot, other.seed, &other.roster)
-            && self.last_slot == other.last_slot
+            && (self.last_slot, self.proposers_per_slot)
+                == (other.last_slot, other.proposers_per_slot)
             && self.written() == other.written()
     }
 
@@ -168,7 +199,10 @@ impl ValidatorSet {
             Vec::from_iter(set.roster.validators().iter().map(|it| (it.key, it.stake)))
         };
         let turns = |set: &Self| {
-            set.written().map(|it| (it.schedule, it.slots_per_turn, it.told_proposers))
+            (
+                set.proposers_per_slot,
+                set.written().map(|it| (it.schedule, it.slots_per_turn, it.told_proposers)),
+            )
         };
         self.first_slot > 0
             && (self.seed, self.last_slot, seats(self), turns(self))
@@ -184,7 +218,15 @@ impl ValidatorSet {
 
     /// The set with its lanes dealt, as the protocol takes it.
     pub fn into_epoch(self, previous: Option<&Epoch>) -> Epoch {
-        let Self { first_slot, last_slot, roster, seed, turns, slots_per_turn: slots } = self;
+        let Self {
+            first_slot,
+            last_slot,
+            roster,
+            seed,
+            turns,
+            slots_per_turn: slots,
+            proposers_per_slot,
+        } = self;
         let schedule: Arc<dyn Schedule> = match turns {
             Turns::ByStake => {
                 Arc::new(Consecutive { turns: StakeWeighted::new(&roster, seed), slots })
@@ -197,7 +239,9 @@ impl ValidatorSet {
             Some(previous) => previous.next(first_slot, roster, seed, schedule),
             None => Epoch::first(first_slot, roster, seed, schedule),
         };
-        last_slot.into_iter().fold(epoch, Epoch::ending_with)
+        last_slot
+            .into_iter()
+            .fold(epoch.with_proposers_per_slot(proposers_per_slot), Epoch::ending_with)
     }
 }
 
@@ -216,8 +260,8 @@ pub struct EpochFile {
     #[serde(serialize_with = "hex::serialize", deserialize_with = "read_seed")]
     #[cfg_attr(feature = "http", schema(value_type = String))]
     pub seed: [u8; 32],
-    /// Proposers, as positions in the list of validators: slot `s` takes entry `s`, and the list
-    /// repeats. Without it, proposers are drawn by stake.
+    /// Proposers, as positions in the list of validators: with `n` in a slot, slot `s` takes `n` entries from number
+    /// `s * n` on, and the list repeats. Without it, proposers are drawn by stake.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Vec<usize>>,
     /// Each proposer holds so many slots in a row, and slot `s` is in turn `s / slots_per_turn`. The default is 1.
@@ -227,6 +271,10 @@ pub struct EpochFile {
     /// There is no schedule at all: the chain names each slot's proposer to each node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub told_proposers: bool,
+    /// How many validators may publish in one slot: a number up to 256, or `"all"`. The default is 1.
+    #[serde(default, skip_serializing_if = "ProposersPerSlot::is_one")]
+    #[cfg_attr(feature = "http", schema(value_type = Value, example = 16))]
+    pub proposers_per_slot: ProposersPerSlot,
     /// Each with `key`, `address` and `stake`, and perhaps `region`. Link rates are not needed.
     #[cfg_attr(feature = "http", schema(value_type = Vec<Object>))]
     pub validators: Vec<Validator>,
@@ -267,6 +315,9 @@ pub enum BadEpoch {
     /// It says both that proposers are listed, and that they are told.
     #[error("the set has both a schedule and told_proposers; remove one")]
     TwoSchedules,
+    /// It lists proposers, although everybody is one.
+    #[error("the set has a schedule, and proposers_per_slot is \"all\"; remove one")]
+    EverybodyListed,
     /// It would give a proposer to rounds that never begin.
     #[error("with rounds_per_height, the chain must name the proposers; set told_proposers")]
     Rounds,
@@ -287,7 +338,7 @@ pub enum BadEpoch {
     /// Some part of it is beyond what a node takes.
     #[error(
         "the set is too large; give a first slot below 2^63, and at most {MAX_VALIDATORS} \
-         validators, {MAX_TURNS} turns, and {MAX_LABEL_BYTES} bytes for an address or a region"
+         validators, {MAX_TURNS} turns, 256 proposers in a slot, and {MAX_LABEL_BYTES} bytes for an address or a region"
     )]
     TooLarge,
 }
@@ -305,7 +356,12 @@ impl TryFrom<EpochFile> for ValidatorSet {
         let set =
             Self::new(file.first_slot, Roster::new(file.validators)?, file.seed).taking(turns);
         let slots_per_turn = file.slots_per_turn.unwrap_or(NonZeroU64::MIN);
-        let set = Self { last_slot: file.last_slot, slots_per_turn, ..set };
+        let set = Self {
+            last_slot: file.last_slot,
+            slots_per_turn,
+            proposers_per_slot: file.proposers_per_slot,
+            ..set
+        };
         set.check()?;
         Ok(set)
     }

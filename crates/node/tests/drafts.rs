@@ -59,7 +59,9 @@ fn is_assembled_in_time(block: Bytes, prepare: impl FnOnce(&mut Stock, &mut Stoc
         let encoded = swell_codec::encode(block.clone()).unwrap();
         let (chain, key) = (ChainId::named("test"), SecretKey::from_bytes([1; 32]));
         let header = Header::sign(&chain, &key, SLOT, encoded.commitment());
-        let hint = proposer.hint(SLOT, &block, [2; 16], 1e6).into_input(header.id());
+        let hint = proposer
+            .hint(SLOT, &block, [2; 16], 1e6)
+            .into_input(header.id().slot, header.id().root);
         let Some(Input::Live(Hint { recipe: Some(recipe), .. })) = hint else {
             panic!("no recipe")
         };

@@ -216,6 +216,7 @@ impl Network {
             schedule: set.schedule,
             slots_per_turn: None,
             told_proposers: false,
+            proposers_per_slot: Default::default(),
             validators,
         };
         for step in 0..count {

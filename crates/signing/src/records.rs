@@ -51,7 +51,7 @@ impl Records {
             self.insert([header; 2], members.slot());
             self.unsaved.get_or_insert(Unsaved { first_slot: header.slot, save_at: Time::NEVER });
             let is_in_turn = members.live_slots().contains(&header.slot)
-                && members.proposer(header.slot) == Some(header.proposer);
+                && members.is_proposer(header.slot, &header.proposer);
             self.save_within(now, if is_in_turn { LAZY_SAVE } else { URGENT_SAVE });
         }
         // Even a covered slot may be covered only by a merge that the disk lacks.

@@ -81,7 +81,7 @@ fn summary(out: &mut impl Write, it: &Explanation) -> io::Result<()> {
     writeln!(out, "slot      {slot}; {} in {} chunks", size(block.block_bytes), it.k)?;
     let own = if it.origin == Origin::Own { " (this validator)" } else { "" };
     let header = it.into_slot_ms.map(|ms| format!("; its header came {ms:.0} ms into the slot"));
-    match it.proposer {
+    match it.block.proposer {
         Some(key) => writeln!(out, "proposer  {key:.12}{own}{}", header.unwrap_or_default())?,
         None => writeln!(out, "proposer  unknown: this node has the block without its header")?,
     }

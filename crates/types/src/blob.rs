@@ -37,7 +37,6 @@ pub struct BlobHeader {
     id: BlockId,
     commitment: Commitment,
     content: Content,
-    proposer: PublicKey,
     signature: Signature,
 }
 
@@ -50,7 +49,8 @@ impl BlobHeader {
         commitment: Commitment,
         content: Content,
     ) -> Self {
-        let signature = key.sign(&chain.statement(KIND, name(slot, commitment, &content)));
+        let signature =
+            key.sign(&chain.statement(KIND, name(slot, key.public(), commitment, &content)));
         Self::from_parts(slot, commitment, content, key.public(), signature)
     }
 
@@ -62,12 +62,12 @@ impl BlobHeader {
         proposer: PublicKey,
         signature: Signature,
     ) -> Self {
-        Self { id: name(slot, commitment, &content), commitment, content, proposer, signature }
+        Self { id: name(slot, proposer, commitment, &content), commitment, content, signature }
     }
 
     /// Whether the key that it names signed it for `chain`. A recipe's block has its own signature.
     pub fn is_signed(&self, chain: &ChainId) -> bool {
-        self.proposer.signed(&chain.statement(KIND, self.id), &self.signature)
+        self.id.proposer.signed(&chain.statement(KIND, self.id), &self.signature)
     }
 
     /// The name by which messages refer to the blob. No block can have it.
@@ -87,7 +87,7 @@ impl BlobHeader {
 
     /// The key that it names as its signer.
     pub fn proposer(&self) -> PublicKey {
-        self.proposer
+        self.id.proposer
     }
 
     /// The proposer's signature over the blob's name.
@@ -97,13 +97,13 @@ impl BlobHeader {
 }
 
 /// A hash of all that the signature must bind, in a domain that no block's root is in.
-fn name(slot: Slot, commitment: Commitment, content: &Content) -> BlockId {
+fn name(slot: Slot, proposer: PublicKey, commitment: Commitment, content: &Content) -> BlockId {
     let mut hasher = blake3::Hasher::new_derive_key("swell 1 blob");
     hasher.update(commitment.root().as_bytes());
     if let Content::Recipe { block, parity } = content {
         hasher.update(block.commitment.root().as_bytes()).update(&parity.to_be_bytes());
     }
-    BlockId { slot, root: Root::from_bytes(*hasher.finalize().as_bytes()) }
+    BlockId { slot, proposer, root: Root::from_bytes(*hasher.finalize().as_bytes()) }
 }
 
 /// A recipe, as its proposer's driver hands it over.

@@ -13,7 +13,7 @@ const RETAINED_FOR: Duration = Duration::from_secs(600);
 /// Nodes may disagree by about this long over when a slot begins.
 const LEEWAY_MS: u64 = 3000;
 /// Shorter slots get no more leeway than these, which bounds the number of live blocks.
-const SHORTEST_SLOT_MS: u128 = 100;
+pub(crate) const SHORTEST_SLOT_MS: u128 = 50;
 
 /// One node's settings.
 #[derive(Clone, Debug)]

@@ -54,8 +54,10 @@ pub enum ProposerError {
     /// The key is not in its epoch's roster.
     #[error("that key is no validator in slot {0}; give the slot's validator set first")]
     Stranger(Slot),
-    /// The chain has named another.
-    #[error("slot {0} already has another proposer; use a later slot for another round")]
+    /// The chain has named as many others as the slot may have.
+    #[error(
+        "slot {0} already has another proposer, and no room for more; use a later slot for another round"
+    )]
     Taken(Slot),
     /// The chain has named tens of thousands for slots that have yet to end.
     #[error("too many proposers are named; name only those of slots that are near")]
@@ -76,6 +78,9 @@ pub enum AheadError {
         /// The node's current slot.
         current: Slot,
     },
+    /// Several proposers keep the links busy in every slot, so sending early would gain nothing.
+    #[error("slot {0} has several proposers, so no items go ahead; put them in the block")]
+    SeveralProposers(Slot),
     /// The slot's turn may be another's.
     #[error("this node lacks the validator set of slot {0}; give it that set")]
     LacksSet(Slot),

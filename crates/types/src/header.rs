@@ -1,5 +1,7 @@
 //! The proposer's signed statement that a root is its block for a slot.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use swell_codec::{Commitment, Root};
 
@@ -22,18 +24,20 @@ impl ChainId {
         Self(blake3::derive_key("swell 1 chain", name.as_bytes()))
     }
 
-    /// The start of every signed statement: its kind, the version, the chain and the block.
+    /// The start of every signed statement: its kind, the version, the chain, the slot and the root.
     pub fn statement(&self, kind: &[u8], block: BlockId) -> Vec<u8> {
         [kind, &[0, STATEMENT_VERSION], &self.0, &block.slot.to_be_bytes(), block.root.as_bytes()]
             .concat()
     }
 }
 
-/// One publication. The same bytes in two slots share a root, but are two blocks.
+/// One publication. The same bytes in two slots, or from two proposers, share a root but are two blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
     /// When it was published.
     pub slot: Slot,
+    /// Who published it. A block that has no header has a key of zeros.
+    pub proposer: PublicKey,
     /// What was published.
     pub root: Root,
 }
@@ -41,7 +45,28 @@ pub struct BlockId {
 impl BlockId {
     /// The name of a root's chunks, whichever slots it was published for. Old blocks move under it.
     pub fn of_root(root: Root) -> Self {
-        Self { slot: Slot::MAX, root }
+        Self::unsigned(Slot::MAX, root)
+    }
+
+    /// The name of a root that is kept for `slot` without a proposer's header.
+    pub fn unsigned(slot: Slot, root: Root) -> Self {
+        Self { slot, proposer: PublicKey([0; 32]), root }
+    }
+
+    /// The range of the ids of all blocks in these slots.
+    pub fn in_slots(slots: RangeInclusive<Slot>) -> RangeInclusive<Self> {
+        let edge = |slot, byte| Self {
+            slot,
+            proposer: PublicKey([byte; 32]),
+            root: Root::from_bytes([byte; 32]),
+        };
+        edge(*slots.start(), 0)..=edge(*slots.end(), u8::MAX)
+    }
+
+    /// The range of the ids that have this block's slot and proposer, whatever their roots.
+    pub fn same_turn(self) -> RangeInclusive<Self> {
+        let edge = |byte| Self { root: Root::from_bytes([byte; 32]), ..self };
+        edge(0)..=edge(u8::MAX)
     }
 }
 
@@ -64,8 +89,9 @@ const KIND: &[u8] = b"swell header";
 impl Header {
     /// Signs a header. Signing two for one slot is equivocation.
     pub fn sign(chain: &ChainId, key: &SecretKey, slot: Slot, commitment: Commitment) -> Self {
-        let signature = key.sign(&chain.statement(KIND, BlockId { slot, root: commitment.root() }));
-        Self { slot, commitment, proposer: key.public(), signature }
+        let id = BlockId { slot, proposer: key.public(), root: commitment.root() };
+        let signature = key.sign(&chain.statement(KIND, id));
+        Self { slot, commitment, proposer: id.proposer, signature }
     }
 
     /// Whether `proposer` signed this header for `chain`.
@@ -76,7 +102,7 @@ impl Header {
 
     /// The block that it announces.
     pub fn id(&self) -> BlockId {
-        BlockId { slot: self.slot, root: self.commitment.root() }
+        BlockId { slot: self.slot, proposer: self.proposer, root: self.commitment.root() }
     }
 }
 
@@ -132,7 +158,7 @@ mod tests {
     #[test]
     fn a_statement_has_version_1_whatever_the_wire_has() {
         let root = swell_codec::encode(vec![1].into()).unwrap().commitment().root();
-        let statement = ChainId([7; 32]).statement(b"kind", BlockId { slot: 2, root });
+        let statement = ChainId([7; 32]).statement(b"kind", BlockId::unsigned(2, root));
         let expected = [&b"kind\x00\x01"[..], &[7; 32], &2u64.to_be_bytes(), root.as_bytes()];
         assert_eq!(statement, expected.concat());
     }

@@ -5,8 +5,9 @@
 //! must not see them change, such as a block in flight, keeps its own reference to an [`Epoch`].
 
 mod calendar;
+mod proposers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -14,12 +15,10 @@ use std::time::Duration;
 use swell_codec::Layout;
 
 pub use self::calendar::Calendar;
-use crate::{Config, Content, Epoch, IndexSet, PeerId, ProposerError, PublicKey};
+use self::proposers::Names;
+use crate::{Config, Content, Epoch, IndexSet, PeerId, PublicKey};
 use crate::{Slot, Time, Validator};
 
-/// The most proposers that are remembered: ten rounds for each of 100 ms heights in ten minutes. Then the
-/// oldest makes way, if its slot is past. Its block is kept, and can be fetched as one of a missed round can.
-const MAX_TOLD: usize = 1 << 16;
 /// Epochs that a chain has outrun stay only while there are at most so many in all. A driver takes
 /// only so many, and one that replays its history must not be refused the next.
 const MAX_WITH_OUTRUN: usize = 200;
@@ -30,7 +29,8 @@ pub const NEAR_ROUNDS: u64 = 16;
 /// A chain may decide the proposers of this many slots, from the current one on, at any moment.
 const NEAR_SLOTS: Slot = 3;
 /// How far ahead the next turn is looked for. One of 1,000 equal validators has no turn in so many
-/// slots once in 20,000 times, and drawing them all takes about one tick of the network thread.
+/// slots once in 20,000 times, and drawing them all takes about one tick of the network thread. With several
+/// proposers in a slot, as many draws cover fewer slots.
 const LOOKAHEAD: Slot = 10_000;
 /// Two slots of this length give a proposer the time to draw its whole sample.
 const AMPLE_SLOT: Duration = Duration::from_millis(1500);
@@ -57,7 +57,7 @@ pub struct Membership {
     /// The epochs that have retained or future slots, oldest first. There is at least one.
     epochs: Vec<Arc<Epoch>>,
     /// The proposers of the epochs that have no schedule.
-    told: BTreeMap<Slot, PublicKey>,
+    told: Names,
     slot: Slot,
     /// The slots that began last, from the current one back.
     recent: VecDeque<Slot>,
@@ -86,7 +86,7 @@ impl Membership {
             key,
             me: epoch.find(&key),
             epochs: vec![epoch],
-            told: BTreeMap::new(),
+            told: Names::default(),
             slot,
             recent: [slot].into(),
             outrun: None,
@@ -129,48 +129,9 @@ impl Membership {
         is_new
     }
 
-    /// Whether the chain may name this proposer. It cannot take a name back.
-    pub fn may_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
-        if slot < self.oldest_slot() { Ok(()) } else { self.check_name(slot, key) }
-    }
-
-    fn check_name(&self, slot: Slot, key: PublicKey) -> Result<(), ProposerError> {
-        let epoch = self.epoch_of(slot);
-        match self.proposer(slot) {
-            Some(known) if known == key => Ok(()),
-            _ if epoch.is_some_and(|epoch| !epoch.is_told()) => Err(ProposerError::Scheduled(slot)),
-            Some(_) => Err(ProposerError::Taken(slot)),
-            None if epoch.is_none_or(|epoch| epoch.find(&key).is_none()) => {
-                Err(ProposerError::Stranger(slot))
-            }
-            None if self.told.len() >= MAX_TOLD
-                && self.told.range(..self.slot).next().is_none() =>
-            {
-                Err(ProposerError::TooMany)
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Takes the chain's word on a proposer, and says whether that is news.
-    pub fn name(&mut self, slot: Slot, key: PublicKey) -> bool {
-        let reached = if self.has_seen_slot_begin { self.slot } else { self.earliest_slot };
-        let is_news = slot >= self.calendar.oldest(reached)
-            && self.is_untold(slot)
-            && self.check_name(slot, key).is_ok();
-        if is_news {
-            if self.told.len() >= MAX_TOLD {
-                self.told.pop_first();
-            }
-            self.told.insert(slot, key);
-            self.far_turn.take();
-        }
-        is_news
-    }
-
     /// Forgets the epochs that have no slot from `oldest` on, and the proposers before it.
     pub fn prune(&mut self, oldest: Slot) {
-        self.told = self.told.split_off(&oldest);
+        self.told.prune(oldest);
         let oldest = self.outrun.map_or(oldest, |outrun| outrun.min(oldest));
         self.epochs.drain(..self.position(oldest).unwrap_or(0));
     }
@@ -261,15 +222,18 @@ impl Membership {
                 || self.recent.iter().any(|begun| begun.abs_diff(slot) <= rounds))
     }
 
-    /// Whether such a blob of `slot` is kept. A slot may have many of items, and only one recipe.
+    /// Whether such a blob of `slot` is kept. A block may have one recipe. A sole proposer may also send items.
     pub fn has_use_for(&self, slot: Slot, blob: &Content) -> bool {
-        self.is_near(slot, if *blob == Content::Items { 1 } else { NEAR_ROUNDS })
+        match blob {
+            Content::Items => self.is_near(slot, 1) && !self.has_several_proposers(slot),
+            Content::Recipe { .. } => self.is_near(slot, NEAR_ROUNDS),
+        }
     }
 
     /// Whether a blob that was taken is still of use. A late epoch can give its slot to another key.
     pub fn still_wants(&self, blob: &crate::BlobHeader) -> bool {
         let slot = blob.id().slot;
-        self.has_use_for(slot, blob.content()) && self.proposer(slot) == Some(blob.proposer())
+        self.has_use_for(slot, blob.content()) && self.is_proposer(slot, &blob.proposer())
     }
 
     /// Whether items may be sent ahead for `slot`: this one, the next round, or the first of a coming
@@ -282,12 +246,6 @@ impl Membership {
         let firsts =
             (1..=crate::AHEAD_SLOTS).map(|heights| self.calendar.after(self.slot, heights));
         [self.slot, self.slot.saturating_add(1)].into_iter().chain(firsts)
-    }
-
-    /// Those who may send items now, or a block that is on time or a slot late.
-    pub fn near_proposers(&self) -> impl Iterator<Item = PeerId> {
-        let slots = self.open_slots().chain(self.slot.checked_sub(1));
-        slots.filter_map(|slot| self.epoch_of(slot)?.find(&self.proposer(slot)?))
     }
 
     /// Whether a block that is published now for `slot` is live at peers that are a slot apart.
@@ -411,44 +369,6 @@ impl Membership {
         self.epochs.iter().find_map(|epoch| Some(epoch.validator(peer)?.key))
     }
 
-    /// The key that may publish in `slot`, if one is known.
-    pub fn proposer(&self, slot: Slot) -> Option<PublicKey> {
-        let epoch = self.epoch_of(slot)?;
-        let told = || self.told.get(&slot).filter(|key| epoch.may_propose(slot, key)).copied();
-        epoch.proposer_key(slot).or_else(told)
-    }
-
-    /// Whether only the chain can say who has `slot`, and has not.
-    pub fn is_untold(&self, slot: Slot) -> bool {
-        self.epoch_of(slot).is_some_and(|epoch| epoch.is_told()) && self.proposer(slot).is_none()
-    }
-
-    /// The slot of a height that probably has its block: the last round that has begun, as far as
-    /// this node knows. There is none if the chain has named no proposer for that height.
-    pub fn last_round(&self, height: u64) -> Option<Slot> {
-        let rounds = self.calendar.until(self.calendar.span(height), 0);
-        let first = Some(*rounds.start()).filter(|&slot| !self.is_untold(slot));
-        self.told.range(rounds).next_back().map(|(&slot, _)| slot).or(first)
-    }
-
-    /// Those of these slots whose proposers the chain has named.
-    pub fn named(&self, slots: std::ops::RangeInclusive<Slot>) -> impl Iterator<Item = Slot> {
-        self.told.range(slots).map(|(&slot, _)| slot)
-    }
-
-    /// Whether `key` had `slot` by the schedule of any epoch that began no later. It may have
-    /// published before the next epoch was announced.
-    pub fn was_proposer(&self, slot: Slot, key: PublicKey) -> bool {
-        let mut begun = self.epochs.iter().filter(|epoch| epoch.first_slot() <= slot);
-        begun.any(|epoch| epoch.proposer_key(slot) == Some(key))
-            || self.told.get(&slot) == Some(&key)
-    }
-
-    /// True if this node is the proposer of `slot`.
-    pub fn is_my_slot(&self, slot: Slot) -> bool {
-        self.proposer(slot) == Some(self.key)
-    }
-
     /// The chunks of a block of `slot` that this node's lane keeps. Outside the roster it has none.
     pub fn duty(&self, slot: Slot, layout: Layout) -> IndexSet {
         let lanes = self.epoch_of(slot).map(|epoch| epoch.lanes());
@@ -499,8 +419,9 @@ impl Membership {
         let is_half_over = now - self.slot_began_at >= self.slot_duration / 2;
         let has_turn = |steps| self.calendar.following(self.slot, steps).into_iter().any(is_mine);
         let mut next = self.calendar.following(self.slot, 1).into_iter();
-        let is_next_named = next.any(|slot| self.proposer(slot).is_some());
-        if has_turn(is_half_over.into()) {
+        let is_next_named = next.any(|slot| self.has_slot(slot, &self.key).is_some());
+        // Several proposers cannot all stop relaying for their own blocks.
+        if has_turn(is_half_over.into()) && !self.current_epoch().has_several_proposers() {
             Turn::Next
         } else if (0..NEAR_SLOTS).any(has_turn) {
             Turn::Near
@@ -515,7 +436,8 @@ impl Membership {
     /// metrics can cause this call, so it looks far only once in a slot.
     pub fn next_turn(&self, used: impl Fn(Slot) -> bool) -> Option<Slot> {
         let near = self.slot.saturating_add(NEAR_SLOTS);
-        let far = self.slot.saturating_add(LOOKAHEAD);
+        let far = LOOKAHEAD / self.current_epoch().max_proposers() as Slot;
+        let far = near.max(self.slot.saturating_add(far));
         let first_in = |from, to| (from..to).find(|&slot| self.is_my_slot(slot) && !used(slot));
         first_in(self.slot, near).or_else(|| {
             // The far turn may have been used since it was found.
@@ -544,7 +466,7 @@ impl Membership {
 
     /// Panics if the state is inconsistent.
     pub fn check_invariants(&self) {
-        assert!(self.told.len() <= MAX_TOLD);
+        self.told.check_invariants();
         assert!(self.epochs.is_sorted_by(|a, b| a.first_slot() < b.first_slot()));
         assert!(self.epochs.iter().filter_map(|e| e.find(&self.key)).all(|me| Some(me) == self.me));
     }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::Weight;
+use crate::wire::wire_enum;
 use crate::{BlockId, ChainId, Epoch, Header, IndexSet, PeerId, PublicKey, SecretKey, Signature};
 
 /// A validator's word that these chunks are synced to its disk, and will be served for the retention.
@@ -18,30 +19,71 @@ pub struct Receipt {
     pub signer: PublicKey,
     /// Their indexes.
     pub chunks: IndexSet,
-    /// Over the version, the chain, the slot, the root and the indexes.
+    /// Over the version, the chain, the slot, the root and the indexes, and perhaps the [proposer](Binding).
     pub signature: Signature,
 }
 
-impl Receipt {
-    /// Signs a receipt.
-    pub fn sign(chain: &ChainId, key: &SecretKey, block: BlockId, chunks: IndexSet) -> Self {
-        let signature = key.sign(&statement(chain, block, &chunks));
-        Self { signer: key.public(), chunks, signature }
-    }
-
-    /// Whether the signer gave this receipt, for chunks that `header`'s block has.
-    pub fn is_valid(&self, chain: &ChainId, header: &Header) -> bool {
-        self.chunks.end() <= header.commitment.layout().n()
-            && self.signer.signed(&statement(chain, header.id(), &self.chunks), &self.signature)
+wire_enum! {
+    /// What a receipt says of its block's proposer. The validator set of the block's slot decides.
+    #[derive(Copy)]
+    pub enum Binding {
+        /// Nothing, since the slot has one proposer.
+        0 => Slot,
+        /// The proposer's key. Otherwise another proposer could sign the same root, and reuse the receipts.
+        1 => Proposer,
     }
 }
 
-fn statement(chain: &ChainId, block: BlockId, chunks: &IndexSet) -> Vec<u8> {
-    let mut statement = chain.statement(b"swell receipt", block);
-    for run in chunks.runs() {
-        statement.extend([run.start.to_be_bytes(), run.end.to_be_bytes()].as_flattened());
+impl Binding {
+    /// The binding of receipts in this validator set.
+    pub fn of(epoch: &Epoch) -> Self {
+        if epoch.has_several_proposers() { Self::Proposer } else { Self::Slot }
     }
-    statement
+
+    /// Signs a receipt.
+    pub fn sign(
+        self,
+        chain: &ChainId,
+        key: &SecretKey,
+        block: BlockId,
+        chunks: IndexSet,
+    ) -> Receipt {
+        let signature = key.sign(&self.statement(chain, block, &chunks));
+        Receipt { signer: key.public(), chunks, signature }
+    }
+
+    /// True if the signer gave this receipt, for chunks that `header`'s block has.
+    pub fn verifies(self, receipt: &Receipt, chain: &ChainId, header: &Header) -> bool {
+        let Receipt { signer, chunks, signature } = receipt;
+        chunks.end() <= header.commitment.layout().n()
+            && signer.signed(&self.statement(chain, header.id(), chunks), signature)
+    }
+
+    fn statement(self, chain: &ChainId, block: BlockId, chunks: &IndexSet) -> Vec<u8> {
+        let mut statement = match self {
+            Self::Slot => chain.statement(b"swell receipt", block),
+            Self::Proposer => {
+                [&chain.statement(b"swell proposer's receipt", block)[..], &block.proposer.0]
+                    .concat()
+            }
+        };
+        for run in chunks.runs() {
+            statement.extend([run.start.to_be_bytes(), run.end.to_be_bytes()].as_flattened());
+        }
+        statement
+    }
+}
+
+impl Receipt {
+    /// Signs a receipt for a slot that has one proposer. [`Binding::sign`] signs for any slot.
+    pub fn sign(chain: &ChainId, key: &SecretKey, block: BlockId, chunks: IndexSet) -> Self {
+        Binding::Slot.sign(chain, key, block, chunks)
+    }
+
+    /// Checks a receipt for a slot that has one proposer. [`Binding::verifies`] checks one for any slot.
+    pub fn is_valid(&self, chain: &ChainId, header: &Header) -> bool {
+        Binding::Slot.verifies(self, chain, header)
+    }
 }
 
 /// Receipts that show that a block can be rebuilt without its proposer.
@@ -111,7 +153,7 @@ impl Certificate {
         let mut seen = BTreeSet::from([proposer]);
         for receipt in &self.receipts {
             let counts = epoch.find(&receipt.signer).is_some() && seen.insert(receipt.signer);
-            if !counts || !receipt.is_valid(chain, &self.header) {
+            if !counts || !Binding::of(epoch).verifies(receipt, chain, &self.header) {
                 return Err(BadCertificate::Receipt(receipt.signer));
             }
             if receipt.chunks.len() < self.header.commitment.layout().k() {

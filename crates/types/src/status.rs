@@ -183,6 +183,9 @@ pub enum BlockState {
 pub struct BlockStatus {
     /// Its slot. There is none if it was supplied, or fetched without its proposer's header.
     pub slot: Option<Slot>,
+    /// The key that has signed its header, if it has a slot.
+    #[serde(default)]
+    pub proposer: Option<PublicKey>,
     /// Its root.
     pub root: Root,
     /// Its length.
@@ -195,4 +198,16 @@ pub struct BlockStatus {
     pub custody_chunks: u32,
     /// Wire bytes that this node has sent for it and its recipe: chunks, proofs and control.
     pub sent_bytes: u64,
+}
+
+impl BlockStatus {
+    /// The block's name. Without a header it is that of its root.
+    pub fn id(&self) -> crate::BlockId {
+        let (signed, root) = (self.slot.zip(self.proposer), self.root);
+        signed.map_or(crate::BlockId::of_root(root), |(slot, proposer)| crate::BlockId {
+            slot,
+            proposer,
+            root,
+        })
+    }
 }

@@ -250,6 +250,7 @@ impl Parts {
             // The chain will yet name the proposer of a later slot.
             header.slot <= *cx.members.live_slots().end()
                 && cx.members.is_untold(header.slot)
+                && !cx.members.is_proposer(header.slot, &header.proposer)
                 && facts.latest_slot < Some(header.slot)
         });
         if query.certificate.is_none() && (is_over_limit || is_unjudged) {

@@ -247,7 +247,7 @@ impl Keeper {
                 || (room > 0 && commitment.layout().block_bytes() <= cx.config.max_block_bytes);
             room -= usize::from(fits && entry.is_none());
             if !is_covered {
-                if !fits || self.is_full() || !self.take_on_trust(cx, key, root) {
+                if !fits || self.is_full(cx) || !self.take_on_trust(cx, key, root) {
                     continue;
                 }
                 let last_live = *cx.members.calendar().live(view.frontier(cx.members)).end();

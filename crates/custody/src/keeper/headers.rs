@@ -17,7 +17,7 @@ use crate::view::View;
 
 /// A proposer may put so many roots on every disk for one slot. The second proves that it equivocates.
 const ROOTS_PER_SLOT: usize = 2;
-/// With so many claims, the ledger takes only the headers of live slots.
+/// With so many claims, and three for each block that a retention can have, the ledger takes only the headers of live slots.
 const MAX_CLAIMS: usize = 1 << 18;
 
 impl Keeper {
@@ -69,8 +69,9 @@ impl Keeper {
         self.ledger.get(header.commitment.root()).is_some_and(|entry| entry.lease(key).is_some())
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.ledger.claim_count() >= MAX_CLAIMS
+    pub(super) fn is_full(&self, cx: &Cx) -> bool {
+        let blocks = cx.members.max_proposers() * cx.members.calendar().kept() as usize;
+        self.ledger.claim_count() >= MAX_CLAIMS.max(3 * blocks)
     }
 
     /// The accepted headers that the same key has signed for the same slot.
@@ -93,10 +94,10 @@ impl Keeper {
         } else if header.slot < cx.members.calendar().oldest(frontier) {
             Some(Dropped::StaleHeader)
         } else if header.slot > *live.end()
-            || cx.members.proposer(header.slot) != Some(header.proposer)
+            || !cx.members.is_proposer(header.slot, &header.proposer)
         {
             Some(Dropped::FutureHeader)
-        } else if self.is_full() && !live.contains(&header.slot) {
+        } else if self.is_full(cx) && !live.contains(&header.slot) {
             Some(Dropped::BareHeader)
         } else if !is_asked_for && self.rivals(header).len() >= ROOTS_PER_SLOT {
             Some(Dropped::ExtraRoot)
@@ -122,8 +123,8 @@ impl Keeper {
         let takes_part =
             is_follower(cx) || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
         let entry = self.ledger.get_mut(root).expect("it has just been claimed");
-        entry.unreported.retain(|&slot| slot >= cx.members.oldest_slot());
-        entry.unreported.insert(header.slot);
+        entry.unreported.retain(|block| block.slot >= cx.members.oldest_slot());
+        entry.unreported.insert(header.id());
         entry.is_verdict_due |= takes_part && header.slot >= self.repairing.first_attended_slot;
         self.repairing.on_ledger_changed();
         if header.proposer == cx.members.key() {
@@ -148,8 +149,7 @@ impl Keeper {
         let Some(entry) = self.ledger.get_mut(root) else { return };
         let Some(is_valid) = entry.is_valid else { return };
         entry.is_verdict_due = false;
-        for slot in std::mem::take(&mut entry.unreported) {
-            let block = BlockId { slot, root };
+        for block in std::mem::take(&mut entry.unreported) {
             cx.report(if is_valid {
                 Event::Available(block, timing)
             } else {
@@ -191,7 +191,7 @@ impl Keeper {
         let is_valid = matches!(verdict, Verdict::Available(_));
         if entry.is_valid.replace(is_valid).is_none() {
             entry.timing = timing;
-            if entry.unreported.range(cx.members.live_slots()).next().is_some() {
+            if entry.unreported.range(BlockId::in_slots(cx.members.live_slots())).next().is_some() {
                 self.expiry.on_live_block(cx.members.calendar().height(cx.members.slot()));
             }
             if entry.unreported.is_empty()

@@ -77,7 +77,7 @@ impl Keeper {
         if self.repairing.pins.has_due(cx.now) {
             let records = self.ledger.entries().filter_map(|entry| {
                 let slot = self.pin_term(cx.now, entry)?.slot.unwrap_or(Slot::MAX);
-                Some(BlockId { slot, root: entry.commitment.root() })
+                Some(BlockId::unsigned(slot, entry.commitment.root()))
             });
             let known = Digests::new(records.collect());
             self.repairing.pins.ask(cx, &mut self.pacer, &known);
@@ -137,11 +137,15 @@ impl Keeper {
 
     /// A block's header, and the milliseconds for which it is still owed.
     fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
-        let in_slot = self.ledger.in_slots(block.slot..block.slot.saturating_add(1));
-        let items = in_slot.filter_map(|(_, it)| Some((*it.signed()?, it.term(cx.now).left_ms)));
-        let proposer = cx.members.proposer(block.slot);
-        let items = items.filter(|(header, _)| header.id() == block);
-        items.max_by_key(|&(header, left_ms)| (Some(header.proposer) == proposer, left_ms))
+        let (entry, BlockId { slot, proposer, .. }) = (self.ledger.get(block.root)?, block);
+        let keys = [
+            ClaimKey::Published(slot, proposer),
+            ClaimKey::Copied(slot, proposer),
+            ClaimKey::Certified,
+        ];
+        let leases = keys.into_iter().filter_map(|key| entry.lease(key));
+        let items = leases.filter_map(|it| Some((*it.signed()?, it.term(cx.now).left_ms)));
+        items.filter(|(header, _)| header.id() == block).max_by_key(|&(_, left_ms)| left_ms)
     }
 
     pub(super) fn on_page(
@@ -234,8 +238,8 @@ impl Keeper {
         let slots = cx.members.oldest_slot()..=*cx.members.live_slots().end();
         let is_caught_up = view.is_caught_up(cx.members);
         let is_due = |it: &&Candidate| {
-            let (slot, signer) = (it.header.slot, Some(it.header.proposer));
-            (slots.contains(&slot) && cx.members.proposer(slot) == signer)
+            let slot = it.header.slot;
+            (slots.contains(&slot) && cx.members.is_proposer(slot, &it.header.proposer))
                 || (slot > *slots.end()
                     && is_caught_up
                     && self.ledger.get(it.header.id().root).is_none())
@@ -289,7 +293,7 @@ impl Keeper {
         let is_early = header.slot > *cx.members.live_slots().end();
         let may_be_behind =
             view.is_behind(cx.members) || (is_early && !view.is_caught_up(cx.members));
-        if is_copied || is_over || may_be_behind || is_for_others || self.is_full() {
+        if is_copied || is_over || may_be_behind || is_for_others || self.is_full(cx) {
             return false;
         }
         let is_justified = match support {

@@ -164,7 +164,7 @@ impl Keeper {
             let is_first = || entry.latest().next().is_some_and(|it| it.claim == lease.claim);
             match lease.claim {
                 _ if self.ledger.is_hidden(entry) => None,
-                Claim::Published { header } => Some((Some(header), row(entry, Some(header.slot)))),
+                Claim::Published { header } => Some((Some(header), row(entry, Some(header)))),
                 _ => (slot.is_none() && is_first()).then(|| (None, row(entry, None))),
             }
         });
@@ -208,9 +208,10 @@ impl Keeper {
     }
 }
 
-fn row(entry: &Entry, slot: Option<Slot>) -> BlockStatus {
+fn row(entry: &Entry, header: Option<Header>) -> BlockStatus {
     BlockStatus {
-        slot,
+        slot: header.map(|header| header.slot),
+        proposer: header.map(|header| header.proposer),
         root: entry.commitment.root(),
         block_bytes: entry.commitment.layout().block_bytes(),
         state: match entry.is_valid {

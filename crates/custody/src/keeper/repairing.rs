@@ -394,7 +394,7 @@ impl Keeper {
             let skips =
                 cx.config.slots_follow_clock && state.blocks.completed().contains_key(&peer);
             let after = last_expired.filter(|_| skips);
-            let after = after.map(|slot| BlockId { slot, root: Root::from_bytes([u8::MAX; 32]) });
+            let after = after.map(|slot| *BlockId::in_slots(slot..=slot).end());
             state.blocks.begin(cx.now, peer, after);
         }
         if !is_follower(cx) && cx.links.dial_budget > 0 {

@@ -270,10 +270,10 @@ impl Keeper {
             if let Some(slot) = synced.lease.claim.slot()
                 && (saved.contains(&synced.lease.claim) || nth + 1 == published.len())
             {
-                let (block, receipt) = synced.receipt(cx.config, slot);
+                let (block, receipt) = synced.receipt(cx, slot);
                 cx.report(Event::Custody { block, has_header: true, receipt: Box::new(receipt) });
             }
-            if let Some(receipt) = synced.whole_receipt(cx.config) {
+            if let Some(receipt) = synced.whole_receipt(cx) {
                 cx.command(Command::Receipt(Box::new(receipt)));
             }
         }
@@ -284,7 +284,7 @@ impl Keeper {
         });
         if let Some(synced) = fresh.filter(|_| has_gained && published.is_empty()) {
             let slot = synced.lease.claim.slot().unwrap_or(u64::MAX).min(cx.members.slot());
-            let (block, receipt) = synced.receipt(cx.config, slot);
+            let (block, receipt) = synced.receipt(cx, slot);
             cx.report(Event::Custody { block, has_header: false, receipt: Box::new(receipt) });
         }
     }
@@ -298,7 +298,9 @@ impl Keeper {
         let Some(entry) = self.ledger.get_mut(block.root).filter(|_| may_confirm) else { return };
         if IndexSet::from(0..entry.k()).is_subset(entry.held()) {
             self.after_look(cx, AfterLook::Receipt(block));
-        } else if is_overdue && entry.published_in(block.slot).next().is_some() {
+        } else if is_overdue
+            && entry.lease(ClaimKey::Published(block.slot, block.proposer)).is_some()
+        {
             entry.is_verdict_due = entry.is_valid != Some(false);
             self.review(cx, block.root);
         }
@@ -324,10 +326,8 @@ impl Keeper {
                 _ if !self.may_confirm(cx) => {}
                 AfterLook::Receipt(block) => {
                     let Some(entry) = self.ledger.get(block.root) else { continue };
-                    let synced = entry
-                        .published_in(block.slot)
-                        .filter_map(|it| entry.synced(it.claim.key()));
-                    for receipt in synced.filter_map(|synced| synced.whole_receipt(cx.config)) {
+                    let synced = entry.synced(ClaimKey::Published(block.slot, block.proposer));
+                    if let Some(receipt) = synced.and_then(|synced| synced.whole_receipt(cx)) {
                         cx.command(Command::Receipt(Box::new(receipt)));
                     }
                 }
@@ -440,7 +440,7 @@ impl Keeper {
         let headers = Vec::from_iter(headers);
         self.ledger.on_restored(cx.now, restored);
         let Some(entry) = self.ledger.get_mut(root) else { return };
-        let latest = headers.iter().map(|(header, _)| header.slot).max();
+        let latest = headers.iter().map(|(header, _)| header.id()).max();
         entry.unreported.extend(latest);
         self.expiry.on_restored();
         self.on_pin_restored(root);

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use swell_codec::Commitment;
 use swell_types::{
-    BlockId, Claim, ClaimKey, Config, Header, IndexSet, Membership, PublicKey, Receipt, Slot, Term,
-    Time, Timing,
+    Binding, BlockId, Claim, ClaimKey, Config, Header, IndexSet, Membership, PublicKey, Receipt,
+    Slot, Term, Time, Timing,
 };
 
 use super::Retention;
+use crate::cx::Cx;
 
 /// An idle chain publishes one root in thousands of slots. Only so many of the latest decide what is owed.
 const LATEST_HEADERS: usize = 8;
@@ -89,17 +90,24 @@ pub struct Synced<'a> {
 }
 
 impl Synced<'_> {
-    /// A receipt for all the synced chunks.
-    pub fn receipt(&self, config: &Config, slot: Slot) -> (BlockId, Receipt) {
-        let block = BlockId { slot, root: self.entry.commitment.root() };
-        (block, Receipt::sign(&config.chain, &config.key, block, self.entry.held.clone()))
+    /// A receipt for all the synced chunks. A claim with no accepted header counts for `slot`.
+    pub fn receipt(&self, cx: &Cx, slot: Slot) -> (BlockId, Receipt) {
+        self.sign(cx, slot, self.entry.held.clone())
     }
 
     /// The receipt that counts for a certificate. It needs an accepted header and the first k chunks.
-    pub fn whole_receipt(&self, config: &Config) -> Option<(Header, Receipt)> {
+    pub fn whole_receipt(&self, cx: &Cx) -> Option<(Header, Receipt)> {
         let (header, chunks) = (*self.lease.claim.header()?, IndexSet::from(0..self.entry.k()));
-        let is_whole = chunks.is_subset(&self.entry.held);
-        is_whole.then(|| (header, Receipt::sign(&config.chain, &config.key, header.id(), chunks)))
+        chunks.is_subset(&self.entry.held).then(|| (header, self.sign(cx, header.slot, chunks).1))
+    }
+
+    fn sign(&self, cx: &Cx, slot: Slot, chunks: IndexSet) -> (BlockId, Receipt) {
+        let header = self.lease.claim.header();
+        let block =
+            header.map_or(BlockId::unsigned(slot, self.entry.commitment.root()), Header::id);
+        let epoch = header.and(cx.members.epoch_of(slot));
+        let binding = epoch.map_or(Binding::Slot, |epoch| Binding::of(epoch));
+        (block, binding.sign(&cx.config.chain, &cx.config.key, block, chunks))
     }
 
     pub fn can_rebuild(&self) -> bool {
@@ -126,8 +134,8 @@ pub struct Entry {
     /// This process's verdict: true for available.
     pub is_valid: Option<bool>,
     pub timing: Timing,
-    /// The slots of accepted headers that have had no verdict event.
-    pub unreported: BTreeSet<Slot>,
+    /// The blocks of accepted headers that have had no verdict event.
+    pub unreported: BTreeSet<BlockId>,
     /// True if the node must reach a verdict even if nobody asks.
     pub is_verdict_due: bool,
 }
@@ -201,34 +209,26 @@ impl Entry {
         (!self.held.is_empty()).then_some(Synced { entry: self, lease })
     }
 
-    fn of_kind(
-        &self,
-        kind: fn(Slot, PublicKey) -> ClaimKey,
-        (first, last): (Slot, Slot),
-    ) -> impl Iterator<Item = &Lease> {
-        let keys = kind(first, PublicKey([0; 32]))..=kind(last, PublicKey([u8::MAX; 32]));
+    fn of_kind(&self, kind: fn(Slot, PublicKey) -> ClaimKey) -> impl Iterator<Item = &Lease> {
+        let keys = kind(0, PublicKey([0; 32]))..=kind(Slot::MAX, PublicKey([u8::MAX; 32]));
         self.leases.range(keys).rev().take(LATEST_HEADERS).map(|(_, lease)| lease)
-    }
-
-    /// The claims of accepted headers for one slot.
-    pub fn published_in(&self, slot: Slot) -> impl Iterator<Item = &Lease> {
-        self.of_kind(ClaimKey::Published, (slot, slot))
     }
 
     /// The latest claims of each kind.
     pub fn latest(&self) -> impl Iterator<Item = &Lease> {
         let single = [ClaimKey::Certified, ClaimKey::Pinned, ClaimKey::Adopted, ClaimKey::Fetched];
-        self.of_kind(ClaimKey::Published, (0, Slot::MAX))
-            .chain(self.of_kind(ClaimKey::Copied, (0, Slot::MAX)))
+        self.of_kind(ClaimKey::Published)
+            .chain(self.of_kind(ClaimKey::Copied))
             .chain(single.into_iter().filter_map(|key| self.lease(key)))
     }
 
     /// The latest header whose signer has its slot. A restart forgets named proposers, so an accepted
     /// header counts until its slot is known to be another's.
     pub fn header(&self, members: &Membership) -> Option<Header> {
-        let counts = |lease: &Lease, header: &Header| match members.proposer(header.slot) {
-            Some(proposer) => proposer == header.proposer,
-            None => lease.claim.header().is_some(),
+        let counts = |lease: &Lease, header: &Header| {
+            members
+                .has_slot(header.slot, &header.proposer)
+                .unwrap_or(lease.claim.header().is_some())
         };
         let headers =
             self.latest().filter_map(|it| it.signed().filter(|header| counts(it, header)));

@@ -48,5 +48,5 @@ pub fn is_own(config: &Config, given: &PinRecord) -> bool {
 
 /// A record's place in a list. Records with no slot come last.
 pub fn place(record: &PinRecord) -> BlockId {
-    BlockId { slot: record.term.slot.unwrap_or(Slot::MAX), root: record.commitment.root() }
+    BlockId::unsigned(record.term.slot.unwrap_or(Slot::MAX), record.commitment.root())
 }

@@ -22,11 +22,12 @@ impl Digests {
     pub fn new(mut items: Vec<BlockId>) -> Self {
         items.sort();
         items.dedup();
-        // A root is a hash already. The slot is mixed in, so that one root in different slots gives different sums.
+        // A root is a hash already. The slot and the proposer are mixed in, so that blocks with one root give different sums.
         let hash = |item: &BlockId| {
             let root = u128::from_le_bytes(*item.root.as_bytes().first_chunk().expect("32 bytes"));
             let mix = |value: u128| (value ^ (value >> 64)).wrapping_mul(root | 1);
-            mix(mix(mix(root ^ u128::from(item.slot))))
+            let proposer = u128::from_le_bytes(*item.proposer.0.first_chunk().expect("32 bytes"));
+            mix(mix(mix(root ^ u128::from(item.slot)) ^ proposer))
         };
         let mut sums = vec![0u128];
         items.iter().for_each(|item| sums.push(sums[sums.len() - 1].wrapping_add(hash(item))));
@@ -111,10 +112,8 @@ mod tests {
     fn every_difference_is_found_in_few_round_trips() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         for (count, slots) in [(0, 1), (1, 1), (100, 3), (100, 200), (20_000, u64::MAX)] {
-            let mut draw = || BlockId {
-                slot: rng.random_range(0..slots),
-                root: Root::from_bytes(rng.random()),
-            };
+            let mut draw =
+                || BlockId::unsigned(rng.random_range(0..slots), Root::from_bytes(rng.random()));
             let common = Vec::from_iter((0..count).map(|_| draw()));
             assert_eq!(reconcile(&common, &common), (Vec::new(), 1));
             for _ in 0..20 {

@@ -10,7 +10,7 @@ use swell_codec::Root;
 use swell_types::quorum::Weight;
 use swell_types::wire::List;
 use swell_types::wire::lookup::{Lookup, RECEIPTS_PER_PAGE};
-use swell_types::{Certificate, Header, PeerId, Receipt, Time};
+use swell_types::{Binding, Certificate, Header, PeerId, Receipt, Time};
 
 use crate::cx::Cx;
 
@@ -59,9 +59,9 @@ impl Download {
         let epoch = cx.members.epoch_of(header.slot)?;
         for receipt in page {
             let is_new = self.receipts.iter().all(|known| known.signer != receipt.signer);
-            epoch
-                .find(&receipt.signer)
-                .filter(|_| is_new && receipt.is_valid(&cx.config.chain, header))?;
+            epoch.find(&receipt.signer).filter(|_| {
+                is_new && Binding::of(epoch).verifies(receipt, &cx.config.chain, header)
+            })?;
             self.receipts.push(receipt.clone());
         }
         let signers = self.receipts.iter().filter_map(|receipt| epoch.find(&receipt.signer));

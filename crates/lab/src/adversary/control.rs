@@ -235,7 +235,7 @@ fn false_record(rng: &mut impl Rng) -> PinRecord {
 /// Signs for one of the liar's own retained turns. If it has had none, any retained slot will do.
 fn sign_for_past_turn(commitment: Commitment, role: &Role, rng: &mut impl Rng) -> Header {
     let retained = role.slot().saturating_sub(RETAINED_SLOTS)..=role.slot().saturating_sub(1);
-    let own = Vec::from_iter(retained.clone().filter(|&slot| role.proposer(slot) == Some(role.me)));
+    let own = Vec::from_iter(retained.clone().filter(|&slot| role.proposes(role.me, slot)));
     let slot = own.choose(rng).copied().unwrap_or_else(|| rng.random_range(retained));
     Header::sign(&role.chain.id, &role.key, slot, commitment)
 }

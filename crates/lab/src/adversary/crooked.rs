@@ -79,6 +79,7 @@ mod tests {
             for size_bytes in [0, 1, 2048, 2049, 45_056, 45_057, 100_000, 140_800] {
                 let conduct = Conduct::Inconsistent(flaw);
                 let block = Block {
+                    seat: 0,
                     superseded: false,
                     content: Default::default(),
                     items: None,

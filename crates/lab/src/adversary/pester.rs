@@ -13,7 +13,8 @@ use swell_codec::{Commitment, Root};
 use swell_protocol::wire::repair::{MAX_PAGES, Ranges, Repair, Topic};
 use swell_protocol::wire::{Hop, List, Message, Packet, Piece, PieceId, SignedReceipt};
 use swell_protocol::{
-    BlobHeader, BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm, Time,
+    Binding, BlobHeader, BlockId, Header, IndexSet, PeerId, RETAINED_SLOTS, Receipt, Slot, Swarm,
+    Time,
 };
 
 use super::control;
@@ -125,7 +126,7 @@ impl Pest {
         }
         self.known.truncate(REMEMBERED - 1);
         self.known.push_front(Known { header, captured: IndexSet::default() });
-        let proposer = role.proposer(header.slot);
+        let proposer = role.proposer_of(header.id());
         for (&peer, tap) in taps {
             if role.is_fellow(peer) && header.slot + 1 >= role.slot() {
                 tap.say(vec![Message::Announce(GOSSIP_ALIAS, Box::new(header))]);
@@ -158,10 +159,8 @@ impl Pest {
         rng: &mut impl Rng,
     ) {
         let (id, blob) = (header.id(), Signed::Blob(header.clone()));
-        let proposer = role.proposer(id.slot);
-        let is_its_turn =
-            || role.chain.epoch(id.slot).proposer_key(id.slot) == Some(header.proposer());
-        if self.blob(id).is_some() || !is_its_turn() || !header.is_signed(&role.chain.id) {
+        let proposer = role.proposer_of(id);
+        if self.blob(id).is_some() || proposer.is_none() || !header.is_signed(&role.chain.id) {
             return;
         }
         self.blobs.truncate(REMEMBERED - 1);
@@ -342,7 +341,7 @@ impl Pest {
                     let blocks = blocks.map(|it| (Signed::Block(it.header), &it.captured));
                     let blobs = self.fresh_blobs(role).map(|it| (it.header.clone(), &it.captured));
                     let is_its =
-                        |(header, _): &(Signed, _)| role.proposer(header.id().slot) == Some(peer);
+                        |(header, _): &(Signed, _)| role.proposer_of(header.id()) == Some(peer);
                     for (header, captured) in blocks.chain(blobs).filter(is_its) {
                         let share = |index| if captured.contains(index) { fellows } else { honest };
                         tap.say(vec![testimony(&header, share, rng)]);
@@ -486,10 +485,12 @@ fn false_blob(blob: &Arc<BlobHeader>, role: &Role, rng: &mut impl Rng) -> Messag
 
 fn false_receipt(header: &Header, role: &Role) -> Message {
     let first_k = (0..header.commitment.layout().k()).into();
-    let receipt = Receipt::sign(&role.chain.id, &role.key, header.id(), first_k);
-    let (Receipt { signer, signature, .. }, epoch) = (receipt, role.chain.epoch(header.slot));
+    let epoch = role.chain.epoch(header.slot);
+    let binding = Binding::of(epoch);
+    let Receipt { signer, signature, .. } =
+        binding.sign(&role.chain.id, &role.key, header.id(), first_k);
     let set = (epoch.first_slot(), epoch.fingerprint());
-    let mut receipt = SignedReceipt { signer, signature, set, set_signature: None };
+    let mut receipt = SignedReceipt { signer, signature, binding, set, set_signature: None };
     receipt.sign_set(&role.chain.id, &role.key, header.id());
     Message::Receipts(header.id(), List(vec![receipt]))
 }
@@ -497,7 +498,8 @@ fn false_receipt(header: &Header, role: &Role) -> Message {
 /// Every kind of message that names a slot. The header is signed by the liar, for a nearby slot of
 /// its own where the schedule gives it one, so that only its time is wrong.
 fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
-    let block = BlockId { slot: near, root: Root::from_bytes(rng.random()) };
+    let block =
+        BlockId { slot: near, proposer: role.key.public(), root: Root::from_bytes(rng.random()) };
     let some: IndexSet = (0..64).collect();
     let ranges = Ranges { after: Some(block), digests: List(vec![(near, [0; 8]); 2]) };
     let mut messages = vec![
@@ -509,7 +511,7 @@ fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
         control::message(Repair::Compare { id: 0, topic: Topic::Blocks, ranges, pages: MAX_PAGES }),
         subscribe(near),
     ];
-    let is_own = |slot: &Slot| role.proposer(*slot) == Some(role.me);
+    let is_own = |slot: &Slot| role.proposes(role.me, *slot);
     let own = (near..near.saturating_add(256)).find(is_own).filter(|s| s.abs_diff(role.slot()) > 2);
     let slot = own.or((near > role.slot()).then_some(near));
     let tree = rng.random();

@@ -273,7 +273,11 @@ impl Engine for Probed {
                 self.given.push_front(blob.commitment());
             }
             Input::Live(live::Input::Publish(slot, block)) => {
-                let id = BlockId { slot: *slot, root: block.commitment().root() };
+                let id = BlockId {
+                    slot: *slot,
+                    proposer: self.inner.swarm().key(),
+                    root: block.commitment().root(),
+                };
                 // A block that is published again must not be counted twice.
                 if self.own.iter().all(|(own, _)| *own != id) {
                     self.own.truncate(RECENT - 1);

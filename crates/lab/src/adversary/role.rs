@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use swell_protocol::{Epoch, PeerId, PublicKey, SecretKey, Slot, Time};
+use swell_protocol::{BlockId, Epoch, PeerId, PublicKey, SecretKey, Slot, Time};
 
 use crate::chain::Chain;
 use crate::plan::{Behaviour, Block, Plan};
@@ -37,7 +37,7 @@ pub(super) struct Role {
     /// The current slot, and when it began.
     slot: Option<(Slot, Time)>,
     /// The proposers of this slot and of the next.
-    proposers: [Option<PeerId>; 2],
+    proposers: Vec<PeerId>,
 }
 
 /// A tactic as it stands now.
@@ -88,7 +88,7 @@ impl Role {
             first_slot: plan.first_slot,
             slot_s: plan.node.slot_s,
             slot: None,
-            proposers: [None; 2],
+            proposers: Vec::new(),
         })
     }
 
@@ -97,7 +97,11 @@ impl Role {
     pub fn advance(&mut self, now: Time, slot: Slot) {
         if self.slot.is_none_or(|(known, _)| known != slot) {
             self.slot = Some((slot, now));
-            self.proposers = [slot, slot.saturating_add(1)].map(|slot| self.proposer(slot));
+            let near = [slot, slot.saturating_add(1)].map(|slot| (slot, self.chain.epoch(slot)));
+            let near = near.into_iter().flat_map(|(slot, epoch)| {
+                epoch.proposers(slot).into_iter().filter_map(|key| epoch.find(&key))
+            });
+            self.proposers = near.collect();
         }
         let into_s = self.slot.map_or(0.0, |(_, began)| (now - began).as_secs_f64());
         let t_s = (slot as f64 - self.first_slot as f64) * self.slot_s + into_s.min(self.slot_s);
@@ -122,8 +126,14 @@ impl Role {
         self.chain.epoch(self.slot())
     }
 
-    pub fn proposer(&self, slot: Slot) -> Option<PeerId> {
-        self.chain.epoch(slot).proposer(slot)
+    pub fn proposes(&self, peer: PeerId, slot: Slot) -> bool {
+        let epoch = self.chain.epoch(slot);
+        epoch.validator(peer).is_some_and(|it| epoch.may_propose(slot, &it.key))
+    }
+
+    /// The validator that has signed this block, if it has the slot.
+    pub fn proposer_of(&self, id: BlockId) -> Option<PeerId> {
+        self.chain.epoch(id.slot).find(&id.proposer).filter(|&peer| self.proposes(peer, id.slot))
     }
 
     pub fn key_of(&self, peer: PeerId) -> PublicKey {
@@ -195,7 +205,7 @@ impl Role {
     fn hits(&self, order: &Order, peer: PeerId) -> bool {
         order.marked[peer.index()]
             && match order.tactic.on {
-                Victims::Proposer => self.proposers.contains(&Some(peer)),
+                Victims::Proposer => self.proposers.contains(&peer),
                 Victims::Mates => {
                     let lanes = self.epoch().lanes();
                     lanes.lane_of(peer) == lanes.lane_of(self.me)

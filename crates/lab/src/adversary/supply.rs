@@ -166,7 +166,7 @@ impl Supply {
 
     fn sign_past_slots(&mut self, count: usize, size_mb: f64, role: &Role) {
         let past = (role.slot().saturating_sub(RETAINED_SLOTS)..role.slot()).rev();
-        let own = past.filter(|&slot| role.proposer(slot) == Some(role.me));
+        let own = past.filter(|&slot| role.proposes(role.me, slot));
         let own: Vec<_> = own.take(count).collect();
         self.drips.retain(|(slot, _), _| own.contains(slot));
         for slot in own {

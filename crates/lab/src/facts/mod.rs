@@ -47,6 +47,8 @@ pub(crate) struct Facts<'a> {
     /// By block.
     pub deliveries: Vec<Delivery>,
     pub roots: BTreeMap<Digest, RootFacts<'a>>,
+    /// By block: the next block that went out.
+    next_sent: Vec<Option<usize>>,
 }
 
 /// What the harness saw of one block's publishing.
@@ -179,6 +181,7 @@ impl<'a> Facts<'a> {
             publishes: plan.blocks.iter().map(|block| planned(block.at.as_secs_f64())).collect(),
             deliveries: Vec::new(),
             roots: BTreeMap::new(),
+            next_sent: Vec::new(),
         };
         let supplied = facts.add_supplies();
         history.records.iter().for_each(|record| facts.add(record, &supplied));
@@ -186,6 +189,7 @@ impl<'a> Facts<'a> {
             let opens_s = publish.ahead_s.unwrap_or(publish.start_s).min(publish.start_s);
             publish.window = opens_s..publish.start_s + TRAFFIC_WINDOW_S;
         }
+        facts.next_sent = facts.successors();
         facts.deliveries = (0..plan.blocks.len()).map(|block| facts.delivery(block)).collect();
         facts
     }

@@ -23,7 +23,7 @@ impl Facts<'_> {
         let window = &publish.window;
         let mut charged =
             Charged { egress_bytes, ingress_bytes, span_s: window.end - window.start };
-        if let Some(next) = self.next_sent(block).map(|next| &self.publishes[next])
+        if let Some(next) = self.next_sent[block].map(|next| &self.publishes[next])
             && let Some(from) = publish.traffic_before.get(&validator)
             && let Some(until) = next.traffic_before.get(&validator)
         {
@@ -34,15 +34,20 @@ impl Facts<'_> {
         Some(charged)
     }
 
-    /// The next block that went out. One whose proposer was down put nothing on the links.
-    fn next_sent(&self, block: usize) -> Option<usize> {
-        let order = |block: usize| (self.publishes[block].window.start, block);
-        let is_sent = |&other: &usize| {
-            let (publish, proposer) = (&self.publishes[other], self.plan.blocks[other].proposer);
+    /// For each block, the next that went out. One whose proposer was down put nothing on the links.
+    pub(super) fn successors(&self) -> Vec<Option<usize>> {
+        let start_s = |block: usize| self.publishes[block].window.start;
+        let mut order = Vec::from_iter(0..self.publishes.len());
+        order.sort_by(|&a, &b| start_s(a).total_cmp(&start_s(b)));
+        let (mut successors, mut next) = (vec![None; order.len()], None);
+        for block in order.into_iter().rev() {
+            successors[block] = next;
+            let (publish, proposer) = (&self.publishes[block], self.plan.blocks[block].proposer);
             let is_up = self.lives[proposer].live(publish.start_s, publish.start_s);
-            publish.ahead_s.is_some() || (publish.root.is_some() && is_up)
-        };
-        let later = (0..self.publishes.len()).filter(|&other| order(other) > order(block));
-        later.filter(is_sent).min_by(|&a, &b| order(a).0.total_cmp(&order(b).0))
+            if publish.ahead_s.is_some() || (publish.root.is_some() && is_up) {
+                next = Some(block);
+            }
+        }
+        successors
     }
 }

@@ -1,5 +1,6 @@
 //! Lays out the blocks in time, and chooses a live, honest proposer for each.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -22,37 +23,42 @@ pub(super) fn lay_out(scenario: &Scenario, count: Option<usize>, plan: &mut Plan
     let blocks = &scenario.blocks;
     let mut rng = stream(plan.seed, "blocks");
     let only_listed = blocks.count.is_none() && !blocks.list.is_empty();
-    let rightful = || blocks.list.iter().filter(|block| !block.superseded);
-    let listed_count = rightful().filter(|block| !block.skip).count();
+    let rightful = || blocks.list.iter().filter(|block| !block.superseded && !block.skip);
+    let listed_count = BTreeSet::from_iter(rightful().map(|block| block.slot)).len();
     let count = count.or(blocks.count);
     let count = count.unwrap_or(if only_listed { listed_count } else { DEFAULT_COUNT });
     let last_listed = blocks.list.iter().map(|block| block.slot).max().unwrap_or(0);
 
     for slot in 0.. {
-        if plan.blocks.len() == count {
+        if plan.blocks.len() == count * blocks.proposers_per_slot {
             break;
         }
-        let (skipped, late) = (rng.random_bool(blocks.skip), rng.random_bool(blocks.late));
-        let (size_draw, seed) = (rng.random::<f64>(), rng.random());
-        let listed = rightful().find(|block| block.slot == slot);
-        if listed.map_or(skipped || (only_listed && slot < last_listed), |block| block.skip) {
-            continue;
+        for seat in 0..blocks.proposers_per_slot {
+            let (skipped, late) = (rng.random_bool(blocks.skip), rng.random_bool(blocks.late));
+            let (size_draw, seed) = (rng.random::<f64>(), rng.random());
+            let listed = blocks.listed(slot, seat, false);
+            let skipped = skipped || (only_listed && slot < last_listed);
+            if seat == 0 && listed.as_ref().map_or(skipped, |block| block.skip) {
+                break;
+            }
+            let drawn_mb = blocks.heavy_tail.map_or(blocks.size_mb, |tail| {
+                (blocks.size_mb * (1.0 - size_draw).powf(-1.0 / tail.shape)).min(tail.max_mb)
+            });
+            let late_by_s = blocks.late_by_s.unwrap_or(plan.node.slot_s * 5.0 / 6.0);
+            let usual = scenario::Block {
+                slot,
+                size_mb: Some(drawn_mb),
+                offset_s: late.then_some(late_by_s),
+                items: blocks
+                    .items
+                    .clone()
+                    .filter(|items| plan.blocks.len().is_multiple_of(items.one_in)),
+                ..scenario::Block::default()
+            };
+            let block =
+                settle(listed.as_ref().unwrap_or(&usual), &usual, seed, blocks.content, plan);
+            plan.blocks.push(Block { seat, ..block });
         }
-        let drawn_mb = blocks.heavy_tail.map_or(blocks.size_mb, |tail| {
-            (blocks.size_mb * (1.0 - size_draw).powf(-1.0 / tail.shape)).min(tail.max_mb)
-        });
-        let late_by_s = blocks.late_by_s.unwrap_or(plan.node.slot_s * 5.0 / 6.0);
-        let usual = scenario::Block {
-            slot,
-            size_mb: Some(drawn_mb),
-            offset_s: late.then_some(late_by_s),
-            items: blocks
-                .items
-                .clone()
-                .filter(|items| plan.blocks.len().is_multiple_of(items.one_in)),
-            ..scenario::Block::default()
-        };
-        plan.blocks.push(settle(listed.unwrap_or(&usual), &usual, seed, blocks.content, plan));
     }
     let usual = scenario::Block { size_mb: Some(blocks.size_mb), ..scenario::Block::default() };
     for listed in blocks.list.iter().filter(|block| block.superseded) {
@@ -79,6 +85,7 @@ fn settle(
     let taken_bytes = plan.blocks.iter().filter_map(taken).sum::<f64>() as usize;
     Block {
         slot,
+        seat: 0,
         at: if offset_s < 0.0 { start.saturating_sub(offset) } else { start + offset },
         proposer: 0,
         size_bytes: (listed.size_mb.or(usual.size_mb).unwrap_or(0.0) * 1e6).round() as usize,
@@ -107,27 +114,37 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
 
     for index in 0..plan.blocks.len() {
         let block = &plan.blocks[index];
-        let Block { slot, at, conduct, superseded, .. } = *block;
-        let mut of_slot = scenario.blocks.list.iter().filter(|b| b.slot + plan.first_slot == slot);
-        let listed = of_slot.clone().find(|block| block.superseded == superseded);
-        // A slot's two blocks have two proposers.
-        let chosen = plan.blocks[..index].iter().find(|other| other.slot == slot);
-        let named = of_slot.find(|other| other.superseded != superseded).and_then(|b| b.proposer);
-        let rival = chosen.map(|other| other.proposer).or(named);
+        let Block { slot, seat, at, conduct, superseded, .. } = *block;
+        let listed = scenario.blocks.listed(slot - plan.first_slot, seat, superseded);
+        let listed = listed.as_ref();
+        // A slot's blocks have distinct proposers.
+        let chosen = plan.blocks[..index].iter().filter(|other| other.slot == slot);
+        let mut rivals = BTreeSet::from_iter(chosen.map(|other| other.proposer));
+        if listed.is_none_or(|block| block.proposer.is_none()) {
+            let of_slot = scenario.blocks.list.iter().filter(|b| b.slot + plan.first_slot == slot);
+            rivals.extend(of_slot.filter_map(|block| block.proposer));
+        }
         let by_attacker = listed.is_some_and(|block| block.by_attacker);
         let suits = |v: usize| match by_attacker {
             true => plan.validators[v].adversary.is_some(),
             false => honest[v],
         };
         let eligible: Vec<_> = (0..honest.len())
-            .map(|v| suits(v) && Some(v) != rival && has_turns(plan, v, block))
+            .map(|v| suits(v) && !rivals.contains(&v) && has_turns(plan, v, block))
             .collect();
         let mut pool = live_around(plan, &deaths, block, STEADY, &eligible);
         if pool.is_empty() {
             pool = live_around(plan, &deaths, block, Duration::ZERO, &eligible);
         }
+        // A slot can have more proposers than there are live, honest validators.
+        if pool.is_empty() && seat > 0 {
+            pool = plan.audience(block).iter().copied().filter(|v| !rivals.contains(v)).collect();
+        }
         // A lying proposer is dishonest for the whole run, which would excuse its other blocks.
-        if !conduct.is_honest() && pool.iter().any(|&v| !has_proposed[v]) {
+        if !conduct.is_honest()
+            && plan.proposers_per_slot == 1
+            && pool.iter().any(|&v| !has_proposed[v])
+        {
             pool.retain(|&v| !has_proposed[v]);
         }
         let uplink = |validator: usize| plan.validators[validator].link.up_bps;
@@ -141,9 +158,9 @@ pub(super) fn choose_proposers(scenario: &Scenario, plan: &mut Plan) -> Result<(
             let problem = format!("leave no live, honest validator to propose in slot {slot}");
             return Err(Error::value("events", problem));
         };
-        if Some(proposer) == rival {
+        if rivals.contains(&proposer) {
             let slot = slot - plan.first_slot;
-            let problem = format!("gives both blocks of slot {slot} to validator {proposer}");
+            let problem = format!("gives two blocks of slot {slot} to validator {proposer}");
             return Err(Error::value("blocks.list", problem));
         }
         if !plan.audience(block).contains(&proposer) {
@@ -228,13 +245,16 @@ pub(super) fn fill_schedule(plan: &mut Plan) {
     // Nodes look a few slots ahead, to connect to their entries in time.
     let slots = plan.end.div_duration_f64(plan.slot_length()) as usize + 8;
     let draw = |members: &[usize]| members[rng.random_range(0..members.len())];
-    plan.schedule = (0..slots as u64).map(|slot| plan.members(slot)).map(draw).collect();
+    let turns = (0..slots as u64).flat_map(|slot| plan.turns(slot).map(move |_| slot));
+    plan.schedule = turns.map(|slot| plan.members(slot)).map(draw).collect();
     for block in plan.blocks.iter().filter(|block| block.superseded) {
         let heir = plan.epochs[plan.epoch_at(block.slot)].member_after(block.proposer);
-        plan.schedule[block.slot as usize] = heir;
+        let turn = plan.turn_of(block);
+        plan.schedule[turn] = heir;
     }
     for block in plan.blocks.iter().filter(|block| !block.superseded) {
-        plan.schedule[block.slot as usize] = block.proposer;
+        let turn = plan.turn_of(block);
+        plan.schedule[turn] = block.proposer;
     }
 }
 
@@ -256,7 +276,11 @@ pub(super) fn drop_lawful_publishes(plan: &mut Plan) {
         } else if step.validator == block.proposer {
             !other_bytes || !earlier.any(forgets)
         } else {
-            epochs.all(|epoch| plan.proposer_under(epoch, block.slot) != step.validator)
+            let lacks_slot = |epoch| {
+                plan.turns(block.slot)
+                    .all(|turn| plan.proposer_under(epoch, turn) != step.validator)
+            };
+            !plan.everybody_proposes() && epochs.all(lacks_slot)
         }
     };
     plan.steps = plan.steps.iter().filter(is_harmless).copied().collect();

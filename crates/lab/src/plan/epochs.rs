@@ -4,6 +4,7 @@
 //! [`Plan::schedule`] is the final word on every slot. An earlier epoch's schedule also reaches into
 //! the slots of later ones, and may give them to others.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -77,14 +78,30 @@ impl Plan {
         self.epochs.partition_point(|epoch| epoch.told(validator) <= now)
     }
 
-    /// Whom one epoch's schedule names for a slot, which may lie beyond that epoch's end.
-    pub fn proposer_under(&self, epoch: usize, slot: u64) -> usize {
-        let own = &self.epochs[epoch];
-        let rightful = self.schedule[slot as usize];
+    /// The positions of a slot's proposers in [`Plan::schedule`].
+    pub fn turns(&self, slot: u64) -> Range<usize> {
+        slot as usize * self.proposers_per_slot..(slot as usize + 1) * self.proposers_per_slot
+    }
+
+    /// The position of a block's proposer in [`Plan::schedule`].
+    pub fn turn_of(&self, block: &Block) -> usize {
+        self.turns(block.slot).start + block.seat
+    }
+
+    /// True if the validator sets give every slot to all their members, and so need no schedule.
+    pub fn everybody_proposes(&self) -> bool {
+        self.proposers_per_slot > 1 && self.proposers_per_slot == self.validator_count()
+    }
+
+    /// Whom one epoch's schedule names for a turn, which may lie beyond that epoch's end.
+    pub fn proposer_under(&self, epoch: usize, turn: usize) -> usize {
+        let (own, slot) = (&self.epochs[epoch], (turn / self.proposers_per_slot) as u64);
+        let rightful = self.schedule[turn];
         let later = self.epochs[epoch + 1..].iter();
         if later.take_while(|later| later.first_slot <= slot).any(|later| later.new_schedule) {
             let mut blocks = self.blocks.iter();
-            let signed = blocks.find(|block| block.slot == slot && self.epoch_of(block) == epoch);
+            let signed =
+                blocks.find(|block| self.turn_of(block) == turn && self.epoch_of(block) == epoch);
             signed.map_or_else(|| own.member_after(rightful), |block| block.proposer)
         } else if own.has(rightful) {
             rightful

@@ -69,7 +69,10 @@ pub struct Plan {
     pub first_slot: u64,
     /// The validator sets, oldest first. The first begins at slot 0, and steps announce the others.
     pub epochs: Vec<Epoch>,
-    /// The proposer of every slot, from 0 until after the end.
+    /// How many proposers each slot has.
+    #[serde(default = "one")]
+    pub proposers_per_slot: usize,
+    /// The proposers of every slot, from 0 until after the end. [`Plan::turns`] gives a slot's positions here.
     pub schedule: Vec<usize>,
     /// The blocks, in order of time.
     pub blocks: Vec<Block>,
@@ -80,6 +83,10 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// When the run stops.
     pub end: Duration,
+}
+
+fn one() -> usize {
+    1
 }
 
 /// One validator.
@@ -194,6 +201,9 @@ pub struct Network {
 pub struct Block {
     /// Its slot.
     pub slot: u64,
+    /// Its number among the slot's blocks.
+    #[serde(default)]
+    pub seat: usize,
     /// When the publish call starts: the start of the slot, unless the proposer is early or late.
     pub at: Duration,
     /// Who publishes it.
@@ -268,7 +278,7 @@ impl Block {
 pub struct Overrides {
     /// Replaces the scenario's seed.
     pub seed: Option<u64>,
-    /// Replaces its number of blocks.
+    /// Replaces its `blocks.count`.
     pub blocks: Option<usize>,
 }
 
@@ -297,6 +307,7 @@ impl Plan {
             expect: scenario.expect.clone(),
             first_slot: (warm_up_s(scenario) / scenario.node.slot_s).ceil() as u64,
             epochs: Vec::new(),
+            proposers_per_slot: scenario.blocks.proposers_per_slot,
             schedule: Vec::new(),
             blocks: Vec::new(),
             supplies: Vec::new(),

@@ -50,8 +50,11 @@ fn every_shipped_scenario_resolves_with_live_proposers() {
                 listed.any(|b| b.by_attacker && b.slot + plan.first_slot == block.slot);
             assert!(condition.is_live(), "{}", plan.name);
             assert_eq!(proposer.adversary.is_some(), by_attacker, "{}", plan.name);
-            assert_eq!(plan.proposer_under(plan.epoch_of(block), block.slot), block.proposer);
-            assert_eq!(plan.schedule[block.slot as usize] != block.proposer, block.superseded);
+            assert_eq!(
+                plan.proposer_under(plan.epoch_of(block), plan.turn_of(block)),
+                block.proposer
+            );
+            assert_eq!(plan.schedule[plan.turn_of(block)] != block.proposer, block.superseded);
         }
     }
 }

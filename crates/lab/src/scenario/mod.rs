@@ -199,8 +199,12 @@ pub struct Epoch {
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Blocks {
-    /// How many blocks to publish. The default is 20, or just those of `list` if there is one.
+    /// How many slots have blocks. The default is 20, or just those of `list` if there is one.
     pub count: Option<usize>,
+    /// How many blocks each of those slots has, from distinct proposers.
+    pub proposers_per_slot: usize,
+    /// Gives some of each slot's blocks to the `adversaries`.
+    pub by_attackers: Option<AttackersBlocks>,
     /// Their size in MB (10^6 bytes); with `heavy_tail`, the least size.
     pub size_mb: f64,
     /// What their bytes are.
@@ -227,6 +231,8 @@ impl Default for Blocks {
     fn default() -> Self {
         Self {
             count: None,
+            proposers_per_slot: 1,
+            by_attackers: None,
             size_mb: 2.0,
             content: Content::Random,
             items: None,
@@ -239,6 +245,33 @@ impl Default for Blocks {
             list: Vec::new(),
         }
     }
+}
+
+impl Blocks {
+    /// What the scenario says of one of a slot's blocks in particular. Those of `list` take the first
+    /// seats, and the attackers' take the last.
+    pub(crate) fn listed(&self, slot: u64, seat: usize, superseded: bool) -> Option<Block> {
+        let mut of_slot =
+            self.list.iter().filter(|it| (it.slot, it.superseded) == (slot, superseded));
+        of_slot.nth(seat).cloned().or_else(|| {
+            let AttackersBlocks { per_slot, size_mb, conduct } = self.by_attackers?;
+            let block = Block { slot, by_attacker: true, size_mb, conduct, ..Block::default() };
+            (seat + per_slot >= self.proposers_per_slot).then_some(block)
+        })
+    }
+}
+
+/// The blocks that adversaries publish in every slot, beside the honest ones.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct AttackersBlocks {
+    /// How many of a slot's proposers are adversaries.
+    pub per_slot: usize,
+    /// The size of their blocks in MB. The default is drawn as an honest block's is.
+    pub size_mb: Option<f64>,
+    /// What they do.
+    #[serde(default)]
+    pub conduct: Conduct,
 }
 
 /// What a block's bytes are. Two blocks of one size that are not random can have the same root.

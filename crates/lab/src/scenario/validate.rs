@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use swell_protocol::wire::Packet;
-use swell_protocol::{Config, RETAINED_SLOTS};
+use swell_protocol::{Config, ProposersPerSlot, RETAINED_SLOTS};
 
 use super::{
     Amount, Behaviour, Conduct, Content, Declared, DiskState, Effect, Error, Event, Group, Items,
@@ -70,7 +70,7 @@ impl Scenario {
         self.validate_blocks()?;
         within("warm_up_s", self.warm_up_s, SECONDS)?;
         within("tail_s", self.tail_s, SECONDS)?;
-        within("node.slot_s", self.node.slot_s, 0.1..=3_600.0)?;
+        within("node.slot_s", self.node.slot_s, 0.05..=3_600.0)?;
         let (rounds, retentions) = (self.node.rounds_per_height, Config::RETENTIONS);
         within("node.rounds_per_height", rounds.map(|rounds| rounds.get() as f64), 1.0..=1_000.0)?;
         let has_rounds = rounds.is_none() || self.node.slots == Slots::Rounds;
@@ -284,6 +284,7 @@ impl Scenario {
     fn validate_blocks(&self) -> Result<(), Error> {
         let blocks = &self.blocks;
         within("blocks.count", blocks.count.map(|count| count as f64), SLOTS)?;
+        self.validate_proposers()?;
         within("blocks.size_mb", blocks.size_mb, SIZE_MB)?;
         within("blocks.slowest_proposers", blocks.slowest_proposers, SHARE)?;
         within("blocks.proposer_skew", blocks.proposer_skew, EXPONENT)?;
@@ -304,10 +305,10 @@ impl Scenario {
             let one_kind = block.content.is_none() || block.items.is_none();
             require(&field("items"), one_kind, "cannot be given with `content`; keep one")?;
             within(&field("slot"), block.slot as f64, SLOTS)?;
-            let mut alike =
-                blocks.list[..index].iter().filter(|b| b.superseded == block.superseded);
-            let repeated = alike.any(|other| other.slot == block.slot);
-            require(&field("slot"), !repeated, "is listed twice; a slot has one block")?;
+            let alike = blocks.list[..index].iter().filter(|b| b.superseded == block.superseded);
+            let seat = alike.filter(|other| other.slot == block.slot).count();
+            let problem = "is listed twice; a slot has one block, or `blocks.proposers_per_slot`";
+            require(&field("slot"), seat < blocks.proposers_per_slot, problem)?;
             within(&field("proposer"), block.proposer.map(|p| p as f64), self.indexes())?;
             within(&field("size_mb"), block.size_mb, SIZE_MB)?;
             // A node publishes for the slot before its own and for the one after, and no further off.
@@ -345,6 +346,31 @@ impl Scenario {
             }
         }
         Ok(())
+    }
+
+    fn validate_proposers(&self) -> Result<(), Error> {
+        let (blocks, validators) = (&self.blocks, self.validators.total());
+        let (field, count) = ("blocks.proposers_per_slot", blocks.proposers_per_slot);
+        let most = validators.min(ProposersPerSlot::MAX_COUNT.into());
+        if count != validators {
+            within(field, count as f64, 1.0..=most as f64)?;
+        }
+        let is_superseded = blocks.list.iter().any(|block| block.superseded);
+        require(field, count == 1 || !is_superseded, "must be 1 if a block is `superseded`")?;
+        let Some(attackers) = blocks.by_attackers else { return Ok(()) };
+        let field = |name| format!("blocks.by_attackers.{name}");
+        within(&field("per_slot"), attackers.per_slot as f64, 1.0..=count as f64)?;
+        require(&field("per_slot"), !self.adversaries.is_empty(), "needs some `adversaries`")?;
+        within(&field("size_mb"), attackers.size_mb, SIZE_MB)?;
+        let is_known = matches!(
+            attackers.conduct,
+            Conduct::Honest | Conduct::Equivocate(2..=1_000) | Conduct::Inconsistent(_)
+        );
+        require(
+            &field("conduct"),
+            is_known,
+            "must be `inconsistent`, or `equivocate` with 2 to 1,000 roots",
+        )
     }
 
     fn validate_items(path: &str, items: &Items) -> Result<(), Error> {

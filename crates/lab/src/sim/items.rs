@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use swell_codec::Root;
 use swell_node::items::{self, Batch, Done, Hint, Planner, Stock, Work};
-use swell_protocol::{BlockId, Config, Header, Input, Slot, live};
+use swell_protocol::{Config, Header, Input, Slot, live};
 
 use super::recipes::Holdings;
 use super::{Stage, cost};
@@ -76,8 +76,7 @@ impl Items {
         let salt = blake3::hash(&[stage.plan.seed, slot].map(u64::to_le_bytes).concat());
         let salt = *salt.as_bytes().first_chunk().expect("it is shorter");
         let hint = stock.hint(slot, block, salt, link_bytes_per_s);
-        let any = BlockId { slot, root: Root::from_bytes([0; 32]) };
-        let recipe_bytes = match hint.clone().into_input(any) {
+        let recipe_bytes = match hint.clone().into_input(slot, Root::from_bytes([0; 32])) {
             Some(Input::Live(live::Input::Hint { recipe: Some(recipe), .. })) => {
                 Some(recipe.blob.block().len())
             }

@@ -284,9 +284,21 @@ impl Machine {
     /// The wire bytes that all its processes say they have spent on each block and slot.
     pub fn sent_by_block(&self) -> Spent {
         let mut sent = self.retired_blocks.clone();
-        if let Some(status) = self.process.as_ref().map(|it| it.engine.swarm().status()) {
-            let blocks =
-                status.blocks.iter().filter_map(|b| Some(((b.slot?, Some(b.root)), b.sent_bytes)));
+        if let Some(swarm) = self.process.as_ref().map(|it| it.engine.swarm()) {
+            let status = swarm.status();
+            // With several proposers, a status lists only the last few slots.
+            let first_listed = status.blocks.iter().find_map(|block| block.slot).unwrap_or(0);
+            let members = swarm.live().members();
+            let first = members
+                .first_slot_within(2 * Duration::from_secs_f64(crate::history::TRAFFIC_WINDOW_S));
+            let older = (first..=first_listed)
+                .filter(|&slot| members.has_several_proposers(slot) && members.is_my_slot(slot));
+            let older = older
+                .flat_map(|slot| swarm.slot_blocks(slot))
+                .filter(|it| it.proposer == Some(swarm.key()));
+            let all =
+                BTreeMap::from_iter(older.chain(status.blocks).map(|block| (block.id(), block)));
+            let blocks = all.values().filter_map(|b| Some(((b.slot?, Some(b.root)), b.sent_bytes)));
             let items = status.ahead.iter().map(|ahead| ((ahead.slot, None), ahead.own_bytes));
             blocks.chain(items).for_each(|(key, bytes)| *sent.entry(key).or_default() += bytes);
         }

@@ -428,7 +428,7 @@ impl Running<'_> {
         }
         if is_told {
             self.parts.disk.note_told(slot);
-            if let Some(key) = Chain::told_proposer(&stage.plan, slot) {
+            for key in Chain::told_proposers(&stage.plan, slot) {
                 turn::handle(self, Input::Proposer(slot, key));
             }
         }
@@ -503,12 +503,17 @@ impl Running<'_> {
         turn::may_publish(self, slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
         self.process.items.planner.on_publishing(slot);
         self.parts.disk.guard(slot, commitment.root())?;
-        if let Some(mut hint) = hint.into_input(BlockId { slot, root: commitment.root() }) {
+        if let Some(mut hint) = hint.into_input(slot, commitment.root()) {
             if let Input::Live(live::Input::Hint { recipe: Some(recipe), .. }) = &mut hint
                 && !stage.is_exact
             {
                 recipe.blob = stage.library.add_blob(recipe.blob.clone());
-                stage.library.recipes.add(stage, slot, recipe.blob.block(), &encoded);
+                let id = BlockId {
+                    slot,
+                    proposer: self.process.engine.swarm().key(),
+                    root: commitment.root(),
+                };
+                stage.library.recipes.add(stage, id, recipe.blob.block(), &encoded);
             }
             turn::handle(self, hint);
         }

@@ -18,7 +18,8 @@ use swell_recipe::{Assembly, Batch, BatchId, Cache, Item, Limits, Recipe};
 use super::Stage;
 use super::items::Draft;
 use super::library::UNPOISONED;
-use crate::plan::Workload;
+use crate::chain::Chain;
+use crate::plan::{Block, Workload};
 
 const UNLIMITED: Limits = Limits { known_bytes: usize::MAX / 2, ahead_bytes: usize::MAX / 2 };
 
@@ -62,10 +63,14 @@ impl Recipes {
     }
 
     /// Assembles the recipe that a node has made for this block.
-    pub fn add(&self, stage: &Stage, slot: Slot, recipe: Bytes, block: &Arc<Encoded>) {
+    pub fn add(&self, stage: &Stage, id: BlockId, recipe: Bytes, block: &Arc<Encoded>) {
+        let slot = id.slot;
         let (commitment, mut cache) = (block.commitment(), Cache::new(UNLIMITED, [0; 32]));
         let mut workloads = stage.workloads.iter();
-        let workload = workloads.rfind(|&(&index, _)| stage.plan.blocks[index].slot == slot);
+        let is_its = |it: &Block| {
+            it.slot == slot && Chain::keys(&stage.plan, [it.proposer]) == [id.proposer]
+        };
+        let workload = workloads.rfind(|&(&index, _)| is_its(&stage.plan.blocks[index]));
         let items = workload.iter().flat_map(|(_, workload)| workload.items.iter().enumerate());
         let (places, public): (Vec<_>, Vec<_>) = items
             .filter(|(_, item)| item.is_public)
@@ -84,7 +89,6 @@ impl Recipes {
         let parity = (k..k + draft.need()).map(|index| block.chunk(index)).collect();
         let block = draft.finish(&commitment, parity).map(|_| block.clone());
         let workload = workload.map(|(&index, workload)| (index, workload.clone()));
-        let id = BlockId { slot, root: commitment.root() };
         let assembled = Assembled { assembly, block, workload, places };
         self.assembled.write().expect(UNPOISONED).insert(id, assembled);
     }

@@ -15,6 +15,7 @@ use super::ticker::Ticker;
 use super::wire::{Traffic, tick_at, time_of};
 use super::{Stage, cost};
 use crate::adversary::{self, Checked};
+use crate::chain::Chain;
 use crate::history::{self, Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, DiskState, Step};
 
@@ -468,7 +469,9 @@ impl World {
             ROOTLESS.into_iter().filter_map(sent).sum()
         };
         let (slot, spent) = (self.stage.plan.blocks[block].slot, machine.sent_by_block());
-        if let Some(id) = self.roots[block].first().map(|&root| BlockId { slot, root })
+        let key = Chain::keys(&self.stage.plan, [proposer])[0];
+        if let Some(id) =
+            self.roots[block].first().map(|&root| BlockId { slot, proposer: key, root })
             && let Some(&claimed) = spent.get(&(slot, Some(id.root)))
         {
             let claimed = claimed + spent.get(&(slot, None)).unwrap_or(&0);

@@ -6,6 +6,7 @@
 
 mod followers;
 mod footprint;
+mod proposers;
 mod table;
 mod workload;
 
@@ -16,6 +17,7 @@ use serde::Serialize;
 
 pub use self::followers::Followers;
 pub use self::footprint::Footprint;
+pub use self::proposers::{Proposer, Proposers};
 pub use self::workload::Kind;
 use crate::check::{Status, Verdicts};
 use crate::facts::{Delivery, Facts, LIVE_AFTER_S, Pair};
@@ -89,6 +91,8 @@ pub struct Summary {
     pub catch_up: Option<CatchUp>,
     /// How blocks reached the followers, if there were any.
     pub followers: Option<Followers>,
+    /// The times for whole slots and for each proposer, if slots have several.
+    pub proposers: Option<Proposers>,
     /// The greatest n/k of any block.
     pub expansion: Option<f64>,
     /// The most that a proposer sent for its block, as a multiple of the block and its unused items.
@@ -293,6 +297,7 @@ impl Summary {
             worst_validator_late_share: worst.map_or(0.0, |(_, share)| share),
             catch_up: CatchUp::of(facts),
             followers: Followers::of(facts),
+            proposers: Proposers::of(facts),
             expansion: greatest(facts.published().map(|(_, o, _)| f64::from(o.n) / f64::from(o.k))),
             proposer_upload_max: greatest(per_block.iter().filter_map(|b| b.proposer_upload)),
             upload_mean: ratio(sent, delivered),

@@ -117,6 +117,7 @@ impl Summary {
             rows.push(("target", format!("p99 within {target_s} s: {result}")));
         }
         rows.push(("pairs", format!("{pairs}, with {late} late and {undelivered} undelivered")));
+        rows.extend(self.proposers.iter().flat_map(super::Proposers::rows));
         if let Some(it) = &self.followers {
             let [p50, p99, max] = [it.p50_s, it.p99_s, it.max_s].map(seconds);
             let (count, download) = (it.count, times(it.download_mean));

@@ -139,9 +139,11 @@ impl Api {
     /// Begins a slot, on a node whose chain drives them.
     pub async fn begin_slot(&self, plan: &Plan, slot: u64) -> Result<()> {
         self.post(&format!("/v1/slots/{slot}"), Bytes::new()).await?;
-        let Some(key) = Chain::told_proposer(plan, slot) else { return Ok(()) };
-        let proposer = serde_json::to_vec(&Proposer { key })?;
-        self.post(&format!("/v1/slots/{slot}/proposer"), proposer.into()).await
+        for key in Chain::told_proposers(plan, slot) {
+            let proposer = serde_json::to_vec(&Proposer { key })?;
+            self.post(&format!("/v1/slots/{slot}/proposer"), proposer.into()).await?;
+        }
+        Ok(())
     }
 
     /// Announces the next validator set.

@@ -15,6 +15,7 @@ mod incidents;
 mod items;
 mod links;
 mod planted;
+mod proposers;
 mod rates;
 mod reach;
 mod repair;

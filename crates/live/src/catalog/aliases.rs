@@ -4,13 +4,14 @@
 //! the cycle up by asking for many old blocks. A piece could then overtake the announcement of its alias's
 //! new meaning, fail its check, and get this node banned. [`Signal::AliasesReused`] has the links prevent that.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use crate::cx::Cx;
 use crate::signal::{Alias, Signal};
-use crate::{BlockId, IndexSet, Time};
+use crate::{BlockId, IndexSet, PublicKey, Time};
 
 /// The cycle is timed in sectors of this many aliases.
 const SECTOR: Alias = 4096;
@@ -21,6 +22,8 @@ const SAFE_CYCLE: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(super) struct Aliases {
     ids: FxHashMap<Alias, BlockId>,
+    /// How many aliases each proposer's blocks and blobs have.
+    counts: BTreeMap<PublicKey, usize>,
     last: Alias,
     /// When an alias of each sector was last freed.
     freed_at: [Option<Time>; SECTORS],
@@ -29,6 +32,10 @@ pub(super) struct Aliases {
 impl Aliases {
     pub fn len(&self) -> usize {
         self.ids.len()
+    }
+
+    pub fn count_of(&self, proposer: &PublicKey) -> usize {
+        self.counts.get(proposer).copied().unwrap_or(0)
     }
 
     pub fn id_of(&self, alias: Alias) -> Option<BlockId> {
@@ -49,11 +56,17 @@ impl Aliases {
         }
         self.last = alias;
         self.ids.insert(alias, id);
+        *self.counts.entry(id.proposer).or_default() += 1;
         alias
     }
 
     pub fn free(&mut self, now: Time, alias: Alias) {
-        self.ids.remove(&alias);
+        if let Some(BlockId { proposer, .. }) = self.ids.remove(&alias) {
+            match self.count_of(&proposer) {
+                1 => self.counts.remove(&proposer),
+                count => self.counts.insert(proposer, count - 1),
+            };
+        }
         self.freed_at[usize::from(alias / SECTOR)] = Some(now);
     }
 }

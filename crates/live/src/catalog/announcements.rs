@@ -22,7 +22,7 @@ use crate::{BlockId, Dropped, IndexSet, Offence, PeerId, Slot, Time};
 const PATIENCE: Duration = Duration::from_millis(150);
 /// It is tried again for this long, after which its block has stopped flowing.
 const HOLD: Duration = Duration::from_secs(4);
-/// The most early headers of one peer. A further one pushes out that peer's oldest.
+/// The most early headers of one peer, for each proposer of a slot. A further one pushes out that peer's oldest.
 const MAX_HELD: usize = 4;
 /// So many of a peer's aliases are remembered: several times the blocks and blobs that it can have in
 /// memory. It announces a block again when it reads that back.
@@ -68,8 +68,14 @@ impl Names {
     }
 
     /// Adds to a peer's early headers. One that is pushed out is refused, or the peer would never announce it again.
-    fn hold(&mut self, cx: &mut Cx, peer: PeerId, held: &mut Vec<Held>, new: Held) {
-        for old in held.drain(..(held.len() + 1).saturating_sub(MAX_HELD)) {
+    fn hold(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        (held, most): (&mut Vec<Held>, usize),
+        new: Held,
+    ) {
+        for old in held.drain(..(held.len() + 1).saturating_sub(most)) {
             if self.aliases.iter().all(|&(theirs, _)| theirs != old.alias) {
                 self.refuse(cx, peer, (old.alias, old.label.id()), Dropped::FutureHeader);
             }
@@ -88,9 +94,20 @@ struct Held {
 pub(crate) struct Announcements {
     names: FxHashMap<PeerId, Names>,
     held: BTreeMap<PeerId, Vec<Held>>,
+    /// The most proposers that any slot has had.
+    proposers: usize,
 }
 
 impl Announcements {
+    pub fn set_proposers(&mut self, proposers: usize) {
+        self.proposers = self.proposers.max(proposers);
+    }
+
+    /// Every held header is judged again at each tick, so their number grows only so far.
+    fn max_held(&self) -> usize {
+        MAX_HELD * self.proposers.clamp(1, 64)
+    }
+
     pub fn meaning(&self, peer: PeerId, theirs: Alias) -> Meaning {
         let Some(names) = self.names.get(&peer) else { return Meaning::Unknown };
         match names.aliases.iter().rev().find(|(alias, _)| *alias == theirs) {
@@ -125,7 +142,7 @@ impl Announcements {
         is_behind: bool,
     ) {
         let label = label.into();
-        let id = label.id();
+        let (id, most) = (label.id(), self.max_held());
         let names = self.names.entry(peer).or_default();
         names.aliases.retain(|&(alias, _)| alias != theirs);
         let held = self.held.entry(peer).or_default();
@@ -149,7 +166,7 @@ impl Announcements {
             Err(Refusal::Unwanted(reason)) => Some(reason),
             Err(Refusal::Early) => {
                 if cx.now - since < HOLD {
-                    names.hold(cx, peer, held, Held { alias: theirs, label, since });
+                    names.hold(cx, peer, (held, most), Held { alias: theirs, label, since });
                 }
                 (is_behind || cx.now - since >= PATIENCE).then_some(Dropped::FutureHeader)
             }
@@ -165,8 +182,9 @@ impl Announcements {
     /// Goes on holding an early announcement whose pieces are taken for another block of its root.
     pub fn hold(&mut self, cx: &mut Cx, peer: PeerId, (alias, label): (Alias, Label), since: Time) {
         if cx.now - since < HOLD {
+            let most = self.max_held();
             let (names, held) = (self.names.entry(peer).or_default(), self.held.entry(peer));
-            names.hold(cx, peer, held.or_default(), Held { alias, label, since });
+            names.hold(cx, peer, (held.or_default(), most), Held { alias, label, since });
         }
     }
 
@@ -247,7 +265,7 @@ impl Announcements {
 
     pub fn check_invariants(&self, is_linked: impl Fn(PeerId) -> bool) {
         assert!(self.names.keys().chain(self.held.keys()).all(|&peer| is_linked(peer)));
-        assert!(self.held.values().all(|held| (1..=MAX_HELD).contains(&held.len())));
+        assert!(self.held.values().all(|held| (1..=self.max_held()).contains(&held.len())));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The blobs of the live slots whose headers this node has checked.
 //!
-//! Each slot has room for one largest block of items and for one recipe, so a proposer can fill only
-//! its own. A proposer that signs more harms only itself: nodes then hold different ones, and fall
+//! A slot has room for one recipe from each proposer, and a sole proposer for one largest block of items. So a
+//! proposer can fill only its own. A proposer that signs more harms only itself: nodes then hold different ones, and fall
 //! back on the block's chunks. Only [near](Membership::is_near) slots have any, which bounds the total
 //! however many rounds a height has.
 
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Catalog, Refusal, first_in};
+use super::{Catalog, Refusal};
 use crate::cx::Cx;
 use crate::membership::Membership;
 use crate::signal::Alias;
@@ -37,12 +37,12 @@ impl Catalog {
     }
 
     fn blobs_of(&self, slot: Slot) -> impl Iterator<Item = &BlobRecord> {
-        let from_first = self.blobs.range(first_in(slot)..).map(|(_, record)| record);
-        from_first.take_while(move |record| record.header.id().slot == slot)
+        self.blobs.range(BlockId::in_slots(slot..=slot)).map(|(_, record)| record)
     }
 
-    pub fn recipe_of(&self, slot: Slot) -> Option<&BlobHeader> {
-        let mut headers = self.blobs_of(slot).map(|record| &*record.header);
+    /// The recipe that this block's or blob's proposer has sent for its slot.
+    pub fn recipe_of(&self, id: BlockId) -> Option<&BlobHeader> {
+        let mut headers = self.blobs.range(id.same_turn()).map(|(_, record)| &*record.header);
         headers.find(|header| *header.content() != Content::Items)
     }
 
@@ -75,12 +75,14 @@ impl Catalog {
             }
             Content::Recipe { block, .. } => (
                 slot > *members.live_slots().end(),
-                bytes < block.commitment.layout().block_bytes() && self.recipe_of(slot).is_none(),
+                bytes < block.commitment.layout().block_bytes()
+                    && self.recipe_of(header.id()).is_none()
+                    && self.has_room_for(header.id(), members),
             ),
         };
         if slot < *members.live_slots().start() {
             Err(Refusal::Unwanted(Dropped::StaleHeader))
-        } else if is_early || members.proposer(slot) != Some(header.proposer()) {
+        } else if is_early || !members.is_proposer(slot, &header.proposer()) {
             Err(Refusal::Early)
         } else if !members.has_use_for(slot, header.content()) {
             let is_past = slot < members.slot();

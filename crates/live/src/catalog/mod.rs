@@ -32,9 +32,9 @@ use crate::membership::{Membership, NEAR_ROUNDS};
 use crate::peers::Peers;
 use crate::seam::Report;
 use crate::signal::{Alias, Signal};
-use crate::{BlockId, ChainId, Checked, Config, Dropped, Header, PublicKey, Slot, Time, Timing};
+use crate::{BlockId, ChainId, Checked, Config, Dropped, Header, Slot, Time, Timing};
 
-/// Two roots prove equivocation, so a slot's further ones are not relayed. They can be fetched by root.
+/// Two roots prove equivocation, so a proposer's further ones for the slot are not relayed. They can be fetched by root.
 pub(crate) const MAX_ROOTS: usize = 2;
 /// A record is kept for this long at least. Followers and collectors of receipts may ask for its block until then.
 const LINGER: Duration = Duration::from_secs(30);
@@ -107,7 +107,7 @@ pub(crate) struct Catalog {
     max_block_bytes: u64,
     records: BTreeMap<BlockId, Record>,
     /// The keys of the records, by root.
-    roots: BTreeSet<(Root, Slot)>,
+    roots: BTreeSet<(Root, BlockId)>,
     blobs: blobs::Blobs,
     aliases: aliases::Aliases,
     /// What this node's key is known to have signed, from the live slots on.
@@ -131,10 +131,6 @@ fn check(header: Header, chain: &ChainId) -> Option<Checked<Header>> {
     Checked::header(header, chain)
 }
 
-fn first_in(slot: Slot) -> BlockId {
-    BlockId { slot, root: Root::from_bytes([0; 32]) }
-}
-
 /// Questions that other parts ask.
 impl Catalog {
     pub fn get(&self, id: BlockId) -> Option<&Record> {
@@ -146,23 +142,20 @@ impl Catalog {
         &self,
         slots: RangeInclusive<Slot>,
     ) -> impl DoubleEndedIterator<Item = &Record> {
-        let last = BlockId { slot: *slots.end(), root: Root::from_bytes([u8::MAX; 32]) };
-        self.records.range(first_in(*slots.start())..=last).map(|(_, record)| record)
+        self.records.range(BlockId::in_slots(slots)).map(|(_, record)| record)
     }
 
-    /// The blocks that a slot's proposer has signed for it.
-    pub fn blocks_of(&self, slot: Slot) -> impl Iterator<Item = &Record> {
-        self.in_slots(slot..=slot).filter(|record| record.is_scheduled)
+    /// The blocks that this block's proposer has signed for its slot.
+    pub fn blocks_of(&self, id: BlockId) -> impl Iterator<Item = &Record> {
+        let records = self.records.range(id.same_turn()).map(|(_, record)| record);
+        records.filter(|record| record.is_scheduled)
     }
 
     /// The records of a root: those with a header, newest first, and then the one without.
     pub fn with_root(&self, root: Root) -> impl Iterator<Item = &Record> {
         let old = BlockId::of_root(root);
-        let signed = self.roots.range((root, 0)..(root, old.slot)).rev();
-        signed
-            .map(|&(root, slot)| BlockId { slot, root })
-            .chain([old])
-            .filter_map(|id| self.get(id))
+        let signed = self.roots.range((root, BlockId::unsigned(0, root))..(root, old)).rev();
+        signed.map(|&(_, id)| id).chain([old]).filter_map(|id| self.get(id))
     }
 
     /// The block or blob that has this alias.
@@ -180,13 +173,26 @@ impl Catalog {
     }
 
     /// A header that was lately checked and not admitted.
-    pub fn sighting(&self, id: BlockId, signer: PublicKey) -> Option<Checked<Header>> {
-        self.sightings.get(id, signer)
+    pub fn sighting(&self, id: BlockId) -> Option<Checked<Header>> {
+        self.sightings.get(id)
     }
 
     /// False while the remaining aliases are kept for near slots and blobs.
     pub fn has_room(&self) -> bool {
         self.aliases.len() < 2 * MAX_RECORDS
+    }
+
+    /// True if a block or blob may have an alias. Several proposers could use up those that are kept for near
+    /// slots, so each gets an equal share. Custody fetches a block that has none.
+    fn has_room_for(&self, id: BlockId, members: &Membership) -> bool {
+        let has_share = || {
+            let keys = members.epoch_of(id.slot).map_or(1, |it| it.roster().validators().len());
+            self.aliases.count_of(&id.proposer) * keys < MAX_RECORDS
+                && self.aliases.len() < 3 * MAX_RECORDS
+        };
+        self.has_room()
+            || (members.is_near(id.slot, NEAR_ROUNDS)
+                && (!members.has_several_proposers(id.slot) || has_share()))
     }
 }
 
@@ -208,14 +214,14 @@ impl Catalog {
         }
     }
 
-    /// Judges a peer's header, and returns this node's alias for its block. The block may be known under
-    /// another key's header. A header that gets no record is still checked and reported, within a budget.
+    /// Judges a peer's header, and returns this node's alias for its block. A header that gets no record is
+    /// still checked and reported, within a budget.
     pub fn admit(&mut self, cx: &mut Cx, header: Header, peers: &Peers) -> Result<Alias, Refusal> {
         let members = &peers.members;
-        let is_scheduled = members.proposer(header.slot) == Some(header.proposer);
+        let is_scheduled = members.is_proposer(header.slot, &header.proposer);
         let judged = match self.get(header.id()) {
             Some(known) if known.label.header() == Some(&header) => return Ok(known.alias),
-            // The same bytes under another signature matter only if they make it its slot's block.
+            // Another signature by the same key matters only if the key has been given the slot since.
             Some(known) if known.is_scheduled || !is_scheduled => Ok(known.alias),
             _ => match self.refusal(&header, is_scheduled, members) {
                 Some(refusal) => Err(refusal),
@@ -239,9 +245,9 @@ impl Catalog {
             Some(Refusal::Unwanted(Dropped::OversizedHeader))
         } else if slot > *live.end() || !is_scheduled {
             Some(Refusal::Early)
-        } else if self.blocks_of(slot).count() >= MAX_ROOTS {
+        } else if self.blocks_of(header.id()).count() >= MAX_ROOTS {
             Some(Refusal::Unwanted(Dropped::ExtraRoot))
-        } else if !self.has_room() && !members.is_near(slot, NEAR_ROUNDS) {
+        } else if !self.has_room_for(header.id(), members) {
             Some(Refusal::Unwanted(Dropped::BareHeader))
         } else {
             None
@@ -328,7 +334,7 @@ impl Catalog {
 
     fn record(&mut self, cx: &mut Cx, label: Label) -> &mut Record {
         let id = label.id();
-        self.roots.insert((id.root, id.slot));
+        self.roots.insert((id.root, id));
         let record = self.records.entry(id).or_insert_with(|| Record {
             label: label.clone(),
             alias: self.aliases.take(cx, id),
@@ -352,13 +358,13 @@ impl Catalog {
         self.checks.on_useful();
         self.note_if_own(&header, members);
         self.latest_slot = self.latest_slot.max(Some(id.slot));
-        let rival = self.blocks_of(id.slot).find_map(|it| it.label.header().copied());
+        let rival = self.blocks_of(id).find_map(|it| it.label.header().copied());
         let record = self.record(cx, (*header).into());
         (record.is_scheduled, record.is_one_too_many) = (true, is_one_too_many);
         explain::open(cx, id, Origin::Unasked, peers);
         cx.report(Report::Header(Box::new(header)));
         cx.raise(Signal::Admitted(id));
-        if let Some(first) = rival.filter(|first| first.proposer == header.proposer) {
+        if let Some(first) = rival {
             cx.raise(Signal::Equivocation(Box::new([first, *header])));
         }
         record.alias
@@ -369,7 +375,7 @@ impl Catalog {
 impl Catalog {
     /// Looks again at whose slot each block has, from `first` on, after an epoch or a proposer was told.
     pub fn reschedule(&mut self, first: Slot, members: &Membership) {
-        for (_, record) in self.records.range_mut(first_in(first)..) {
+        for (_, record) in self.records.range_mut(BlockId::in_slots(first..=Slot::MAX)) {
             let stands = record.label.header().and_then(|header| still_stands(header, members));
             record.is_scheduled = stands.unwrap_or(record.is_scheduled);
         }
@@ -416,7 +422,7 @@ impl Catalog {
                 .map(|(_, record)| record),
         );
         for record in &gone {
-            self.roots.remove(&(record.id().root, record.id().slot));
+            self.roots.remove(&(record.id().root, record.id()));
             self.aliases.free(now, record.alias);
         }
         gone
@@ -440,11 +446,9 @@ impl Catalog {
 /// True if the signer of a header that was once admitted is still its slot's proposer. There is no
 /// answer if the slot's epoch has been forgotten, or if a restarted node has not been told again.
 fn still_stands(header: &Header, members: &Membership) -> Option<bool> {
-    let Some(proposer) = members.proposer(header.slot) else {
-        let epoch = members.epoch_of(header.slot)?;
-        return epoch.find(&header.proposer).is_none().then_some(false);
-    };
-    Some(proposer == header.proposer)
+    members.has_slot(header.slot, &header.proposer).or_else(|| {
+        members.epoch_of(header.slot)?.find(&header.proposer).is_none().then_some(false)
+    })
 }
 
 #[cfg(test)]

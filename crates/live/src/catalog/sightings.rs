@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::shares::Shares;
-use crate::{BlockId, Checked, Header, PeerId, PublicKey, Time};
+use crate::{BlockId, Checked, Header, PeerId, Time};
 
 /// The checks in a second, and for how long they are saved up: for each peer, and for all beyond that.
 const EACH: (f64, Duration) = (0.5, Duration::from_secs(4));
@@ -16,13 +16,11 @@ const COMMON: (f64, Duration) = (100.0, Duration::from_secs(1));
 /// The size of the cache. The oldest header makes way, after 40 s at the full budget.
 const MAX_HEADERS: usize = 4096;
 
-type Key = (BlockId, PublicKey);
-
 pub(super) struct Sightings {
     shares: Shares,
-    headers: BTreeMap<Key, Checked<Header>>,
+    headers: BTreeMap<BlockId, Checked<Header>>,
     /// The keys of `headers`, oldest first.
-    order: VecDeque<Key>,
+    order: VecDeque<BlockId>,
 }
 
 impl Sightings {
@@ -30,13 +28,13 @@ impl Sightings {
         Self { shares: Shares::new(EACH, COMMON), headers: BTreeMap::new(), order: VecDeque::new() }
     }
 
-    pub fn get(&self, id: BlockId, signer: PublicKey) -> Option<Checked<Header>> {
-        self.headers.get(&(id, signer)).copied()
+    pub fn get(&self, id: BlockId) -> Option<Checked<Header>> {
+        self.headers.get(&id).copied()
     }
 
     /// This header, if the cache has it with the same signature.
     pub fn checked(&self, header: &Header) -> Option<Checked<Header>> {
-        self.get(header.id(), header.proposer).filter(|known| **known == *header)
+        self.get(header.id()).filter(|known| **known == *header)
     }
 
     /// Charges one check to a peer. Returns false if the peer cannot pay for it.
@@ -45,7 +43,7 @@ impl Sightings {
     }
 
     pub fn insert(&mut self, header: Checked<Header>) {
-        let key = (header.id(), header.proposer);
+        let key = header.id();
         if self.headers.insert(key, header).is_none() {
             self.order.push_back(key);
         }

@@ -74,7 +74,8 @@ fn a_header_from_the_wrong_key_is_no_offence_and_cannot_replace_the_right_one() 
     let [right, wrong] = [PROPOSER, OTHER].map(|signer| header_by(signer, SLOT, 9, 0));
     assert_eq!(admit(&mut world, wrong), Err(Refusal::Early));
     let alias = admit(&mut world, right);
-    assert_eq!(admit(&mut world, wrong), alias);
+    assert_eq!(admit(&mut world, wrong), Err(Refusal::Early));
+    assert_eq!(admit(&mut world, right), alias);
     assert_eq!(world.catalog.get(right.id()).unwrap().label, right.into());
 }
 
@@ -152,8 +153,8 @@ fn a_block_that_a_late_epoch_unseats_is_still_found_by_root_and_is_no_rival() {
     admit(&mut world, header(SLOT - 1)).unwrap();
     admit(&mut world, first).unwrap();
     give_slots_to_other(&mut world);
-    assert_eq!(slots(world.catalog.blocks_of(SLOT)), [0; 0]);
-    assert_eq!(slots(world.catalog.blocks_of(SLOT - 1)), [SLOT - 1]);
+    assert_eq!(slots(world.catalog.blocks_of(first.id())), [0; 0]);
+    assert_eq!(slots(world.catalog.blocks_of(header(SLOT - 1).id())), [SLOT - 1]);
     assert_eq!(slots(world.catalog.with_root(first.id().root)), [SLOT]);
 
     world.effects();
@@ -162,7 +163,7 @@ fn a_block_that_a_late_epoch_unseats_is_still_found_by_root_and_is_no_rival() {
     let same_bytes = header_by(OTHER, SLOT, 9, 1);
     admit(&mut world, same_bytes).unwrap();
     assert_eq!(reported(&mut world), [same_bytes]);
-    assert_eq!(world.catalog.blocks_of(SLOT).next().unwrap().label, same_bytes.into());
+    assert_eq!(world.catalog.blocks_of(same_bytes.id()).next().unwrap().label, same_bytes.into());
 }
 
 #[test]

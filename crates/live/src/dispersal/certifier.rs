@@ -19,7 +19,9 @@ use crate::quorum::Weight;
 use crate::seam::Report;
 use crate::signal::Signal;
 use crate::wire::{Message, SignedReceipt};
-use crate::{Certificate, ChainId, Epoch, Event, Header, IndexSet, Offence, PeerId, PublicKey};
+use crate::{
+    Binding, Certificate, ChainId, Epoch, Event, Header, IndexSet, Offence, PeerId, PublicKey,
+};
 
 /// Collectors are asked once half of the contacts have signed, or else when the block is due.
 const DUE: Duration = Duration::from_secs(2);
@@ -86,7 +88,7 @@ impl Certifier {
         let old = std::mem::replace(self, Self::new(now, self.header, peers));
         self.receipts = old.receipts;
         if let Some(epoch) = peers.members.epoch_of(self.header.slot) {
-            let counted = self.receipts.values().filter(|receipt| !epoch.yields_to(receipt.set));
+            let counted = self.receipts.values().filter(|receipt| counts(receipt, epoch));
             self.signers =
                 counted.filter_map(|receipt| Some(epoch.find(&receipt.signer)?.0)).collect();
         }
@@ -163,10 +165,9 @@ impl Certifier {
             if !is_news || (self.certificate.is_some() && (self.has_spread || !is_direct)) {
                 continue;
             }
-            let is_checked = self
-                .receipts
-                .get(&receipt.signer)
-                .is_some_and(|old| old.signature == receipt.signature);
+            let is_checked = self.receipts.get(&receipt.signer).is_some_and(|old| {
+                (old.signature, old.binding) == (receipt.signature, receipt.binding)
+            });
             if !(is_checked || is_valid(&receipt, &self.header, chain))
                 || !(is_direct || receipt.has_signed_set(chain, self.header.id()))
             {
@@ -175,9 +176,9 @@ impl Certifier {
             if is_direct {
                 cx.raise(Signal::Signed(self.header.id(), peer));
             }
-            match epoch.yields_to(receipt.set) {
-                true => self.signers.remove(validator.0),
-                false => self.signers.insert(validator.0),
+            match counts(&receipt, epoch) {
+                true => self.signers.insert(validator.0),
+                false => self.signers.remove(validator.0),
             };
             self.receipts.insert(receipt.signer, receipt);
         }
@@ -223,7 +224,9 @@ impl Certifier {
     }
 
     fn certify(&mut self, cx: &mut Cx, epoch: &Epoch) {
-        let counted = self.receipts.iter().filter(|(signer, _)| stake_of(epoch, signer) > 0);
+        let counted = self.receipts.iter().filter(|(signer, signed)| {
+            stake_of(epoch, signer) > 0 && signed.binding == Binding::of(epoch)
+        });
         let receipts: Vec<_> =
             counted.map(|(_, signed)| receipt_of(signed, &self.header)).collect();
         debug!(block = ?self.header.id(), receipts = receipts.len(), "a block is dispersed");
@@ -295,6 +298,11 @@ impl Certifier {
         let (block, lane) = (self.header.id(), self.collectors.contains(peer.0));
         cx.send(peer, Message::WantReceipts { block, lane });
     }
+}
+
+/// False if the receipt's signer has a later validator set, or one in which receipts sign something else.
+fn counts(receipt: &SignedReceipt, epoch: &Epoch) -> bool {
+    !epoch.yields_to(receipt.set) && receipt.binding == Binding::of(epoch)
 }
 
 fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {

@@ -26,7 +26,7 @@ use crate::signal::Signal;
 use crate::transfers::OVERDUE;
 use crate::wire::{List, Message, SignedReceipt};
 use crate::{
-    BlockId, ChainId, Config, Header, IndexSet, Offence, PeerId, PublicKey, Receipt, Slot, Time,
+    Binding, BlockId, ChainId, Config, Header, IndexSet, Offence, PeerId, Receipt, Slot, Time,
 };
 
 /// Receipts are sought, and requests for them stand, for five of the proposer's upload windows. The
@@ -100,12 +100,10 @@ impl Dispersal {
         self.requests.contains_key(&id)
     }
 
-    /// False if requests stand for two roots that this key has signed for a slot. It can sign any number, and
-    /// each would have a collector ask all of its lane-mates.
-    pub fn has_room(&self, slot: Slot, proposer: PublicKey) -> bool {
-        let from_slot = self.requests.range(BlockId { slot, root: Root::from_bytes([0; 32]) }..);
-        let of_slot = from_slot.take_while(|(id, _)| id.slot == slot);
-        of_slot.filter(|(_, requests)| requests.header.proposer == proposer).count() < MAX_ROOTS
+    /// False if requests stand for two roots that this block's proposer has signed for its slot. It can sign any
+    /// number, and each would have a collector ask all of its lane-mates.
+    pub fn has_room(&self, id: BlockId) -> bool {
+        self.requests.range(id.same_turn()).count() < MAX_ROOTS
     }
 
     /// Whether this peer's request shows that the block's proposer still lacks a certificate.
@@ -185,11 +183,11 @@ impl Dispersal {
         let mut signed = SignedReceipt {
             signer: receipt.signer,
             signature: receipt.signature,
+            binding: Binding::of(epoch),
             set: (epoch.first_slot(), epoch.fingerprint()),
             set_signature: None,
         };
-        let mut requests =
-            self.requests.get_mut(&header.id()).filter(|it| it.header.proposer == header.proposer);
+        let mut requests = self.requests.get_mut(&header.id());
         let mut owed =
             requests.as_mut().map(|it| std::mem::take(&mut it.waiting)).unwrap_or_default();
         if header.slot >= *peers.members.live_slots().start()
@@ -223,10 +221,6 @@ impl Dispersal {
         peers: &Peers,
     ) {
         let id = header.id();
-        // A late set may have given the slot to another key, which has signed the same bytes.
-        if self.requests.get(&id).is_some_and(|requests| requests.header != *header) {
-            self.requests.remove(&id);
-        }
         let requests = self.requests.entry(id).or_insert_with(|| Requests {
             header: *header,
             since: cx.now,
@@ -350,7 +344,7 @@ fn receipt_of(signed: &SignedReceipt, header: &Header) -> Receipt {
 }
 
 fn is_valid(signed: &SignedReceipt, header: &Header, chain: &ChainId) -> bool {
-    receipt_of(signed, header).is_valid(chain, header)
+    signed.binding.verifies(&receipt_of(signed, header), chain, header)
 }
 
 /// Sends this node's receipt. Anybody but the proposer may be a collector, which needs the set to be signed.

@@ -21,9 +21,9 @@ use crate::signal::Signal;
 use crate::wire::Message;
 use crate::{BlobHeader, BlockId, Confidence, Content, Dropped, Output, PeerId, Slot, Time};
 
-/// The oldest slot's records make way beyond so many slots: ten minutes of 100 ms slots, and more.
-const MAX_SLOTS: usize = 8192;
-/// A slot has two roots at most, unless a client asks for others. Further ones get no record.
+/// The oldest records make way beyond this number: ten minutes of 100 ms slots with one proposer, and more.
+const MAX_RECORDS: usize = 8192;
+/// A proposer has two roots in a slot at most, unless a client asks for others. Further ones get no record.
 const MAX_ROOTS: usize = 4;
 /// So many peers are named for each lane, and so many steps of repair listed. The rest are counted.
 const MAX_PEERS: usize = 4;
@@ -146,9 +146,9 @@ struct Record {
 
 #[derive(Default)]
 pub(crate) struct Records {
-    slots: BTreeMap<Slot, Vec<Record>>,
+    blocks: BTreeMap<BlockId, Box<Record>>,
     /// The keys of the records, by root.
-    roots: BTreeSet<(Root, Slot)>,
+    roots: BTreeSet<(Root, BlockId)>,
 }
 
 /// Opens a block's record, or says how a block that was only heard of is now being got.
@@ -161,8 +161,8 @@ pub(crate) fn open(cx: &mut Cx, id: BlockId, origin: Origin, peers: &Peers) {
 impl Records {
     /// The latest block of a root that has a record.
     pub fn latest(&self, root: Root) -> Option<BlockId> {
-        let &(root, slot) = self.roots.range((root, 0)..=(root, Slot::MAX)).next_back()?;
-        Some(BlockId { slot, root })
+        let (first, last) = BlockId::in_slots(0..=Slot::MAX).into_inner();
+        self.roots.range((root, first)..=(root, last)).next_back().map(|&(_, id)| id)
     }
 
     /// What happens to a block that moves by its root alone is noted for that root's latest slot.
@@ -172,28 +172,27 @@ impl Records {
 
     fn get(&self, id: BlockId) -> Option<&Record> {
         let id = self.resolve(id)?;
-        self.slots.get(&id.slot)?.iter().find(|record| record.id == id)
+        self.blocks.get(&id).map(|record| &**record)
     }
 
     /// The record of a block, or of the block that has this recipe.
     fn get_mut(&mut self, id: BlockId) -> Option<&mut Record> {
         let id = self.resolve(id)?;
-        self.slots.get_mut(&id.slot)?.iter_mut().find(|r| r.id == id || r.recipe == Some(id))
+        let mut records = self.blocks.range_mut(id.same_turn()).map(|(_, record)| &mut **record);
+        records.find(|record| record.id == id || record.recipe == Some(id))
     }
 
     /// Says whether all records found room.
     fn open(&mut self, now: Time, id: BlockId, origin: Origin, peers: &Peers) -> bool {
         let members = &peers.members;
         let id = self.resolve(id).unwrap_or(BlockId { slot: members.slot(), ..id });
-        let roots = self.slots.entry(id.slot).or_default();
-        let is_first = roots.iter().all(|record| record.id != id);
-        if is_first && roots.len() >= MAX_ROOTS {
+        let is_first = !self.blocks.contains_key(&id);
+        if is_first && self.blocks.range(id.same_turn()).count() >= MAX_ROOTS {
             return false;
         } else if is_first {
             let into_slot = members.time_into_slot(now).filter(|_| id.slot == members.slot());
-            self.roots.insert((id.root, id.slot));
-            roots.reserve_exact(1);
-            roots.push(Record::new(now, id, into_slot));
+            self.roots.insert((id.root, id));
+            self.blocks.insert(id, Box::new(Record::new(now, id, into_slot)));
         }
         let record = self.get_mut(id).expect("it has just been added");
         if record.origin == Origin::Unasked && origin != Origin::Unasked && !record.has_verdict {
@@ -204,8 +203,8 @@ impl Records {
                 _ => (capacity.downlink(), capacity.down_confidence()),
             };
         }
-        let second = self.slots.keys().nth(1).copied().filter(|_| self.slots.len() > MAX_SLOTS);
-        second.inspect(|&slot| self.prune(slot)).is_none()
+        let oldest = (self.blocks.len() > MAX_RECORDS).then(|| self.blocks.pop_first()).flatten();
+        oldest.inspect(|&(id, _)| _ = self.roots.remove(&(id.root, id))).is_none()
     }
 
     /// The block travels the lanes of this overlay.
@@ -297,9 +296,9 @@ impl Records {
     }
 
     pub fn prune(&mut self, before: Slot) {
-        for record in self.slots.extract_if(..before, |_, _| true).flat_map(|(_, records)| records)
-        {
-            self.roots.remove(&(record.id.root, record.id.slot));
+        let first_kept = *BlockId::in_slots(before..=before).start();
+        for (id, _) in self.blocks.extract_if(..first_kept, |_, _| true) {
+            self.roots.remove(&(id.root, id));
         }
     }
 }

@@ -8,9 +8,7 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Layout;
 
 use super::{Flow, Record, Records, STALL, Step};
-use crate::{
-    BYTES_PER_MBIT, BlockId, BlockStatus, Confidence, Header, IndexSet, PeerId, PublicKey, Time,
-};
+use crate::{BYTES_PER_MBIT, BlockStatus, Confidence, IndexSet, PeerId, PublicKey, Time};
 
 /// A link that carried this share of its estimate was full. Blocks fill theirs to about nine tenths.
 const FULL: f64 = 0.75;
@@ -27,11 +25,9 @@ const RECEIPTS: Duration = Duration::from_secs(2);
 /// One block's story at one node. Times are in milliseconds from the first sight of its header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
-    /// Its slot, root, length and state.
+    /// Its slot, proposer, root, length and state.
     #[serde(flatten)]
     pub block: BlockStatus,
-    /// Who signed its header, if it has a slot.
-    pub proposer: Option<PublicKey>,
     /// How many chunks rebuild it.
     pub k: u32,
     /// How this node came by it.
@@ -192,12 +188,10 @@ impl Records {
     pub fn explain(
         &self,
         now: Time,
-        (header, block): (Option<&Header>, BlockStatus),
+        block: BlockStatus,
         key_of: impl Fn(PeerId) -> Option<PublicKey>,
     ) -> Explanation {
-        let id = block
-            .slot
-            .map_or(BlockId::of_root(block.root), |slot| BlockId { slot, root: block.root });
+        let id = block.id();
         let blank = Record { origin: Origin::Unknown, ..Record::new(now, id, None) };
         let record = self.get(id).unwrap_or(&blank);
         let since = |at: Time| ms(at - record.seen_at);
@@ -214,7 +208,6 @@ impl Records {
         };
         let phases = record.phases(now);
         Explanation {
-            proposer: block.slot.and(header).map(|header| header.proposer),
             k: Layout::of(block.block_bytes).map_or(0, |layout| layout.k()),
             origin: record.origin,
             into_slot_ms: block.slot.and(record.into_slot).map(ms),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use crate::wire::{Message, Packet};
 
 /// How far past the oldest unacknowledged message a sender may go, and so the most that a receiver
-/// ever keeps out of order.
+/// ever keeps out of order. This and the other limits on counts grow with the [scale](crate::Membership::scale).
 const WINDOW: usize = 32;
 /// Background messages leave a quarter of the window free for the live path.
 const BACKGROUND_WINDOW: usize = WINDOW * 3 / 4;
@@ -20,8 +20,8 @@ pub(super) const MAX_QUEUED_BYTES: usize = 512 << 10;
 /// longest. Any more come again.
 pub(super) const MAX_EARLY_BYTES: usize = 64 << 10;
 
-#[derive(Default)]
 pub(super) struct Control {
+    pub scale: usize,
     /// The messages that have their numbers.
     outgoing: VecDeque<(Message, Progress)>,
     background: VecDeque<Message>,
@@ -44,10 +44,27 @@ enum Progress {
 }
 
 impl Control {
+    pub fn new() -> Self {
+        Self {
+            scale: 1,
+            outgoing: VecDeque::new(),
+            background: VecDeque::new(),
+            queued_bytes: 0,
+            ahead_of_pieces: 0,
+            oldest: 0,
+            incoming: VecDeque::new(),
+            expected: 0,
+        }
+    }
+
+    fn window(&self) -> usize {
+        WINDOW * self.scale
+    }
+
     /// Queues a message, unless the queue is full.
     pub fn push(&mut self, message: Message) -> bool {
         let queued_bytes = self.queued_bytes + heap_bytes(&message);
-        let room = self.backlog() < MAX_QUEUED && queued_bytes <= MAX_QUEUED_BYTES;
+        let room = self.backlog() < MAX_QUEUED * self.scale && queued_bytes <= MAX_QUEUED_BYTES;
         if room {
             self.queued_bytes = queued_bytes;
             match message {
@@ -81,7 +98,7 @@ impl Control {
 
     /// The most that the messages of the next packet can take.
     pub fn undelivered_bytes(&self) -> usize {
-        let numbered = self.outgoing.iter().take(WINDOW).map(|(message, _)| message);
+        let numbered = self.outgoing.iter().take(self.window()).map(|(message, _)| message);
         numbered
             .chain(self.background.iter().take(self.background_room()))
             .map(Message::encoded_len)
@@ -95,20 +112,21 @@ impl Control {
                 && message.block().is_some()
                 && !matches!(message, Message::WatchRoot(_))
         };
-        if self.background.is_empty() || self.outgoing.iter().take(WINDOW).any(is_paid_for) {
+        if self.background.is_empty() || self.outgoing.iter().take(self.window()).any(is_paid_for) {
             return 0;
         }
-        BACKGROUND_WINDOW.saturating_sub(self.outgoing.len())
+        (BACKGROUND_WINDOW * self.scale).saturating_sub(self.outgoing.len())
     }
 
     pub fn has_waiting(&self) -> bool {
-        self.outgoing.iter().take(WINDOW).any(|(_, progress)| *progress == Progress::Waiting)
+        self.outgoing.iter().take(self.window()).any(|(_, progress)| *progress == Progress::Waiting)
             || self.background_room() > 0
     }
 
     /// The waiting messages that fit in `room` bytes; the first goes even if it does not fit.
     pub fn fill(&mut self, packet: u64, mut room: usize) -> Vec<(u16, Message)> {
         let (mut messages, background_room) = (Vec::new(), self.background_room());
+        let window = self.window();
         let mut add = |offset: usize, message: &Message| {
             let bytes = message.encoded_len();
             let fits =
@@ -119,7 +137,7 @@ impl Control {
             }
             fits
         };
-        let numbered = self.outgoing.iter_mut().take(WINDOW).enumerate();
+        let numbered = self.outgoing.iter_mut().take(window).enumerate();
         for (offset, (message, progress)) in numbered.filter(|(_, it)| it.1 == Progress::Waiting) {
             if !add(offset, message) {
                 return messages;
@@ -138,7 +156,8 @@ impl Control {
 
     /// Records the fate of a packet that carried messages.
     pub fn settle(&mut self, packet: u64, arrived: bool) {
-        for (_, progress) in self.outgoing.iter_mut().take(WINDOW) {
+        let window = self.window();
+        for (_, progress) in self.outgoing.iter_mut().take(window) {
             if *progress == Progress::InPacket(packet) {
                 *progress = if arrived { Progress::Delivered } else { Progress::Waiting };
             }
@@ -154,7 +173,8 @@ impl Control {
 
     /// Makes everything unacknowledged go again with the next packet.
     pub fn repeat(&mut self) {
-        for (_, progress) in self.outgoing.iter_mut().take(WINDOW) {
+        let window = self.window();
+        for (_, progress) in self.outgoing.iter_mut().take(window) {
             if *progress != Progress::Delivered {
                 *progress = Progress::Waiting;
             }
@@ -172,13 +192,14 @@ impl Control {
         if messages.is_empty() {
             return true;
         }
-        let mut window: [_; WINDOW] = std::array::from_fn(|at| self.incoming.get(at)?.as_ref());
+        let mut window = Vec::from_iter(self.incoming.iter().map(Option::as_ref));
         for (number, message) in messages {
-            match self.position(*number) {
-                Some(WINDOW..) => return false,
-                Some(at) => window[at] = Some(message),
-                None => {}
+            let Some(at) = self.position(*number) else { continue };
+            if at >= self.window() {
+                return false;
             }
+            window.resize(window.len().max(at + 1), None);
+            window[at] = Some(message);
         }
         let early = window.into_iter().skip_while(Option::is_some).flatten();
         early.map(heap_bytes).sum::<usize>() <= MAX_EARLY_BYTES

@@ -69,7 +69,7 @@ impl Link {
             packet_bytes,
             inbound: Inbound::default(),
             outbound: Outbound::default(),
-            control: Control::default(),
+            control: Control::new(),
             reports: VecDeque::new(),
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
             heard_at: now,
@@ -79,6 +79,11 @@ impl Link {
             unanswered_since: now,
             silent: false,
         }
+    }
+
+    /// Multiplies the limits on its messages.
+    pub fn set_scale(&mut self, scale: usize) {
+        self.control.scale = scale;
     }
 
     /// When any packet last came.

@@ -106,6 +106,11 @@ struct Session {
 }
 
 impl Session {
+    fn set_scale(&mut self, scale: usize) {
+        self.link.set_scale(scale);
+        self.requests.set_rate(REQUESTS_PER_S * scale as f64);
+    }
+
     fn due(&self) -> Time {
         self.link.due().max(self.held_until)
     }
@@ -121,6 +126,8 @@ pub(crate) struct Links {
     /// What waits to go on all of them, in bytes of memory.
     queued_bytes: usize,
     requests: Requests,
+    /// The scale of the limits on messages, less one.
+    extra_scale: usize,
     dials: FxHashMap<PeerId, Dial>,
     dials_under_way: usize,
     /// How many of those are a search's.
@@ -238,9 +245,11 @@ impl Links {
         Self { slot: slot.clamp(MIN_SLOT, MAX_SLOT), ..Self::default() }
     }
 
-    /// So many keys may have a link.
-    pub fn set_keys(&mut self, keys: usize) {
-        self.requests.set_keys(keys);
+    /// So many keys may have a link, and the limits on messages have this [scale](crate::Membership::scale).
+    pub fn set_keys(&mut self, keys: usize, scale: usize) {
+        self.requests.set_keys(keys, scale);
+        self.extra_scale = scale - 1;
+        self.sessions.values_mut().for_each(|session| session.set_scale(scale));
     }
 
     pub fn limit_dials(&mut self, limit: Option<usize>) {
@@ -280,7 +289,7 @@ impl Links {
     pub fn on_connected(&mut self, now: Time, peer: PeerId, packet_bytes: usize) {
         self.end_dial(peer).failures = 0;
         self.keep(now, peer, FIRST_LINGER);
-        let session = Session {
+        let mut session = Session {
             link: Link::new(now, packet_bytes),
             requests: Bucket::new(REQUESTS_PER_S, REQUEST_BURST),
             spare: Bucket::new(SPARE.0, SPARE.1),
@@ -293,6 +302,7 @@ impl Links {
             we_keep: true,
             they_keep: true,
         };
+        session.set_scale(1 + self.extra_scale);
         let earlier = self.sessions.insert(peer, Box::new(session));
         assert!(earlier.is_none(), "two sessions with one peer");
         self.linked.push(peer);
@@ -446,7 +456,8 @@ impl Links {
         let allowed = if session.allowed.0 == cx.now { session.allowed.1 } else { 0 };
         let lead = if is_urgent { CLIENT_LEAD } else { Duration::ZERO };
         let has_room = session.spare.free_at() <= cx.now + lead
-            && session.link.live_backlog() + allowed < SPARE_BACKLOG[usize::from(is_urgent)]
+            && session.link.live_backlog() + allowed
+                < SPARE_BACKLOG[usize::from(is_urgent)] * (1 + self.extra_scale)
             && (self.dial_limit.is_none()
                 || session.link.unsent() + allowed < CAPPED_BACKLOG[usize::from(is_urgent)]);
         if has_room {
@@ -527,7 +538,8 @@ impl Links {
                 if is_background { session.link.backlog() } else { session.link.live_backlog() };
             // A peer that declines our messages may be waiting for us to take its own.
             let is_backed_up = !messages.is_empty()
-                && (backlog >= MAX_BACKLOG || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
+                && (backlog >= MAX_BACKLOG * (1 + self.extra_scale)
+                    || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
                 && session.link.unanswered_probes() == 0;
             if is_backed_up
                 || !self.requests.take_with_repeats(cx.now, peer, &mut session.requests, price)

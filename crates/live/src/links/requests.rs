@@ -31,9 +31,10 @@ impl Default for Requests {
 }
 
 impl Requests {
-    /// So many keys may have a link.
-    pub fn set_keys(&mut self, keys: usize) {
-        self.0.set_each((EACH.0 * KEYS / keys as f64).clamp(EACH.0, MAX_EACH));
+    /// So many keys may have a link. With a `scale` above 1, each may also send two messages for every further block.
+    pub fn set_keys(&mut self, keys: usize, scale: usize) {
+        let for_blocks = EACH.0 * (scale - 1) as f64;
+        self.0.set_each((EACH.0 * KEYS / keys as f64).clamp(EACH.0, MAX_EACH) + for_blocks);
     }
 
     /// Whether a peer may send messages of this price, given its `link`'s limit. An urgent packet with

@@ -281,7 +281,7 @@ fn a_peer_whose_answers_pile_up_is_asked_to_wait_and_at_last_loses_its_link() {
 
 #[test]
 fn long_sets_fill_a_link_sooner_than_other_messages_and_only_until_they_are_delivered() {
-    let block = crate::BlockId { slot: 1, root: "01".repeat(32).parse().unwrap() };
+    let block = crate::BlockId::unsigned(1, "01".repeat(32).parse().unwrap());
     let holding = Message::Holding(block, (0..crate::IndexSet::LIMIT).into());
     let mut world = one_link();
     for _ in 0..100 {
@@ -368,7 +368,7 @@ fn besieged() -> (World, Vec<PeerId>) {
 }
 
 fn longest_holding() -> Message {
-    Message::Holding(crate::BlockId { slot: 1, root: root(0) }, (0..crate::IndexSet::LIMIT).into())
+    Message::Holding(crate::BlockId::unsigned(1, root(0)), (0..crate::IndexSet::LIMIT).into())
 }
 
 #[test]

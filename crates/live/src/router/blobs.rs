@@ -138,7 +138,7 @@ impl Live {
         let total = bytes + u64::from(parity) * layout.chunk_bytes() as u64;
         let content = Content::Recipe { block: *block, parity };
         if total < layout.block_bytes()
-            && self.catalog.recipe_of(block.slot).is_none()
+            && self.catalog.recipe_of(block.id()).is_none()
             && self.peers.members.has_use_for(block.slot, &content)
         {
             self.seed_blob(block.slot, recipe.blob, Some((block, parity)));

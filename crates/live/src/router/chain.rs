@@ -120,7 +120,8 @@ impl Live {
     pub(super) fn count_keys(&mut self) {
         let Peers { members, links, capacity, .. } = &mut self.peers;
         let keys = members.key_count();
-        links.set_keys(keys);
+        links.set_keys(keys, members.scale());
+        self.announcements.set_proposers(members.max_proposers());
         let others = keys.saturating_sub(members.is_validator(&members.key()).into());
         capacity.set_others(&mut self.cx, others, links.linked());
     }

@@ -109,8 +109,7 @@ impl Live {
         }
         if members.live_slots().contains(&header.slot) {
             _ = self.admit(*header, !self.has_passed(&header));
-        } else if header.slot < members.slot()
-            && members.proposer(header.slot) == Some(header.proposer)
+        } else if header.slot < members.slot() && members.is_proposer(header.slot, &header.proposer)
         {
             self.catalog.note_slot(&header, members);
             explain::open(&mut self.cx, header.id(), Origin::Unasked, &self.peers);

@@ -7,8 +7,8 @@ use crate::explain::Explanation;
 use crate::links::Link;
 use crate::transfers::Verified;
 use crate::{
-    AheadError, BYTES_PER_MBIT, BlockId, BlockState, BlockStatus, Counters, Header, LaneStatus,
-    Membership, NextEpoch, PeerId, PeerStatus, Slot, Status, seam,
+    AheadError, BYTES_PER_MBIT, BlockId, BlockState, BlockStatus, Counters, LaneStatus, Membership,
+    NextEpoch, PeerId, PeerStatus, Slot, Status, seam,
 };
 
 /// The share of the link that custody's and signing's dials may take, and the share while a block needs the link.
@@ -88,9 +88,9 @@ impl Live {
             .unwrap_or(0.0)
     }
 
-    /// The layout of the recipe that has been announced for this slot's block.
-    pub fn recipe_layout(&self, slot: Slot) -> Option<Layout> {
-        self.catalog.recipe_of(slot).map(|header| header.commitment().layout())
+    /// The layout of the recipe that has been announced for this block.
+    pub fn recipe_layout(&self, block: BlockId) -> Option<Layout> {
+        self.catalog.recipe_of(block).map(|header| header.commitment().layout())
     }
 
     /// Whether this node would take items of this length to send ahead. They wait until it may sign.
@@ -98,6 +98,8 @@ impl Live {
         let (current, max) = (self.members().slot(), self.config.max_block_bytes);
         if !self.members().is_my_slot(slot) {
             Err(AheadError::OutOfTurn(slot))
+        } else if self.members().has_several_proposers(slot) {
+            Err(AheadError::SeveralProposers(slot))
         } else if !self.peers.members.is_open_to_items(slot) {
             Err(AheadError::WrongTime { slot, current })
         } else if self.catalog.signed_here(slot).is_some() {
@@ -213,17 +215,17 @@ impl Live {
     }
 
     /// Where the time of a block went at this node.
-    pub fn explain(&self, header: Option<&Header>, block: BlockStatus) -> Explanation {
+    pub fn explain(&self, block: BlockStatus) -> Explanation {
         let upstream = |peer: PeerId| self.config.upstreams.get(peer.index()).copied();
         let key_of = |peer| upstream(peer).or_else(|| self.peers.members.key_of(peer));
-        self.cx.records.explain(self.cx.now, (header, block), key_of)
+        self.cx.records.explain(self.cx.now, block, key_of)
     }
 
     /// Fills in a block's `sent_bytes`, and the state [`Receiving`](BlockState::Receiving).
     /// What was sent by root alone counts for the root's latest slot.
     pub fn complete(&self, block: &mut BlockStatus) {
         let root = block.root;
-        let signed = block.slot.map(|slot| BlockId { slot, root });
+        let signed = block.slot.map(|_| block.id());
         let is_latest = signed.is_none() || self.cx.records.latest(root) <= signed;
         block.sent_bytes = 0;
         for id in signed.into_iter().chain(is_latest.then_some(BlockId::of_root(root))) {

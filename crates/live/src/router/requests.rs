@@ -110,22 +110,23 @@ impl Live {
         {
             return cx.count_drop(Dropped::Request);
         }
+        let has_slot = members.has_slot(block.slot, &block.proposer);
         let record = self.catalog.get(block).filter(|record| record.is_scheduled);
         let header = record.and_then(|record| record.label.header().copied()).or_else(|| {
             // A restarted node may not have been told the slot's proposer again. Custody judges the header.
-            let signer = members.proposer(block.slot).or(members.key_of(peer))?;
+            let is_asker = members.key_of(peer) == Some(block.proposer);
             let slots = members.oldest_slot()..=*members.live_slots().end();
             let has_room = slots.contains(&block.slot)
-                && (!is_new || self.dispersal.has_room(block.slot, signer));
-            let header = self.catalog.sighting(block, signer).filter(|_| has_room)?;
+                && has_slot.unwrap_or(is_asker)
+                && (!is_new || self.dispersal.has_room(block));
+            let header = self.catalog.sighting(block).filter(|_| has_room)?;
             if is_new {
                 cx.report(Report::Header(Box::new(header)));
             }
             Some(*header)
         });
         if let Some(header) = header {
-            let is_for_lane =
-                is_for_lane && (record.is_some() || members.proposer(block.slot).is_some());
+            let is_for_lane = is_for_lane && (record.is_some() || has_slot.is_some());
             self.dispersal.on_want(cx, peer, (&header, is_for_lane), &self.config, &self.peers);
         }
     }

@@ -90,8 +90,10 @@ impl Live {
     /// Starts a transfer for which the plan has found a place.
     pub(super) fn start_fetch(&mut self, root: Root, goal: Goal) {
         let Some(label) = self.fetches.label(root) else { return };
-        if label.proposer().is_some() && self.cx.records.latest(root).is_none() {
-            let id = BlockId { slot: label.slot().min(self.peers.members.slot()), root };
+        if let Some(proposer) = label.proposer()
+            && self.cx.records.latest(root).is_none()
+        {
+            let id = BlockId { slot: label.slot().min(self.peers.members.slot()), proposer, root };
             explain::open(&mut self.cx, id, Origin::Unasked, &self.peers);
         }
         let id = self.transfers.unfinished(root).pop().unwrap_or_else(|| self.open_root(label));

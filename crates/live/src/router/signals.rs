@@ -130,7 +130,7 @@ impl Live {
             Signal::Repeated(block) => self.transfers.on_repeated(block),
             Signal::Spread(block) => {
                 self.transfers.on_spread(block);
-                if let Some(recipe) = self.catalog.recipe_of(block.slot) {
+                if let Some(recipe) = self.catalog.recipe_of(block) {
                     self.transfers.on_spread(recipe.id());
                 }
             }

@@ -150,7 +150,9 @@ impl Live {
         self.route();
         self.review_restart();
         self.send_waiting_dials();
-        let is_seeding = self.transfers.is_flowing(now) && self.transfers.is_seeding();
+        let is_seeding = self.transfers.is_flowing(now)
+            && self.transfers.is_seeding()
+            && !self.peers.members.current_epoch().has_several_proposers();
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         let members = &self.peers.members;
         let turn = |epoch| {

@@ -94,7 +94,7 @@ impl Transfers {
         transfer.expect_recipe();
         transfer.limit_to(*parity, self.tuning.limit);
         if transfer.tier() == Tier::Contested {
-            self.contest(block.slot);
+            self.contest(block.id());
         }
     }
 

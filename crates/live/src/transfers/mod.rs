@@ -303,14 +303,15 @@ impl Transfers {
             .expect("a live block always has room");
         transfer.go_live(cx, record.label.clone(), overlay, self.tuning.fetcher, env);
         self.begin_turn(cx.now, id.slot, env);
-        if env.catalog.blocks_of(id.slot).count() > 1 {
-            self.contest(id.slot);
+        if env.catalog.blocks_of(id).count() > 1 {
+            self.contest(id);
         }
     }
 
     /// The slot's proposer has signed several blocks, so all that it sends goes behind honest ones.
-    fn contest(&mut self, slot: Slot) {
-        self.memory.iter_mut().filter(|t| t.id().slot == slot).for_each(Transfer::contest);
+    fn contest(&mut self, id: BlockId) {
+        let turn = id.same_turn();
+        self.memory.iter_mut().filter(|t| turn.contains(&t.id())).for_each(Transfer::contest);
     }
 
     /// Starts to seed this node's own block, unless it is doing so.

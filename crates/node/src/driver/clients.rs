@@ -165,13 +165,13 @@ impl Clients {
             News::Dispersed(certificate) => {
                 self.certificates.answer(&certificate.header.id(), certificate);
             }
-            News::Invalid(BlockId { slot, root }) => {
+            News::Invalid(BlockId { slot, root, .. }) => {
                 tracing::warn!(slot, %root, "a block is inconsistently encoded");
             }
             News::Verdict(root, false) => {
                 tracing::warn!(%root, "a block is inconsistently encoded");
             }
-            News::Missing(BlockId { slot, root }) => {
+            News::Missing(BlockId { slot, root, .. }) => {
                 tracing::warn!(slot, %root, "a block was announced and has not arrived");
             }
             News::Equivocation(headers) => {

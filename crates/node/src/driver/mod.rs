@@ -198,7 +198,7 @@ impl Driver {
     }
 
     /// An old block that was fetched is not late, however long that took.
-    fn log_if_late(&self, BlockId { slot, root }: BlockId, took: Duration) {
+    fn log_if_late(&self, BlockId { slot, root, .. }: BlockId, took: Duration) {
         let mut blocks =
             (took > DUE).then(|| self.swarm().explain_slot(slot)).into_iter().flatten();
         if let Some(late) = blocks.find(|of| of.block.root == root && of.origin == Origin::Live) {
@@ -419,11 +419,11 @@ impl Driver {
     ) -> Result<Publication, Error> {
         let commitment = encoded.commitment();
         self.may_publish(slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
-        let block = BlockId { slot, root: commitment.root() };
+        let block = BlockId { slot, proposer: self.swarm().key(), root: commitment.root() };
         let certificate = self.clients.certificates.add(block, MAX_WAITING);
         let certificate = certificate.inspect_err(|_| self.workers.dropped.client += 1)?;
         let epoch = self.epoch_of(slot).ok_or(PublishError::OutOfTurn(slot))?;
-        if let Some(hint) = hint.into_input(block) {
+        if let Some(hint) = hint.into_input(slot, block.root) {
             self.handle(hint);
         }
         self.handle(live::Input::Publish(slot, encoded));

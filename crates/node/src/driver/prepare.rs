@@ -35,13 +35,13 @@ impl Driver {
     /// first chunks are awaited downstream, and not at the same moment as other nodes on this host.
     pub(super) fn expect(&mut self, header: &Header) {
         let (swarm, layout) = (self.swarm(), header.commitment.layout());
-        if header.slot < swarm.calendar().before(swarm.slot(), 1) || swarm.is_proposer(header.slot)
+        if header.slot < swarm.calendar().before(swarm.slot(), 1) || header.proposer == swarm.key()
         {
             return;
         }
         // A recipe is rebuilt before its block, and is still in memory then.
         let layouts =
-            Vec::from_iter(swarm.live().recipe_layout(header.slot).into_iter().chain([layout]));
+            Vec::from_iter(swarm.live().recipe_layout(header.id()).into_iter().chain([layout]));
         let least_s = layouts[0].block_bytes() as f64 / swarm.live().downlink();
         let at = self.at_random(Duration::from_secs_f64(least_s), 0.2..0.8);
         self.preparation.due[0] = Some((at, layouts));

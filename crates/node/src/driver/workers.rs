@@ -151,7 +151,7 @@ mod tests {
         let commitment = encoded.commitment();
         for slot in (0..20).chain([19]) {
             let pieces = (0..commitment.layout().k()).map(|index| encoded.chunk(index)).collect();
-            let block = BlockId { slot, root: commitment.root() };
+            let block = BlockId::unsigned(slot, commitment.root());
             workers.rebuild(block, commitment, pieces, |earlier| earlier.slot + 3 > slot);
         }
         assert_eq!(workers.dropped.rebuild, 18);

@@ -98,7 +98,8 @@ impl Node {
         .await
     }
 
-    /// Names the proposer of `slot`, in a set whose turns are [told](crate::Turns::Told).
+    /// Names a proposer of `slot`, in a set whose turns are [told](crate::Turns::Told). Where a slot has
+    /// several, call it once for each.
     ///
     /// Tell every node, as soon as it is known: before the slot, or as it begins. Saying the same
     /// again is harmless. A restarted node has forgotten it. While it has yet to read the slot's set from its

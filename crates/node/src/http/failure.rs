@@ -66,6 +66,9 @@ impl From<Error> for Failure {
             }
             Error::NotAhead(AheadError::OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
             Error::NotAhead(AheadError::WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
+            Error::NotAhead(AheadError::SeveralProposers(_)) => {
+                (StatusCode::CONFLICT, "several_proposers")
+            }
             Error::NotAhead(AheadError::TooMuch { .. }) => {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too_much_ahead")
             }

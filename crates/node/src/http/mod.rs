@@ -20,6 +20,7 @@ pub mod model;
 mod range;
 mod routes;
 mod scrapes;
+mod slots;
 mod tls;
 
 use std::io;
@@ -113,6 +114,7 @@ impl FromRef<Shared> for Node {
         routes::evidence,
         routes::explain,
         routes::explain_slot,
+        slots::slot_blocks,
         events::events,
         routes::status,
         drain::begin_drain,
@@ -271,6 +273,7 @@ fn router(tokens: Tokens) -> Router<Shared> {
     Router::new()
         .route("/v1/slots/{slot}", post(routes::advance_slot))
         .route("/v1/slots/{slot}/block", post(routes::publish))
+        .route("/v1/slots/{slot}/blocks", get(slots::slot_blocks))
         .route("/v1/slots/{slot}/ahead", post(routes::ahead))
         .route("/v1/slots/{slot}/proposer", post(routes::set_proposer))
         .route("/v1/blocks", post(routes::supply))

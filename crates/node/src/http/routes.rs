@@ -165,7 +165,7 @@ pub async fn known(
         (status = 204),
         (status = 400, body = Problem, description = "An item is cut short"),
         (status = 403, body = Problem, description = "The slot is another validator's"),
-        (status = 409, body = Problem, description = "The slot has its block, or is not near"),
+        (status = 409, body = Problem, description = "The slot has its block, is not near, or has `several_proposers`"),
         (status = 413, body = Problem, description = "An item is too large, or the slot has had too much"),
         (status = 503, body = Problem, description = "The node lacks the slot's validator set"),
     )
@@ -217,7 +217,7 @@ pub async fn advance_slot(State(node): State<Node>, slot: InPath<u64>) -> Reply<
 /// Name a slot's proposer
 ///
 /// For a validator set with `told_proposers`. Tell every node as soon as it is known, before the slot
-/// or as it begins. Saying the same again is harmless.
+/// or as it begins. Where a slot has several, name each. Saying the same again is harmless.
 #[utoipa::path(
     post,
     path = "/v1/slots/{slot}/proposer",

@@ -22,7 +22,8 @@ use swell_protocol::{
 
 use super::Batch;
 
-/// Each holds a block's worth of memory. The one farthest from the current slot makes way.
+/// So many drafts are kept for each proposer of a slot, within the memory of so many of the longest blocks.
+/// The one farthest from the current slot makes way.
 const MAX_DRAFTS: usize = 4;
 /// How often a draft is looked at again for late items. A proposer could drip them.
 const MAX_REFILLS: u32 = 4;
@@ -208,7 +209,7 @@ impl<D> Planner<D> {
             }
             Output::Live(live::Output::Items(id, blob)) => self.on_items(*id, blob.clone()),
             Output::Live(live::Output::Recipe(header, recipe)) => {
-                return self.on_recipe(swarm.slot(), header.clone(), recipe.clone());
+                return self.on_recipe(swarm, header.clone(), recipe.clone());
             }
             Output::Live(live::Output::Mend(id, parity)) => match self.assemblies.get_mut(id) {
                 Some(assembly) => assembly.parity = Some(parity.clone()),
@@ -234,13 +235,16 @@ impl<D> Planner<D> {
         }
     }
 
-    fn on_recipe(&mut self, current: Slot, header: Box<Header>, recipe: Bytes) -> Option<Input> {
+    fn on_recipe(&mut self, swarm: &Swarm, header: Box<Header>, recipe: Bytes) -> Option<Input> {
         let (id, stage) = (header.id(), Stage::Recipe(recipe));
         let assembly =
             Assembly { header, stage, need: None, is_stale: false, refills: 0, parity: None };
         self.assemblies.insert(id, assembly);
-        let farthest = self.assemblies.keys().max_by_key(|id| distance(current, id.slot));
-        let id = *farthest.filter(|_| self.assemblies.len() > MAX_DRAFTS)?;
+        let bytes = self.assemblies.values().map(|it| it.header.commitment.layout().block_bytes());
+        let is_full = self.assemblies.len() > MAX_DRAFTS * swarm.live().members().max_proposers()
+            || bytes.sum::<u64>() > self.max_block_bytes.saturating_mul(MAX_DRAFTS as u64);
+        let farthest = self.assemblies.keys().max_by_key(|id| distance(swarm.slot(), id.slot));
+        let id = *farthest.filter(|_| is_full)?;
         self.tally.dropped_drafts += 1;
         self.assemblies
             .remove(&id)?

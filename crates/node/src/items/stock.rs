@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use swell_codec::{Encoded, Pieces};
-use swell_protocol::{BlockId, Header, Input, Slot, live};
+use swell_codec::{Encoded, Pieces, Root};
+use swell_protocol::{Header, Input, Slot, live};
 use swell_recipe::{
     Assembly, Cache, DEFAULT_CACHE_BYTES, Item, Limits, Options, Recipe, Salt, Usage,
 };
@@ -35,7 +35,7 @@ pub struct Hint {
 
 impl Hint {
     /// What the engine must be told just before it publishes the block, if anything.
-    pub fn into_input(self, BlockId { slot, root }: BlockId) -> Option<Input> {
+    pub fn into_input(self, slot: Slot, root: Root) -> Option<Input> {
         let Self { recipe, unused_bytes } = self;
         let is_news = recipe.is_some() || unused_bytes > 0;
         is_news.then_some(live::Input::Hint { slot, root, recipe, unused_bytes }.into())

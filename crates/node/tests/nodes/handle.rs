@@ -65,6 +65,7 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
         epochs: vec![swell_node::EpochFile {
             slots_per_turn: None,
             told_proposers: false,
+            proposers_per_slot: Default::default(),
             last_slot: None,
             first_slot: 0,
             seed: [1; 32],

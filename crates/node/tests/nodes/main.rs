@@ -13,6 +13,7 @@ mod handle;
 mod http;
 #[cfg(feature = "http")]
 mod overload;
+mod proposers;
 #[path = "../../../lab/tests/storage/rig.rs"]
 #[expect(dead_code, reason = "the store's own tests use the rest")]
 mod rig;

@@ -363,6 +363,7 @@ fn write_sets(cluster: &Cluster, first_slots: std::ops::RangeInclusive<Slot>) {
             schedule,
             slots_per_turn: None,
             told_proposers: false,
+            proposers_per_slot: Default::default(),
             validators,
         };
         store.epochs().keep(first_slot, &serde_json::to_vec(&file).unwrap(), 0).unwrap();

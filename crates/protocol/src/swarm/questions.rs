@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use swell_codec::{Commitment, Root};
 use swell_types::{
-    Absence, AheadError, Calendar, Counters, Header, Membership, ProposerError, PublicKey,
-    PublishError, Slot, Status, Time,
+    Absence, AheadError, BlockStatus, Calendar, Counters, Header, Membership, ProposerError,
+    PublicKey, PublishError, Slot, Status, Time,
 };
 
 use super::Swarm;
@@ -244,6 +244,17 @@ impl Swarm {
         }
     }
 
+    /// The blocks that a slot's proposers have signed for it, as far as this node has their headers.
+    pub fn slot_blocks(&self, slot: Slot) -> Vec<BlockStatus> {
+        let rows = self.keeper().blocks(None, Some(slot), usize::MAX, self.members());
+        let stands = |it: &Header| self.members().has_slot(slot, &it.proposer) != Some(false);
+        let rows = rows.into_iter().filter(|(header, _)| header.as_ref().is_some_and(stands));
+        let mut blocks = Vec::from_iter(rows.map(|(_, block)| block));
+        blocks.iter_mut().for_each(|block| self.live.complete(block));
+        blocks.sort_by_key(BlockStatus::id);
+        blocks
+    }
+
     /// The chunks of a root that this node has acknowledged. `None` means "ask again".
     pub fn listing(&self, root: Root) -> Option<Listing> {
         self.keeper().listing(self.now, root, self.custody.view(), self.members())
@@ -264,16 +275,16 @@ impl Swarm {
         self.explain(Some(root), None)
     }
 
-    /// Where the time of a slot's blocks went. There are several if its proposer has equivocated.
+    /// Where the time of a slot's blocks went. There is one for each proposer, unless that has equivocated.
     pub fn explain_slot(&self, slot: Slot) -> Vec<Explanation> {
         self.explain(None, Some(slot))
     }
 
     fn explain(&self, root: Option<Root>, slot: Option<Slot>) -> Vec<Explanation> {
         let blocks = self.keeper().blocks(root, slot, LISTED_BLOCKS, self.members());
-        let explain = |(header, mut block): (Option<Header>, _)| {
+        let explain = |(_, mut block)| {
             self.live.complete(&mut block);
-            self.live.explain(header.as_ref(), block)
+            self.live.explain(block)
         };
         blocks.into_iter().map(explain).collect()
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use humantime::{format_duration, format_rfc3339_seconds};
 use swell_node::config::{lock_file, random_bytes};
 use swell_node::{EpochFile, Error, MAX_FUTURE_EPOCHS, RosterFile, unix_ms};
-use swell_protocol::{PublicKey, Slot, Validator};
+use swell_protocol::{ProposersPerSlot, PublicKey, Slot, Validator};
 
 use super::{Entry, Stakes, save, slot_now};
 
@@ -52,6 +52,9 @@ pub struct Args {
     /// Each proposer holds so many slots in a row [default: as before]
     #[arg(long, value_name = "N")]
     slots_per_turn: Option<NonZeroU64>,
+    /// How many validators may publish in one slot [default: as before]
+    #[arg(long, value_name = "N|all")]
+    proposers_per_slot: Option<ProposersPerSlot>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -63,6 +66,7 @@ pub fn run(args: Args) -> Result<()> {
     let changed = EpochFile {
         schedule: args.schedule(&last, &validators)?,
         slots_per_turn: args.slots_per_turn.or(last.slots_per_turn),
+        proposers_per_slot: args.proposers_per_slot.unwrap_or(last.proposers_per_slot),
         validators,
         ..last.clone()
     };

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use swell_node::config::random_bytes;
 use swell_node::{EpochFile, RosterFile, ValidatorSet, unix_ms};
-use swell_protocol::{Config, Slot, Validator};
+use swell_protocol::{Config, ProposersPerSlot, Slot, Validator};
 
 pub use self::entry::Entry;
 use self::stakes::Stakes;
@@ -54,6 +54,9 @@ pub struct Chain {
     /// The chain names each slot's proposer, and there is no schedule
     #[arg(long)]
     told_proposers: bool,
+    /// How many validators may publish in one slot
+    #[arg(long, default_value = "1", value_name = "N|all")]
+    proposers_per_slot: ProposersPerSlot,
     /// Each proposer holds so many slots in a row [default: 1]
     #[arg(long, value_name = "N", conflicts_with_all = ["told_proposers", "rounds_per_height"])]
     slots_per_turn: Option<NonZeroU64>,
@@ -81,6 +84,7 @@ impl Chain {
             seed: random_bytes(),
             schedule: self.schedule.clone(),
             slots_per_turn: self.slots_per_turn,
+            proposers_per_slot: self.proposers_per_slot,
             told_proposers: self.told_proposers || has_rounds,
             validators,
         };

@@ -26,7 +26,7 @@ fn a_late_block_is_logged_and_explained_by_its_root_or_its_slot() {
 
     let json = network.succeeds(&format!("explain --json {root} @3"));
     let [it]: [Explanation; 1] = serde_json::from_str(&json).unwrap();
-    assert_eq!((it.origin, it.proposer), (Origin::Live, Some(network.status(0).swarm.key)));
+    assert_eq!((it.origin, it.block.proposer), (Origin::Live, Some(network.status(0).swarm.key)));
     assert!(it.lanes[0].chunks + it.by_name.chunks >= it.k, "{json}");
     let outcome = format!("available {:.0} ms after its header", it.block.verdict_ms.unwrap());
     for name in [&root, &root[..12], &it.block.slot.unwrap().to_string(), ""] {

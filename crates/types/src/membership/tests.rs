@@ -26,7 +26,7 @@ fn the_slot_goes_back_only_by_the_leeway_or_more() {
 #[test]
 fn the_leeway_spans_three_seconds_and_at_least_two_slots() {
     let leeway = |millis| Config { slot_duration: ms(millis), ..config(ME) }.leeway();
-    assert_eq!([6000, 500, 100, 0].map(leeway), [2, 6, 30, 30]);
+    assert_eq!([6000, 500, 100, 0].map(leeway), [2, 6, 30, 60]);
 }
 
 #[test]
@@ -46,8 +46,8 @@ fn an_epoch_is_taken_only_if_it_is_later_than_all_others() {
     let next = world.add_epoch(SLOT + 5, validators(0..4), 2);
     let members = &mut world.members;
     assert!(!members.add_epoch(&next) && !members.add_epoch(&world.epoch));
-    assert_eq!(members.proposer(SLOT + 4), Some(key(PROPOSER).public()));
-    assert_eq!(members.proposer(SLOT + 5), Some(key(PeerId(2)).public()));
+    assert_eq!(members.proposers(SLOT + 4), [key(PROPOSER).public()]);
+    assert_eq!(members.proposers(SLOT + 5), [key(PeerId(2)).public()]);
     assert_eq!(members.current_epoch().first_slot(), 0);
     members.begin_slot(START, SLOT + 5);
     assert_eq!(members.current_epoch().first_slot(), SLOT + 5);

@@ -1,11 +1,11 @@
 //! One validator set, from the slot at which it takes over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Buf;
 
-use super::{Lanes, PublicKey, Roster, Schedule, Validator};
+use super::{Lanes, ProposersPerSlot, PublicKey, Roster, Schedule, Validator};
 use crate::Slot;
 
 /// A node's own short name for a validator. It never goes on the wire.
@@ -48,6 +48,7 @@ pub struct Epoch {
     last_slot: Option<Slot>,
     roster: Roster,
     schedule: Arc<dyn Schedule>,
+    proposers_per_slot: ProposersPerSlot,
     lanes: Lanes,
     total_stake: u128,
     fingerprint: u64,
@@ -117,6 +118,7 @@ impl Epoch {
             last_slot: None,
             roster,
             schedule,
+            proposers_per_slot: ProposersPerSlot::ONE,
             lanes,
             total_stake,
             fingerprint,
@@ -127,11 +129,46 @@ impl Epoch {
 
     /// Ends this epoch with `last_slot`. Later slots have no validator set until one is given.
     pub fn ending_with(mut self, last_slot: Slot) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("swell 1 last slot");
-        hasher.update(&self.fingerprint.to_be_bytes()).update(&last_slot.to_be_bytes());
-        self.fingerprint = (&hasher.finalize().as_bytes()[..]).get_u64();
+        self.add_to_fingerprint("swell 1 last slot", &last_slot.to_be_bytes());
         self.last_slot = Some(last_slot);
         self
+    }
+
+    /// Gives each slot of this epoch so many proposers, in place of one.
+    pub fn with_proposers_per_slot(mut self, proposers: ProposersPerSlot) -> Self {
+        let count = match proposers {
+            ProposersPerSlot::ONE => return self,
+            ProposersPerSlot::Count(count) => count.get(),
+            ProposersPerSlot::All => 0,
+        };
+        self.add_to_fingerprint("swell 1 proposers per slot", &count.to_be_bytes());
+        self.proposers_per_slot = proposers;
+        self
+    }
+
+    fn add_to_fingerprint(&mut self, context: &str, bytes: &[u8]) {
+        let mut hasher = blake3::Hasher::new_derive_key(context);
+        hasher.update(&self.fingerprint.to_be_bytes()).update(bytes);
+        self.fingerprint = (&hasher.finalize().as_bytes()[..]).get_u64();
+    }
+
+    /// How many proposers each slot has.
+    pub fn proposers_per_slot(&self) -> ProposersPerSlot {
+        self.proposers_per_slot
+    }
+
+    /// True if a slot may have more than one proposer.
+    pub fn has_several_proposers(&self) -> bool {
+        !self.proposers_per_slot.is_one()
+    }
+
+    /// The most validators that can propose in one slot.
+    pub fn max_proposers(&self) -> usize {
+        let validators = self.roster.validators().len();
+        match self.proposers_per_slot {
+            ProposersPerSlot::Count(count) => validators.min(count.get().into()),
+            ProposersPerSlot::All => validators,
+        }
     }
 
     /// The last slot of this epoch, if its set names one.
@@ -201,18 +238,49 @@ impl Epoch {
 
     /// Whether `key` has `slot`, as far as the roster shows. Without a schedule, any validator may.
     pub fn may_propose(&self, slot: Slot, key: &PublicKey) -> bool {
-        self.proposer_key(slot) == Some(*key)
+        self.schedules(slot, key) == Some(true)
             || (self.is_told() && !self.ends_before(slot) && self.find(key).is_some())
     }
 
-    /// Who may publish in `slot`, by the schedule.
+    /// Whether the schedule gives `slot` to `key`. There is no answer if it names nobody for that slot.
+    pub fn schedules(&self, slot: Slot, key: &PublicKey) -> Option<bool> {
+        if self.is_everybodys(slot) {
+            return Some(self.find(key).is_some());
+        }
+        self.listed_keys(slot).map(|proposer| proposer == *key).max()
+    }
+
+    /// The distinct keys that may publish in `slot`, by the schedule and in its order.
+    pub fn proposers(&self, slot: Slot) -> Vec<PublicKey> {
+        if self.is_everybodys(slot) {
+            return self.roster.validators().iter().map(|validator| validator.key).collect();
+        }
+        let mut seen = BTreeSet::new();
+        self.listed_keys(slot).filter(|&key| seen.insert(key)).collect()
+    }
+
+    /// The first of those who may publish in `slot`, by the schedule.
     pub fn proposer(&self, slot: Slot) -> Option<PeerId> {
         self.find(&self.proposer_key(slot)?)
     }
 
-    /// The key that may publish in `slot`, by the schedule.
+    /// The first key that may publish in `slot`, by the schedule.
     pub fn proposer_key(&self, slot: Slot) -> Option<PublicKey> {
-        let position = self.schedule.proposer(slot).filter(|_| !self.ends_before(slot))?;
-        Some(self.roster.validators().get(position)?.key)
+        self.proposers(slot).first().copied()
+    }
+
+    fn is_everybodys(&self, slot: Slot) -> bool {
+        self.proposers_per_slot == ProposersPerSlot::All
+            && !self.is_told()
+            && !self.ends_before(slot)
+    }
+
+    fn listed_keys(&self, slot: Slot) -> impl Iterator<Item = PublicKey> {
+        let count = match self.proposers_per_slot {
+            ProposersPerSlot::Count(count) if !self.ends_before(slot) => count.get().into(),
+            _ => 0,
+        };
+        let positions = self.schedule.proposers(slot, count).into_iter().take(count);
+        positions.filter_map(|position| Some(self.roster.validators().get(position)?.key))
     }
 }

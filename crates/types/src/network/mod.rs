@@ -15,7 +15,7 @@ pub use keys::{PublicKey, SecretKey, Signature};
 pub use lanes::Lanes;
 pub use lanes::Seat;
 pub use roster::{BYTES_PER_MBIT, BadEntry, Roster, RosterError, Validator};
-pub use schedule::{Consecutive, Listed, Schedule, StakeWeighted, Told};
+pub use schedule::{Consecutive, Listed, ProposersPerSlot, Schedule, StakeWeighted, Told};
 
 #[cfg(test)]
 mod tests;

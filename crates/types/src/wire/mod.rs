@@ -20,7 +20,8 @@ use bytes::Bytes;
 use swell_codec::Root;
 
 use crate::{
-    BlobHeader, BlockId, ChainId, Header, IndexSet, PublicKey, SecretKey, Signature, Slot, Time,
+    Binding, BlobHeader, BlockId, ChainId, Header, IndexSet, PublicKey, SecretKey, Signature, Slot,
+    Time,
 };
 
 pub use control::Control;
@@ -283,6 +284,8 @@ wire_struct! {
         pub signer: PublicKey,
         /// The receipt's signature.
         pub signature: Signature,
+        /// What the signature covers, which follows from `set`. The receiver may not have that set.
+        pub binding: Binding,
         /// The validator set that the signer has for the block's slot.
         pub set: SetName,
         /// The signer's signature over the block and `set`, so that a collector cannot change the set.

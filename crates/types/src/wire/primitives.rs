@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use swell_codec::{Commitment, Root};
 
-use crate::{BlobHeader, BlockId, Content, Header, IndexSet, PublicKey, Signature};
+use crate::{BlobHeader, BlockId, Content, Header, IndexSet, PublicKey, Signature, Slot};
 
 /// Bytes that are not a packet, or not a header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -208,14 +208,21 @@ impl Field for Bytes {
     }
 }
 
-/// The slot is written plus one, so that [`BlockId::of_root`] has a zero, which takes one byte.
+/// The slot is written plus one. [`BlockId::of_root`] thus has a zero, which takes one byte, and no proposer follows.
 impl Field for BlockId {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&self.slot.wrapping_add(1)).put(&self.root);
+        if self.slot < Slot::MAX {
+            sink.put(&self.proposer);
+        }
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
-        Ok(Self { slot: get::<u64>(input)?.wrapping_sub(1), root: get(input)? })
+        let (slot, root): (Slot, Root) = get(input)?;
+        match slot.checked_sub(1) {
+            Some(slot) => Ok(Self { slot, proposer: get(input)?, root }),
+            None => Ok(Self::of_root(root)),
+        }
     }
 }
 

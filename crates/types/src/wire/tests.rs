@@ -24,7 +24,13 @@ fn a_block_pays_for_the_messages_that_move_it_and_never_for_answers_that_a_peer_
 fn a_message_costs_its_sender_more_the_more_work_it_causes_and_never_nothing() {
     let block = header(5).id();
     let Header { proposer: signer, signature, .. } = header(5);
-    let receipt = SignedReceipt { signer, signature, set: (0, 0), set_signature: None };
+    let receipt = SignedReceipt {
+        signer,
+        signature,
+        set: (0, 0),
+        binding: crate::Binding::Slot,
+        set_signature: None,
+    };
     let receipts = |count| Message::Receipts(block, List(vec![receipt.clone(); count]));
     assert_eq!([receipts(0), receipts(7), Message::Headers(vec![])].map(|m| m.price()), [1, 7, 1]);
     let prices =

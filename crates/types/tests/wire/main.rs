@@ -84,7 +84,13 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         downlink_kb_per_s: 62_500,
     };
     let Receipt { signer, signature, .. } = *receipt;
-    let own = SignedReceipt { signer, signature, set: (256, 77), set_signature: None };
+    let own = SignedReceipt {
+        signer,
+        signature,
+        set: (256, 77),
+        binding: swell_types::Binding::Slot,
+        set_signature: None,
+    };
     let mut collected = own.clone();
     collected.sign_set(&ChainId::named("tidewater"), &key(2), block);
     let reach = Box::new(Reach { root: block.root, fingerprint: 77, positions: (1..4).into() });
@@ -239,7 +245,7 @@ fn malformed_datagrams_are_refused() {
 #[test]
 fn the_longest_want_fits_a_packet() {
     let alternate = |end: u32| (1..end).step_by(2).collect();
-    let block = BlockId { slot: u64::MAX, root: Root::from_bytes([0; 32]) };
+    let block = BlockId::of_root(Root::from_bytes([0; 32]));
     let want =
         Message::Want { block, proofs: alternate(2_048), chunks: alternate(IndexSet::LIMIT) };
     let stamp = Some(Stamp { number: 0, ticks: 0, urgent: false });
@@ -308,6 +314,8 @@ fn message() -> impl Strategy<Value = Message> {
                             signer: header.proposer,
                             signature: header.signature,
                             set: (epoch, short.into()),
+                            binding: [swell_types::Binding::Slot, swell_types::Binding::Proposer]
+                                [usize::from(short % 2)],
                             set_signature: flag.then_some(header.signature)
                         };
                         usize::from(short) % 7

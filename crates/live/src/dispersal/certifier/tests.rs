@@ -100,7 +100,7 @@ fn a_forged_receipt_is_the_offence_of_whoever_passed_it_on() {
     let forgeries = [
         SignedReceipt { signature: other.signature, ..good },
         SignedReceipt { set: (0, 0), ..good },
-        SignedReceipt { set_signature: None, ..good },
+        SignedReceipt { binding: crate::Binding::Slot, set_signature: None, ..good },
     ];
     for forged in forgeries {
         assert_eq!(rig.hear(1, vec![forged]).offences(), [(PeerId(1), Offence::BadReceipt)]);

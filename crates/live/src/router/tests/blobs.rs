@@ -143,7 +143,7 @@ fn while_blobs_fail_little_is_risked_on_them_and_the_block_goes_without_its_reci
     publish_with_recipe(&mut network, &block, 0);
     network.run(ms(2000));
     assert!(RECEIVERS.into_iter().all(|node| network.has(node, &block)));
-    assert!(network.swarm(P).catalog.recipe_of(SLOT).is_none());
+    assert!(network.swarm(P).catalog.recipe_of(block.id()).is_none());
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn once_blobs_work_again_one_that_was_never_confirmed_is_replaced_by_parity() {
     send_ahead(&mut network, SLOT, &blob(2, 4 * K));
     network.run(ms(2000));
     publish_with_recipe(&mut network, &block, 0);
-    assert!(network.swarm(P).catalog.recipe_of(SLOT).is_some());
+    assert!(network.swarm(P).catalog.recipe_of(block.id()).is_some());
     let asked = Vec::from_iter(RECEIVERS.map(|node| asked_for_more(&network, node)));
     network.run(ms(900));
     assert!(RECEIVERS.into_iter().all(|node| network.has(node, &block)));

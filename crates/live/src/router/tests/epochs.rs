@@ -37,7 +37,7 @@ fn receive(node: &mut Scripted, block: &Sample) {
 #[test]
 fn a_late_epoch_takes_a_slot_from_the_block_that_was_announced_for_it() {
     let (mut node, block) = (Scripted::ready(4, SLOT), Sample::new(SLOT + 1, 32));
-    let blocks = |node: &Scripted| node.swarm().catalog.blocks_of(SLOT + 1).count();
+    let blocks = |node: &Scripted| node.swarm().catalog.blocks_of(block.id()).count();
     node.announce(PROPOSER, &block);
     assert_eq!(blocks(&node), 1);
     node.add_epoch(SLOT + 1, 4, crate::PeerId(2));

@@ -64,12 +64,16 @@ fn a_block_that_fills_the_downlink_is_bound_by_it_and_each_lane_is_accounted_for
     let (mut node, block) = announced();
     flow(&mut node, &block, 0..32, 22, None);
     let it = explain(node.swarm(), &block);
-    assert_eq!((it.bound, it.proposer), (Bound::Downlink, Some(key(PROPOSER).public())), "{it:?}");
+    assert_eq!(
+        (it.bound, it.block.proposer),
+        (Bound::Downlink, Some(key(PROPOSER).public())),
+        "{it:?}"
+    );
     assert_eq!((it.into_slot_ms, it.phases[0].ms), (Some(100.0), 30.0));
     assert_eq!(phases(&it), [Phase::FirstChunk, Phase::Chunks, Phase::Rebuild]);
     for (at, lane) in it.lanes.iter().enumerate() {
         assert_eq!(lane.provider, node.status().lanes[at].provider);
-        assert_eq!(lane.peers[0].key, lane.provider.or(it.proposer));
+        assert_eq!(lane.peers[0].key, lane.provider.or(it.block.proposer));
         assert_eq!((lane.chunks, lane.last_ms), (K as u32 / 4, Some(30.0 + 31.0 * 22.0)));
     }
 }
@@ -198,7 +202,7 @@ fn peers_cannot_make_a_record_grow_or_crowd_out_its_verdict() {
     }
     cx.note(block.id(), Step::Verdict);
     let status = node.swarm().explain_root(block.id().root).remove(0).block;
-    let it = cx.records.explain(START, (Some(&block.header), status), |_| None);
+    let it = cx.records.explain(START, status, |_| None);
     assert!(it.steps.len() <= 65 && it.by_name.peers.len() == 4 && has(&it, Step::Verdict));
     assert_eq!((it.steps.len() as u32 + it.unlisted_steps, it.by_name.chunks), (2001, 1000));
 }

@@ -120,6 +120,7 @@ impl Node {
         };
         let mut status = BlockStatus {
             slot: Some(id.slot),
+            proposer: Some(id.proposer),
             root: id.root,
             block_bytes: layout.block_bytes(),
             state,
@@ -143,8 +144,7 @@ impl Node {
     }
 
     pub fn explain_root(&self, root: Root) -> Vec<explain::Explanation> {
-        let explain =
-            |it: &Entry| self.explain(Some(&it.header), self.block_status(it.header.id()));
+        let explain = |it: &Entry| self.explain(self.block_status(it.header.id()));
         self.entries_of(root).map(explain).collect()
     }
 
@@ -257,7 +257,7 @@ impl Node {
 
     fn on_header(&mut self, header: Header) {
         let (id, members) = (header.id(), self.live.members());
-        let is_accepted = members.proposer(id.slot) == Some(header.proposer)
+        let is_accepted = members.is_proposer(id.slot, &header.proposer)
             && (members.oldest_slot()..=*members.live_slots().end()).contains(&id.slot);
         if header.commitment.layout().block_bytes() > self.config.max_block_bytes {
             return;

@@ -129,7 +129,7 @@ fn a_recipe_is_given_up_when_its_block_is_certified() {
     let (root, recipe) = (block.id().root, Some(Recipe { blob, parity: 0 }));
     node.handle(Input::Hint { slot: MY_SLOT, root, recipe, unused_bytes: 0 });
     node.during(ms(20), |node| node.publish(&block));
-    let recipe = node.swarm().catalog.recipe_of(MY_SLOT).unwrap().clone();
+    let recipe = node.swarm().catalog.recipe_of(header(MY_SLOT).id()).unwrap().clone();
     let seen = node.during(ms(1000), |node| {
         for peer in (1..4).map(PeerId) {
             node.sign(peer, &block);
@@ -164,7 +164,7 @@ fn blobs_cannot_be_drawn_from_their_proposer_once_the_cap_has_ended() {
     let recipe = Some(Recipe { blob: Sample::new(2, 128).encoded, parity: 0 });
     node.handle(Input::Hint { slot: MY_SLOT, root: block.id().root, recipe, unused_bytes: 0 });
     node.during(ms(7000), |node| node.publish(&block));
-    let recipe = node.swarm().catalog.recipe_of(MY_SLOT).unwrap().clone();
+    let recipe = node.swarm().catalog.recipe_of(header(MY_SLOT).id()).unwrap().clone();
     let (proofs, chunks) = (set(0..blob.layout().groups()), set(0..blob.layout().n()));
     for it in [&*items, &recipe] {
         let want = Message::Want { block: it.id(), proofs: proofs.clone(), chunks: chunks.clone() };

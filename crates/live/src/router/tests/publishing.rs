@@ -407,7 +407,7 @@ fn a_follower_that_asks_under_the_earlier_slot_of_a_repeated_root_draws_on_the_l
         let bytes = &node.swarm().counters().sent_bytes;
         bytes.total() - bytes.get(crate::Purpose::Train)
     };
-    let (before, again) = (sent(&node), Sample::new(MY_SLOT, 256).signed_for(MY_SLOT + 1));
+    let (before, again) = (sent(&node), Sample::new(MY_SLOT, 256).mine_in(MY_SLOT + 1));
     node.handle(News::Slot(MY_SLOT + 1));
     node.publish(&again);
     (1..4).for_each(|peer| node.sign(PeerId(peer), &again));
@@ -439,7 +439,7 @@ fn repeat_a_root(gap_ms: u64, is_signed: bool) -> (Scripted, Vec<Sample>, u64) {
     for slot in (0..4).map(|turn| MY_SLOT + turn) {
         node.add_epoch(slot + 1, 4, ME);
         node.run(ms(gap_ms));
-        let block = Sample::new(MY_SLOT, 256).signed_for(slot);
+        let block = Sample::new(MY_SLOT, 256).mine_in(slot);
         before = capped_bytes(&node);
         node.handle(News::Slot(slot));
         node.publish(&block);

@@ -589,7 +589,7 @@ type Claims<'a> = Vec<(PeerId, &'a IndexSet)>;
 fn view_for<'a>(monitor: &LaneMonitor, env: &Env<'a>) -> lanes::View<'a> {
     let overlay = env.overlays.of(monitor.epoch());
     // Items wait behind blocks, and little is sent of a block that has a recipe.
-    let recipe = env.catalog.recipe_of(monitor.block.slot);
+    let recipe = env.catalog.recipe_of(monitor.block);
     let is_paced = !monitor.is_items && recipe.is_none_or(|recipe| recipe.id() == monitor.block);
     let pace = overlay.contacts().cost().pace.min(env.peers.capacity.downlink());
     lanes::View {

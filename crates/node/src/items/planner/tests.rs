@@ -282,7 +282,7 @@ fn a_slots_items_are_forgotten_when_its_block_has_come_or_its_time_is_over() {
         rig.hear(Output::Live(live::Output::Items(header(slot).id(), Bytes::new())));
     }
     rig.work(0);
-    let id = BlockId { slot: SLOT + 1, root: Root::from_bytes([0; 32]) };
+    let id = BlockId::unsigned(SLOT + 1, Root::from_bytes([0; 32]));
     let timing = Timing { verdict: Duration::from_millis(1), ..Timing::default() };
     rig.hear(Output::Event(Event::Available(id, timing)));
     assert_eq!(rig.work(0), ["forget 51"]);

@@ -1,0 +1,72 @@
+//! The list of a slot's proposers and blocks.
+
+use serde::{Deserialize, Serialize};
+use swell_codec::Root;
+use swell_protocol::{BlockState, BlockStatus, PublicKey, Slot};
+
+use super::{Error, Node};
+use crate::driver::Driver;
+
+/// What a node knows of one slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
+pub struct SlotBlocks {
+    /// The slot.
+    pub slot: u64,
+    /// The keys that may publish in it: those of its schedule, or those that the chain has named so far.
+    #[cfg_attr(feature = "http", schema(value_type = Vec<String>))]
+    pub proposers: Vec<PublicKey>,
+    /// The blocks whose headers have arrived, sorted by proposer and root. More may arrive.
+    pub blocks: Vec<SlotBlock>,
+}
+
+/// One block of a slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
+pub struct SlotBlock {
+    /// The key that has signed it.
+    #[cfg_attr(feature = "http", schema(value_type = String))]
+    pub proposer: PublicKey,
+    /// Its root.
+    #[cfg_attr(feature = "http", schema(value_type = String))]
+    pub root: Root,
+    /// Its length.
+    pub block_bytes: u64,
+    /// How far it has come at this node: `announced`, `receiving`, `archived`, `available` or `invalid`.
+    #[cfg_attr(feature = "http", schema(value_type = String))]
+    pub state: BlockState,
+    /// True if its proposer has signed another root for the slot. Nodes may then list different roots of that proposer.
+    pub equivocated: bool,
+}
+
+impl Node {
+    /// The proposers of `slot`, and the blocks that they have announced. It is `None` once the slot has expired.
+    ///
+    /// While the node may have missed a header that its peers have, it gives a [transient](Error::is_transient) error.
+    pub async fn slot_blocks(&self, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
+        self.ask(move |driver| list(driver, slot)).await?
+    }
+}
+
+fn list(driver: &mut Driver, slot: Slot) -> Result<Option<SlotBlocks>, Error> {
+    // No block has this root, so its header is absent only where no header can have been missed.
+    let is_current = driver.header(Root::from_bytes([0; 32]));
+    let (swarm, members) = (driver.swarm(), driver.swarm().live().members());
+    let (proposers, rows) = (members.proposers(slot), swarm.slot_blocks(slot));
+    let describe = |row: &BlockStatus| SlotBlock {
+        proposer: row.id().proposer,
+        root: row.root,
+        block_bytes: row.block_bytes,
+        state: row.state,
+        equivocated: false,
+    };
+    let mut blocks = Vec::from_iter(rows.iter().map(describe));
+    for own in blocks.chunk_by_mut(|a, b| a.proposer == b.proposer).filter(|own| own.len() > 1) {
+        own.iter_mut().for_each(|block| block.equivocated = true);
+    }
+    let has_block = |key: &PublicKey| blocks.binary_search_by_key(key, |it| it.proposer).is_ok();
+    if proposers.is_empty() || members.is_untold(slot) || !proposers.iter().all(has_block) {
+        is_current?;
+    }
+    Ok((slot >= members.oldest_slot()).then_some(SlotBlocks { slot, proposers, blocks }))
+}
