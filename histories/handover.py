@@ -117,14 +117,17 @@ class Handover(Model):
             for block in node.debts:
                 self.handed[block] += self.synced_debts(number, block)
 
-    def on_drain_timeout(self, record: Record, _: Node) -> None:
+    def on_drain_timeout(self, record: Record, node: Node) -> None:
         number = record["node"]
         # A validator that has all of the stake has nobody to hand over to.
         has_peers = all(
             any(stake and it != number for it, stake in zip(s["members"], s["stakes"], strict=True))
             for s in self.sets
         )
-        if has_peers and self.is_served(number, self.now - DRAIN_SECONDS):
+        # Nobody takes over a follower's supplied blocks, so its drain waits for them to expire.
+        debts = (it for block in node.debts for it in self.synced_debts(number, block))
+        must_wait = self.is_follower(number) and any(it.why == "supply" for it in debts)
+        if has_peers and not must_wait and self.is_served(number, self.now - DRAIN_SECONDS):
             self.fail(record, "a calm drain does not end", is_timed=True)
 
     def on_supply(self, record: Record, node: Node) -> None:

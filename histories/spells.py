@@ -57,7 +57,7 @@ class Operator(Player):
             began, is_served = self.now(), self.model.is_served(node.number)
             disk = action["disk"] if is_served else "kept"
             restart = {"node": node.number, "signal": "TERM", "seconds": 0, "rewind": 0}
-            await self.do_restart({**restart, "disk": disk, "upgrades": True}, None)
+            await self.do_restart({**restart, "disk": disk}, None)
             if not await self.settle(node):
                 return
             turns = self.model.turns_to_keep(node.number, self.begun, began)

@@ -96,13 +96,16 @@ impl Meddler for Deletions {
         swarm.handle(now, input);
     }
 
-    fn output(&mut self, _: Time, output: Output, _: &mut dyn Engine) -> Option<Output> {
+    fn output(&mut self, _: Time, output: Output, swarm: &mut dyn Engine) -> Option<Output> {
         match &output {
             Output::Disk(DiskJob::Save(save)) => {
                 self.add(save.commitment.root(), save.claims.iter())
             }
             Output::Disk(DiskJob::Delete(root, ended)) => {
-                ended.iter().for_each(|&key| _ = self.claims.remove(&(*root, key)));
+                let now = swarm.swarm().slot();
+                for slot in ended.iter().filter_map(|&key| self.claims.remove(&(*root, key))) {
+                    assert!(slot + KEPT_SLOTS < now, "slot {slot} is deleted in slot {now}");
+                }
             }
             _ => {}
         }

@@ -67,6 +67,18 @@ fn its_guard_goes_on_after_a_full_disk_and_with_a_lost_copy() {
     }
 }
 
+#[test]
+fn pages_that_it_left_behind_in_a_later_guard_do_not_stand_in_for_its_own() {
+    // A later build made the guard, and 702784d then signed for slot 30.
+    let (disk, first, mut stale) = (written_by("702784d"), MemoryDisk::default(), [0; 2 * 4096]);
+    drop(open(&first));
+    first.open("guard").unwrap().read_at(3 * 4096, &mut stale).unwrap();
+    let guard = disk.open("guard").unwrap();
+    guard.write_at(3 * 4096, &stale).unwrap();
+    guard.write_at(0, &[0xff; 3 * 4096]).unwrap();
+    assert!(open(&disk).reserve(30).is_err());
+}
+
 fn block(byte: u8) -> Block {
     Block::of(1, Arc::new(swell_codec::encode(vec![byte; 100].into()).unwrap()))
 }
