@@ -157,7 +157,7 @@ impl ConfigFile {
             &mut config.tls_key_file,
         ];
         for relative in required.into_iter().chain(optional.into_iter().flatten()) {
-            *relative = folder.join(expand_home(relative)?);
+            *relative = resolve(folder, relative)?;
         }
         Ok(config)
     }
@@ -262,18 +262,23 @@ impl RosterFile {
     }
 }
 
-/// Replaces a leading `~` with the user's home, as a shell would have. Other forms that only a shell
+/// A path as it is meant in `folder`, where a leading `~` is the user's home. Other forms that only a shell
 /// or systemd could expand are refused, since they would make a folder of that name.
-pub fn expand_home(path: &Path) -> Result<PathBuf, FileError> {
-    let refuse = |cause| FileError::new(path, format!("{cause}; write the whole path"));
-    if let Ok(rest) = path.strip_prefix("~") {
-        let home = std::env::home_dir().filter(|home| home.is_absolute());
-        return Ok(home.ok_or_else(|| refuse("this user has no home for the ~"))?.join(rest));
-    }
-    match path.as_os_str().as_encoded_bytes().first() {
-        Some(b'~') => Err(refuse("only ~/ is expanded, and not ~NAME")),
-        Some(b'$' | b'%') => Err(refuse("variables are not expanded here")),
-        _ => Ok(path.into()),
+pub fn resolve(folder: &Path, path: &Path) -> Result<PathBuf, FileError> {
+    let literal = folder.join(path);
+    let refuse = |cause| Err(FileError::new(path, format!("{cause}; write the whole path")));
+    match (path.as_os_str().as_encoded_bytes().first(), path.strip_prefix("~")) {
+        // A node's custody may be there, and it must not start without that.
+        (_, Ok(_)) if literal.exists() => {
+            refuse("it may mean the home, or the folder that is named ~")
+        }
+        (_, Ok(rest)) => match std::env::home_dir().filter(|home| home.is_absolute()) {
+            Some(home) => Ok(home.join(rest)),
+            None => refuse("this user has no home for the ~"),
+        },
+        (Some(b'~'), _) => refuse("only ~/ is expanded, and not ~NAME"),
+        (Some(b'$' | b'%'), _) => refuse("variables are not expanded here"),
+        _ => Ok(literal),
     }
 }
 

@@ -128,6 +128,8 @@ pub fn run(
             disk = FORMAT_VERSION,
             listen = %node.local_addr(),
             api = %config.api,
+            api_tls = config.api_tls.map(tracing::field::display),
+            api_socket = config.api_socket.as_deref().and_then(Path::to_str),
             "started"
         );
         let servers = monitor.into_iter().chain([api]);

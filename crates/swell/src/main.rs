@@ -112,7 +112,7 @@ fn keep_freed_memory() {
 
 /// Has every path expand a leading `~`. No shell does that in `--out=~/net`, or in a service's variables.
 fn expanding_home(command: clap::Command) -> clap::Command {
-    let expand = |path: PathBuf| swell_node::config::expand_home(&path);
+    let expand = |path: PathBuf| swell_node::config::resolve("".as_ref(), &path);
     let command = command.mut_args(|arg| match arg.get_value_parser().type_id() {
         kind if kind == TypeId::of::<PathBuf>() => {
             arg.value_parser(PathBufValueParser::new().try_map(expand))

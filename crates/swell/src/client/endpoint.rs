@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
-use swell_node::config::expand_home;
+use swell_node::config::resolve;
 use ureq::Agent;
 use ureq::config::Config;
 use ureq::http::Uri;
@@ -29,7 +29,7 @@ impl FromStr for Endpoint {
 
     fn from_str(text: &str) -> Result<Self> {
         if let Some(path) = text.strip_prefix("unix://").or(text.strip_prefix("unix:")) {
-            return Ok(Self::Unix(expand_home(path.as_ref())?));
+            return Ok(Self::Unix(resolve("".as_ref(), path.as_ref())?));
         }
         let (scheme, rest) = text.trim().split_once("://").unwrap_or(("http", text.trim()));
         let uri = format!("{scheme}://{rest}").parse::<Uri>();

@@ -131,6 +131,11 @@ fn examine(findings: &mut Findings, config: &ConfigFile) {
     if let Some(Some((address, _))) = findings.require("config", config.tls()) {
         findings.ok("config", format!("the API is on {address} too, over TLS"));
     }
+    let socket_folder = config.api_socket.as_deref().and_then(|socket| socket.parent());
+    if let Some(folder) = socket_folder.filter(|it| !it.as_os_str().is_empty() && !it.is_dir()) {
+        let found = format!("there is no folder {} for `api_socket`", folder.display());
+        findings.warn("config", found, "make it, unless the unit will, as it does /run/swell");
+    }
     let secret = findings.require("key", config::read_key(&config.key_file));
     let key = secret.as_ref().map(|secret| secret.public());
     let mut roster = findings.require("roster", RosterFile::load(&config.roster));

@@ -19,8 +19,9 @@ impl Entry {
     /// Reads and checks an entry.
     pub fn read(path: &Path) -> Result<Self> {
         let mut table: toml::Table = read_toml(path)?;
+        // The error of a table names the field, and does not quote the file.
         let malformed = |error: toml::de::Error| {
-            let (path, problem) = (path.display(), error.message());
+            let (path, problem) = (path.display(), error.to_string().trim().replace('\n', " "));
             anyhow!("{path} is not an entry.toml as swell join writes it: {problem}")
         };
         let consensus =

@@ -59,6 +59,8 @@ fn a_tilde_is_the_home_in_a_config_a_flag_and_a_variable() {
     assert!(network.path("home/data").is_dir() && network.path("home/joined/key").is_file());
     network.fails("run --data-dir ~other/data @0", "write the whole path");
     network.fails("run --data-dir $HOME/data @0", "variables are not expanded");
+    fs::create_dir_all(network.path("net/validator-0/~/data")).unwrap();
+    network.fails("run @0", "the folder that is named ~");
 }
 
 #[test]

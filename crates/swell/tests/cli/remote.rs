@@ -107,6 +107,8 @@ fn the_unix_socket_outlives_a_crash_and_is_taken_from_nobody() {
     network.succeeds(&format!("status --api unix:api.sock {FULL}"));
     running.terminate();
     assert!(!network.path("api.sock").exists());
+    let doctor = network.output("doctor @0 --api-socket absent/api.sock").stdout;
+    assert!(String::from_utf8(doctor).unwrap().contains("no folder absent"));
     network.fails("run @0 --api-tls 0.0.0.0:1", "tls_cert_file");
     network.fails("run @0 --read-token-file net/validator-0/token", "same as the full");
 }
