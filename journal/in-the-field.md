@@ -20,6 +20,8 @@ We first meant to turn TLS on for `api` itself. Then `swell doctor`, Prometheus 
 The lobby, which finds the token by peeking at a connection's first bytes, would be blind too. So `api` stays as it is, and TLS and the Unix socket are further listeners of the same server, with the same pools and memory.
 
 Handshakes run on the API's thread. They are paced at the accept, so a flood costs new remote clients their turn, and the local chain a bounded share of the thread.
+On three shared cores of a busy machine, a get of 16 MB took 11 ms on loopback, 10 ms on the Unix socket and 25 ms over TLS (medians of 30, debug build, Go client).
+With 32 clients making RSA handshakes on the same cores, 434 a second got through, and the gets took 56, 54 and 30 ms.
 
 `openssl req -x509`, which is what people run, marks its certificate as an authority. Go and OpenSSL accept such a one from a server, and webpki does not. The commands therefore pin a certificate that is itself in `--ca-file`.
 
@@ -32,3 +34,7 @@ A stream that broke before its first event has no id to resume from. An event wi
 
 With an access control list, a file's group bits are only a mask. So systemd's credentials show as mode 440, though no group can read them. Accepting any 440 would have been one line, and would have taken a key that the group `users` can read.
 The list is read instead. Kubernetes's default, 644, is still refused, with the setting that mends it.
+
+## The unit
+
+The package's test compares the system calls that a node makes with the unit's filter. Its first run found `sched_setattr`, which coding threads had begun to use, and which systemd would have refused without a word.
