@@ -42,6 +42,10 @@ impl Fetches {
         self.repairs.get(&root).map(|fetch| fetch.commitment)
     }
 
+    pub fn is_ordered(&self, root: Root) -> bool {
+        self.standing.contains_key(&root)
+    }
+
     pub fn on_tick(&mut self) {
         self.decided.clear();
     }
@@ -78,10 +82,12 @@ impl Fetches {
         let (priority, (commitment, is_allowed)) = (query.priority()?, query.commitment?);
         let others = self.standing.iter().filter(|it| *it.0 != root).map(|it| it.1.priority);
         let relayed = others.filter(|other| matches!(other, Priority::Relay(_)));
+        // An offer that has brought nothing so far may be a slow holder's. It yields to newer offers.
+        let places = MAX_RELAYED_PER_PEER / if query.is_coming(cx.now, cx.links) { 1 } else { 2 };
         let may_begin = query.client.is_some()
-            || (query.is_coming(cx.now, cx.links)
+            || (query.is_offered(cx.now, cx.links)
                 && relayed.clone().count() < MAX_RELAYED
-                && relayed.filter(|&other| other == priority).count() < MAX_RELAYED_PER_PEER);
+                && relayed.filter(|&other| other == priority).count() < places);
         let header = facts.header.or(query.header);
         let fetch = Fetch { commitment, header, goal: Goal::Block, holders: Vec::new(), priority };
         (is_allowed && may_begin).then_some(fetch)

@@ -245,6 +245,13 @@ impl Parts {
         let known = facts.commitment.or_else(|| self.fetches.repaired(root));
         query.commitment = known.map(|commitment| (commitment, true)).or(query.commitment);
         self.fetches.update(cx, root, Some((query, &facts)));
+        if query.priority().is_some()
+            && !self.fetches.is_ordered(root)
+            && query.is_coming(cx.now, cx.links)
+        {
+            // The offer must not go stale while the fetch waits for a place.
+            query.gained_at = Some(cx.now);
+        }
         let is_over_limit = matches!(query.commitment, Some((_, false)));
         let is_unjudged = query.header.is_some_and(|header| {
             // The chain will yet name the proposer of a later slot.

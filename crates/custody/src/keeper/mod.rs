@@ -30,6 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use swell_codec::Root;
 use swell_types::seam::Report;
 use swell_types::wire::Control;
+use swell_types::wire::lookup::{Lookup, Reply};
 use swell_types::wire::repair::Repair;
 use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
@@ -133,11 +134,15 @@ impl Keeper {
                 self.tick_pins(cx);
                 self.tick_drain(cx);
             }
-            Report::Message(peer, message) => {
-                if let Control::Repair { message } = &**message {
-                    self.on_message(cx, view, *peer, message);
+            Report::Message(peer, message) => match &**message {
+                Control::Repair { message } => self.on_message(cx, view, *peer, message),
+                Control::Lookup { message: Lookup::Found { found } }
+                    if found.reply == Reply::Fetching =>
+                {
+                    self.jobs.on_relay_fetching(found.root)
                 }
-            }
+                _ => {}
+            },
             Report::Header(header) => self.on_seen(cx, **header),
             Report::Chunks(commitment, pieces) => self.on_chunks(cx, *commitment, pieces),
             Report::Verdict(commitment, verdict, timing) => {

@@ -74,6 +74,11 @@ struct Job {
 }
 
 impl Job {
+    /// True if readiness waits for a pin that only a relay could bring.
+    fn awaits_relay(&self) -> bool {
+        self.wait == Wait::Awaited && self.need.header.is_none() && self.listers.is_empty()
+    }
+
     fn offerer(&self) -> Option<PeerId> {
         if let Wait::Offered(peer) = self.wait { Some(peer) } else { None }
     }
@@ -92,6 +97,8 @@ pub struct Jobs {
     unsynced: BTreeSet<Root>,
     /// For each peer that has offered blocks, the fetches of those that have failed since one succeeded.
     failed_offers: BTreeMap<PeerId, u32>,
+    /// True if a relay has found a holder of an awaited pin. It sends nothing until it has the whole block.
+    is_relay_fetching: bool,
 }
 
 impl Jobs {
@@ -200,6 +207,11 @@ impl Jobs {
         }
     }
 
+    /// A relay says that it is fetching this root.
+    pub fn on_relay_fetching(&mut self, root: Root) {
+        self.is_relay_fetching |= self.all.get(&root).is_some_and(Job::awaits_relay);
+    }
+
     pub fn on_progress(&mut self, root: Root, progress: Progress) {
         let Some(job) = self.all.get_mut(&root) else { return };
         job.progress = progress;
@@ -222,6 +234,11 @@ impl Jobs {
             self.idle = Duration::ZERO;
             let is_credited = |peer: &PeerId| job.listers.contains(peer);
             self.wasted.retain(|peer, wasted| *wasted >= LONG_PATIENCE || !is_credited(peer));
+            if job.awaits_relay() {
+                // The other pins may be next in the relay's queue.
+                let others = self.all.values_mut().filter(|job| job.awaits_relay());
+                others.for_each(|job| job.stalled = Duration::ZERO);
+            }
         }
     }
 
@@ -234,6 +251,7 @@ impl Jobs {
         has_asked_all: bool,
         is_saving: impl Fn(Root) -> bool,
     ) -> bool {
+        self.is_relay_fetching &= self.all.values().any(Job::awaits_relay);
         if self.all.is_empty() {
             return false;
         }
@@ -258,6 +276,7 @@ impl Jobs {
                     (TURN, Duration::MAX)
                 }
                 _ if is_offered => (TURN, LONG_PATIENCE),
+                _ if self.is_relay_fetching && job.awaits_relay() => (LONG_PATIENCE, LONG_PATIENCE),
                 None if job.listers.is_empty() => {
                     [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into()
                 }

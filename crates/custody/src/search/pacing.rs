@@ -92,13 +92,15 @@ impl Pacer {
         // Roots that nobody has cannot hold up a new one, nor can a peer with many requests hold up a modest one.
         let links = links::sources(cx.links).count();
         open.sort_by_key(|(_, it)| {
-            let is_repeat = it.exchanges.len() + it.requests.len() >= links || it.waves > 8;
+            let has_asked = it.exchanges.len() + it.requests.len() >= links || it.waves > 8;
+            let is_repeat = has_asked && it.urgent_since <= Some(it.asked_at);
             let load =
                 it.requests.keys().filter_map(|peer| request_counts.get(peer).copied()).min();
             (
                 is_repeat,
                 load.filter(|_| !is_repeat),
                 !is_repeat && it.client.is_none(),
+                it.urgent_since.is_none(),
                 it.asked_at.max(it.began_at),
             )
         });

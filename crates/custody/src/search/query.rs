@@ -89,7 +89,7 @@ pub struct Query {
     /// There is one exchange for each admitted peer at most.
     pub exchanges: BTreeMap<PeerId, Exchange>,
     pub progress: Progress,
-    /// When the fetch last gained a chunk, or stopped waiting for this node's own memory or downlink.
+    /// When the fetch last gained a chunk, or stopped waiting for this node's own memory, downlink or places.
     pub gained_at: Option<Time>,
     pub waves: u32,
     pub asked_at: Time,
@@ -169,6 +169,10 @@ impl Query {
         }
         offered.max(self.progress.offered) >= k
             && (self.progress.is_queued || now - latest.unwrap_or(self.began_at) < span)
+    }
+
+    pub fn is_offered(&self, now: Time, links: &Links) -> bool {
+        self.has_prospect(now, links, Duration::MAX)
     }
 
     pub fn is_coming(&self, now: Time, links: &Links) -> bool {
