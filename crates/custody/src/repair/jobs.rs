@@ -234,11 +234,6 @@ impl Jobs {
             self.idle = Duration::ZERO;
             let is_credited = |peer: &PeerId| job.listers.contains(peer);
             self.wasted.retain(|peer, wasted| *wasted >= LONG_PATIENCE || !is_credited(peer));
-            if job.awaits_relay() {
-                // The other pins may be next in the relay's queue.
-                let others = self.all.values_mut().filter(|job| job.awaits_relay());
-                others.for_each(|job| job.stalled = Duration::ZERO);
-            }
         }
     }
 

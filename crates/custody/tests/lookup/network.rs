@@ -24,9 +24,10 @@ pub struct Node {
     /// Each linked node, and when the link ends.
     links: BTreeMap<usize, Time>,
     pub fetches: BTreeMap<Root, Fetch>,
-    blocks: BTreeMap<Root, Arc<Encoded>>,
+    pub blocks: BTreeMap<Root, Arc<Encoded>>,
     pub answered: BTreeSet<Root>,
     pub wanted: Vec<Root>,
+    pub events: Vec<Event>,
     pub dials: usize,
     pub sent: usize,
     is_up: bool,
@@ -36,6 +37,9 @@ pub struct Network {
     pub now: Time,
     pub nodes: Vec<Node>,
     pub tamper: Tamper,
+    /// Unless this is set, repair's messages are dropped, so that only searches move blocks.
+    pub repairs: bool,
+    pub dial_budget: usize,
     reports: VecDeque<(usize, Report)>,
 }
 
@@ -95,6 +99,7 @@ impl Network {
                 blocks,
                 answered,
                 wanted,
+                events: Vec::new(),
                 dials,
                 sent,
                 is_up: true,
@@ -102,8 +107,14 @@ impl Network {
         };
         let upstreams = std::iter::repeat_n(&[][..], count).chain(followers.iter().copied());
         let nodes = upstreams.enumerate().map(node).collect();
-        let mut net =
-            Self { now, nodes, tamper: Box::new(|_, _, _| true), reports: VecDeque::new() };
+        let mut net = Self {
+            now,
+            nodes,
+            tamper: Box::new(|_, _, _| true),
+            repairs: false,
+            dial_budget: 16,
+            reports: VecDeque::new(),
+        };
         let lane =
             |node| epoch.lanes().lane_of(PeerId(node as u32)).filter(|_| quorum::is_large(&epoch));
         for one in 0..net.nodes.len() {
@@ -273,7 +284,10 @@ impl Network {
             };
             let mut all = Vec::from_iter(self.nodes[at].links.iter().map(link));
             all.sort_by_key(|link| link.peer);
-            self.report(at, Report::Tick(Links { all, dial_budget: 16, ..Links::default() }));
+            self.report(
+                at,
+                Report::Tick(Links { all, dial_budget: self.dial_budget, ..Links::default() }),
+            );
         }
     }
 
@@ -287,6 +301,7 @@ impl Network {
                 Output::Disk(DiskJob::Look) => self.handle(at, Input::Disk(DiskNews::Looked)),
                 Output::Answer(root, _) => _ = self.nodes[at].answered.insert(root),
                 Output::Event(Event::Wanted(root)) => self.nodes[at].wanted.push(root),
+                Output::Event(event) => self.nodes[at].events.push(event),
                 _ => {}
             }
         }
@@ -294,12 +309,16 @@ impl Network {
 
     fn on_command(&mut self, at: usize, command: Command) {
         match command {
-            // Repair's messages are dropped, so that only searches move blocks.
             Command::Send(peer, mut control) => {
                 let to = self.index(at, peer);
-                let Control::Lookup { message } = &mut *control else { return };
-                self.nodes[at].sent += 1;
-                if self.nodes[at].links.contains_key(&to) && (self.tamper)(at, to, message) {
+                let passes = match &mut *control {
+                    Control::Lookup { message } => {
+                        self.nodes[at].sent += 1;
+                        (self.tamper)(at, to, message)
+                    }
+                    _ => self.repairs,
+                };
+                if passes && self.nodes[at].links.contains_key(&to) {
                     self.reports.push_back((to, Report::Message(self.peer(to, at), control)));
                 }
             }

@@ -1,6 +1,7 @@
 //! What custody promises, tested on whole networks.
 
 mod drains;
+mod faults;
 mod model;
 mod rig;
 
@@ -260,7 +261,7 @@ fn keepers_forget_the_record_of_a_pin_that_took_a_false_slot() {
 fn nothing_expires_after_the_last_slot_of_the_last_set() {
     let mut net = Net::new(4, 0, only_slots_count);
     let (roster, schedule) = (net.epoch.roster().clone(), Arc::new(Listed(vec![0])));
-    net.epoch = Epoch::first(0, roster, [1; 32], schedule).ending_with(100).into();
+    net.sets = vec![Epoch::first(0, roster, [1; 32], schedule).ending_with(100).into()];
     (0..4).for_each(|node| net.restart(node));
     let roots = [published(&mut net, 0..4), supplied(&mut net, [1])];
     net.run(5);

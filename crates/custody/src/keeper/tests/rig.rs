@@ -1,6 +1,7 @@
 //! A network of real custody state machines, on a model of the live path and of the disk.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use swell_types::wire::Control;
 use swell_types::wire::repair::Repair;
 use swell_types::*;
 
-use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Output, SupplyError};
+use crate::{Custody, DiskJob, DiskNews, Input, Keeper, Listing, Output, SupplyError};
 
 const TICK: Duration = Duration::from_millis(250);
 /// Each node keeps links to so many neighbours on either side. It must dial the others.
@@ -51,7 +52,7 @@ pub struct Node {
     /// It sends these roots even if it withholds.
     pub serves: BTreeSet<Root>,
     stored: BTreeMap<Root, IndexSet>,
-    fetches: BTreeMap<Root, Fetch>,
+    pub fetches: BTreeMap<Root, Fetch>,
     /// The blocks that it has fetched for a peer, and serves to it from memory.
     loans: BTreeSet<(Root, PeerId)>,
     pub events: Vec<Event>,
@@ -67,7 +68,10 @@ pub struct Net {
     pub slot: Slot,
     pub now: Time,
     pub tamper: Tamper,
+    /// The set of all nodes.
     pub epoch: Arc<Epoch>,
+    /// The sets that a node is given at its start.
+    pub sets: Vec<Arc<Epoch>>,
     configure: fn(&mut Config),
     pub blocks: BTreeMap<Root, Arc<Encoded>>,
     /// Until when each link is kept. Both directions have an entry.
@@ -96,12 +100,14 @@ impl Net {
             region: None,
         };
         let roster = Roster::new((0..count).map(validator).collect()).unwrap();
+        let epoch = Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Listed(vec![0]))));
         let mut net = Self {
             nodes: (0..count).map(|_| Node::default()).collect(),
             slot: 1,
             now: Time::ZERO,
             tamper: |_, ends, _| ends,
-            epoch: Arc::new(Epoch::first(0, roster, [1; 32], Arc::new(Listed(vec![0])))),
+            sets: vec![epoch.clone()],
+            epoch,
             configure,
             blocks: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -125,6 +131,32 @@ impl Net {
         self.nodes[node].process.as_ref().unwrap().0.keeper()
     }
 
+    pub fn header(&self, node: usize, root: Root) -> Result<Option<Header>, Absence> {
+        let (custody, members) = self.nodes[node].process.as_ref().unwrap();
+        custody.header(self.now, members, root)
+    }
+
+    pub fn listing(&self, node: usize, root: Root) -> Option<Listing> {
+        let (custody, members) = self.nodes[node].process.as_ref().unwrap();
+        custody.keeper().listing(self.now, root, custody.view(), members)
+    }
+
+    /// Restarts everybody with these sets, each given by its first slot and its nodes. Newcomers must come in order.
+    pub fn replace_sets(&mut self, sets: &[(Slot, Range<usize>)], does_first_end: bool) {
+        let all = self.epoch.roster().validators();
+        let roster = |nodes: &Range<usize>| Roster::new(all[nodes.clone()].to_vec()).unwrap();
+        let turns = || Arc::new(Listed(vec![0]));
+        let first = Epoch::first(0, roster(&sets[0].1), [1; 32], turns());
+        let first = if does_first_end { first.ending_with(sets[1].0 - 1) } else { first };
+        self.sets = vec![first.into()];
+        for (slot, nodes) in &sets[1..] {
+            let next = self.sets.last().unwrap().next(*slot, roster(nodes), [1; 32], turns());
+            self.sets.push(next.into());
+        }
+        (0..self.nodes.len()).for_each(|node| self.restart(node));
+        self.run(10);
+    }
+
     pub fn is_running(&self, node: usize) -> bool {
         self.nodes[node].process.is_some()
     }
@@ -133,7 +165,8 @@ impl Net {
         self.starts = self.starts.wrapping_add(1);
         let (config, disk) = (self.config(node), self.nodes[node].disk.clone());
         let slot = if config.slots_follow_clock { self.slot } else { disk.reached };
-        let members = Membership::new(self.now, &config, self.epoch.clone(), slot);
+        let mut members = Membership::new(self.now, &config, self.sets[0].clone(), slot);
+        self.sets[1..].iter().for_each(|set| _ = members.add_epoch(set));
         self.nodes[node].process = Some((Custody::new(config, &members, self.now), members));
         self.disk_says(node, DiskNews::Reached(disk.reached));
         self.disk_says(node, DiskNews::Draining(Ok(disk.is_draining)));

@@ -247,3 +247,24 @@ fn neither_many_poor_contacts_nor_a_few_rich_ones_show_that_a_block_has_spread()
         assert!(!signers.into_iter().any(|peer| has_spread(&rig.sign(peer))));
     }
 }
+
+#[test]
+#[should_panic(expected = "the chain's set refuses the certificate")]
+fn known_issue_w1_a_node_that_nobody_outvotes_certifies_by_an_old_set() {
+    let (mut rig, mut others) = (Rig::new(validators(0..9), 5), World::new(9));
+    let mut list = validators(0..9);
+    list[6..].iter_mut().for_each(|rich| rich.stake *= 100);
+    let later = others.add_epoch(MY_SLOT, list, 0);
+    let made = Vec::from_iter((1..=5).flat_map(|peer| certificates(&rig.sign(peer))));
+    let is_true = made.iter().all(|it| it.verify(&rig.world.config.chain, &later).is_ok());
+    assert!(is_true, "the chain's set refuses the certificate");
+}
+
+#[test]
+#[should_panic(expected = "there is no certificate")]
+fn known_issue_w1_a_node_that_is_behind_certifies_with_over_half_of_the_stake() {
+    let mut rig = Rig::new(validators(0..9), 5);
+    rig.world.peers.members.set_out_of_step(true);
+    let at_once = (1..=5).flat_map(|peer| certificates(&rig.sign(peer))).count();
+    assert!(at_once + certificates(&rig.tend_at(PATIENCE)).len() == 1, "there is no certificate");
+}

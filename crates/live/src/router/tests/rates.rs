@@ -189,3 +189,17 @@ fn a_sender_hears_at_once_that_its_grant_has_been_cut() {
     let seen = node.during(ms(0), |n| n.send_chunks(PROPOSER, &block, &set(0..24), Hop::Relay));
     assert!(seen.grant(PROPOSER).is_some_and(|grant| grant < before.unwrap() / 2.0));
 }
+
+#[test]
+#[should_panic(expected = "its trains never end")]
+fn known_issue_n_hist20_idle_nodes_with_a_low_ceiling_on_the_downlink_alone_send_little_padding() {
+    const CEILING: f64 = 2.0 * BYTES_PER_MBIT;
+    let mut network = super::network::Network::ready(2);
+    network.settings = |it| it.max_down = Some(CEILING);
+    (0..2).for_each(|node| network.restart(node));
+    network.run(ms(15_000));
+    let before = network.sent_bytes[0];
+    network.run(ms(25_000));
+    let share = (network.sent_bytes[0] - before) as f64 / 25.0 / CEILING;
+    assert!(share < 0.05, "its trains never end: {share}");
+}

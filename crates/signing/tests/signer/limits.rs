@@ -1,0 +1,81 @@
+//! What no rule can tell apart, and the turns that the rule costs. `docs/known-issues.md` lists these.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_w2_a_wiped_node_refuses_a_slot_whose_only_witness_is_away() {
+    let mut net = Net::new(4);
+    net.show(10, [3]);
+    net.link(0, 1..3);
+    net.run(4.0);
+    assert!(!net.signs(10), "it would sign again");
+}
+
+/// Node 1 has an unread disk, and may have seen any slot.
+fn signs_beside_an_unread_disk(size: usize, slot: Slot) -> bool {
+    let mut net = Net::new(size);
+    net.nodes[1].signer.on_custody_unread(true);
+    net.link(0, 1..size);
+    net.run(6.0);
+    net.signs(slot)
+}
+
+#[test]
+#[should_panic(expected = "it would sign again")]
+fn known_issue_n_sets9_one_unread_disk_of_four_keeps_a_wiped_node_from_a_later_slot() {
+    assert!(!signs_beside_an_unread_disk(4, 5000), "it would sign again");
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_n_seal7_a_rich_validators_unread_disk_takes_no_turn_from_a_wiped_node() {
+    assert!(signs_beside_an_unread_disk(2, 20), "it loses its turn");
+}
+
+#[test]
+#[should_panic(expected = "it loses its turn")]
+fn known_issue_n_audit11_a_node_signs_just_after_its_start_while_half_are_silent() {
+    let mut net = Net::new(4);
+    net.link(0, [1]);
+    net.run(10.0);
+    assert!(net.signs(11), "it loses its turn");
+}
+
+#[test]
+#[should_panic(expected = "it loses a turn")]
+fn known_issue_n_sign1_a_slot_between_two_that_were_signed_in_a_false_future_may_be_signed() {
+    let mut net = Net::new(4);
+    (0..8).for_each(|nth| net.show(200 + 4 * nth, 1..4));
+    net.link(0, 1..4);
+    net.run(1.0);
+    assert!((0..7).all(|nth| net.signs(202 + 4 * nth)), "it loses a turn");
+}
+
+#[test]
+#[should_panic(expected = "both would sign")]
+fn known_issue_twins_that_a_partition_keeps_apart_do_not_both_sign() {
+    let sides = [1..2, 2..4].map(|peers| {
+        let mut net = Net::new(4);
+        net.link(0, peers);
+        net.run(4.0);
+        net.signs(20)
+    });
+    assert!(sides != [true; 2], "both would sign");
+}
+
+#[test]
+fn a_flood_of_strangers_headers_takes_no_turn_from_a_validator() {
+    let mut net = Net::new(4);
+    for stranger in 100..4300 {
+        let config = Config::new(ChainId::named("test"), key(stranger), [0; 32]);
+        let header = Checked::sign(&config, 5000, Commitment::new(9, [1; 32]).unwrap());
+        (1..4).for_each(|witness| net.report(witness, Report::Header(header.into())));
+    }
+    net.run(60.0);
+    net.begin(9000);
+    net.wipe(0);
+    net.link(0, 1..4);
+    net.run(0.25);
+    assert!(net.signs(9000));
+}
