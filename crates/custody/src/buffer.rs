@@ -77,7 +77,7 @@ struct Buffered {
     serial: u64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Buffer {
     all: BTreeMap<Root, Buffered>,
     /// The bytes of the blocks that have a place. Withheld ones have a third as much room again.
@@ -90,7 +90,7 @@ pub struct Buffer {
 
 impl Buffer {
     pub fn new(room_bytes: u64) -> Self {
-        Self { all: BTreeMap::new(), placed_bytes: 0, room_bytes, withheld: Vec::new(), serial: 0 }
+        Self { room_bytes, ..Self::default() }
     }
 
     pub fn get(&self, root: Root) -> Option<&Source> {

@@ -1,23 +1,61 @@
 //! The context that every part of custody is called with.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Deref;
+use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
+use swell_types::quorum::Quorum;
 use swell_types::seam::{Command, Links};
 use swell_types::wire::Control;
-use swell_types::{Config, Event, Membership, PeerId, Time};
+use swell_types::wire::repair::Repair;
+use swell_types::{Config, Event, Membership, PeerId, Slot, Time};
 
-use crate::Output;
+use crate::{DiskJob, Output, View};
 
-/// What a part can read, and the place for its results. No part stores it.
-pub struct Cx<'a> {
+/// The price of the requests that may go to one peer between two ticks. It is half of the link's rate limit.
+pub const PRICE_PER_TICK: usize = 24;
+/// A link that is dialled for repair or for a drain is kept for this long after the last need.
+pub const LINGER: Duration = Duration::from_secs(2);
+
+/// What every part can read.
+pub struct Env<'a> {
     pub now: Time,
     pub config: &'a Config,
     pub members: &'a Membership,
     /// The last tick's snapshot, with the links that have come and gone since.
     pub links: &'a Links,
+    /// The quorum test of the set that is in force at the frontier.
+    pub quorum: &'a Quorum,
+    pub view: View,
+}
+
+/// The [`Env`], and the place for a part's results. No part stores it.
+pub struct Cx<'a> {
+    pub env: Env<'a>,
     pub rng: &'a mut ChaCha8Rng,
+    /// The price of the requests that have gone to each peer since the last tick.
+    pub spent: &'a mut BTreeMap<PeerId, usize>,
     pub outputs: &'a mut VecDeque<Output>,
+}
+
+impl Env<'_> {
+    pub fn is_follower(&self) -> bool {
+        !self.config.upstreams.is_empty()
+    }
+
+    /// The later of this node's slot and the current slot of over a third of the stake.
+    pub fn frontier(&self) -> Slot {
+        self.members.slot().max(self.view.proven)
+    }
+}
+
+impl<'a> Deref for Cx<'a> {
+    type Target = Env<'a>;
+
+    fn deref(&self) -> &Env<'a> {
+        &self.env
+    }
 }
 
 impl Cx<'_> {
@@ -29,7 +67,34 @@ impl Cx<'_> {
         self.command(Command::Send(peer, Box::new(message.into())));
     }
 
+    /// The price that may still go to a peer before the next tick.
+    pub fn budget(&self, peer: PeerId) -> usize {
+        let left = PRICE_PER_TICK - self.spent.get(&peer).unwrap_or(&0);
+        if self.is_clogged(peer) { 0 } else { left }
+    }
+
+    /// Sends a request if the link's budget allows, and says whether it did.
+    pub fn request(&mut self, peer: PeerId, message: Repair) -> bool {
+        let is_affordable = message.price() <= self.budget(peer);
+        if is_affordable {
+            *self.spent.entry(peer).or_default() += message.price();
+            self.send(peer, message);
+        }
+        is_affordable
+    }
+
+    /// Sends an answer, unless the link is clogged. The peer then asks again.
+    pub fn answer(&mut self, peer: PeerId, message: Repair) {
+        if !self.is_clogged(peer) {
+            self.send(peer, message);
+        }
+    }
+
     pub fn report(&mut self, event: Event) {
         self.outputs.push_back(Output::Event(event));
+    }
+
+    pub fn disk(&mut self, job: DiskJob) {
+        self.outputs.push_back(Output::Disk(job));
     }
 }

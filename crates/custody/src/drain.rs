@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::{IndexSet, PeerId, Time};
+use swell_types::{IndexSet, PeerId, Term, Time};
+
+use crate::ledger::{Lease, Ledger};
 
 /// After a pass through the open roots, a peer gets the next offer this much later.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
@@ -21,9 +23,10 @@ enum Handover {
     Done,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Drain {
-    pub nonce: Nonce,
+    /// Absent unless the node is draining.
+    pub nonce: Option<Nonce>,
     pub began_at: Time,
     /// With each root, the time up to which its claims count. The node confirms no later one.
     roots: BTreeMap<Root, (Time, Handover)>,
@@ -32,22 +35,39 @@ pub struct Drain {
 }
 
 impl Drain {
-    pub fn new(now: Time, nonce: Nonce) -> Self {
-        Self { nonce, began_at: now, roots: BTreeMap::new(), offered: BTreeMap::new() }
+    pub fn new(now: Time, nonce: Option<Nonce>) -> Self {
+        Self { nonce, began_at: now, ..Self::default() }
     }
 
-    /// Adds a root with all the claims that it has now. Its earlier confirmations no longer count.
+    pub fn is_on(&self) -> bool {
+        self.nonce.is_some()
+    }
+
+    /// Adds a root with all the claims that it has now, if a drain is on. Its earlier confirmations no longer count.
     pub fn add(&mut self, now: Time, root: Root) {
-        self.roots.insert(root, (now, Handover::Open(IndexSet::EMPTY)));
+        if self.is_on() {
+            self.roots.insert(root, (now, Handover::Open(IndexSet::EMPTY)));
+        }
     }
 
-    pub fn added_at(&self, root: Root) -> Option<Time> {
-        self.roots.get(&root).map(|(at, _)| *at)
+    /// True if the node has had this root only since its drain began, and so has not confirmed it.
+    pub fn is_unconfirmed(&self, root: Root) -> bool {
+        self.is_on() && !self.roots.contains_key(&root)
     }
 
-    /// Forgets the roots that are no longer owed.
-    pub fn retain(&mut self, is_owed: impl Fn(Root, Time) -> bool) {
-        self.roots.retain(|&root, (at, _)| is_owed(root, *at));
+    /// What is left of the promises that were made for a root before it was added.
+    pub fn promised(&self, now: Time, ledger: &Ledger, root: Root) -> Option<Term> {
+        let &(added_at, _) = self.roots.get(&root)?;
+        let counts = |lease: &Lease| lease.since <= added_at || lease.claim.signed().is_none();
+        ledger.get(root)?.term(now, &ledger.retention, counts)
+    }
+
+    /// Forgets the roots whose promises are over, and those that fail a test.
+    pub fn retain(&mut self, now: Time, ledger: &Ledger, is_owed: impl Fn(Root) -> bool) {
+        let has_ended = |&root: &Root| !is_owed(root) || self.promised(now, ledger, root).is_none();
+        for root in Vec::from_iter(self.roots.keys().copied().filter(has_ended)) {
+            self.roots.remove(&root);
+        }
     }
 
     pub fn open(&self) -> impl Iterator<Item = Root> {
@@ -75,16 +95,11 @@ impl Drain {
     }
 
     /// Counts a peer's checked confirmation of a root.
-    pub fn on_confirmed(
-        &mut self,
-        root: Root,
-        peer: PeerId,
-        is_enough: impl Fn(&IndexSet) -> bool,
-    ) {
+    pub fn on_confirmed(&mut self, root: Root, peer: PeerId, suffice: impl Fn(&IndexSet) -> bool) {
         if let Some((_, state)) = self.roots.get_mut(&root)
             && let Handover::Open(peers) = state
             && peers.insert(peer.0)
-            && is_enough(peers)
+            && suffice(peers)
         {
             *state = Handover::Done;
         }

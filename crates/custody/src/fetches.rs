@@ -67,7 +67,7 @@ impl Fetches {
             return;
         };
         let listers = repair.into_iter().flat_map(|repair| repair.holders.iter().copied());
-        let found = sought.into_iter().flat_map(|(query, _)| query.holders(cx.links));
+        let found = sought.into_iter().flat_map(|(query, _)| query.holders(cx));
         let mut seen = BTreeSet::new();
         fetch.holders = found.chain(listers).filter(|&peer| seen.insert(peer)).collect();
         if self.standing.get(&root) != Some(&fetch) {
@@ -83,9 +83,9 @@ impl Fetches {
         let others = self.standing.iter().filter(|it| *it.0 != root).map(|it| it.1.priority);
         let relayed = others.filter(|other| matches!(other, Priority::Relay(_)));
         // An offer that has brought nothing so far may be a slow holder's. It yields to newer offers.
-        let places = MAX_RELAYED_PER_PEER / if query.is_coming(cx.now, cx.links) { 1 } else { 2 };
+        let places = MAX_RELAYED_PER_PEER / if query.is_coming(cx) { 1 } else { 2 };
         let may_begin = query.client.is_some()
-            || (query.is_offered(cx.now, cx.links)
+            || (query.is_offered(cx)
                 && relayed.clone().count() < MAX_RELAYED
                 && relayed.filter(|&other| other == priority).count() < places);
         let header = facts.header.or(query.header);

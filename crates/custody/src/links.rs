@@ -1,13 +1,15 @@
 //! Questions about the live path's snapshot of links.
 
-use rand::seq::IteratorRandom;
+use swell_types::quorum::{self, Weight};
 use swell_types::seam::{Link, Links, Report};
-use swell_types::{FollowerId, Membership, PeerId, quorum};
+use swell_types::{Epoch, FollowerId, PeerId};
 
-use crate::cx::Cx;
+use crate::cx::Env;
 
 /// A link with this many messages waiting is sent no further question.
 const MAX_BACKLOG: usize = 32;
+/// A link with this many is not sent the ledger's messages either.
+const CLOGGED_BACKLOG: usize = 64;
 
 pub fn is_follower(peer: PeerId) -> bool {
     FollowerId::of(peer).is_some()
@@ -16,19 +18,6 @@ pub fn is_follower(peer: PeerId) -> bool {
 /// True if the peer answers, and few messages wait for it.
 pub fn has_room(link: &Link) -> bool {
     link.is_live && link.backlog < MAX_BACKLOG
-}
-
-pub fn find(links: &Links, peer: PeerId) -> Option<&Link> {
-    position(links, peer).ok().map(|at| &links.all[at])
-}
-
-pub fn is_live(links: &Links, peer: PeerId) -> bool {
-    find(links, peer).is_some_and(|link| link.is_live)
-}
-
-/// The live links that this node may ask: to validators, or at a follower to its upstreams.
-pub fn sources(links: &Links) -> impl Iterator<Item = &Link> + Clone {
-    links.all.iter().filter(|link| link.is_live && !is_follower(link.peer))
 }
 
 /// Brings the snapshot up to date with a report.
@@ -51,28 +40,59 @@ fn position(links: &Links, peer: PeerId) -> Result<usize, usize> {
     links.all.binary_search_by_key(&peer, |link| link.peer)
 }
 
-/// A random link that is likely to be linked to `target`.
-pub fn relay_to(cx: &mut Cx, target: PeerId) -> Option<PeerId> {
-    relays_to(cx.members, cx.links, target).choose(cx.rng).map(|link| link.peer)
-}
+impl<'a> Env<'a> {
+    pub fn link(&self, peer: PeerId) -> Option<&'a Link> {
+        position(self.links, peer).ok().map(|at| &self.links.all[at])
+    }
 
-/// The links that are likely to be linked to `target`. In a large set, only its lane is.
-pub fn relays_to<'a>(
-    members: &'a Membership,
-    links: &'a Links,
-    target: PeerId,
-) -> impl Iterator<Item = &'a Link> {
-    sources(links).filter(move |link| {
-        has_room(link)
-            && !members.is_hidden(link.peer)
-            && members.current_epoch().validator(link.peer).is_some()
-            && neighbourhood(members, link.peer) == neighbourhood(members, target)
-    })
-}
+    pub fn is_live(&self, peer: PeerId) -> bool {
+        self.link(peer).is_some_and(|link| link.is_live)
+    }
 
-/// A number that validators share if they keep links to each other. A validator outside a large set
-/// links to the first lane.
-pub fn neighbourhood(members: &Membership, peer: PeerId) -> usize {
-    let epoch = members.current_epoch();
-    epoch.lanes().lane_of(peer).filter(|_| quorum::is_large(epoch)).unwrap_or(0)
+    pub fn is_clogged(&self, peer: PeerId) -> bool {
+        self.link(peer).is_some_and(|link| link.backlog >= CLOGGED_BACKLOG)
+    }
+
+    /// The live links that this node may ask: to validators, or at a follower to its upstreams.
+    pub fn sources(&self) -> impl Iterator<Item = &'a Link> + Clone + use<'a> {
+        self.links.all.iter().filter(|link| link.is_live && !is_follower(link.peer))
+    }
+
+    /// The peers of the [`sources`](Self::sources).
+    pub fn live_peers(&self) -> impl Iterator<Item = PeerId> + Clone + use<'a> {
+        self.sources().map(|link| link.peer)
+    }
+
+    /// The [`live_peers`](Self::live_peers) that did not choose this node themselves.
+    pub fn contacts(&self) -> impl Iterator<Item = PeerId> + Clone + use<'a> {
+        self.sources().filter(|link| link.is_contact).map(|link| link.peer)
+    }
+
+    /// The share of the contacts that pass a test.
+    pub fn share_of_contacts(&self, test: impl Fn(&PeerId) -> bool) -> Weight {
+        Weight::by_count(self.contacts().filter(test).count(), self.contacts().count())
+    }
+
+    /// True if these peers and this node hold two thirds of the epoch's stake.
+    pub fn complete_quorum(&self, epoch: &Epoch, peers: impl Iterator<Item = PeerId>) -> bool {
+        Weight::of(epoch, peers.chain(self.members.me())).is_quorum()
+    }
+
+    /// The links that are likely to be linked to `target`. In a large set, only its lane is.
+    pub fn relays_to(&self, target: PeerId) -> Vec<&'a Link> {
+        let can_relay = |link: &&Link| {
+            has_room(link)
+                && !self.members.is_hidden(link.peer)
+                && self.members.current_epoch().validator(link.peer).is_some()
+                && self.neighbourhood(link.peer) == self.neighbourhood(target)
+        };
+        self.sources().filter(can_relay).collect()
+    }
+
+    /// A number that validators share if they keep links to each other. A validator outside a large set
+    /// links to the first lane.
+    pub fn neighbourhood(&self, peer: PeerId) -> usize {
+        let epoch = self.members.current_epoch();
+        epoch.lanes().lane_of(peer).filter(|_| quorum::is_large(epoch)).unwrap_or(0)
+    }
 }

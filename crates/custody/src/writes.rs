@@ -21,6 +21,13 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A failure is forgotten if no save has been tried for this long.
 const FAILURE_LASTS: Duration = Duration::from_secs(30);
 
+/// A block that the chain supplies, and the peers that want it.
+#[derive(Clone, Debug)]
+pub struct Supply {
+    pub block: Arc<Encoded>,
+    pub askers: Vec<PeerId>,
+}
+
 /// One save that is under way.
 #[derive(Clone, Debug)]
 pub struct Write {
@@ -30,8 +37,7 @@ pub struct Write {
     pub chunks: IndexSet,
     /// The memory that it holds.
     pub bytes: u64,
-    /// For a supply: its block, and the peers that want it.
-    pub supply: Option<(Arc<Encoded>, Vec<PeerId>)>,
+    pub supply: Option<Supply>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +46,7 @@ struct Failure {
     last_at: Time,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Writes {
     all: BTreeMap<u64, Write>,
     next_id: u64,
@@ -52,19 +58,15 @@ pub struct Writes {
 
 impl Writes {
     pub fn new(room_bytes: u64) -> Self {
-        Self { all: BTreeMap::new(), next_id: 0, room_bytes, busy_since: Time::ZERO, failure: None }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Write> {
-        self.all.values()
+        Self { room_bytes, ..Self::default() }
     }
 
     pub fn has(&self, root: Root) -> bool {
-        self.iter().any(|write| write.root == root)
+        self.all.values().any(|write| write.root == root)
     }
 
     pub fn bytes(&self) -> u64 {
-        self.iter().map(|write| write.bytes).sum()
+        self.all.values().map(|write| write.bytes).sum()
     }
 
     pub fn has_room(&self) -> bool {

@@ -58,8 +58,4 @@ impl Cx<'_> {
     fn send(&mut self, peer: PeerId, message: Signing) {
         self.command(Command::Send(peer, Box::new(message.into())));
     }
-
-    fn find(&self, key: &swell_types::PublicKey) -> Option<PeerId> {
-        self.members.epochs().iter().rev().find_map(|epoch| epoch.find(key))
-    }
 }

@@ -222,7 +222,7 @@ impl Signer {
             }
             Signing::SignedAnswer { witness: key, testimony, signature } => {
                 if let State::Inquiring(inquiry) = &mut self.state
-                    && let Some(witness) = cx.find(key)
+                    && let Some(witness) = cx.members.find(key)
                     && inquiry.take_question(peer, witness, testimony.nonce)
                     && key.signed(&testimony.statement(&cx.config.chain), signature)
                 {

@@ -65,7 +65,7 @@ impl Witness {
 
     fn testify(&self, cx: &Cx, subject: PublicKey, nonce: [u8; 16]) -> Testimony {
         let spans = self.records.of(&subject).iter();
-        let times = cx.find(&subject).and_then(|peer| self.link_times.get(&peer));
+        let times = cx.members.find(&subject).and_then(|peer| self.link_times.get(&peer));
         let has_address = cx.members.my_entry().is_some_and(|entry| entry.address.is_some());
         let continuity = match times {
             _ if cx.now - self.running_since < REDIAL_TIME => Continuity::None,
@@ -88,7 +88,9 @@ impl Witness {
     pub fn on_relay(&mut self, cx: &mut Cx, asker: PeerId, nonce: [u8; 16], keys: &[PublicKey]) {
         let Some(subject) = cx.members.key_of(asker) else { return };
         for key in keys {
-            let Some(witness) = cx.find(key).filter(|it| cx.linked.contains(it)) else { continue };
+            let Some(witness) = cx.members.find(key).filter(|it| cx.linked.contains(it)) else {
+                continue;
+            };
             let pairs = || self.relayed.keys();
             if !self.relayed.contains_key(&(asker, witness))
                 && pairs().len() < MAX_QUESTIONS
@@ -110,7 +112,7 @@ impl Witness {
         subject: PublicKey,
         answer: &Signing,
     ) {
-        if let Some(asker) = cx.find(&subject)
+        if let Some(asker) = cx.members.find(&subject)
             && let Some(question) = self.relayed.get_mut(&(asker, witness))
             && !std::mem::replace(&mut question.is_answered, true)
         {

@@ -348,9 +348,19 @@ impl Membership {
         self.me.is_none_or(|me| self.current_epoch().validator(me).is_none())
     }
 
+    /// The admitted validator that has this key.
+    pub fn find(&self, key: &PublicKey) -> Option<PeerId> {
+        self.epochs().iter().find_map(|epoch| epoch.find(key))
+    }
+
+    /// The number of an epoch's validators other than this node.
+    pub fn count_others(&self, epoch: &Epoch) -> usize {
+        epoch.roster().validators().len() - usize::from(epoch.find(&self.key).is_some())
+    }
+
     /// Whether a key is in an epoch that has not expired.
     pub fn is_validator(&self, key: &PublicKey) -> bool {
-        self.epochs().iter().any(|epoch| epoch.find(key).is_some())
+        self.find(key).is_some()
     }
 
     /// How many keys are validators of an epoch that is held.

@@ -3,18 +3,19 @@
 mod parts;
 mod replies;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use swell_codec::{Commitment, Root};
+use swell_types::quorum::Quorum;
 use swell_types::seam::{Links, Report};
-use swell_types::{Absence, Checked, Config, Header, Membership, Slot, Time};
+use swell_types::{Absence, Checked, Config, Header, Membership, PeerId, Slot, Time};
 
 use self::parts::Parts;
-use crate::cx::Cx;
+use crate::cx::{Cx, Env};
 use crate::keeper::Keeper;
 use crate::view::View;
 use crate::{Input, Output, links};
@@ -27,7 +28,10 @@ const NEXT_SET_TIME: Duration = Duration::from_secs(1);
 pub struct Custody {
     config: Config,
     links: Links,
+    quorum: Quorum,
+    view: View,
     rng: ChaCha8Rng,
+    spent: BTreeMap<PeerId, usize>,
     outputs: VecDeque<Output>,
     parts: Parts,
     /// Until this time, another late set may give a slot back to the signer of its header.
@@ -37,22 +41,38 @@ pub struct Custody {
 impl Custody {
     /// A custody that knows nothing. The driver must then give it what the disk has.
     pub fn new(config: Config, members: &Membership, now: Time) -> Self {
-        Self {
+        let mut custody = Self {
             links: Links::default(),
+            quorum: Quorum::new(&config.seed, members.current_epoch(), members.me()),
+            view: View::default(),
+            spent: BTreeMap::new(),
             rng: ChaCha8Rng::from_seed(blake3::derive_key("swell 1 custody", &config.seed)),
             outputs: VecDeque::new(),
             parts: Parts::new(&config, members, now),
             sets_settle_at: now,
             config,
-        }
+        };
+        custody.run(now, members, Parts::review_view);
+        custody
     }
 
     fn run(&mut self, now: Time, members: &Membership, step: impl FnOnce(&mut Parts, &mut Cx)) {
-        let Self { config, links, rng, outputs, parts, .. } = self;
-        let seen = outputs.len();
-        let cx = &mut Cx { now, config, members, links, rng, outputs };
+        let Self { config, links, quorum, view, rng, spent, outputs, parts, .. } = self;
+        let frontier = members.slot().max(view.proven);
+        let in_force = members.epoch_of(frontier).unwrap_or(members.current_epoch());
+        if in_force.fingerprint() != quorum.epoch().fingerprint() {
+            *quorum = Quorum::new(&config.seed, in_force, members.me());
+        }
+        let (env, seen) = (Env { now, config, members, links, quorum, view: *view }, outputs.len());
+        let cx = &mut Cx { env, rng, spent, outputs };
         step(parts, cx);
         parts.follow_outputs(cx, seen);
+        *view = cx.view;
+    }
+
+    fn env<'a>(&'a self, now: Time, members: &'a Membership) -> Env<'a> {
+        let Self { config, links, quorum, view, .. } = self;
+        Env { now, config, members, links, quorum, view: *view }
     }
 
     /// Takes something that a client or the disk has done.
@@ -93,7 +113,12 @@ impl Custody {
 
     /// What peers have said of the chain.
     pub fn view(&self) -> &View {
-        &self.parts.view
+        &self.view
+    }
+
+    /// The first slot of each peer's current validator set.
+    pub fn epochs_of_peers(&self) -> Vec<Slot> {
+        self.parts.monitor.epochs_of_peers()
     }
 
     /// What this node owes and holds.
@@ -116,7 +141,7 @@ impl Custody {
         slot: Option<Slot>,
         wait: Range<Time>,
     ) -> Absence {
-        self.parts.evidence((&self.config, members, &self.links), root, slot, wait).absence()
+        self.parts.evidence(&self.env(wait.end, members), root, slot, wait.start).absence()
     }
 
     /// A root's latest header whose signer has its slot. An error is `Held` or `CatchingUp`, and means "ask again".
@@ -135,8 +160,9 @@ impl Custody {
             return Ok(facts.header);
         }
         // A header is missing where the block of an unknown root would be, if no header can have been missed.
-        let mut evidence = self.parts.general_evidence(&self.config, members);
-        evidence.network.is_current &= keeper.knows_headers(now, members) && !view.is_partitioned();
+        let mut evidence = self.parts.general_evidence(&self.env(now, members));
+        evidence.network.is_current &=
+            keeper.knows_headers(&self.env(now, members)) && !view.is_partitioned;
         match evidence.absence() {
             Absence::Missing | Absence::Expired => Ok(None),
             absence => Err(absence),

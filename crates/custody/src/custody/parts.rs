@@ -10,12 +10,13 @@ use crate::cx::Cx;
 use crate::fetches::Fetches;
 use crate::keeper::{Facts, Keeper};
 use crate::search::{self, Search, Wanted};
-use crate::view::{Local, View};
+use crate::view::{Local, Monitor};
+use crate::writes::Supply;
 use crate::{DiskNews, Input, Output};
 
 #[derive(Clone, Debug)]
 pub struct Parts {
-    pub view: View,
+    pub monitor: Monitor,
     pub keeper: Keeper,
     pub search: Search,
     pub wanted: Wanted,
@@ -32,7 +33,7 @@ pub fn is_held(facts: &Facts) -> bool {
 impl Parts {
     pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         Self {
-            view: View::new(config, members, now),
+            monitor: Monitor::new(config, members, now),
             keeper: Keeper::new(config, members, now),
             search: Search::default(),
             wanted: Wanted::default(),
@@ -45,14 +46,18 @@ impl Parts {
         Local {
             reached: self.keeper.reached(),
             aged: self.keeper.aged_slot(cx.now),
-            knows_headers: self.keeper.knows_headers(cx.now, cx.members),
+            knows_headers: self.keeper.knows_headers(cx),
             awaits_poll: self.keeper.awaits_poll(),
         }
     }
 
+    pub fn review_view(&mut self, cx: &mut Cx) {
+        self.monitor.on_chain(cx, self.local(cx));
+    }
+
     pub fn on_chain(&mut self, cx: &mut Cx) {
-        self.view.on_chain(cx, self.local(cx));
-        self.keeper.on_chain(cx, &self.view);
+        self.review_view(cx);
+        self.keeper.on_chain(cx);
     }
 
     pub fn handle(&mut self, cx: &mut Cx, input: Input) {
@@ -64,12 +69,12 @@ impl Parts {
             Input::Asked(root, slot) => self.on_asked(cx, root, slot),
             Input::Supply(block) => {
                 let askers = self.wanted.on_supplied(block.commitment().root());
-                self.keeper.supply(cx, &self.view, block, askers);
+                self.keeper.supply(cx, Supply { block, askers });
             }
             Input::Drain(is_draining) => self.keeper.set_draining(cx, is_draining),
             Input::Disk(news) => {
                 let is_save = matches!(news, DiskNews::Saved(..));
-                self.keeper.on_disk(cx, &self.view, news);
+                self.keeper.on_disk(cx, news);
                 if is_save {
                     self.update_fetches(cx);
                 }
@@ -78,7 +83,7 @@ impl Parts {
     }
 
     fn request(&mut self, cx: &mut Cx, root: Root, slot: Option<Slot>) {
-        match self.keeper.on_request(cx, &self.view, root, slot) {
+        match self.keeper.on_request(cx, root, slot) {
             Some(answer) => cx.outputs.push_back(Output::Answer(root, answer)),
             None => self.update_fetch(cx, root),
         }
@@ -88,7 +93,7 @@ impl Parts {
         let Some(client) = self.search.get_mut(root).and_then(|query| query.client.as_mut()) else {
             // The get has been answered already, but the block is now owed for the slot that it has named.
             if slot.is_some() {
-                self.keeper.on_request(cx, &self.view, root, slot);
+                self.keeper.on_request(cx, root, slot);
                 self.keeper.on_request_ended(root);
             }
             return;
@@ -96,17 +101,20 @@ impl Parts {
         if std::mem::replace(&mut client.slot, slot) != slot {
             self.request(cx, root, slot);
         }
-        let evidence = self.evidence((cx.config, cx.members, cx.links), root, slot, cx.now..cx.now);
+        let evidence = self.evidence(cx, root, slot, cx.now);
         if evidence.is_old() && !evidence.ledger.may_hold {
             self.search.hurry(cx, root);
         }
     }
 
     pub fn on_report(&mut self, cx: &mut Cx, report: &Report) {
-        if let Report::LinkUp(_) | Report::LinkDown(_) | Report::Tick(_) = report {
-            self.view.on_report(cx, self.local(cx), report);
+        if let Report::Tick(_) = report {
+            cx.spent.clear();
         }
-        self.keeper.on_report(cx, &self.view, report);
+        if let Report::LinkUp(_) | Report::LinkDown(_) | Report::Tick(_) = report {
+            self.monitor.on_report(cx, self.local(cx), report);
+        }
+        self.keeper.on_report(cx, report);
         match *report {
             Report::LinkUp(peer) => self.search.on_link_up(cx, peer),
             Report::LinkDown(peer) => {
@@ -121,7 +129,7 @@ impl Parts {
             }
             Report::Header(ref header) => {
                 if header.slot > *cx.members.live_slots().end() {
-                    self.view.on_future_header();
+                    self.monitor.on_future_header();
                 }
                 self.update_fetch(cx, header.id().root);
             }
@@ -132,14 +140,12 @@ impl Parts {
                 self.update_fetches(cx);
             }
             Report::Progress(root, progress) => {
-                self.search
-                    .get_mut(root)
-                    .into_iter()
-                    .for_each(|it| it.on_progress(cx.now, progress));
+                if let Some(query) = self.search.get_mut(root) {
+                    query.on_progress(cx.now, progress);
+                }
             }
             Report::Late(block) => {
-                let context = (cx.config, cx.members, cx.links);
-                let evidence = self.evidence(context, block.root, Some(block.slot), cx.now..cx.now);
+                let evidence = self.evidence(cx, block.root, Some(block.slot), cx.now);
                 if evidence.absence() == Absence::Missing {
                     cx.report(Event::Missing(block));
                 }
@@ -152,8 +158,7 @@ impl Parts {
         let root = match *message {
             Lookup::Find { find } => return self.on_find(cx, peer, find),
             Lookup::Found { ref found } => {
-                let frontier = self.view.frontier(cx.members);
-                if let Some(header) = self.search.on_found(cx, peer, found, frontier) {
+                if let Some(header) = self.search.on_found(cx, peer, found) {
                     self.keeper.on_header(cx, header);
                 }
                 found.root
@@ -170,7 +175,7 @@ impl Parts {
                 }
                 header.id().root
             }
-            _ => return self.view.on_report(cx, self.local(cx), report),
+            _ => return self.monitor.on_report(cx, self.local(cx), report),
         };
         self.update_fetch(cx, root);
         self.answer_requests(cx, root);
@@ -213,7 +218,7 @@ impl Parts {
                 _ => {}
             }
         }
-        let standing = self.view.standing(cx.members);
+        let standing = cx.view.standing(cx.members);
         if std::mem::replace(&mut self.standing, standing) != standing {
             cx.command(Command::Standing(standing));
         }
@@ -245,10 +250,7 @@ impl Parts {
         let known = facts.commitment.or_else(|| self.fetches.repaired(root));
         query.commitment = known.map(|commitment| (commitment, true)).or(query.commitment);
         self.fetches.update(cx, root, Some((query, &facts)));
-        if query.priority().is_some()
-            && !self.fetches.is_ordered(root)
-            && query.is_coming(cx.now, cx.links)
-        {
+        if query.priority().is_some() && !self.fetches.is_ordered(root) && query.is_coming(cx) {
             // The offer must not go stale while the fetch waits for a place.
             query.gained_at = Some(cx.now);
         }

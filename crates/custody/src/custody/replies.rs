@@ -1,16 +1,15 @@
 //! Gathers the evidence on a root, and replies to the peers that ask for it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use swell_codec::{Commitment, Root};
-use swell_types::seam::Links;
+
 use swell_types::wire::lookup::{Find, Found, Lookup, Reply, Scope};
-use swell_types::{Absence, Config, Epoch, Membership, PeerId, Slot, Time};
+use swell_types::{Absence, Epoch, PeerId, Slot, Time};
 
 use super::parts::{Parts, is_held};
 use crate::answer::{Evidence, Ledger, Network};
-use crate::cx::Cx;
+use crate::cx::{Cx, Env};
 use crate::keeper::Facts;
 use crate::links;
 
@@ -19,62 +18,56 @@ fn wants_conclusion(peer: PeerId, scope: Scope) -> bool {
     links::is_follower(peer) || scope == Scope::Quorum
 }
 
+/// The sets that may still owe a block. There are none to ask if this node lacks the named slot's set.
+fn owing_epochs<'a>(cx: &Env<'a>, named_slot: Option<Slot>) -> Vec<&'a Epoch> {
+    let named = named_slot.map(|slot| cx.members.epoch_of(slot));
+    if matches!(named, Some(None)) {
+        return Vec::new();
+    }
+    let begun = cx.members.epochs().iter().filter(|epoch| epoch.first_slot() <= cx.frontier());
+    let outrun = cx.members.expired_since(cx.view.aged);
+    outrun.iter().chain(begun).chain(named.flatten()).map(|epoch| &**epoch).collect()
+}
+
 impl Parts {
     /// The evidence on a root of which nothing is known.
-    pub fn general_evidence(&self, config: &Config, members: &Membership) -> Evidence {
-        let is_caught_up = self.view.is_caught_up(members);
+    pub fn general_evidence(&self, cx: &Env) -> Evidence {
+        let Env { config, members, view, .. } = cx;
+        let is_caught_up = view.is_caught_up(members);
         // Nothing expires by the slot that a node has guessed at its start.
         let untold = config.earliest_slot.filter(|_| members.time_into_slot(Time::ZERO).is_none());
         let own = if is_caught_up { untold.unwrap_or(members.slot()) } else { 0 };
-        let slot = own.max(self.view.proven_slot());
+        let slot = own.max(view.proven);
 
         Evidence {
             ledger: Ledger { may_hold: self.keeper.is_unread(), ..Ledger::default() },
             network: Network {
-                is_current: is_caught_up && !self.view.has_left(),
+                is_current: is_caught_up && !view.has_left,
                 retained_from: members.calendar().oldest_for_clients(members.expiry_slot(slot)),
-                aged: self.view.aged_slot(),
+                aged: view.aged,
             },
             ..Evidence::default()
         }
     }
 
-    /// The evidence on a root for a client that has waited during `wait`, and may have named a slot.
+    /// The evidence on a root for a client that has waited since `since`, and may have named a slot.
     pub fn evidence(
         &self,
-        context: (&Config, &Membership, &Links),
+        cx: &Env,
         root: Root,
         named_slot: Option<Slot>,
-        wait: Range<Time>,
+        since: Time,
     ) -> Evidence {
-        let members = context.1;
-        let (general, facts) =
-            (self.general_evidence(context.0, members), self.keeper.facts(root, members));
+        let (general, facts) = (self.general_evidence(cx), self.keeper.facts(root, cx.members));
         let ledger = Ledger {
             may_hold: general.ledger.may_hold || is_held(&facts) || facts.may_be_whole,
             has_verdict: facts.is_valid.is_some(),
             is_deleted: facts.is_deleted,
             latest_slot: facts.latest_slot,
         };
-        let epochs = || self.owing_epochs(members, named_slot);
-        let replies = self.search.get(root).map(|query| query.weigh(wait, &epochs(), context));
+        let replies =
+            self.search.get(root).map(|it| it.weigh(cx, since, &owing_epochs(cx, named_slot)));
         Evidence { ledger, replies: replies.unwrap_or_default(), named_slot, ..general }
-    }
-
-    /// The sets that may still owe a block. There are none to ask if this node lacks the named slot's set.
-    fn owing_epochs<'a>(
-        &self,
-        members: &'a Membership,
-        named_slot: Option<Slot>,
-    ) -> Vec<&'a Epoch> {
-        let named = named_slot.map(|slot| members.epoch_of(slot));
-        if matches!(named, Some(None)) {
-            return Vec::new();
-        }
-        let frontier = self.view.frontier(members);
-        let begun = members.epochs().iter().filter(|epoch| epoch.first_slot() <= frontier);
-        let outrun = members.expired_since(self.view.aged_slot());
-        outrun.iter().chain(begun).chain(named.flatten()).map(|epoch| &**epoch).collect()
     }
 
     pub fn on_find(&mut self, cx: &mut Cx, peer: PeerId, find: Find) {
@@ -87,7 +80,7 @@ impl Parts {
         let is_relayed = match scope {
             Scope::Local => false,
             Scope::BehindNat | Scope::Links | Scope::Quorum => {
-                !links::is_follower(peer) && cx.config.upstreams.is_empty()
+                !links::is_follower(peer) && !cx.is_follower()
             }
             Scope::Network { .. } => links::is_follower(peer),
         };
@@ -123,13 +116,12 @@ impl Parts {
             return;
         };
         let facts = self.keeper.facts(root, cx.members);
-        let (is_coming, mut requests) = (query.is_coming(cx.now, cx.links), query.requests.clone());
+        let (is_coming, mut requests) = (query.is_coming(cx), query.requests.clone());
         for (&peer, request) in &mut requests {
             let reply = if is_coming {
                 Reply::Fetching
             } else if wants_conclusion(peer, request.scope) {
-                let context = (cx.config, cx.members, cx.links);
-                let evidence = self.evidence(context, root, None, request.since..cx.now);
+                let evidence = self.evidence(cx, root, None, request.since);
                 match evidence.absence() {
                     Absence::Expired => Reply::Expired,
                     Absence::Missing if evidence.replies.is_denied => Reply::NotFound,

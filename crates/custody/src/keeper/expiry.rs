@@ -8,7 +8,6 @@ use swell_types::{Config, Membership, Slot, Time};
 use super::Keeper;
 use crate::cx::Cx;
 use crate::ledger::OnDisk;
-use crate::view::View;
 use crate::{DiskJob, Output};
 
 /// Ages are written, and claims are checked against their running time, this often.
@@ -22,15 +21,17 @@ const LONG_WAIT: Duration = Duration::from_secs(2);
 const MAX_OUTRUN_SETS: usize = 200;
 
 /// Where jumps must be looked for before anything is deleted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Scan {
     /// The disk has brought claims, whose gaps may be an earlier process's jumps.
+    #[default]
     AllClaims,
     NewSteps,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 enum Unread {
+    #[default]
     No,
     /// The slot is the first that was no guess.
     Since(Time, Option<Slot>),
@@ -38,14 +39,13 @@ enum Unread {
     Outlived,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Expiry {
     /// The highest slot that this disk has ever reached.
     pub reached: Slot,
     /// The slot at which an earlier process left this disk, unless the disk is new or has lost files since.
     pub reached_before: Option<Slot>,
-    /// A slot that over a third of the stake is in, or has passed.
-    pub proven_slot: Slot,
+
     pub started: (Time, Slot),
     /// True if the clock's slots have run ahead of this process's running time.
     pub has_leapt: bool,
@@ -62,17 +62,10 @@ pub(super) struct Expiry {
 impl Expiry {
     pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         Self {
-            reached: 0,
-            proven_slot: 0,
             reached_before: config.has_run.then_some(0),
             started: (now, config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot())),
-            has_leapt: false,
-            live_heights: 0,
-            last_live_height: 0,
-            scan: Scan::AllClaims,
-            unread: Unread::No,
             swept_at: now,
-            sets: None,
+            ..Self::default()
         }
     }
 
@@ -110,9 +103,9 @@ pub(super) fn is_slot_guessed(cx: &Cx) -> bool {
 
 impl Keeper {
     /// The slot, a proposer or a set has changed.
-    pub(crate) fn on_chain(&mut self, cx: &mut Cx, view: &View) {
+    pub(crate) fn on_chain(&mut self, cx: &mut Cx) {
         self.follow_slot(cx);
-        self.on_chain_for_repair(cx, view);
+        self.on_chain_for_repair(cx);
         self.keep_sets(cx);
     }
 
@@ -144,16 +137,16 @@ impl Keeper {
 
     fn set_reached(&mut self, cx: &mut Cx, slot: Slot) {
         self.expiry.reached = slot;
-        cx.outputs.push_back(Output::Disk(DiskJob::Reached(slot)));
+        cx.disk(DiskJob::Reached(slot));
     }
 
-    pub(super) fn tick_expiry(&mut self, cx: &mut Cx, view: &View) {
+    pub(super) fn tick_expiry(&mut self, cx: &mut Cx) {
         self.follow_slot(cx);
-        self.give_slots(cx, view);
+        self.give_slots(cx);
         let elapsed = cx.now - self.expiry.swept_at;
         if elapsed >= SWEEP_EVERY {
             self.expiry.swept_at = cx.now;
-            cx.outputs.push_back(Output::Disk(DiskJob::Age(elapsed)));
+            cx.disk(DiskJob::Age(elapsed));
             self.candidates.forget_old(cx.now);
             if !is_slot_guessed(cx) {
                 self.delete_ended(cx, 0..self.ledger.retention.oldest());
@@ -173,7 +166,7 @@ impl Keeper {
         {
             let root = deleted.commitment.root();
             if !deleted.on_disk.is_empty() {
-                cx.outputs.push_back(Output::Disk(DiskJob::Delete(root, deleted.on_disk)));
+                cx.disk(DiskJob::Delete(root, deleted.on_disk));
             }
             self.free_rooms(root);
             self.review(cx, root);
@@ -182,8 +175,8 @@ impl Keeper {
 
     /// The slot of a new claim that has none from a signature. By the clock it needs no poll, since its
     /// running time alone covers the retention.
-    pub(super) fn slot_by_clock(cx: &Cx, view: &View) -> Option<Slot> {
-        cx.config.slots_follow_clock.then(|| view.frontier(cx.members))
+    pub(super) fn slot_by_clock(cx: &Cx) -> Option<Slot> {
+        cx.config.slots_follow_clock.then(|| cx.frontier())
     }
 
     /// While some claim has no slot, the time at or after which a poll must be asked to give it one.
@@ -193,12 +186,12 @@ impl Keeper {
 
     /// Gives a slot to each claim that peers have answered after. It is the highest that is known to have
     /// been reached, since this node and all its peers may be replaying.
-    fn give_slots(&mut self, cx: &mut Cx, view: &View) {
-        let known = self.expiry.reached.max(view.frontier(cx.members));
+    fn give_slots(&mut self, cx: &mut Cx) {
+        let known = self.expiry.reached.max(cx.frontier());
         // A node that drains may never be told a slot again.
-        let polled = view.last_poll().filter(|_| !is_slot_guessed(cx) || self.draining.is_on());
+        let polled = cx.view.poll.filter(|_| !is_slot_guessed(cx) || self.drain.is_on());
         let polled = polled.map(|poll| (poll.asked_at, poll.reached.max(known)));
-        let by_clock = Self::slot_by_clock(cx, view).map(|slot| (cx.now, slot));
+        let by_clock = Self::slot_by_clock(cx).map(|slot| (cx.now, slot));
         let Some((asked_at, slot)) = by_clock.or(polled) else { return };
         let due = self.ledger.undated().filter(|(_, lease)| lease.since <= asked_at);
         for (root, key) in Vec::from_iter(due.map(|it| (it.0.commitment.root(), it.1.claim.key())))
@@ -214,7 +207,8 @@ impl Keeper {
     fn forget_false_slot(&mut self, cx: &mut Cx) {
         let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
         let beyond = calendar.after(slot, calendar.retained());
-        let later = self.ledger.in_slots(beyond..Slot::MAX).filter(|it| it.1.signed().is_none());
+        let later =
+            self.ledger.in_slots(beyond..Slot::MAX).filter(|it| it.1.claim.signed().is_none());
         let later = Vec::from_iter(later.map(|it| (it.0.commitment.root(), it.1.claim.key())));
         if later.is_empty() && self.expiry.reached.max(self.records.latest_slot()) < beyond {
             self.expiry.live_heights = 0;
@@ -248,7 +242,8 @@ impl Keeper {
         let first_owed = saved().find(|lease| lease.is_owed(now, retention));
         let is_needed =
             || self.is_refilling() || self.requests.values().any(|it| now - it.since >= LONG_WAIT);
-        let mut held = saved().find_map(|it| Some(it.signed()?.slot)).unwrap_or(retention.oldest());
+        let mut held =
+            saved().find_map(|it| Some(it.claim.signed()?.slot)).unwrap_or(retention.oldest());
         let mut outrun = None;
         if cx.config.slots_follow_clock {
             // A clock that has leapt may be put right, so its slots count only once they have stood.

@@ -9,9 +9,9 @@ use swell_types::seam::{Command, Goal};
 use swell_types::wire::List;
 use swell_types::wire::repair::Repair;
 
-use super::repairing::{DIALS_PER_TICK, LINGER, PAUSE};
-use super::{Keeper, is_follower, is_live, live_peers};
-use crate::cx::Cx;
+use super::Keeper;
+use super::repairing::{DIALS_PER_TICK, PAUSE};
+use crate::cx::{Cx, LINGER};
 use crate::ledger::Entry;
 use crate::repair::Need;
 
@@ -27,7 +27,8 @@ impl Keeper {
         let need = self.ledger.get(root).and_then(|entry| {
             let (goal, retention) = (self.missing(cx, entry)?, &self.ledger.retention);
             let owed = entry.latest().filter(|lease| lease.is_owed(cx.now, retention));
-            let header = owed.filter_map(|lease| lease.signed()).max_by_key(|it| it.slot).copied();
+            let header =
+                owed.filter_map(|lease| lease.claim.signed()).max_by_key(|it| it.slot).copied();
             Some(Need { commitment: entry.commitment, header, goal })
         });
         let slot = need.as_ref().and_then(|need| Some(need.header?.slot));
@@ -46,7 +47,7 @@ impl Keeper {
         }
         let servable = self.servable(root);
         let is_short = servable.len() < entry.k();
-        if entry.is_verdict_due || (is_short && (entry.is_owed_whole() || is_follower(cx))) {
+        if entry.is_verdict_due || (is_short && (entry.is_owed_whole() || cx.is_follower())) {
             return Some(Goal::Block);
         }
         let chunks = entry.owed_chunks(cx.config, cx.members).difference(servable);
@@ -63,11 +64,10 @@ impl Keeper {
         let (state, saving) = (&self.repairing, &self.saving);
         // A node that is cut off learns nothing about who holds a block.
         let is_connected = state.answered_at.is_some_and(|at| cx.now - at < 2 * PAUSE)
-            || (state.live_links == 0 && state.quorum.is_met(|peer| Some(peer) == cx.members.me()));
+            || (state.live_links == 0 && cx.quorum.is_met(|peer| Some(peer) == cx.members.me()));
         let (sought, may_dial) = self.jobs.unlisted();
-        self.locator.set_roots(if is_follower(cx) { &[] } else { &sought });
-        let has_asked_all =
-            is_connected && self.locator.ask(cx, &mut self.pacer, elapsed, may_dial);
+        self.locator.set_roots(if cx.is_follower() { &[] } else { &sought });
+        let has_asked_all = is_connected && self.locator.ask(cx, elapsed, may_dial);
         let is_saving = |root| saving.buffer.get(root).is_some();
         if is_connected && self.jobs.charge(cx, elapsed, has_asked_all, is_saving) {
             // Digests have hidden who else lists that peer's blocks.
@@ -81,9 +81,9 @@ impl Keeper {
         if is_connected && is_disk_ready {
             self.count_holders(cx, elapsed);
         }
-        if !is_follower(cx) {
+        if !cx.is_follower() {
             let (linked, gone): (Vec<_>, Vec<_>) =
-                self.jobs.holders().into_iter().partition(|&peer| is_live(cx, peer));
+                self.jobs.holders().into_iter().partition(|&peer| cx.is_live(peer));
             let gone = gone.choose_multiple(cx.rng, cx.links.dial_budget.min(DIALS_PER_TICK));
             for &peer in linked.iter().chain(gone) {
                 cx.command(Command::Dial(peer, LINGER));
@@ -92,13 +92,13 @@ impl Keeper {
     }
 
     pub(super) fn on_locate(&self, cx: &mut Cx, peer: PeerId, id: u32, prefixes: &[[u8; 8]]) {
-        if !self.is_unread() && !self.pacer.is_clogged(peer) {
+        if !self.is_unread() {
             let has = |entry: &Entry| {
                 !self.servable(entry.commitment.root()).is_empty() || entry.may_be_whole()
             };
             let held =
                 prefixes.iter().zip(0..).filter(|(it, _)| self.ledger.with_prefix(**it).any(has));
-            cx.send(
+            cx.answer(
                 peer,
                 Repair::Located { id, positions: List(held.map(|(_, at)| at).collect()) },
             );
@@ -117,8 +117,8 @@ impl Keeper {
         };
         for _ in 0..COUNTS_PER_TICK {
             let Some(root) = self.jobs.begin_count(last..) else { return };
-            for peer in live_peers(cx) {
-                self.pacer.send(cx, peer, Repair::Check { root });
+            for peer in cx.live_peers() {
+                cx.request(peer, Repair::Check { root });
             }
         }
     }

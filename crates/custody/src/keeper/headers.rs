@@ -10,10 +10,9 @@ use swell_types::{
     Timing,
 };
 
-use super::{Keeper, Request, is_follower};
+use super::{Keeper, Request};
 use crate::Output;
 use crate::cx::Cx;
-use crate::view::View;
 
 /// A proposer may put so many roots on every disk for one slot. The second proves that it equivocates.
 const ROOTS_PER_SLOT: usize = 2;
@@ -86,7 +85,7 @@ impl Keeper {
     pub(super) fn objection(&self, cx: &Cx, header: &Header) -> Option<Dropped> {
         let live = cx.members.live_slots();
         // Clocks that have leapt at many peers must not stop this node from keeping live blocks.
-        let proven = if cx.config.slots_follow_clock { 0 } else { self.expiry.proven_slot };
+        let proven = if cx.config.slots_follow_clock { 0 } else { cx.view.proven };
         let frontier = cx.members.slot().max(proven);
         let is_asked_for = self.requests.contains_key(&header.commitment.root());
         if header.commitment.layout().block_bytes() > cx.config.max_block_bytes {
@@ -121,14 +120,14 @@ impl Keeper {
         }
         let epoch = cx.members.epoch_of(header.slot);
         let takes_part =
-            is_follower(cx) || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
+            cx.is_follower() || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
         let entry = self.ledger.get_mut(root).expect("it has just been claimed");
         entry.unreported.retain(|block| block.slot >= cx.members.oldest_slot());
         entry.unreported.insert(header.id());
         entry.is_verdict_due |= takes_part && header.slot >= self.repairing.first_attended_slot;
         self.repairing.on_ledger_changed();
         if header.proposer == cx.members.key() {
-            self.draining.add(cx.now, root);
+            self.drain.add(cx.now, root);
         }
         // Only a block that was published here takes no time.
         let elapsed = Duration::from_micros((header.proposer != cx.members.key()).into());
@@ -162,13 +161,12 @@ impl Keeper {
     pub(super) fn on_verdict(
         &mut self,
         cx: &mut Cx,
-        view: &View,
         commitment: Commitment,
         verdict: &Verdict,
         timing: Timing,
     ) {
         let root = commitment.root();
-        self.claim_for_client(cx, view, commitment);
+        self.claim_for_client(cx, commitment);
         // With no claim, the block was fetched for a relay, or is no longer owed.
         let Some(entry) = self.ledger.get(root) else { return };
         let is_on_disk = entry.readable().len() >= entry.k();
@@ -209,7 +207,6 @@ impl Keeper {
     pub(crate) fn on_request(
         &mut self,
         cx: &mut Cx,
-        view: &View,
         root: Root,
         slot: Option<Slot>,
     ) -> Option<Answer> {
@@ -221,7 +218,7 @@ impl Keeper {
             self.accept(cx, header);
         }
         let answer = self.saving.given_verdict(root)?.into();
-        self.claim_for_client(cx, view, self.ledger.get(root)?.commitment);
+        self.claim_for_client(cx, self.ledger.get(root)?.commitment);
         self.review(cx, root);
         Some(answer)
     }
@@ -232,11 +229,11 @@ impl Keeper {
 
     /// A client is about to get a verdict. Adds a claim, unless another covers what that promises.
     /// A get of a block that is still on disk does not renew it, or polling would keep it for ever.
-    fn claim_for_client(&mut self, cx: &mut Cx, view: &View, commitment: Commitment) {
+    fn claim_for_client(&mut self, cx: &mut Cx, commitment: Commitment) {
         let Some(request) = self.requests.get(&commitment.root()) else { return };
-        let (frontier, header) =
-            (view.frontier(cx.members), self.candidates.latest(commitment.root()));
-        let unnamed = view.is_behind(cx.members).then_some(frontier).or(header.map(|it| it.slot));
+        let (frontier, header) = (cx.frontier(), self.candidates.latest(commitment.root()));
+        let unnamed =
+            cx.view.is_behind(cx.members).then_some(frontier).or(header.map(|it| it.slot));
         let slot = request.slot.or(unnamed).map(|slot| slot.min(frontier));
         let slot = slot.filter(|&slot| slot >= self.ledger.retention.oldest());
         let is_covered = self.ledger.get(commitment.root()).is_some_and(|entry| {
@@ -247,7 +244,7 @@ impl Keeper {
             is_kept && claims.any(|it| it.claim.slot().is_none_or(|own| Some(own) >= slot))
         });
         if !is_covered {
-            let claim = Claim::Fetched { header, slot: Self::slot_by_clock(cx, view) };
+            let claim = Claim::Fetched { header, slot: Self::slot_by_clock(cx) };
             self.ledger.claim(cx.now, commitment, claim);
         }
     }

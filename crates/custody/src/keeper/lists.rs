@@ -18,12 +18,11 @@ use swell_types::{
 };
 
 use super::repairing::Round;
-use super::{Keeper, is_follower, validator_key};
+use super::{Keeper, validator_key};
 use crate::cx::Cx;
-use crate::ledger::Lease;
+
 use crate::pins;
 use crate::repair::{Candidate, Digests};
-use crate::view::View;
 
 /// A block of an expired slot is not worth a fetch with less than this left.
 const LEAST_LEFT: Duration = Duration::from_secs(1);
@@ -56,7 +55,7 @@ impl Keeper {
     fn list(&self, now: Time, counts: impl Fn(BlockId) -> bool) -> Digests {
         let leases = self.ledger.in_slots(0..Slot::MAX).map(|(_, lease)| lease);
         let owed = leases.filter(|lease| lease.is_owed(now, &self.ledger.retention));
-        let blocks = owed.filter_map(Lease::signed).map(Header::id);
+        let blocks = owed.filter_map(|lease| lease.claim.signed()).map(Header::id);
         Digests::new(blocks.filter(|&block| counts(block)).collect())
     }
 
@@ -71,16 +70,17 @@ impl Keeper {
             };
             let known =
                 self.repairing.known.take().unwrap_or_else(|| self.list(cx.now, is_settled));
-            self.repairing.blocks.ask(cx, &mut self.pacer, &known);
+            self.repairing.blocks.ask(cx, Topic::Blocks, &known);
             self.repairing.known = Some(known);
         }
         if self.repairing.pins.has_due(cx.now) {
             let records = self.ledger.entries().filter_map(|entry| {
-                let slot = self.pin_term(cx.now, entry)?.slot.unwrap_or(Slot::MAX);
+                let slot =
+                    entry.pin_term(cx.now, &self.ledger.retention)?.slot.unwrap_or(Slot::MAX);
                 Some(BlockId::unsigned(slot, entry.commitment.root()))
             });
             let known = Digests::new(records.collect());
-            self.repairing.pins.ask(cx, &mut self.pacer, &known);
+            self.repairing.pins.ask(cx, Topic::Pins, &known);
         }
     }
 
@@ -92,7 +92,7 @@ impl Keeper {
         ranges: &Ranges,
         pages: u8,
     ) {
-        if self.pacer.is_clogged(peer) {
+        if cx.is_clogged(peer) {
             return;
         }
         let (now, owner) = (cx.now, validator_key(cx, peer));
@@ -144,14 +144,13 @@ impl Keeper {
             ClaimKey::Certified,
         ];
         let leases = keys.into_iter().filter_map(|key| entry.lease(key));
-        let items = leases.filter_map(|it| Some((*it.signed()?, it.term(cx.now).left_ms)));
+        let items = leases.filter_map(|it| Some((*it.claim.signed()?, it.term(cx.now).left_ms)));
         items.filter(|(header, _)| header.id() == block).max_by_key(|&(_, left_ms)| left_ms)
     }
 
     pub(super) fn on_page(
         &mut self,
         cx: &mut Cx,
-        view: &View,
         peer: PeerId,
         page: (u32, u8),
         items: &Items,
@@ -175,23 +174,22 @@ impl Keeper {
         match items {
             Items::Blocks { headers } => {
                 for &item in &headers.0 {
-                    self.on_listed(cx, view, peer, item, is_awaited);
+                    self.on_listed(cx, peer, item, is_awaited);
                 }
             }
             Items::Pins { records } => {
-                records.0.iter().for_each(|record| self.on_own_record(cx, view, peer, record));
+                records.0.iter().for_each(|record| self.on_own_record(cx, peer, record));
             }
         }
         self.ask_for_lists(cx);
         if sequel == Sequel::End {
-            self.end_round(cx, view);
+            self.end_round(cx);
         }
     }
 
     fn on_listed(
         &mut self,
         cx: &mut Cx,
-        view: &View,
         peer: PeerId,
         (header, left_ms): (Header, u64),
         is_awaited: bool,
@@ -209,7 +207,7 @@ impl Keeper {
                 // The signer's record needs every header, whatever becomes of its block.
                 cx.command(Command::Header { header: Box::new(checked), age: None });
             }
-            if self.judge(cx, view, &header) {
+            if self.judge(cx, &header) {
                 self.repairing.blocks.on_learnt(cx.now);
             }
             self.count_refusal(cx, &header);
@@ -229,14 +227,14 @@ impl Keeper {
         self.jobs.on_listed(cx.now, root, peer, is_awaited);
         if is_awaited && self.servable(root).is_empty() {
             // An earlier disk may have confirmed this block.
-            self.draining.add(cx.now, root);
+            self.drain.add(cx.now, root);
         }
     }
 
     /// Judges the candidates again, since the slot, a proposer or a set has changed.
-    pub(super) fn judge_candidates(&mut self, cx: &mut Cx, view: &View) {
+    pub(super) fn judge_candidates(&mut self, cx: &mut Cx) {
         let slots = cx.members.oldest_slot()..=*cx.members.live_slots().end();
-        let is_caught_up = view.is_caught_up(cx.members);
+        let is_caught_up = cx.view.is_caught_up(cx.members);
         let is_due = |it: &&Candidate| {
             let slot = it.header.slot;
             (slots.contains(&slot) && cx.members.is_proposer(slot, &it.header.proposer))
@@ -246,11 +244,11 @@ impl Keeper {
         };
         for candidate in Vec::from_iter(self.candidates.iter().filter(is_due).cloned()) {
             let header = candidate.header;
-            if self.judge(cx, view, &header) {
+            if self.judge(cx, &header) {
                 cx.command(Command::Header { header: Box::new(header), age: None });
                 let is_old = header.slot < self.repairing.first_attended_slot;
                 let is_awaited =
-                    self.repairing.round == Round::Listing || (is_old && !is_follower(cx));
+                    self.repairing.round == Round::Listing || (is_old && !cx.is_follower());
                 for peer in candidate.listers() {
                     self.jobs.on_listed(cx.now, header.commitment.root(), peer, is_awaited);
                 }
@@ -259,14 +257,14 @@ impl Keeper {
     }
 
     /// Makes a claim of a candidate if that is justified, and says whether it did.
-    fn judge(&mut self, cx: &mut Cx, view: &View, header: &Header) -> bool {
+    fn judge(&mut self, cx: &mut Cx, header: &Header) -> bool {
         let Some(candidate) = self.candidates.get(header) else { return false };
         let (header, root) = (*candidate.header, header.commitment.root());
         if self.is_accepted(&header) {
             self.candidates.remove(&header);
             return false;
         }
-        let frontier = view.frontier(cx.members);
+        let frontier = cx.frontier();
         let is_expired = header.slot < cx.members.calendar().oldest_for_clients(frontier);
         let objection = self.objection(cx, &header);
         let (left, support) = (candidate.owed_until - cx.now, self.support(cx, candidate));
@@ -283,7 +281,7 @@ impl Keeper {
         });
         let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
         let epoch = cx.members.epoch_of(header.slot);
-        let is_for_others = !is_follower(cx)
+        let is_for_others = !cx.is_follower()
             && !may_lack_set(cx, header.slot, candidate.listers())
             && epoch.is_some_and(|epoch| {
                 epoch.find(&cx.members.key()).is_none()
@@ -292,7 +290,7 @@ impl Keeper {
         // A node that is behind reads the lists again when it has caught up, and can judge more of them then.
         let is_early = header.slot > *cx.members.live_slots().end();
         let may_be_behind =
-            view.is_behind(cx.members) || (is_early && !view.is_caught_up(cx.members));
+            cx.view.is_behind(cx.members) || (is_early && !cx.view.is_caught_up(cx.members));
         if is_copied || is_over || may_be_behind || is_for_others || self.is_full(cx) {
             return false;
         }
@@ -317,10 +315,10 @@ impl Keeper {
         if candidate.listers.is_empty() {
             return Support::TooLittle;
         }
-        if is_follower(cx) {
+        if cx.is_follower() {
             return Support::Likely;
         }
-        let quorum = &self.repairing.quorum;
+        let quorum = cx.quorum;
         let epochs =
             || std::iter::once(quorum.epoch()).chain(cx.members.epoch_of(candidate.header.slot));
         let includes_honest = |me: Option<PeerId>| {

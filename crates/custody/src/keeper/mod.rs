@@ -35,17 +35,17 @@ use swell_types::wire::repair::Repair;
 use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
 use self::expiry::Expiry;
-use self::handover::Draining;
+use self::handover::Flag;
 pub use self::queries::{Facts, Listing};
 use self::repairing::Repairing;
 use self::saving::Saving;
 pub use self::supplies::SupplyError;
+use crate::DiskNews;
 use crate::cx::Cx;
+use crate::drain::{Drain, Nonce};
 use crate::ledger::{Ledger, Retention};
 use crate::pins::{Outbox, Records};
-use crate::repair::{Candidates, Jobs, Locator, Pacer};
-use crate::view::View;
-use crate::{DiskNews, links};
+use crate::repair::{Candidates, Jobs, Locator};
 
 /// A root for which a client waits.
 #[derive(Clone, Copy, Debug)]
@@ -66,32 +66,22 @@ pub struct Keeper {
     jobs: Jobs,
     locator: Locator,
     repairing: Repairing,
-    pacer: Pacer,
+
     /// The pins that take room: all but those of blocks that had just been published. Each has the slot of its supply.
     supplied: BTreeMap<Root, Slot>,
     /// The roots that are kept only on a peer's word, by that peer's key.
     on_trust: BTreeMap<PublicKey, BTreeSet<Root>>,
     outbox: Outbox,
     records: Records,
-    draining: Draining,
-}
-
-fn is_follower(cx: &Cx) -> bool {
-    !cx.config.upstreams.is_empty()
-}
-
-/// The validators, or a follower's upstreams, whose links answer.
-fn live_peers<'a>(cx: &Cx<'a>) -> impl Iterator<Item = PeerId> + use<'a> {
-    links::sources(cx.links).map(|link| link.peer)
-}
-
-fn is_live(cx: &Cx, peer: PeerId) -> bool {
-    links::is_live(cx.links, peer)
+    drain: Drain,
+    drain_flag: Flag,
+    /// The nonce of each peer's latest drain, and when its first offer came.
+    first_offers: BTreeMap<PublicKey, (Nonce, Time)>,
 }
 
 /// A peer's key, if both ends of its link are validators.
 fn validator_key(cx: &Cx, peer: PeerId) -> Option<PublicKey> {
-    cx.members.key_of(peer).filter(|_| !is_follower(cx))
+    cx.members.key_of(peer).filter(|_| !cx.is_follower())
 }
 
 impl Keeper {
@@ -106,36 +96,36 @@ impl Keeper {
             jobs: Jobs::default(),
             locator: Locator::default(),
             repairing: Repairing::new(config, members, now),
-            pacer: Pacer::default(),
+
             supplied: BTreeMap::new(),
             on_trust: BTreeMap::new(),
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
             records: Records::default(),
-            draining: Draining::default(),
+            drain: Drain::default(),
+            drain_flag: Flag::Synced,
+            first_offers: BTreeMap::new(),
         }
     }
 
     /// Takes every report of the live path. It raises every event but `Missing`, `Wanted`, `Dispersed` and
     /// `Banned`, and gives `Output::Answer` with each verdict.
-    pub(crate) fn on_report(&mut self, cx: &mut Cx, view: &View, report: &Report) {
-        self.expiry.proven_slot = view.proven_slot();
+    pub(crate) fn on_report(&mut self, cx: &mut Cx, report: &Report) {
         match report {
             Report::LinkUp(peer) => self.on_link_up(cx, *peer),
             Report::LinkDown(peer) => {
                 self.repairing.on_link_down(*peer);
                 self.saving.buffer.on_link_down(*peer);
-                self.draining.on_link_down(*peer);
+                self.drain.on_link_down(*peer);
             }
             Report::Tick(_) => {
-                self.pacer.on_tick(cx);
-                self.tick_expiry(cx, view);
+                self.tick_expiry(cx);
                 self.tick_saving(cx);
-                self.tick_repair(cx, view);
+                self.tick_repair(cx);
                 self.tick_pins(cx);
                 self.tick_drain(cx);
             }
             Report::Message(peer, message) => match &**message {
-                Control::Repair { message } => self.on_message(cx, view, *peer, message),
+                Control::Repair { message } => self.on_message(cx, *peer, message),
                 Control::Lookup { message: Lookup::Found { found } }
                     if found.reply == Reply::Fetching =>
                 {
@@ -146,7 +136,7 @@ impl Keeper {
             Report::Header(header) => self.on_seen(cx, **header),
             Report::Chunks(commitment, pieces) => self.on_chunks(cx, *commitment, pieces),
             Report::Verdict(commitment, verdict, timing) => {
-                self.on_verdict(cx, view, *commitment, verdict, *timing);
+                self.on_verdict(cx, *commitment, verdict, *timing);
             }
             Report::Progress(root, progress) => self.jobs.on_progress(*root, *progress),
             Report::Read(root, chunks) => self.on_read(cx, *root, chunks),
@@ -159,16 +149,16 @@ impl Keeper {
         }
     }
 
-    fn on_message(&mut self, cx: &mut Cx, view: &View, peer: PeerId, message: &Repair) {
+    fn on_message(&mut self, cx: &mut Cx, peer: PeerId, message: &Repair) {
         match message {
             Repair::Compare { id, topic, ranges, pages } => {
                 self.on_compare(cx, peer, (*id, *topic), ranges, *pages);
             }
             Repair::Page { id, number, items, sequel } => {
-                self.on_page(cx, view, peer, (*id, *number), items, *sequel);
+                self.on_page(cx, peer, (*id, *number), items, *sequel);
             }
             Repair::Pins { session, after, upto, records } => {
-                self.on_pins(cx, view, peer, *session, (*after, *upto), &records.0);
+                self.on_pins(cx, peer, *session, (*after, *upto), &records.0);
             }
             Repair::PinsKept { session, upto } => {
                 self.outbox.on_kept(cx.now, peer, *session, *upto);
@@ -184,14 +174,14 @@ impl Keeper {
             }
             Repair::Check { root } => self.on_check(cx, peer, *root),
             Repair::Holds { root } => self.on_holds(cx, peer, *root),
-            Repair::Offer { nonce, blocks } => self.on_offer(cx, view, peer, *nonce, &blocks.0),
+            Repair::Offer { nonce, blocks } => self.on_offer(cx, peer, *nonce, &blocks.0),
             Repair::Confirm { nonce, blocks, signature } => {
                 self.on_confirm(cx, peer, *nonce, &blocks.0, signature);
             }
         }
     }
 
-    pub(crate) fn on_disk(&mut self, cx: &mut Cx, view: &View, news: DiskNews) {
+    pub(crate) fn on_disk(&mut self, cx: &mut Cx, news: DiskNews) {
         match news {
             DiskNews::Restored(restored) => self.on_restored(cx, *restored),
             DiskNews::Tombstones(roots) => {
@@ -201,9 +191,9 @@ impl Keeper {
                 }
             }
             DiskNews::Reached(slot) => self.expiry.on_reached(slot),
-            DiskNews::Pins(records) => self.keep_records(cx, view, &records),
+            DiskNews::Pins(records) => self.keep_records(cx, &records),
             DiskNews::Draining(state) => self.on_draining_synced(cx, state),
-            DiskNews::Saved(id, result) => self.on_saved(cx, view, id, result.is_ok()),
+            DiskNews::Saved(id, result) => self.on_saved(cx, id, result.is_ok()),
             DiskNews::Loaded(root, result) => self.on_loaded(cx, root, result),
             DiskNews::Lost(root, chunks, claims) => self.on_lost(cx, root, &chunks, &claims),
             DiskNews::Unreadable(root, chunks) => self.ledger.on_unreadable(root, chunks),

@@ -112,16 +112,18 @@ impl Keeper {
         let nothing = Listing { is_complete: !self.is_unread(), ..Listing::default() };
         let entry = self.ledger.get(root).filter(|entry| !self.ledger.is_hidden(entry));
         // A follower's drain leaves out all but its pins.
-        let is_unconfirmed = members.me().is_some() && self.draining.is_unconfirmed(root);
+        let is_unconfirmed = members.me().is_some() && self.drain.is_unconfirmed(root);
         let Some(entry) = entry.filter(|_| !is_unconfirmed) else {
             return Some(nothing);
         };
         if entry.has_unsynced() {
             return None;
         }
-        let first_listed =
-            members.calendar().oldest_listed(members.expiry_slot(view.least_slot(members)));
-        let is_expired = |lease: &Lease| lease.signed().is_some_and(|it| it.slot < first_listed);
+        let first_listed = members.calendar().oldest_listed(
+            members.expiry_slot(view.least.unwrap_or(Slot::MAX).min(members.slot())),
+        );
+        let is_expired =
+            |lease: &Lease| lease.claim.signed().is_some_and(|it| it.slot < first_listed);
         if !entry.is_owed(now, &self.ledger.retention) {
             return Some(nothing);
         } else if members.follows_clock()
@@ -177,14 +179,14 @@ impl Keeper {
             refilling: self.is_refilling(),
             to_fetch: self.jobs.to_fetch(),
             unobtainable: self.jobs.unobtainable().count(),
-            draining: self.draining.is_on(),
-            to_hand_over: self.draining.open().count(),
+            draining: self.drain.is_on(),
+            to_hand_over: self.drain.open().count(),
         }
     }
 
     /// The roots that a drain still waits for.
     pub fn to_hand_over(&self) -> Vec<Root> {
-        self.draining.open().collect()
+        self.drain.open().collect()
     }
 
     /// The roots that readiness has stopped waiting for.

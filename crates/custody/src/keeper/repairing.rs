@@ -10,17 +10,16 @@ use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use swell_codec::Root;
-use swell_types::quorum::{self, Quorum};
+use swell_types::quorum;
 use swell_types::seam::Command;
-use swell_types::wire::repair::Topic;
+
 use swell_types::{BlockId, Config, Epoch, FollowerId, Membership, PeerId, Slot, Time};
 
+use super::Keeper;
 use super::expiry::is_slot_guessed;
-use super::{Keeper, is_follower, is_live, live_peers};
-use crate::cx::Cx;
+use crate::cx::{Cx, Env, LINGER};
 use crate::pins;
 use crate::repair::{Digests, Passes};
-use crate::view::View;
 
 /// The pause between routine comparisons.
 const COMPARE_EVERY: Duration = Duration::from_millis(1500);
@@ -35,8 +34,7 @@ const SETS_WITH_KEEPERS: usize = 3;
 /// So many of a large set's sample are asked at first. Each that stays silent is replaced by two.
 const FIRST_SAMPLE: usize = 24;
 pub(super) const DIALS_PER_TICK: usize = 4;
-/// A link that is dialled for a list or a block is kept for this long after the last need.
-pub(super) const LINGER: Duration = Duration::from_secs(2);
+
 /// Readiness waits this long for a dialled peer to link: briefly if a quorum has answered and nothing is in doubt.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(750);
 const DIAL_PATIENCE: Duration = Duration::from_secs(3);
@@ -53,20 +51,21 @@ pub(super) const PAUSE: Duration = Duration::from_secs(2);
 /// So many roots are reviewed in each tick, in turn, whether or not anything has happened to them.
 const REVIEWS_PER_TICK: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Round {
+    #[default]
     Listing,
     /// Readiness has stopped waiting with no quorum, so it waits again for what a late peer lists.
     Partial,
     Complete,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Repairing {
     pub round: Round,
     pub blocks: Passes,
     pub pins: Passes,
-    pub quorum: Quorum,
+
     /// From this slot on the node has been running and in step, so it owes each block a verdict event.
     pub first_attended_slot: Slot,
     /// Snapshots of the lists that peers get: that of blocks, and that of each peer's pins.
@@ -100,7 +99,7 @@ pub(super) struct Repairing {
     ticked_at: Time,
     compare_at: Time,
     comparisons: u32,
-    last_reviewed: Root,
+    last_reviewed: Option<Root>,
 }
 
 impl Repairing {
@@ -108,30 +107,12 @@ impl Repairing {
         let is_follower = !config.upstreams.is_empty();
         Self {
             round: if is_follower { Round::Complete } else { Round::Listing },
-            blocks: Passes::new(Topic::Blocks),
-            pins: Passes::new(Topic::Pins),
-            quorum: Quorum::new(&config.seed, members.current_epoch(), members.me()),
             first_attended_slot: members.slot(),
-            served: BTreeMap::new(),
-            known: None,
-            answered_at: None,
-            waited: Duration::ZERO,
-            keepers: Vec::new(),
-            others: Vec::new(),
-            dialled: BTreeMap::new(),
-            epochs: Vec::new(),
             stale_before: now,
             slot: config.earliest_slot.is_none().then_some(members.slot()),
-            live_links: 0,
-            is_partitioned: false,
-            is_behind: false,
-            is_in_doubt: false,
-            quorum_at: None,
-            visiting: None,
             ticked_at: now,
             compare_at: now + COMPARE_EVERY,
-            comparisons: 0,
-            last_reviewed: Root::from_bytes([0; 32]),
+            ..Self::default()
         }
     }
 
@@ -164,21 +145,19 @@ impl Repairing {
         }
     }
 
-    fn has_quorum(&self, members: &Membership) -> bool {
+    fn has_quorum(&self, cx: &Cx) -> bool {
         let answers = self.blocks.completed();
-        answers.len() >= self.quorum.candidates().len().min(1)
-            && self.quorum.is_met(|peer| Some(peer) == members.me() || answers.contains_key(&peer))
+        answers.len() >= cx.quorum.candidates().len().min(1)
+            && cx.quorum.is_met(|peer| Some(peer) == cx.members.me() || answers.contains_key(&peer))
             && (self.keepers.is_empty() || !self.pins.completed().is_empty())
     }
 
     /// The peers that this round has yet to read.
     fn unread(&self, cx: &Cx) -> Vec<PeerId> {
         let mut peers = [&self.keepers[..], &self.others].concat();
-        if quorum::is_large(self.quorum.epoch())
-            && (self.is_in_doubt || !self.has_quorum(cx.members))
-        {
+        if quorum::is_large(cx.quorum.epoch()) && (self.is_in_doubt || !self.has_quorum(cx)) {
             let mut wanted = if self.is_in_doubt { 3 * FIRST_SAMPLE } else { FIRST_SAMPLE };
-            for (nth, &peer) in self.quorum.candidates().iter().enumerate() {
+            for (nth, &peer) in cx.quorum.candidates().iter().enumerate() {
                 let is_overdue =
                     self.dialled.get(&peer).is_some_and(|&at| cx.now - at > BRIEF_DIAL_PATIENCE);
                 wanted += 2 * usize::from(nth < wanted && is_overdue && !self.has_read(peer));
@@ -197,12 +176,12 @@ impl Keeper {
 
     /// True if repair has compared its headers with its peers' since the start, and since the last pause,
     /// partition or leap.
-    pub fn knows_headers(&self, now: Time, members: &Membership) -> bool {
+    pub(crate) fn knows_headers(&self, cx: &Env) -> bool {
         let state = &self.repairing;
-        let is_alone = members.me().is_some() && state.quorum.candidates().is_empty();
+        let is_alone = cx.members.me().is_some() && cx.quorum.candidates().is_empty();
         let needed = state.live_links.div_ceil(2).clamp(usize::from(!is_alone), FEW_PEERS);
         let fresh = state.blocks.completed().values().filter(|&&at| at >= state.stale_before);
-        now - state.ticked_at < PAUSE && fresh.count() >= needed || (is_alone && needed == 0)
+        cx.now - state.ticked_at < PAUSE && fresh.count() >= needed || (is_alone && needed == 0)
     }
 
     pub(super) fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
@@ -217,7 +196,7 @@ impl Keeper {
             self.locator.on_link_up(peer);
         }
         let state = &mut self.repairing;
-        if is_follower(cx) || state.visiting.take_if(|it| *it == peer).is_some() {
+        if cx.is_follower() || state.visiting.take_if(|it| *it == peer).is_some() {
             state.blocks.begin(cx.now, peer, None);
         }
 
@@ -235,7 +214,7 @@ impl Keeper {
         let (current, epochs) = (cx.members.current_epoch(), cx.members.epochs());
         let prints = || std::iter::once(current).chain(epochs).map(|epoch| epoch.fingerprint());
         let state = &mut self.repairing;
-        if prints().eq(state.epochs.iter().copied()) || is_follower(cx) {
+        if prints().eq(state.epochs.iter().copied()) || cx.is_follower() {
             return;
         }
         let is_late = |epoch: &Epoch| {
@@ -243,9 +222,7 @@ impl Keeper {
         };
         let has_late_set = epochs.iter().any(|epoch| is_late(epoch));
         state.epochs = prints().collect();
-        if state.quorum.epoch().fingerprint() != current.fingerprint() {
-            state.quorum = Quorum::new(&cx.config.seed, current, cx.members.me());
-        }
+
         let begun = || epochs.iter().rev().filter(|it| it.first_slot() <= current.first_slot());
         let next = epochs.iter().find(|epoch| epoch.first_slot() > current.first_slot());
         state.keepers.clear();
@@ -275,12 +252,12 @@ impl Keeper {
         state.dialled.clear();
         state.quorum_at = None;
         state.stale_before = cx.now;
-        if !is_follower(cx) {
+        if !cx.is_follower() {
             state.round = Round::Listing;
         }
     }
 
-    pub(super) fn on_chain_for_repair(&mut self, cx: &mut Cx, view: &View) {
+    pub(super) fn on_chain_for_repair(&mut self, cx: &mut Cx) {
         self.follow_sets(cx);
         let (calendar, slot, state) =
             (cx.members.calendar(), cx.members.slot(), &mut self.repairing);
@@ -298,17 +275,17 @@ impl Keeper {
                 self.begin_round(cx);
             }
         }
-        self.follow_standing(cx, view);
-        self.judge_candidates(cx, view);
+        self.follow_standing(cx);
+        self.judge_candidates(cx);
         self.compare_if_stale(cx);
-        self.end_round(cx, view);
+        self.end_round(cx);
     }
 
     /// Begins a round when this node has caught up after being behind.
-    fn follow_standing(&mut self, cx: &mut Cx, view: &View) {
-        let is_behind = view.is_behind(cx.members);
+    fn follow_standing(&mut self, cx: &mut Cx) {
+        let is_behind = cx.view.is_behind(cx.members);
         if std::mem::replace(&mut self.repairing.is_behind, is_behind) || is_behind {
-            self.repairing.first_attended_slot = view.frontier(cx.members);
+            self.repairing.first_attended_slot = cx.frontier();
             if !is_behind {
                 self.begin_round(cx);
                 self.read_round(cx);
@@ -317,22 +294,22 @@ impl Keeper {
     }
 
     fn compare_if_stale(&mut self, cx: &mut Cx) {
-        if !self.knows_headers(cx.now, cx.members) && !self.repairing.is_behind {
+        if !self.knows_headers(cx) && !self.repairing.is_behind {
             let state = &mut self.repairing;
             let is_stale =
                 |peer: &PeerId| state.blocks.completed().get(peer) < Some(&state.stale_before);
-            for peer in live_peers(cx).filter(is_stale).choose_multiple(cx.rng, FEW_PEERS) {
+            for peer in cx.live_peers().filter(is_stale).choose_multiple(cx.rng, FEW_PEERS) {
                 state.blocks.begin(cx.now, peer, None);
             }
         }
         self.ask_for_lists(cx);
     }
 
-    pub(super) fn tick_repair(&mut self, cx: &mut Cx, view: &View) {
+    pub(super) fn tick_repair(&mut self, cx: &mut Cx) {
         self.follow_sets(cx);
-        let (now, live_links, state) = (cx.now, live_peers(cx).count(), &mut self.repairing);
+        let (now, live_links, state) = (cx.now, cx.live_peers().count(), &mut self.repairing);
         let elapsed = now - std::mem::replace(&mut state.ticked_at, now);
-        let was_partitioned = std::mem::replace(&mut state.is_partitioned, view.is_partitioned());
+        let was_partitioned = std::mem::replace(&mut state.is_partitioned, cx.view.is_partitioned);
         let has_new_links = live_links > std::mem::replace(&mut state.live_links, live_links);
         if elapsed >= PAUSE || (was_partitioned && (has_new_links || !state.is_partitioned)) {
             state.stale_before = now;
@@ -342,27 +319,27 @@ impl Keeper {
         state.blocks.on_tick();
         let roots = self.ledger.roots_after(state.last_reviewed).take(REVIEWS_PER_TICK);
         for root in Vec::from_iter(roots) {
-            self.repairing.last_reviewed = root;
+            self.repairing.last_reviewed = Some(root);
             self.plan(cx, root);
         }
-        self.follow_standing(cx, view);
+        self.follow_standing(cx);
         self.read_round(cx);
         if !self.repairing.is_behind {
             self.compare_routinely(cx);
         }
         self.compare_if_stale(cx);
         self.run_jobs(cx, elapsed.min(PAUSE));
-        self.end_round(cx, view);
+        self.end_round(cx);
     }
 
     /// Reads the lists that this round lacks, and dials the peers that have no link.
     fn read_round(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
-        let is_large = quorum::is_large(state.quorum.epoch());
+        let is_large = quorum::is_large(cx.quorum.epoch());
         let mut budget =
             cx.links.dial_budget.min(if is_large { DIALS_PER_TICK } else { usize::MAX });
         for peer in state.unread(cx) {
-            if is_live(cx, peer) {
+            if cx.is_live(peer) {
                 state.begin_reading(cx.now, peer);
             } else if state.round == Round::Complete {
                 continue;
@@ -384,11 +361,11 @@ impl Keeper {
         }
         state.compare_at = cx.now + COMPARE_EVERY;
         state.comparisons = state.comparisons.wrapping_add(1);
-        let contacts = cx.links.all.iter().filter(|link| link.is_live && link.is_contact);
-        let contacts = contacts.map(|link| link.peer).filter(|&it| FollowerId::of(it).is_none());
-        let contact =
-            contacts.choose(cx.rng).filter(|_| !state.comparisons.is_multiple_of(ANY_LINK_EVERY));
-        if let Some(peer) = contact.or_else(|| live_peers(cx).choose(cx.rng)) {
+        let contact = cx
+            .contacts()
+            .choose(cx.rng)
+            .filter(|_| !state.comparisons.is_multiple_of(ANY_LINK_EVERY));
+        if let Some(peer) = contact.or_else(|| cx.live_peers().choose(cx.rng)) {
             // By the clock, only a peer that has been stopped still owes expired slots. A round has seen those.
             let last_expired = cx.members.oldest_with_epoch().checked_sub(1);
             let skips =
@@ -397,10 +374,10 @@ impl Keeper {
             let after = after.map(|slot| *BlockId::in_slots(slot..=slot).end());
             state.blocks.begin(cx.now, peer, after);
         }
-        if !is_follower(cx) && cx.links.dial_budget > 0 {
+        if !cx.is_follower() && cx.links.dial_budget > 0 {
             let is_any = state.comparisons.is_multiple_of(ANY_VALIDATOR_EVERY);
-            let peers = if is_any { state.quorum.candidates().into() } else { state.unread(cx) };
-            if let Some(&peer) = peers.choose(cx.rng).filter(|&&peer| !is_live(cx, peer)) {
+            let peers = if is_any { cx.quorum.candidates().into() } else { state.unread(cx) };
+            if let Some(&peer) = peers.choose(cx.rng).filter(|&&peer| !cx.is_live(peer)) {
                 cx.command(Command::Dial(peer, LINGER));
                 state.visiting = Some(peer);
             }
@@ -408,10 +385,10 @@ impl Keeper {
     }
 
     /// Ends the wait for lists once no peer is worth waiting for.
-    pub(super) fn end_round(&mut self, cx: &mut Cx, view: &View) {
+    pub(super) fn end_round(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
         if state.round == Round::Listing
-            && live_peers(cx).next().is_none()
+            && cx.live_peers().next().is_none()
             && !quorum::is_own(cx.members)
         {
             // Silence during this node's own outage says nothing of its peers, so the wait begins again.
@@ -420,12 +397,12 @@ impl Keeper {
             state.pins.reset();
             state.quorum_at = None;
         }
-        if state.round == Round::Complete || !view.is_caught_up(cx.members) {
+        if state.round == Round::Complete || !cx.view.is_caught_up(cx.members) {
             return;
         }
-        self.judge_candidates(cx, view);
+        self.judge_candidates(cx);
         let state = &mut self.repairing;
-        let has_quorum = state.has_quorum(cx.members);
+        let has_quorum = state.has_quorum(cx);
         state.is_in_doubt = self.candidates.iter().any(|it| {
             let is_owed =
                 self.ledger.retention.is_owed(cx.now, Some(it.header.slot), it.owed_until);

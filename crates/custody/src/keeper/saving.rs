@@ -1,10 +1,9 @@
 //! Saves what is owed, reads it back for the live path, and signs receipts for what is synced.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use rand::seq::IteratorRandom;
-use swell_codec::{Chunk, Commitment, Encoded, Pieces, Root, Verdict};
+use swell_codec::{Chunk, Commitment, Pieces, Root, Verdict};
 use swell_types::seam::Command;
 use swell_types::wire::repair::Repair;
 use swell_types::{
@@ -12,14 +11,13 @@ use swell_types::{
     IndexSet, PeerId, Restored, Save, Term, Timing,
 };
 
-use super::{Keeper, is_follower, live_peers};
+use super::Keeper;
+use crate::DiskJob;
 use crate::buffer::{Buffer, Source};
 use crate::cx::Cx;
 use crate::drain::Nonce;
-use crate::ledger::{Entry, OnDisk};
-use crate::view::View;
-use crate::writes::{Write, Writes};
-use crate::{DiskJob, Output};
+use crate::ledger::Entry;
+use crate::writes::{Supply, Write, Writes};
 
 /// No save begins while those under way hold this many times the largest block. A block in memory takes
 /// twice its length, so two of the largest can be queued. As much again may wait in the buffer.
@@ -39,7 +37,7 @@ pub(super) enum AfterLook {
     Confirmation(PeerId, Nonce, Vec<(Root, Term)>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Saving {
     pub buffer: Buffer,
     pub writes: Writes,
@@ -59,16 +57,7 @@ pub(super) struct Saving {
 impl Saving {
     pub fn new(config: &Config) -> Self {
         let room = config.max_block_bytes.saturating_mul(BLOCKS_SAVING).max(MIN_SAVING_BYTES);
-        Self {
-            buffer: Buffer::new(2 * room),
-            writes: Writes::new(room),
-            queued: VecDeque::new(),
-            failed: VecDeque::new(),
-            offered: BTreeMap::new(),
-            reads: BTreeMap::new(),
-            looking: Vec::new(),
-            next_look: Vec::new(),
-        }
+        Self { buffer: Buffer::new(2 * room), writes: Writes::new(room), ..Self::default() }
     }
 
     /// The root's verdict, if its block is in the buffer and is not withheld.
@@ -140,8 +129,8 @@ impl Keeper {
         let (newest, older) = roots.split_at(roots.len().min(BLOCKS_CHECKED / 2));
         let older = older.iter().choose_multiple(cx.rng, BLOCKS_CHECKED / 2);
         for &root in newest.iter().chain(older) {
-            for peer in live_peers(cx).choose_multiple(cx.rng, PEERS_CHECKED) {
-                self.pacer.send(cx, peer, Repair::Check { root });
+            for peer in cx.live_peers().choose_multiple(cx.rng, PEERS_CHECKED) {
+                cx.request(peer, Repair::Check { root });
             }
         }
     }
@@ -150,14 +139,14 @@ impl Keeper {
         let is_kept = self.ledger.get(root).is_some_and(|entry| {
             entry.held().len() >= entry.k() && entry.is_owed(cx.now, &self.ledger.retention)
         });
-        if is_kept && !self.draining.is_on() && !self.pacer.is_clogged(peer) {
-            cx.send(peer, Repair::Holds { root });
+        if is_kept && !self.drain.is_on() {
+            cx.answer(peer, Repair::Holds { root });
         }
     }
 
     pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
         if FollowerId::of(peer).is_none() {
-            let quorum = &self.repairing.quorum;
+            let quorum = cx.quorum;
             self.jobs.on_holder(root, peer, |holders| quorum.is_met(|it| holders.contains(it.0)));
             self.saving.buffer.on_holder(root, peer);
             self.release_verdicts(cx);
@@ -188,19 +177,13 @@ impl Keeper {
     }
 
     /// Saves a supplied block under a pin, whatever the disk has of it already.
-    pub(super) fn save_supply(
-        &mut self,
-        cx: &mut Cx,
-        block: Arc<Encoded>,
-        pin: Claim,
-        askers: Vec<PeerId>,
-    ) {
-        let commitment = block.commitment();
-        let source = Source::Verdict(Verdict::Available(block.clone()));
+    pub(super) fn save_supply(&mut self, cx: &mut Cx, supply: Supply) {
+        let commitment = supply.block.commitment();
+        let source = Source::Verdict(Verdict::Available(supply.block.clone()));
         let entry = self.ledger.get(commitment.root());
         let mut chunks = entry.map(|entry| unsaved(cx, entry, &source)).unwrap_or_default();
         chunks.insert_run(0..commitment.layout().k());
-        self.write(cx, commitment, (&source, chunks), Some((pin, block, askers)));
+        self.write(cx, commitment, (&source, chunks), Some(supply));
     }
 
     fn write(
@@ -208,29 +191,28 @@ impl Keeper {
         cx: &mut Cx,
         commitment: Commitment,
         (source, chunks): (&Source, IndexSet),
-        supply: Option<(Claim, Arc<Encoded>, Vec<PeerId>)>,
+        supply: Option<Supply>,
     ) {
         let root = commitment.root();
         let mut claims = self.ledger.claims_to_save(cx.now, root);
-        let supply = supply.map(|(pin, block, askers)| {
-            claims.retain(|claim| claim.key() != pin.key());
-            claims.push(pin);
-            (block, askers)
-        });
+        if supply.is_some() {
+            claims.retain(|claim| claim.key() != ClaimKey::Pinned);
+            claims.push(Claim::Pinned { slot: Self::slot_by_clock(cx) });
+        }
         let (to_save, bytes) = (source.to_save(chunks.clone()), source.bytes(commitment));
         let write = Write { root, began_at: cx.now, claims: claims.clone(), chunks, bytes, supply };
         let id = self.saving.writes.begin(cx.now, write);
         let save = Save { id, commitment, claims, chunks: to_save };
-        cx.outputs.push_back(Output::Disk(DiskJob::Save(Box::new(save))));
+        cx.disk(DiskJob::Save(Box::new(save)));
     }
 
-    pub(super) fn on_saved(&mut self, cx: &mut Cx, view: &View, id: u64, is_synced: bool) {
+    pub(super) fn on_saved(&mut self, cx: &mut Cx, id: u64, is_synced: bool) {
         let Some(write) = self.saving.writes.end(cx.now, id, is_synced) else { return };
         let root = write.root;
         if is_synced {
             // A pin enters the ledger only now, so that a failed supply promises nothing.
-            if let Some(((block, _), pin)) = write.supply.as_ref().zip(write.claims.last()) {
-                self.ledger.claim(cx.now, block.commitment(), pin.clone());
+            if let Some((supply, pin)) = write.supply.as_ref().zip(write.claims.last()) {
+                self.ledger.claim(cx.now, supply.block.commitment(), pin.clone());
             }
             let has_gained =
                 self.ledger.get(root).is_some_and(|it| !write.chunks.is_subset(it.held()));
@@ -245,8 +227,8 @@ impl Keeper {
             }
         }
         self.review(cx, root);
-        if let Some((block, askers)) = write.supply {
-            self.end_supply(cx, view, block, askers, is_synced);
+        if let Some(supply) = write.supply {
+            self.end_supply(cx, supply, is_synced);
         }
         while self.saving.writes.has_room()
             && let Some(next) = self.saving.queued.pop_front()
@@ -290,7 +272,7 @@ impl Keeper {
     }
 
     pub(super) fn may_confirm(&self, cx: &Cx) -> bool {
-        !is_follower(cx) && !self.draining.is_on()
+        !cx.is_follower() && !self.drain.is_on()
     }
 
     pub(super) fn on_receipt_wanted(&mut self, cx: &mut Cx, block: BlockId, is_overdue: bool) {
@@ -310,7 +292,7 @@ impl Keeper {
         let Saving { looking, next_look, .. } = &mut self.saving;
         if looking.is_empty() {
             looking.push(action);
-            cx.outputs.push_back(Output::Disk(DiskJob::Look));
+            cx.disk(DiskJob::Look);
         } else if next_look.len() < MAX_AFTER_LOOK && !next_look.contains(&action) {
             next_look.push(action);
         }
@@ -319,7 +301,7 @@ impl Keeper {
     pub(super) fn on_looked(&mut self, cx: &mut Cx) {
         let next = std::mem::take(&mut self.saving.next_look);
         if !next.is_empty() {
-            cx.outputs.push_back(Output::Disk(DiskJob::Look));
+            cx.disk(DiskJob::Look);
         }
         for action in std::mem::replace(&mut self.saving.looking, next) {
             match action {
@@ -358,14 +340,12 @@ impl Keeper {
 
     /// Saves the newest claim once more, since nothing else would show that the disk works again.
     fn probe_disk(&mut self, cx: &mut Cx) {
-        let mut claims = self.ledger.in_slots(0..u64::MAX).rev().chain(self.ledger.undated());
-        let newest =
-            claims.find(|(it, lease)| lease.on_disk == OnDisk::Synced && !it.held().is_empty());
-        let newest = newest.map(|(entry, lease)| (entry.commitment.root(), lease.claim.key()));
-        drop(claims);
-        if let Some((root, key)) = newest {
-            self.ledger.save_again(root, key);
-            self.review(cx, root);
+        let claims = self.ledger.in_slots(0..u64::MAX).rev().chain(self.ledger.undated());
+        let synced = claims.filter(|(entry, lease)| entry.synced(lease.claim.key()).is_some());
+        let newest = synced.map(|(entry, lease)| (entry.commitment, lease.clone())).next();
+        if let Some((commitment, lease)) = newest {
+            self.ledger.save_again(commitment, lease);
+            self.review(cx, commitment.root());
         }
     }
 
@@ -408,7 +388,7 @@ impl Keeper {
         reads.push_back((rest.clone(), buffered));
         // An answer names only its root, so a second read waits for the first.
         if reads.len() == 1 {
-            cx.outputs.push_back(Output::Disk(DiskJob::Load(root, rest)));
+            cx.disk(DiskJob::Load(root, rest));
         }
     }
 
@@ -416,7 +396,7 @@ impl Keeper {
         let mut reads = self.saving.reads.remove(&root).unwrap_or_default();
         let Some((asked, buffered)) = reads.pop_front() else { return };
         if let Some((next, _)) = reads.front() {
-            cx.outputs.push_back(Output::Disk(DiskJob::Load(root, next.clone())));
+            cx.disk(DiskJob::Load(root, next.clone()));
             self.saving.reads.insert(root, reads);
         }
         match &result {
@@ -432,9 +412,8 @@ impl Keeper {
 
     pub(super) fn on_restored(&mut self, cx: &mut Cx, restored: Restored) {
         let root = restored.commitment.root();
-        let is_unknown = |header: &&_| !self.is_accepted(header);
-        let headers = restored.claims.iter().filter_map(|(claim, age)| match claim {
-            Claim::Published { header } => Some((*Some(header).filter(is_unknown)?, *age)),
+        let headers = restored.claims.iter().filter_map(|&(ref claim, age)| match *claim {
+            Claim::Published { header } if !self.is_accepted(&header) => Some((header, age)),
             _ => None,
         });
         let headers = Vec::from_iter(headers);
@@ -444,7 +423,7 @@ impl Keeper {
         entry.unreported.extend(latest);
         self.expiry.on_restored();
         self.on_pin_restored(root);
-        self.draining.add(cx.now, root);
+        self.drain.add(cx.now, root);
         self.repairing.on_ledger_changed();
         self.review(cx, root);
         // Checking a signature takes 50 microseconds, and the live path has no use for others' old headers.
@@ -476,7 +455,7 @@ impl Keeper {
             self.expiry.reached_before = None;
         }
         let is_gone = self.ledger.get(root).is_some_and(|entry| entry.held().is_empty());
-        if (is_gone || !keys.is_empty()) && !is_follower(cx) {
+        if (is_gone || !keys.is_empty()) && !cx.is_follower() {
             self.jobs.wait_for(root);
         }
     }

@@ -1,22 +1,19 @@
 //! Pins the blocks that the chain supplies, has keepers record the pins, and takes lost pins back.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use swell_codec::{Commitment, Encoded, Root, Verdict};
+use swell_codec::{Commitment, Root, Verdict};
 use swell_types::seam::Command;
 use swell_types::wire::repair::Repair;
-use swell_types::{
-    Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Time, Timing,
-};
+use swell_types::{Claim, ClaimKey, FollowerId, PeerId, PinRecord, PublicKey, Slot, Term, Timing};
 
-use super::repairing::{LINGER, Round};
-use super::{Keeper, is_follower, is_live, validator_key};
-use crate::cx::Cx;
-use crate::ledger::{Entry, Lease, Retention, longer};
+use super::repairing::Round;
+use super::{Keeper, validator_key};
+use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
+use crate::ledger::{Entry, PINS, longer};
 use crate::pins::{self, Reach};
-use crate::view::View;
+use crate::writes::Supply;
 use crate::{DiskJob, Output};
 
 /// The room for supplied blocks: so many for each retained slot, and so many at most.
@@ -41,41 +38,26 @@ pub enum SupplyError {
     Draining,
 }
 
-/// The claims that have no accepted header, and so are recorded as pins.
-const PINS: [ClaimKey; 3] = [ClaimKey::Pinned, ClaimKey::Adopted, ClaimKey::Fetched];
-
-/// What is left of the pins of a root.
-fn pin_term(now: Time, entry: &Entry, retention: &Retention) -> Option<Term> {
-    let is_pin = |it: &Lease| PINS.contains(&it.claim.key());
-    entry.term(now, retention, is_pin)
-}
-
 fn supplied_room(cx: &Cx) -> u64 {
     (SUPPLIED_PER_SLOT * cx.members.calendar().retained()).min(MAX_SUPPLIED)
 }
 
 impl Keeper {
-    /// Pins a block. `askers` have wanted it; if there are any, it counts against the peers' room, and is
+    /// Pins a block. If peers have wanted it, it counts against the peers' room, and is
     /// lent to them if it is not kept.
-    pub(crate) fn supply(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        block: Arc<Encoded>,
-        askers: Vec<PeerId>,
-    ) {
-        let root = block.commitment().root();
+    pub(crate) fn supply(&mut self, cx: &mut Cx, supply: Supply) {
+        let root = supply.block.commitment().root();
         let slot =
             self.ledger.get(root).and_then(|entry| entry.header(cx.members)).map(|it| it.slot);
         let takes_room = slot.is_none_or(|slot| !cx.members.live_slots().contains(&slot));
-        if self.draining.is_on() {
-            self.refuse_supply(cx, view, block, askers, SupplyError::Draining);
-        } else if takes_room && !self.supplied.contains_key(&root) && !self.has_room(cx, &askers) {
-            self.refuse_supply(cx, view, block, askers, SupplyError::NoRoom);
+        let is_new = takes_room && !self.supplied.contains_key(&root);
+        if self.drain.is_on() {
+            self.refuse_supply(cx, supply, SupplyError::Draining);
+        } else if is_new && !self.has_room(cx, &supply.askers) {
+            self.refuse_supply(cx, supply, SupplyError::NoRoom);
         } else {
             self.supplied.extend(takes_room.then_some((root, cx.members.slot())));
-            let pin = Claim::Pinned { slot: Self::slot_by_clock(cx, view) };
-            self.save_supply(cx, block, pin, askers);
+            self.save_supply(cx, supply);
         }
     }
 
@@ -103,48 +85,28 @@ impl Keeper {
             && (count < 2 * room || (are_small && count < MAX_SUPPLIED / divisor))
     }
 
-    fn refuse_supply(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        block: Arc<Encoded>,
-        askers: Vec<PeerId>,
-        error: SupplyError,
-    ) {
+    fn refuse_supply(&mut self, cx: &mut Cx, Supply { block, askers }: Supply, error: SupplyError) {
         let commitment = block.commitment();
         // A block that has a header, or that a client waits for, is kept as if it had been fetched.
-        self.on_verdict(
-            cx,
-            view,
-            commitment,
-            &Verdict::Available(block.clone()),
-            Timing::default(),
-        );
+        self.on_verdict(cx, commitment, &Verdict::Available(block.clone()), Timing::default());
         if !askers.is_empty() {
             cx.command(Command::Lend(block, askers));
         }
         cx.outputs.push_back(Output::Supplied(commitment.root(), Err(error)));
     }
 
-    pub(super) fn end_supply(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        block: Arc<Encoded>,
-        askers: Vec<PeerId>,
-        is_synced: bool,
-    ) {
-        let root = block.commitment().root();
+    pub(super) fn end_supply(&mut self, cx: &mut Cx, supply: Supply, is_synced: bool) {
+        let root = supply.block.commitment().root();
         if !is_synced {
             self.free_rooms(root);
-            return self.refuse_supply(cx, view, block, askers, SupplyError::NotSaved);
+            return self.refuse_supply(cx, supply, SupplyError::NotSaved);
         }
         // Only a block that was published here takes no time.
         let timing = Timing { verdict: Duration::from_micros(1), ..Timing::default() };
-        self.give_verdict(cx, root, &Verdict::Available(block), timing);
+        self.give_verdict(cx, root, &Verdict::Available(supply.block), timing);
         self.review(cx, root);
 
-        let result = if self.draining.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
+        let result = if self.drain.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
         cx.outputs.push_back(Output::Supplied(root, result));
     }
 
@@ -157,19 +119,13 @@ impl Keeper {
         }
     }
 
-    pub(super) fn pin_term(&self, now: Time, entry: &Entry) -> Option<Term> {
-        pin_term(now, entry, &self.ledger.retention)
-    }
-
     /// True if a root was pinned while a header of it was live.
     fn is_pinned_live(&self, entry: &Entry) -> bool {
         let retention = &self.ledger.retention;
         let pinned =
             entry.lease(ClaimKey::Pinned).map(|it| it.claim.slot().unwrap_or(retention.slot()));
-        let both = pinned.zip(entry.latest_slot());
-        both.is_some_and(|(pinned, published)| {
-            retention.calendar().live(pinned).contains(&published)
-        })
+        let live = pinned.map(|slot| retention.calendar().live(slot));
+        live.zip(entry.latest_slot()).is_some_and(|(live, published)| live.contains(&published))
     }
 
     /// Has the keepers told of a root's pin, if it has one. A block that was only offered has none yet.
@@ -234,10 +190,10 @@ impl Keeper {
 
     /// Sends records without waiting for the tick. In a burst of supplies the keepers take turns.
     fn send_new_records(&mut self, cx: &mut Cx) {
-        let linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| is_live(cx, peer)));
-        let freest = linked.iter().copied().max_by_key(|&peer| self.pacer.left(peer));
+        let linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| cx.is_live(peer)));
+        let freest = linked.iter().copied().max_by_key(|&peer| cx.budget(peer));
         for peer in linked {
-            if Some(peer) == freest || !self.pacer.is_half_spent(peer) {
+            if Some(peer) == freest || cx.budget(peer) > PRICE_PER_TICK / 2 {
                 self.send_records(cx, peer);
             }
         }
@@ -247,29 +203,29 @@ impl Keeper {
         let (now, config, ledger) = (cx.now, cx.config, &self.ledger);
         let record_of = |root| {
             let entry = ledger.get(root)?;
-            Some(pins::record(config, entry.commitment, pin_term(now, entry, &ledger.retention)?))
+            Some(pins::record(config, entry.commitment, entry.pin_term(now, &ledger.retention)?))
         };
         let messages = if cx.links.is_capped { 1 } else { MESSAGES_PER_TICK };
-        self.outbox.flush(cx, &mut self.pacer, (peer, messages), record_of);
+        self.outbox.flush(cx, (peer, messages), record_of);
     }
 
     pub(super) fn tick_pins(&mut self, cx: &mut Cx) {
-        if is_follower(cx) {
+        if cx.is_follower() {
             return;
         }
         cx.outputs.extend(self.records.compact(cx.now, &self.ledger.retention).map(Output::Disk));
         self.outbox.audit(cx.now);
-        let linked = self.outbox.keepers().filter(|&peer| is_live(cx, peer));
+        let linked = self.outbox.keepers().filter(|&peer| cx.is_live(peer));
         let standing = Vec::from_iter(linked.take(STANDING_KEEPERS));
         standing.iter().for_each(|&peer| cx.command(Command::Keep(peer, LINGER)));
         let (linked, mut to_dial): (Vec<_>, Vec<_>) =
-            self.outbox.lagging().partition(|&peer| is_live(cx, peer));
+            self.outbox.lagging().partition(|&peer| cx.is_live(peer));
         for peer in linked {
             self.send_records(cx, peer);
             cx.command(Command::Keep(peer, KEEPER_LINGER));
         }
         if standing.len() < STANDING_KEEPERS {
-            let unlinked = Vec::from_iter(self.outbox.keepers().filter(|&it| !is_live(cx, it)));
+            let unlinked = Vec::from_iter(self.outbox.keepers().filter(|&it| !cx.is_live(it)));
             to_dial.extend(unlinked.choose(cx.rng));
         }
         for &peer in
@@ -283,7 +239,6 @@ impl Keeper {
     pub(super) fn on_pins(
         &mut self,
         cx: &mut Cx,
-        view: &View,
         peer: PeerId,
         session: u32,
         (after, upto): (u64, u64),
@@ -291,36 +246,23 @@ impl Keeper {
     ) {
         let Some(owner) = validator_key(cx, peer) else { return };
         let records = Vec::from_iter(records.iter().map(|&record| (owner, record)));
-        self.keep_records(cx, view, &records);
+        self.keep_records(cx, &records);
         if !records.is_empty() {
-            cx.outputs.push_back(Output::Disk(DiskJob::Pins { records, is_all: false }));
+            cx.disk(DiskJob::Pins { records, is_all: false });
         }
         let upto = self.records.on_numbers(owner, session, after, upto);
-        if !self.pacer.is_clogged(peer) {
-            cx.send(peer, Repair::PinsKept { session, upto });
-        }
+        cx.answer(peer, Repair::PinsKept { session, upto });
     }
 
-    pub(super) fn keep_records(
-        &mut self,
-        cx: &Cx,
-        view: &View,
-        records: &[(PublicKey, PinRecord)],
-    ) {
-        let reached = self.expiry.reached.max(view.frontier(cx.members));
+    pub(super) fn keep_records(&mut self, cx: &Cx, records: &[(PublicKey, PinRecord)]) {
+        let reached = self.expiry.reached.max(cx.frontier());
         for &record in records {
             self.records.insert(cx.now, record, reached, &self.ledger.retention);
         }
     }
 
     /// A keeper has returned the record of one of this key's pins. The pin is restored if the ledger lacks it.
-    pub(super) fn on_own_record(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        peer: PeerId,
-        record: &PinRecord,
-    ) {
+    pub(super) fn on_own_record(&mut self, cx: &mut Cx, peer: PeerId, record: &PinRecord) {
         let Some(keeper) = validator_key(cx, peer) else { return };
         let (root, term) = (record.commitment.root(), record.term);
         let own_slots = self.ledger.get(root).into_iter().flat_map(|entry| {
@@ -328,7 +270,7 @@ impl Keeper {
         });
         let end = |slot: Option<Slot>| slot.unwrap_or(Slot::MAX);
         let is_covered = own_slots.map(end).max() >= Some(end(term.slot));
-        let oldest = cx.members.calendar().oldest_for_clients(view.frontier(cx.members));
+        let oldest = cx.members.calendar().oldest_for_clients(cx.frontier());
         let is_expired = end(term.slot) < oldest;
         let is_over =
             is_expired && (term.left_ms == 0 || self.ledger.tombstones.get(root).is_some());
@@ -338,31 +280,22 @@ impl Keeper {
         // Only a slot that is still retained proves that the keeper is not replaying an old record.
         let is_proven = term.slot.is_some() && !is_expired;
         if is_proven || self.take_on_trust(cx, keeper, root) {
-            let slot = term.slot.or(Self::slot_by_clock(cx, view));
-            self.adopt(cx, record.commitment, keeper, Term { slot, ..term });
+            self.adopt(cx, record.commitment, keeper, term);
             self.repairing.pins.on_learnt(cx.now);
             self.jobs.wait_for(root);
-            self.draining.add(cx.now, root);
+            self.drain.add(cx.now, root);
         }
     }
 
     /// Takes over a promise, without shortening one that was taken over before.
-    pub(super) fn adopt(
-        &mut self,
-        cx: &mut Cx,
-        commitment: Commitment,
-        from: PublicKey,
-        mut term: Term,
-    ) {
-        let root = commitment.root();
+    pub(super) fn adopt(&mut self, cx: &mut Cx, block: Commitment, from: PublicKey, term: Term) {
+        let mut term = Term { slot: term.slot.or(Self::slot_by_clock(cx)), ..term };
+        let root = block.root();
         if let Some(earlier) = self.ledger.get(root).and_then(|it| it.lease(ClaimKey::Adopted)) {
             term = longer(term, earlier.term(cx.now));
         }
-        self.ledger.claim(
-            cx.now,
-            commitment,
-            Claim::Adopted { from, slot: term.slot, left_ms: term.left_ms },
-        );
+        let Term { slot, left_ms } = term;
+        self.ledger.claim(cx.now, block, Claim::Adopted { from, slot, left_ms });
         self.review(cx, root);
     }
 }

@@ -15,6 +15,9 @@ use crate::cx::Cx;
 /// An idle chain publishes one root in thousands of slots. Only so many of the latest decide what is owed.
 const LATEST_HEADERS: usize = 8;
 
+/// The claims that have no accepted header, and so are recorded as pins.
+pub const PINS: [ClaimKey; 3] = [ClaimKey::Pinned, ClaimKey::Adopted, ClaimKey::Fetched];
+
 /// How much of a claim the disk has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnDisk {
@@ -52,11 +55,6 @@ impl Lease {
             owed_until: now + owed.saturating_sub(age),
             kept_until: now + retention.kept().saturating_sub(age),
         }
-    }
-
-    /// The header whose signature gives the claim its slot.
-    pub fn signed(&self) -> Option<&Header> {
-        self.claim.signed()
     }
 
     /// The slot of the claim that the disk has, if it has one.
@@ -231,12 +229,12 @@ impl Entry {
                 .unwrap_or(lease.claim.header().is_some())
         };
         let headers =
-            self.latest().filter_map(|it| it.signed().filter(|header| counts(it, header)));
+            self.latest().filter_map(|it| it.claim.signed().filter(|header| counts(it, header)));
         headers.max_by_key(|header| header.slot).copied()
     }
 
     pub fn latest_slot(&self) -> Option<Slot> {
-        self.latest().filter_map(|lease| Some(lease.signed()?.slot)).max()
+        self.latest().filter_map(|lease| Some(lease.claim.signed()?.slot)).max()
     }
 
     pub fn is_owed(&self, now: Time, retention: &Retention) -> bool {
@@ -252,6 +250,11 @@ impl Entry {
     ) -> Option<Term> {
         let owed = self.latest().filter(|lease| counts(lease) && lease.is_owed(now, retention));
         owed.map(|lease| lease.term(now)).reduce(longer)
+    }
+
+    /// What is left of the root's pins.
+    pub fn pin_term(&self, now: Time, retention: &Retention) -> Option<Term> {
+        self.term(now, retention, |lease| PINS.contains(&lease.claim.key()))
     }
 
     /// True if k chunks are owed, and not only a lane.

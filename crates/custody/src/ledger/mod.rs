@@ -8,13 +8,14 @@ mod retention;
 mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
 use swell_types::{Claim, ClaimKey, IndexSet, PublicKey, Restored, Slot, Time};
 
-pub use self::entry::{Entry, Lease, OnDisk, longer};
+pub use self::entry::{Entry, Lease, OnDisk, PINS, longer};
 pub use self::retention::Retention;
 pub use self::tombstones::{Tombstone, Tombstones};
 
@@ -60,9 +61,9 @@ impl Ledger {
     }
 
     /// The roots after `root`, and then the others.
-    pub fn roots_after(&self, root: Root) -> impl Iterator<Item = Root> {
-        let later = self.entries.range(root..).skip_while(move |(first, _)| **first == root);
-        later.chain(self.entries.range(..=root)).map(|(&root, _)| root)
+    pub fn roots_after(&self, root: Option<Root>) -> impl Iterator<Item = Root> {
+        let later = self.entries.range((root.map_or(Unbounded, Excluded), Unbounded));
+        later.chain(&self.entries).map(|(&root, _)| root).take(self.entries.len())
     }
 
     /// The entries whose roots begin with these bytes.
@@ -100,7 +101,7 @@ impl Ledger {
     /// True if only slots count and a jump has expired the root. Its files stay, in case the jump is undone.
     pub fn is_hidden(&self, entry: &Entry) -> bool {
         let oldest = self.retention.oldest();
-        let has_expired = |lease: &Lease| lease.signed().is_some_and(|it| it.slot < oldest);
+        let has_expired = |lease: &Lease| lease.claim.signed().is_some_and(|it| it.slot < oldest);
         self.retention.promised().is_zero() && entry.latest().all(has_expired)
     }
 
@@ -137,17 +138,13 @@ impl Ledger {
         {
             *slot = to;
             let since = if to.is_none() { now } else { lease.since };
-            self.insert(entry.commitment, Lease { on_disk: OnDisk::Absent, since, ..lease });
+            self.save_again(entry.commitment, Lease { since, ..lease });
         }
     }
 
-    /// Has a synced claim written once more.
-    pub fn save_again(&mut self, root: Root, key: ClaimKey) {
-        if let Some(entry) = self.entries.get(&root)
-            && let Some(lease) = entry.lease(key).cloned()
-        {
-            self.insert(entry.commitment, Lease { on_disk: OnDisk::Absent, ..lease });
-        }
+    /// Has a claim written once more.
+    pub fn save_again(&mut self, commitment: Commitment, lease: Lease) {
+        self.insert(commitment, Lease { on_disk: OnDisk::Absent, ..lease });
     }
 
     /// The claims that the next save of a root must write.
@@ -252,7 +249,7 @@ impl Ledger {
 
     fn has_ended(&self, now: Time, entry: &Entry, lease: &Lease) -> bool {
         let Some(slot) = lease.claim.slot() else { return false };
-        let is_signed = lease.signed().is_some();
+        let is_signed = lease.claim.signed().is_some();
         let until = if entry.is_bare() || (is_signed && self.retention.promised().is_zero()) {
             lease.owed_until
         } else {

@@ -12,7 +12,6 @@ use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair};
 use swell_types::{PeerId, PinRecord, Time};
 
 use crate::cx::Cx;
-use crate::repair::Pacer;
 
 const SEND_AGAIN: Duration = Duration::from_secs(2);
 const REWIND_EVERY: Duration = Duration::from_secs(30);
@@ -153,7 +152,6 @@ impl Outbox {
     pub fn flush(
         &mut self,
         cx: &mut Cx,
-        pacer: &mut Pacer,
         (peer, messages): (PeerId, usize),
         record_of: impl Fn(Root) -> Option<PinRecord>,
     ) {
@@ -168,7 +166,7 @@ impl Outbox {
             let upto = due.last().map_or(after, |(number, _)| **number);
             let records = List(due.iter().filter_map(|(_, (root, _))| record_of(*root)).collect());
             let message = Repair::Pins { session: self.session, after, upto, records };
-            if (due.is_empty() && !is_retry) || !pacer.send(cx, peer, message) {
+            if (due.is_empty() && !is_retry) || !cx.request(peer, message) {
                 return;
             }
             cursor.sent = upto;

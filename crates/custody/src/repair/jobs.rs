@@ -13,7 +13,6 @@ use swell_types::seam::{Fetch, Goal, Priority, Progress};
 use swell_types::{Header, IndexSet, PeerId, Slot, Time};
 
 use crate::cx::Cx;
-use crate::links;
 
 const MAX_FETCHES: usize = 128;
 const MAX_LISTERS: usize = 8;
@@ -251,7 +250,7 @@ impl Jobs {
             return false;
         }
         let validators = cx.members.current_epoch().roster().validators().len() as u32;
-        let is_live = |peer: &PeerId| links::is_live(cx.links, *peer);
+        let is_live = |peer: &PeerId| cx.is_live(*peer);
         let may_give_up = |job: &Job| has_asked_all || job.need.header.is_some();
         let mut blamed = BTreeSet::new();
         self.idle += elapsed;

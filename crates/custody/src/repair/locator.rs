@@ -13,14 +13,12 @@ use swell_types::wire::List;
 use swell_types::wire::repair::{PREFIXES_PER_MESSAGE, Repair, prefix};
 use swell_types::{IndexSet, PeerId, quorum};
 
-use super::Pacer;
-use crate::cx::Cx;
-use crate::links;
+use crate::cx::{Cx, LINGER};
 
 /// The links have this long to answer before anybody is dialled.
 const LINKS_FIRST: Duration = Duration::from_millis(750);
 const DIALS_PER_TICK: usize = 8;
-const LINGER: Duration = Duration::from_secs(2);
+
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// A validator is dialled and asked for this long, which outlasts a short outage and the back-off after it.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -59,13 +57,7 @@ impl Locator {
     }
 
     /// Asks the validators that have yet to answer. Returns true if none is worth waiting for any longer.
-    pub fn ask(
-        &mut self,
-        cx: &mut Cx,
-        pacer: &mut Pacer,
-        elapsed: Duration,
-        may_dial: bool,
-    ) -> bool {
+    pub fn ask(&mut self, cx: &mut Cx, elapsed: Duration, may_dial: bool) -> bool {
         if self.roots.is_empty() {
             return true;
         }
@@ -76,7 +68,7 @@ impl Locator {
         let mut is_complete = true;
         let validators = members.epochs().iter().flat_map(|epoch| quorum::validators(epoch));
         for peer in IndexSet::from_iter(validators.map(|peer| peer.0)).iter().map(PeerId) {
-            let is_live = links::is_live(cx.links, peer);
+            let is_live = cx.is_live(peer);
             if Some(peer) == members.me() || (!is_live && members.is_hidden(peer)) {
                 continue;
             }
@@ -99,7 +91,7 @@ impl Locator {
                 let roots = self.roots[visit.answered..].iter().take(PREFIXES_PER_MESSAGE);
                 let (id, count) = (cx.rng.random(), roots.len());
                 let prefixes = List(roots.copied().map(prefix).collect());
-                if pacer.send(cx, peer, Repair::Locate { id, prefixes }) {
+                if cx.request(peer, Repair::Locate { id, prefixes }) {
                     visit.question = Some((id, clock, count));
                 }
             }

@@ -9,12 +9,12 @@ mod candidates;
 mod digests;
 mod jobs;
 mod locator;
-mod pacer;
+
 mod passes;
 
 pub use candidates::{Candidate, Candidates};
 pub use digests::Digests;
 pub use jobs::{Jobs, Need};
 pub use locator::Locator;
-pub use pacer::Pacer;
+
 pub use passes::Passes;

@@ -10,7 +10,7 @@ use rand::Rng;
 use swell_types::wire::repair::{MAX_PAGES, Repair, Sequel, Topic};
 use swell_types::{BlockId, PeerId, Time};
 
-use super::{Digests, Pacer};
+use super::Digests;
 use crate::cx::Cx;
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -41,9 +41,8 @@ struct Pass {
     step: Step,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Passes {
-    topic: Topic,
     running: BTreeMap<PeerId, Pass>,
     /// When each peer's last complete pass began.
     completed: BTreeMap<PeerId, Time>,
@@ -53,19 +52,9 @@ pub struct Passes {
 }
 
 impl Passes {
-    pub fn new(topic: Topic) -> Self {
-        Self {
-            topic,
-            running: BTreeMap::new(),
-            completed: BTreeMap::new(),
-            learnt_at: None,
-            checks: 0,
-        }
-    }
-
     /// Forgets all passes, since the ledger has changed in a way that they did not see.
     pub fn reset(&mut self) {
-        *self = Self { learnt_at: self.learnt_at, ..Self::new(self.topic) };
+        *self = Self { learnt_at: self.learnt_at, ..Self::default() };
     }
 
     pub fn completed(&self) -> &BTreeMap<PeerId, Time> {
@@ -116,7 +105,7 @@ impl Passes {
     }
 
     /// Sends the questions that are due. `own` is this node's list.
-    pub fn ask(&mut self, cx: &mut Cx, pacer: &mut Pacer, own: &Digests) {
+    pub fn ask(&mut self, cx: &mut Cx, topic: Topic, own: &Digests) {
         let now = cx.now;
         let is_learning = self.learnt_at.is_some_and(|at| now - at < PROMPT);
         let is_reading = |pass: &&Pass| {
@@ -139,7 +128,7 @@ impl Passes {
             }
             let (id, pages) = (cx.rng.random(), if is_first { 1 } else { MAX_PAGES });
             let ranges = own.ranges(id, pass.after);
-            if pacer.send(cx, peer, Repair::Compare { id, topic: self.topic, ranges, pages }) {
+            if cx.request(peer, Repair::Compare { id, topic, ranges, pages }) {
                 pass.step = Step::Asked { id, page: 0, at: now };
                 free -= usize::from(!is_first);
             }

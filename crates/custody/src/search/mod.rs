@@ -18,7 +18,7 @@ use swell_types::quorum::Weight;
 use swell_types::seam::Command;
 use swell_types::wire::lookup::{Find, Found, Reply};
 use swell_types::{
-    Certificate, Checked, Dropped, Header, Membership, Offence, PeerId, Receipt, Slot, Time,
+    Certificate, Checked, Dropped, Header, Membership, Offence, PeerId, Receipt, Time,
 };
 
 use self::certificate::Download;
@@ -125,7 +125,6 @@ impl Search {
         cx: &mut Cx,
         peer: PeerId,
         found: &Found,
-        frontier: Slot,
     ) -> Option<Checked<Header>> {
         let query = self.queries.get_mut(&found.root)?;
         let asked_at = Time::from_nanos(found.stamp);
@@ -140,7 +139,7 @@ impl Search {
         if !matches!(query.commitment, Some((_, true))) {
             let is_within_limit = commitment.layout().block_bytes() <= cx.config.max_block_bytes;
             // A follower counts no stake, so it goes by its own client.
-            let is_own_wish = !cx.config.upstreams.is_empty() && query.client.is_some();
+            let is_own_wish = cx.is_follower() && query.client.is_some();
             let is_allowed = is_within_limit || is_own_wish || has_honest_holder(query, cx.members);
             query.commitment = Some((commitment, is_allowed));
         }
@@ -154,7 +153,7 @@ impl Search {
             return None;
         };
         let epoch = cx.members.epoch_of(header.slot);
-        if header.slot <= *cx.members.calendar().live(frontier).end()
+        if header.slot <= *cx.members.calendar().live(cx.frontier()).end()
             && (cx.members.was_proposer(header.slot, header.proposer)
                 || epoch.is_none_or(|epoch| epoch.may_propose(header.slot, &header.proposer)))
         {
@@ -205,7 +204,7 @@ impl Search {
         self.request_counts.clear();
         self.queries.retain(|&root, query| {
             abandoned.extend(query.client.take_if(|client| client.until < cx.now).map(|_| root));
-            if !query.requests.is_empty() && !query.is_coming(cx.now, cx.links) {
+            if !query.requests.is_empty() && !query.is_coming(cx) {
                 query.requests.retain(|_, request| request.until >= cx.now);
             }
             query.requests.keys().for_each(|&it| *self.request_counts.entry(it).or_default() += 1);

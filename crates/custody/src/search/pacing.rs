@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use swell_codec::Root;
-use swell_types::quorum::{self, Weight};
+use swell_types::quorum;
 use swell_types::seam::{Command, Link};
 use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
 use swell_types::{PeerId, Time};
@@ -90,7 +90,7 @@ impl Pacer {
             return;
         }
         // Roots that nobody has cannot hold up a new one, nor can a peer with many requests hold up a modest one.
-        let links = links::sources(cx.links).count();
+        let links = cx.sources().count();
         open.sort_by_key(|(_, it)| {
             let has_asked = it.exchanges.len() + it.requests.len() >= links || it.waves > 8;
             let is_repeat = has_asked && it.urgent_since <= Some(it.asked_at);
@@ -113,7 +113,7 @@ impl Pacer {
             .iter()
             .filter(|(_, it)| it.is_network_wide() && cx.now - it.began_at >= RELAY_AFTER);
         let counts =
-            wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(*root, cx.links)));
+            wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(cx, *root)));
         self.dial(cx, counts.max().unwrap_or(0), &strangers);
     }
 
@@ -139,11 +139,11 @@ impl Pacer {
         let Some(scope) = scope_for_links(cx, query).filter(|_| has_budget) else {
             return;
         };
-        let count = links::sources(cx.links).count() as u32;
+        let count = cx.sources().count() as u32;
         let slowdown = if query.priority().is_some() { 1 } else { REPAIR_SLOWDOWN };
         let gap = (REPEAT_PER_LINK * count).clamp(REPEAT_RANGE[0], REPEAT_RANGE[1]) * slowdown;
-        let open = links::sources(cx.links)
-            .filter(|it| self.may_ask(cx, query, it) && covers(cx, query, it.peer));
+        let open =
+            cx.sources().filter(|it| self.may_ask(cx, query, it) && covers(cx, query, it.peer));
         let mut due = Vec::from_iter(open.filter_map(|link| {
             let sent_at = query.exchanges.get(&link.peer).and_then(|exchange| exchange.sent_at);
             let is_due =
@@ -161,7 +161,7 @@ impl Pacer {
     }
 
     pub fn ask_new_link(&mut self, cx: &mut Cx, peer: PeerId, queries: &mut BTreeMap<Root, Query>) {
-        let Some(link) = links::sources(cx.links).find(|link| link.peer == peer) else { return };
+        let Some(link) = cx.sources().find(|link| link.peer == peer) else { return };
         let open = queries.iter_mut().filter(|(root, query)| {
             query.waves > 0 && is_open(cx, **root, query) && covers(cx, query, peer)
         });
@@ -192,11 +192,10 @@ impl Pacer {
             if cx.links.is_capped && age >= 2 * OVERDUE { Scope::Links } else { Scope::BehindNat };
         let targets =
             strangers.iter().filter(|&&it| scope == Scope::Links || cx.members.is_hidden(it));
-        let targets =
-            BTreeMap::from_iter(targets.map(|&it| (links::neighbourhood(cx.members, it), it)));
+        let targets = BTreeMap::from_iter(targets.map(|&it| (cx.neighbourhood(it), it)));
         for target in targets.into_values() {
-            let relays = links::relays_to(cx.members, cx.links, target);
-            let mut relays = Vec::from_iter(relays.filter(|link| self.may_ask(cx, query, link)));
+            let mut relays = cx.relays_to(target);
+            relays.retain(|link| self.may_ask(cx, query, link));
             relays.shuffle(cx.rng);
             let last_turn = |link: &&Link| query.exchanges.get(&link.peer)?.relayed_at;
             if let Some(link) = relays.into_iter().min_by_key(last_turn) {
@@ -244,8 +243,7 @@ fn is_open(cx: &Cx, root: Root, query: &Query) -> bool {
             && query.waves == 0
             && cx.now - query.began_at < LOOKUP_TIME);
     let is_overdue = cx.now - query.began_at >= 2 * OVERDUE;
-    (query.urgent_since.is_some() || is_overdue || !is_with_live_path)
-        && query.needs_holders(cx.now, cx.links)
+    (query.urgent_since.is_some() || is_overdue || !is_with_live_path) && query.needs_holders(cx)
 }
 
 /// True if the search includes this link.
@@ -261,14 +259,13 @@ fn covers(cx: &Cx, query: &Query, peer: PeerId) -> bool {
 
 /// A validator asks its links about themselves, unless NAT leaves it too few. A follower has its upstreams search for it.
 fn scope_for_links(cx: &Cx, query: &Query) -> Option<Scope> {
-    if cx.config.upstreams.is_empty() {
-        let (epoch, linked) =
-            (cx.members.current_epoch(), links::sources(cx.links).map(|link| link.peer));
+    if !cx.is_follower() {
+        let epoch = cx.members.current_epoch();
         let needs_help = query.urgent_since.is_some()
             && query.is_network_wide()
             && cx.members.is_out_of_reach()
             && !quorum::is_large(epoch)
-            && !Weight::of(epoch, linked.chain(cx.members.me())).is_quorum();
+            && !cx.complete_quorum(epoch, cx.live_peers());
         return Some(if needs_help { Scope::Quorum } else { Scope::Local });
     }
     let relayed = query.requests.values().filter_map(|request| match request.scope {
@@ -281,10 +278,10 @@ fn scope_for_links(cx: &Cx, query: &Query) -> Option<Scope> {
 
 /// The admitted validators to which a validator has no live link, in order.
 fn strangers(cx: &Cx) -> Vec<PeerId> {
-    let epochs = cx.members.epochs().iter().filter(|_| cx.config.upstreams.is_empty());
+    let epochs = cx.members.epochs().iter().filter(|_| !cx.is_follower());
     let mut all = Vec::from_iter(epochs.flat_map(|epoch| quorum::validators(epoch)));
     all.sort_unstable();
     all.dedup();
-    all.retain(|&peer| Some(peer) != cx.members.me() && !links::is_live(cx.links, peer));
+    all.retain(|&peer| Some(peer) != cx.members.me() && !cx.is_live(peer));
     all
 }

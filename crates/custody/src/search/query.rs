@@ -1,18 +1,18 @@
 //! The search for one root: who waits for it, and what each peer has replied.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use swell_codec::Commitment;
 use swell_types::quorum::{self, Weight};
-use swell_types::seam::{Links, Priority, Progress};
+use swell_types::seam::{Priority, Progress};
 use swell_types::wire::lookup::{Reply, Scope};
-use swell_types::{Certificate, Config, Epoch, Header, Membership, PeerId, Slot, Time};
+use swell_types::{Certificate, Epoch, Header, PeerId, Slot, Time};
 
 use crate::answer::Replies;
-use crate::links;
+use crate::cx::Env;
 
 /// An offer is believed for this long without a checked chunk. It is the time in which a block is promised.
 const OFFER_TIME: Duration = Duration::from_secs(12);
@@ -147,18 +147,18 @@ impl Query {
     }
 
     /// The linked peers that say they have chunks.
-    pub fn holders(&self, links: &Links) -> impl Iterator<Item = PeerId> {
+    pub fn holders(&self, cx: &Env) -> impl Iterator<Item = PeerId> {
         let holders = self.replied(|reply| matches!(reply, Reply::Have | Reply::Part { .. }));
-        holders.filter(|&peer| links::find(links, peer).is_some())
+        holders.filter(|&peer| cx.link(peer).is_some())
     }
 
     /// True if enough is on offer, and the fetch has gained or a new peer has offered within `span`.
-    fn has_prospect(&self, now: Time, links: &Links, span: Duration) -> bool {
+    fn has_prospect(&self, cx: &Env, span: Duration) -> bool {
         let Some((commitment, true)) = self.commitment else { return false };
         let k = commitment.layout().k();
         let (mut offered, mut latest) = (0u32, self.gained_at);
-        for (_, exchange) in self.exchanges.iter().filter(|it| links::is_live(links, *it.0)) {
-            let is_new = exchange.offered_at.is_some_and(|at| now - at < STALL_TIME);
+        for (_, exchange) in self.exchanges.iter().filter(|it| cx.is_live(*it.0)) {
+            let is_new = exchange.offered_at.is_some_and(|at| cx.now - at < STALL_TIME);
             offered = offered.saturating_add(match exchange.reply {
                 Some((Reply::Have | Reply::Fetching, _)) => k,
                 // Parts may overlap. The fetch soon knows how many distinct chunks they have.
@@ -168,30 +168,25 @@ impl Query {
             latest = latest.max(exchange.offered_at);
         }
         offered.max(self.progress.offered) >= k
-            && (self.progress.is_queued || now - latest.unwrap_or(self.began_at) < span)
+            && (self.progress.is_queued || cx.now - latest.unwrap_or(self.began_at) < span)
     }
 
-    pub fn is_offered(&self, now: Time, links: &Links) -> bool {
-        self.has_prospect(now, links, Duration::MAX)
+    pub fn is_offered(&self, cx: &Env) -> bool {
+        self.has_prospect(cx, Duration::MAX)
     }
 
-    pub fn is_coming(&self, now: Time, links: &Links) -> bool {
-        self.has_prospect(now, links, OFFER_TIME)
+    pub fn is_coming(&self, cx: &Env) -> bool {
+        self.has_prospect(cx, OFFER_TIME)
     }
 
-    pub fn needs_holders(&self, now: Time, links: &Links) -> bool {
-        !self.has_prospect(now, links, STALL_TIME)
+    pub fn needs_holders(&self, cx: &Env) -> bool {
+        !self.has_prospect(cx, STALL_TIME)
     }
 
-    /// Weighs the replies to the questions that were sent during `wait`. The block could have been
+    /// Weighs the replies to the questions that were sent since `began_at`. The block could have been
     /// certified by any of `epochs`.
-    pub fn weigh(
-        &self,
-        wait: Range<Time>,
-        epochs: &[&Epoch],
-        (config, members, links): (&Config, &Membership, &Links),
-    ) -> Replies {
-        let (now, since) = (wait.end, wait.start.max(wait.end.before(DENIAL_TIME)));
+    pub fn weigh(&self, cx: &Env, began_at: Time, epochs: &[&Epoch]) -> Replies {
+        let since = began_at.max(cx.now.before(DENIAL_TIME));
         let fresh = |test: fn(Reply) -> bool| {
             let is_fresh = |it: &Exchange| it.reply.is_some_and(|(it, at)| test(it) && at >= since);
             Vec::from_iter(self.exchanges.iter().filter(|it| is_fresh(it.1)).map(|it| *it.0))
@@ -199,28 +194,28 @@ impl Query {
         let expired = fresh(|reply| reply == Reply::Expired);
         let lacking =
             fresh(|it| matches!(it, Reply::Expired | Reply::NotFound | Reply::Part { .. }));
-        let may_object = links::sources(links).any(|link| {
+        let may_object = cx.sources().any(|link| {
             let patience = STRAGGLER_TIME + 2 * link.rtt.unwrap_or_default();
             let reply = self.exchanges.get(&link.peer).and_then(|exchange| exchange.reply);
-            reply.is_none_or(|(_, at)| at < since) && now - wait.start < patience
+            reply.is_none_or(|(_, at)| at < since) && cx.now - began_at < patience
         });
-        let (is_denied, is_called_expired) = if config.upstreams.is_empty() {
+        let (is_denied, is_called_expired) = if !cx.is_follower() {
             let is_honest = |peers: &[PeerId]| {
-                Weight::of(members.current_epoch(), peers.iter().copied()).includes_honest()
+                Weight::of(cx.members.current_epoch(), peers.iter().copied()).includes_honest()
             };
-            let is_denied = |epoch: &&Epoch| include_signer(&lacking, epoch, members, links);
+            let is_denied = |epoch: &&Epoch| include_signer(cx, &lacking, epoch);
             let concluded = Vec::from_iter(
                 lacking.iter().copied().filter(|peer| self.exchanges[peer].is_conclusion()),
             );
             (epochs.iter().all(is_denied) || is_honest(&concluded), is_honest(&expired))
         } else {
             // An upstream's reply is its conclusion from its own peers' replies.
-            let is_unanimous = links::sources(links).all(|link| expired.contains(&link.peer));
+            let is_unanimous = cx.live_peers().all(|peer| expired.contains(&peer));
             (!lacking.is_empty(), !expired.is_empty() && is_unanimous)
         };
         let is_denied = is_denied && !epochs.is_empty() && !may_object;
         Replies {
-            is_coming: self.is_coming(now, links),
+            is_coming: self.is_coming(cx),
             latest_slot: self.header.map(|header| header.slot),
             is_denied,
             is_called_expired: is_called_expired && is_denied,
@@ -230,13 +225,12 @@ impl Query {
 
 /// True if these peers and this node include a signer of every certificate of the epoch. A block needs no
 /// certificate, so even a node with most of the stake must hear somebody.
-fn include_signer(peers: &[PeerId], epoch: &Epoch, members: &Membership, links: &Links) -> bool {
-    let is_member = |peer: PeerId| epoch.validator(peer).is_some();
-    let has_heard = peers.iter().copied().any(is_member)
-        || quorum::validators(epoch).all(|peer| Some(peer) == members.me());
-    let contacts = links::sources(links).filter(|link| link.is_contact && is_member(link.peer));
-    let among = contacts.clone().filter(|link| peers.contains(&link.peer)).count();
-    (has_heard && Weight::of(epoch, peers.iter().copied().chain(members.me())).is_quorum())
+fn include_signer(cx: &Env, peers: &[PeerId], epoch: &Epoch) -> bool {
+    let is_member = |peer: &PeerId| epoch.validator(*peer).is_some();
+    let has_heard = peers.iter().any(is_member) || cx.members.count_others(epoch) == 0;
+    let contacts = cx.contacts().filter(is_member);
+    let among = contacts.clone().filter(|peer| peers.contains(peer)).count();
+    (has_heard && cx.complete_quorum(epoch, peers.iter().copied()))
         || (quorum::is_large(epoch)
             && among >= FEWEST_CONTACTS
             && Weight::by_count(among, contacts.count()).is_quorum())

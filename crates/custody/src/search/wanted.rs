@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use swell_codec::Root;
 use swell_types::bucket::Bucket;
-use swell_types::quorum::Weight;
-use swell_types::seam::{Command, Links};
+
+use swell_types::seam::Command;
 use swell_types::{Dropped, Event, PeerId, Time};
 
 use crate::cx::Cx;
@@ -97,11 +97,11 @@ impl Wanted {
     }
 
     /// True if most contacts look for this root.
-    pub fn is_common(&self, root: Root, links: &Links) -> bool {
-        let contacts = links::sources(links).filter(|link| link.is_contact);
-        let askers = contacts.clone().filter_map(|link| self.askers.get(&link.peer));
-        let seeking = askers.filter(|asker| asker.questions.contains_key(&root));
-        Weight::by_count(seeking.count(), contacts.count()).is_majority()
+    pub fn is_common(&self, cx: &Cx, root: Root) -> bool {
+        let seeks = |peer: &PeerId| {
+            self.askers.get(peer).is_some_and(|it| it.questions.contains_key(&root))
+        };
+        cx.share_of_contacts(seeks).is_majority()
     }
 
     /// Tells the chain of the next roots that this node still `lacks`.

@@ -1,8 +1,8 @@
 //! What peers have said of their slots, validator sets and settings, and what follows from it.
 //!
 //! A validator polls its [`peers`] for as long as it runs, and [`tally`] weighs their answers by stake.
-//! A follower polls its [`upstreams`], which pass on a validator's conclusions. Both produce the same
-//! [`Conclusions`], so no other module knows the difference.
+//! A follower polls its [`upstreams`], which pass on a validator's view. Both produce the same
+//! [`View`], so no other module knows the difference.
 
 mod peers;
 mod relay;
@@ -50,23 +50,53 @@ pub struct Local {
 
 /// What follows from all that peers have said.
 #[derive(Clone, Copy, Debug, Default)]
-struct Conclusions {
+pub struct View {
     /// True if enough peers have answered, and they support this node's slot and validator set.
     is_supported: bool,
-    is_partitioned: bool,
-    /// True if no validator admits this node any more.
-    has_left: bool,
+    /// True if a block could be certified without this node hearing of it. A follower is partitioned
+    /// while no upstream knows all the retained headers.
+    pub is_partitioned: bool,
+    /// True if no validator admits this node any more, so that it hears of no block.
+    pub has_left: bool,
     /// A slot that an honest peer is in by now. This node is behind if that is beyond its live slots.
     latest: Slot,
-    /// A slot that an honest peer has named. Blocks may expire by it.
-    proven: Slot,
+    /// A slot that over a third of the stake is in, or has passed. Blocks may expire by it.
+    pub proven: Slot,
     /// The earliest slot that any peer may be in by now.
-    least: Option<Slot>,
-    /// Slots before this one have had the promised time.
-    aged: Slot,
-    rosters: RosterStatus,
+    pub least: Option<Slot>,
+    /// Slots before this one have had the promised time. A young process learns that from its peers.
+    pub aged: Slot,
+    /// How the peers' validator sets and settings compare with this node's.
+    pub rosters: RosterStatus,
     confirmed_epoch: Option<Slot>,
-    poll: Option<Poll>,
+    /// The latest poll that a quorum (or a large set's sample, or a follower's upstream) has answered.
+    pub poll: Option<Poll>,
+}
+
+impl View {
+    /// True if enough peers have answered since the start, and this node is neither behind nor outvoted.
+    pub fn is_caught_up(&self, members: &Membership) -> bool {
+        self.is_supported
+            && !self.is_outvoted()
+            && !self.is_behind(members)
+            && !members.current_epoch().ends_before(members.slot())
+    }
+
+    /// True if validators with over a third of the stake, or all connected upstreams, are beyond the live slots.
+    pub fn is_behind(&self, members: &Membership) -> bool {
+        self.latest > *members.live_slots().end()
+    }
+
+    fn is_outvoted(&self) -> bool {
+        self.rosters.outvoted || self.rosters.outvoted_on_settings
+    }
+
+    /// What the live path and the signer need to know of this view.
+    pub fn standing(&self, members: &Membership) -> Standing {
+        let (is_behind, is_outvoted) = (self.is_behind(members), self.rosters.outvoted);
+        let confirmed_epoch = self.confirmed_epoch.filter(|_| is_behind || is_outvoted);
+        Standing { is_behind, is_outvoted, confirmed_epoch }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -75,9 +105,9 @@ enum Source {
     Upstreams(Box<Upstreams>),
 }
 
-/// One node's view of its network.
+/// Keeps one node's [`View`] up to date, and passes it on to followers.
 #[derive(Clone, Debug)]
-pub struct View {
+pub struct Monitor {
     /// This node's own setup, as last sent to its links.
     setup: Setup,
     source: Source,
@@ -87,85 +117,14 @@ pub struct View {
     follower_awaits_poll: Option<Time>,
 }
 
-impl View {
-    pub(crate) fn new(config: &Config, members: &Membership, now: Time) -> Self {
+impl Monitor {
+    pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         let setup = setup::of(config, members);
         let source = match config.upstreams.len() {
-            0 => Source::Peers(Box::new(Peers::new(config, members, &setup, now))),
+            0 => Source::Peers(Box::new(Peers::new(members, now))),
             count => Source::Upstreams(Box::new(Upstreams::new(count, members.key()))),
         };
         Self { setup, source, summary: Summary::default(), follower_awaits_poll: None }
-    }
-
-    fn conclusions(&self) -> &Conclusions {
-        match &self.source {
-            Source::Peers(peers) => &peers.conclusions,
-            Source::Upstreams(upstreams) => &upstreams.conclusions,
-        }
-    }
-
-    /// True if enough peers have answered since the start, and this node is neither behind nor outvoted.
-    pub fn is_caught_up(&self, members: &Membership) -> bool {
-        let Conclusions { is_supported, rosters, .. } = *self.conclusions();
-        is_supported
-            && !rosters.outvoted
-            && !rosters.outvoted_on_settings
-            && !self.is_behind(members)
-            && !members.current_epoch().ends_before(members.slot())
-    }
-
-    /// True if validators with over a third of the stake, or all connected upstreams, are beyond the live slots.
-    pub fn is_behind(&self, members: &Membership) -> bool {
-        self.conclusions().latest > *members.live_slots().end()
-    }
-
-    /// True if a block could be certified without this node hearing of it. A follower is partitioned
-    /// while no upstream knows all the retained headers.
-    pub fn is_partitioned(&self) -> bool {
-        self.conclusions().is_partitioned
-    }
-
-    /// True if no validator admits this node any more, so that it hears of no block.
-    pub fn has_left(&self) -> bool {
-        self.conclusions().has_left
-    }
-
-    /// A slot that over a third of the stake is in, or has passed.
-    pub fn proven_slot(&self) -> Slot {
-        self.conclusions().proven
-    }
-
-    /// The later of this node's slot and the current slot of over a third of the stake.
-    pub fn frontier(&self, members: &Membership) -> Slot {
-        members.slot().max(self.proven_slot())
-    }
-
-    /// The earliest current slot that any peer has lately named, or this node's own.
-    pub fn least_slot(&self, members: &Membership) -> Slot {
-        self.conclusions().least.unwrap_or(Slot::MAX).min(members.slot())
-    }
-
-    /// Slots before this one have had the promised time. A young process learns that from its peers.
-    pub fn aged_slot(&self) -> Slot {
-        self.conclusions().aged
-    }
-
-    /// The latest poll that a quorum (or a large set's sample, or a follower's upstream) has answered.
-    pub fn last_poll(&self) -> Option<Poll> {
-        self.conclusions().poll
-    }
-
-    /// How the peers' validator sets and settings compare with this node's.
-    pub fn rosters(&self) -> RosterStatus {
-        self.conclusions().rosters
-    }
-
-    /// What the live path and the signer need to know of this view.
-    pub fn standing(&self, members: &Membership) -> Standing {
-        let (is_behind, is_outvoted) = (self.is_behind(members), self.rosters().outvoted);
-        let confirmed_epoch =
-            self.conclusions().confirmed_epoch.filter(|_| is_behind || is_outvoted);
-        Standing { is_behind, is_outvoted, confirmed_epoch }
     }
 
     /// The first slot of each peer's current validator set.
@@ -177,8 +136,8 @@ impl View {
     }
 
     /// Takes a tick, a change of links, or a message.
-    pub(crate) fn on_report(&mut self, cx: &mut Cx, mut local: Local, report: &Report) {
-        let answered = self.last_poll().map(|poll| poll.asked_at);
+    pub fn on_report(&mut self, cx: &mut Cx, mut local: Local, report: &Report) {
+        let answered = cx.view.poll.map(|poll| poll.asked_at);
         self.follower_awaits_poll.take_if(|since| answered >= Some(*since));
         let waits = local.awaits_poll.filter(|&since| answered < Some(since));
         local.awaits_poll = waits.into_iter().chain(self.follower_awaits_poll).min();
@@ -204,14 +163,14 @@ impl View {
     }
 
     /// A header from beyond the live slots suggests that this node is behind.
-    pub(crate) fn on_future_header(&mut self) {
+    pub fn on_future_header(&mut self) {
         if let Source::Peers(peers) = &mut self.source {
             peers.poll_soon(1);
         }
     }
 
     /// The slot, a proposer or a validator set has changed.
-    pub(crate) fn on_chain(&mut self, cx: &mut Cx, local: Local) {
+    pub fn on_chain(&mut self, cx: &mut Cx, local: Local) {
         let setup = setup::of(cx.config, cx.members);
         let has_new_setup = setup != self.setup;
         if has_new_setup {
@@ -228,22 +187,20 @@ impl View {
     }
 
     fn summarise(&self, cx: &Cx, local: Local) -> Summary {
-        let conclusions = self.conclusions();
+        let view = cx.view;
         // The age is rounded up, so that a poll never seems newer to a follower than it is.
         let with_age = |it: Poll| ((cx.now - it.asked_at).as_millis() as u64 + 1, it.reached);
         let mut summary = Summary {
             slot: cx.members.slot(),
-            is_caught_up: self.is_caught_up(cx.members) && !conclusions.has_left,
-            lacks_headers: !local.knows_headers || conclusions.is_partitioned,
-            proven: conclusions.proven,
-            aged: conclusions.aged,
-            poll: conclusions.poll.map(with_age),
+            is_caught_up: view.is_caught_up(cx.members) && !view.has_left,
+            lacks_headers: !local.knows_headers || view.is_partitioned,
+            proven: view.proven,
+            aged: view.aged,
+            poll: view.poll.map(with_age),
             path: Default::default(),
         };
         match &self.source {
-            Source::Peers(_) if quorum::is_own(cx.members) => {
-                summary.proven = self.frontier(cx.members);
-            }
+            Source::Peers(_) if quorum::is_own(cx.members) => summary.proven = cx.frontier(),
             Source::Peers(_) => {}
             Source::Upstreams(upstreams) => upstreams.pass_on(&mut summary),
         }

@@ -8,17 +8,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::SliceRandom;
-use swell_types::quorum::{self, Quorum, Weight};
-use swell_types::seam::{Command, Links, Report};
+use rand::seq::{IteratorRandom, SliceRandom};
+use swell_types::quorum::{self};
+use swell_types::seam::{Command, Report};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, PeerState, Setup, Statement};
-use swell_types::{Config, Membership, Offence, PeerId, Signature, Slot, Time};
+use swell_types::{Membership, PeerId, Slot, Time};
 
 use super::relay::{self, Relay};
 use super::survey::{Pace, Survey};
-use super::tally::{Answer, Dissent, Record, Tally, count_others};
-use super::{Conclusions, Local, POLL_GAP, setup};
+use super::tally::{Answer, Dissent, Record, Tally};
+use super::{Local, POLL_GAP, View, setup};
 use crate::cx::Cx;
 use crate::links;
 
@@ -49,21 +49,23 @@ struct Question {
     relay: Option<PeerId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Start {
     /// Nobody has answered.
+    #[default]
     Unheard,
     /// The node waits for a quorum until this time.
     Waiting(Time),
     Over,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Peers {
     /// There is one record and one question for each admitted validator at most.
     records: BTreeMap<PeerId, Record>,
     questions: BTreeMap<PeerId, Question>,
-    quorum: Quorum,
+    /// The fingerprint of the set that is being surveyed.
+    surveyed: u64,
     survey: Survey,
     relay: Relay,
     start: Start,
@@ -75,42 +77,13 @@ pub struct Peers {
     extra_polls: usize,
     /// The conclusions are worked out again at the first tick from this time on.
     review_at: Time,
-    pub(super) conclusions: Conclusions,
 }
 
 impl Peers {
-    pub fn new(config: &Config, members: &Membership, setup: &Setup, now: Time) -> Self {
-        let is_alone = count_others(members.current_epoch(), members) == 0;
-        let mut peers = Self {
-            records: BTreeMap::new(),
-            questions: BTreeMap::new(),
-            quorum: Quorum::new(&config.seed, members.current_epoch(), members.me()),
-            survey: Survey::default(),
-            relay: Relay::default(),
-            start: if is_alone { Start::Waiting(now + START_PATIENCE) } else { Start::Unheard },
-            dissent: Dissent::None,
-            slot: members.slot(),
-            idle_poll_at: now + POLL_GAP,
-            extra_polls: 0,
-            review_at: now,
-            conclusions: Conclusions::default(),
-        };
-        let links = &Links::default();
-        let (records, quorum) = (&peers.records, &peers.quorum);
-        let (has_started, has_surveyed) = (is_alone, false);
-        peers.conclusions = Tally {
-            now,
-            config,
-            members,
-            links,
-            setup,
-            records,
-            quorum,
-            has_started,
-            has_surveyed,
-        }
-        .conclude(Local::default());
-        peers
+    pub fn new(members: &Membership, now: Time) -> Self {
+        let is_alone = members.count_others(members.current_epoch()) == 0;
+        let start = if is_alone { Start::Waiting(now + START_PATIENCE) } else { Start::Unheard };
+        Self { start, slot: members.slot(), idle_poll_at: now + POLL_GAP, ..Self::default() }
     }
 
     pub fn setups(&self) -> impl Iterator<Item = &Setup> {
@@ -180,9 +153,19 @@ impl Peers {
             Lookup::Status { nonce: Some(nonce), state } => {
                 return self.on_answer(cx, peer, nonce, state);
             }
-            Lookup::Status { nonce: None, state } => return self.on_flags(peer, state),
+            Lookup::Status { nonce: None, state } => return self.on_flags(cx, peer, state),
             Lookup::Signed { ref statement, signature } if statement.asker == cx.members.key() => {
-                return self.on_signed(cx, peer, statement, signature);
+                let Statement { signer, nonce, state, .. } = **statement;
+                let Some(signer) = cx.members.find(&signer) else { return false };
+                let question = self.questions.get_mut(&signer);
+                let awaited = question.filter(|it| it.open.is_some_and(|open| open.0 == nonce));
+                if let Some(question) = awaited
+                    && relay::check(cx, peer, statement, signature)
+                {
+                    question.relay = Some(peer);
+                    self.records.entry(signer).or_default().setup = Some(statement.setup.clone());
+                    return self.on_answer(cx, signer, nonce, state);
+                }
             }
             Lookup::Signed { ref statement, signature } => {
                 self.relay.on_answer(cx, peer, statement, signature)
@@ -205,20 +188,10 @@ impl Peers {
     }
 
     fn state(&self, cx: &Cx, local: Local) -> PeerState {
-        let (is_outvoted, is_partitioned) = self.flags();
+        let (is_outvoted, is_partitioned) = (cx.view.is_outvoted(), cx.view.is_partitioned);
         let slot = cx.members.slot();
         let reached = local.reached.max(slot);
         PeerState { slot, reached, aged: local.aged.min(reached), is_outvoted, is_partitioned }
-    }
-
-    /// Returns whether this node is outvoted, and whether it is partitioned.
-    fn flags(&self) -> (bool, bool) {
-        let Conclusions { rosters, is_partitioned, .. } = self.conclusions;
-        (rosters.outvoted || rosters.outvoted_on_settings, is_partitioned)
-    }
-
-    fn is_awaited(&self, peer: PeerId, nonce: u64) -> bool {
-        self.questions.get(&peer).and_then(|it| it.open).is_some_and(|open| open.0 == nonce)
     }
 
     fn on_answer(&mut self, cx: &mut Cx, peer: PeerId, nonce: u64, state: PeerState) -> bool {
@@ -234,7 +207,7 @@ impl Peers {
         let answer = Answer { state, asked_at, heard_at: now, own_slot: members.slot() };
         let earlier = self.records.entry(peer).or_default().answer.replace(answer);
         let was_ahead = earlier.is_some_and(|earlier| earlier.is_ahead(now, members));
-        let is_contact = links::find(cx.links, peer).is_some_and(|link| link.is_contact);
+        let is_contact = cx.link(peer).is_some_and(|link| link.is_contact);
         if was_ahead != answer.is_ahead(now, members) {
             // Anybody can dial in again and again, so only a contact's answer has more polled at once.
             if is_contact { self.poll_links(cx, 2) } else { self.poll_soon(2) }
@@ -243,11 +216,10 @@ impl Peers {
     }
 
     /// Takes a status that was sent unasked. Only its flags count.
-    fn on_flags(&mut self, peer: PeerId, state: PeerState) -> bool {
-        let is_outvoted = self.flags().0;
+    fn on_flags(&mut self, cx: &Cx, peer: PeerId, state: PeerState) -> bool {
         let answer = self.records.get_mut(&peer).and_then(|record| record.answer.as_mut());
         let Some(Answer { state: known, .. }) = answer else { return false };
-        if is_outvoted && known.is_outvoted && !state.is_outvoted {
+        if cx.view.is_outvoted() && known.is_outvoted && !state.is_outvoted {
             // Those who outvoted the link have come round.
             self.survey.rewind();
         }
@@ -255,34 +227,14 @@ impl Peers {
         true
     }
 
-    fn on_signed(
-        &mut self,
-        cx: &mut Cx,
-        relay: PeerId,
-        statement: &Statement,
-        signature: Signature,
-    ) -> bool {
-        let signer = relay::find(cx.members, &statement.signer);
-        let Some(signer) = signer.filter(|&it| self.is_awaited(it, statement.nonce)) else {
-            return false;
-        };
-        if !statement.signer.signed(&statement.signed_bytes(&cx.config.chain), &signature) {
-            cx.command(Command::Ban(relay, Offence::Malformed));
-            return false;
-        }
-        self.questions.entry(signer).and_modify(|question| question.relay = Some(relay));
-        self.records.entry(signer).or_default().setup = Some(statement.setup.clone());
-        self.on_answer(cx, signer, statement.nonce, statement.state)
-    }
-
     fn on_tick(&mut self, cx: &mut Cx, local: Local, setup: &Setup) {
         let (now, members) = (cx.now, cx.members);
         let seems_behind = self.tally(cx, setup).are_most_contacts_ahead();
-        let can_tell = !seems_behind && links::sources(cx.links).next().is_some();
+        let can_tell = !seems_behind && cx.sources().next().is_some();
         self.records.retain(|&peer, record| {
             let is_stale =
                 |it: Answer| now - it.heard_at > AHEAD_MEMORY && it.is_ahead(now, members);
-            let is_gone = || links::find(cx.links, peer).is_none();
+            let is_gone = || cx.link(peer).is_none();
             members.admits(peer) && !(can_tell && record.answer.is_some_and(is_stale) && is_gone())
         });
         self.questions.retain(|&peer, _| members.admits(peer));
@@ -291,11 +243,11 @@ impl Peers {
             self.review(cx, local, setup);
         }
 
-        let is_behind = self.conclusions.latest > *members.live_slots().end();
+        let is_behind = cx.view.is_behind(members);
         let needs_proof = seems_behind && !is_behind;
         if needs_proof {
             self.poll_soon(MAX_POLLS / 4);
-        } else if is_behind || !self.conclusions.is_supported || local.awaits_poll.is_some() {
+        } else if is_behind || !cx.view.is_supported || local.awaits_poll.is_some() {
             self.poll_soon(HURRIED_POLLS);
         } else if now >= self.idle_poll_at {
             self.idle_poll_at = now + POLL_GAP;
@@ -310,14 +262,13 @@ impl Peers {
 
     /// How fast to reach the validators that are not linked, if at all.
     fn survey_pace(&self, cx: &Cx, local: Local, needs_proof: bool) -> Option<Pace> {
-        let epoch = self.quorum.epoch();
+        let epoch = cx.quorum.epoch();
         let is_large = quorum::is_large(epoch);
         let are_links_too_few = |since: Time| {
-            let linked = links::sources(cx.links).map(|link| link.peer).chain(cx.members.me());
-            !Weight::of(epoch, linked).is_quorum() || cx.now - since > LINKS_PATIENCE
+            !cx.complete_quorum(epoch, cx.live_peers()) || cx.now - since > LINKS_PATIENCE
         };
         let is_in_doubt = self.dissent > if is_large { Dissent::Some } else { Dissent::None };
-        let is_outvoted = self.flags().0;
+        let is_outvoted = cx.view.is_outvoted();
         if needs_proof || (is_in_doubt && !self.survey.is_complete()) || (is_outvoted && !is_large)
         {
             Some(Pace::Fast)
@@ -330,11 +281,10 @@ impl Peers {
     }
 
     fn survey(&mut self, cx: &mut Cx, setup: &Setup, pace: Pace) {
-        let (epoch, members, snapshot) = (self.quorum.epoch().clone(), cx.members, cx.links);
-        let is_due =
-            |peer| epoch.stake(peer) > 0 && members.admits(peer) && !links::is_live(snapshot, peer);
-        let most = snapshot.dial_budget.max(1);
-        for peer in self.survey.next(cx.now, pace, most, self.quorum.candidates(), is_due) {
+        let (epoch, members) = (cx.quorum.epoch(), cx.members);
+        let is_due = |peer| epoch.stake(peer) > 0 && members.admits(peer) && !cx.is_live(peer);
+        let most = cx.links.dial_budget.max(1);
+        for peer in self.survey.next(cx.now, pace, most, cx.quorum.candidates(), is_due) {
             // An address that gave no answer in the last pass may lead nowhere.
             let question = self.questions.get_mut(&peer);
             let has_failed = question.as_ref().is_some_and(|question| question.open.is_some());
@@ -346,7 +296,8 @@ impl Peers {
             }
             if (members.is_hidden(peer) || has_failed)
                 && let Some(target) = members.key_of(peer)
-                && let Some(relay) = last_relay.or_else(|| links::relay_to(cx, peer))
+                && let Some(relay) = last_relay
+                    .or_else(|| cx.relays_to(peer).into_iter().choose(cx.rng).map(|it| it.peer))
             {
                 cx.send(relay, Lookup::PollVia { target, nonce });
             }
@@ -359,7 +310,7 @@ impl Peers {
         if count == 0 {
             return;
         }
-        let open = links::sources(cx.links).filter(|link| links::has_room(link));
+        let open = cx.sources().filter(|link| links::has_room(link));
         let polled = open.map(|it| (self.questions.get(&it.peer).map(|it| it.sent_at), it.peer));
         let mut due = Vec::from_iter(
             polled.filter(|(at, _)| at.is_none_or(|at| cx.now - at >= MIN_POLL_GAP)),
@@ -392,34 +343,23 @@ impl Peers {
     /// Forgets the setups that unlinked validators gave before a time. They would not say if those changed.
     fn forget_setups(&mut self, cx: &Cx, own: &Setup, before: Time) {
         self.records.retain(|&peer, record| {
-            let is_kept = links::find(cx.links, peer).is_some()
+            let is_kept = cx.link(peer).is_some()
                 || record.answer.is_some_and(|answer| answer.heard_at >= before);
             // Without its setup, the answer of a validator that differed would pass for support.
             is_kept || record.setup.take().is_none_or(|other| setup::has_same_set(own, &other))
         });
     }
 
-    fn tally<'a>(&'a self, cx: &Cx<'a>, setup: &'a Setup) -> Tally<'a> {
-        Tally {
-            now: cx.now,
-            config: cx.config,
-            members: cx.members,
-            links: cx.links,
-            setup,
-            records: &self.records,
-            quorum: &self.quorum,
-            has_started: self.start == Start::Over,
-            has_surveyed: self.survey.is_complete(),
-        }
+    fn tally<'a>(&'a self, cx: &'a Cx, setup: &'a Setup) -> Tally<'a> {
+        let (has_started, has_surveyed) = (self.start == Start::Over, self.survey.is_complete());
+        Tally { env: cx, setup, records: &self.records, has_started, has_surveyed }
     }
 
     fn review(&mut self, cx: &mut Cx, local: Local, setup: &Setup) {
         let members = cx.members;
         self.review_at = cx.now + POLL_GAP;
-        let frontier = members.slot().max(self.conclusions.proven);
-        let in_force = members.epoch_of(frontier).unwrap_or(members.current_epoch());
-        if in_force.fingerprint() != self.quorum.epoch().fingerprint() {
-            self.quorum = Quorum::new(&cx.config.seed, in_force, members.me());
+        let in_force = cx.quorum.epoch().fingerprint();
+        if std::mem::replace(&mut self.surveyed, in_force) != in_force {
             self.survey.restart();
         }
         let dissent = self.tally(cx, setup).dissent();
@@ -439,19 +379,18 @@ impl Peers {
         }
         let has_started = is_confirmed || self.start == Start::Over;
         let mut new = Tally { has_started, ..self.tally(cx, setup) }.conclude(local);
-        let asked_at = |it: &Conclusions| it.poll.map(|poll| poll.asked_at);
-        if asked_at(&new) < asked_at(&self.conclusions) {
-            new.poll = self.conclusions.poll;
+        let asked_at = |it: &View| it.poll.map(|poll| poll.asked_at);
+        if asked_at(&new) < asked_at(&cx.view) {
+            new.poll = cx.view.poll;
         } else if dissent == Dissent::None && local.awaits_poll <= asked_at(&new) {
             // The next poll needs the start of the sample again.
             self.survey.rewind();
         }
-        let (was_outvoted, was_partitioned) = self.flags();
-        self.conclusions = new;
+        let old = std::mem::replace(&mut cx.env.view, new);
         let state = self.state(cx, local);
-        for link in links::sources(cx.links).filter(|link| links::has_room(link)) {
-            if state.is_outvoted != was_outvoted
-                || (state.is_partitioned != was_partitioned && members.is_hidden(link.peer))
+        for link in cx.sources().filter(|link| links::has_room(link)) {
+            if state.is_outvoted != old.is_outvoted()
+                || (state.is_partitioned != old.is_partitioned && members.is_hidden(link.peer))
             {
                 cx.send(link.peer, Lookup::Status { nonce: None, state });
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swell_types::seam::Command;
 use swell_types::wire::lookup::{Lookup, Statement};
-use swell_types::{Dropped, Membership, Offence, PeerId, PublicKey, Signature, Time};
+use swell_types::{Dropped, Offence, PeerId, PublicKey, Signature, Time};
 
 use crate::cx::Cx;
 use crate::links;
@@ -29,9 +29,13 @@ pub struct Relay {
     forwarded: BTreeMap<(PeerId, PeerId), Forwarded>,
 }
 
-/// The admitted validator that has this key.
-pub fn find(members: &Membership, key: &PublicKey) -> Option<PeerId> {
-    members.epochs().iter().find_map(|epoch| epoch.find(key))
+/// True if a statement has its signer's signature. Otherwise it bans the peer that has sent it.
+pub fn check(cx: &mut Cx, from: PeerId, statement: &Statement, signature: Signature) -> bool {
+    let is_signed = statement.signer.signed(&statement.signed_bytes(&cx.config.chain), &signature);
+    if !is_signed {
+        cx.command(Command::Ban(from, Offence::Malformed));
+    }
+    is_signed
 }
 
 impl Relay {
@@ -40,7 +44,7 @@ impl Relay {
     }
 
     pub fn on_poll(&mut self, cx: &mut Cx, from: PeerId, target: PublicKey, nonce: u64) {
-        let link = find(cx.members, &target).and_then(|peer| links::find(cx.links, peer));
+        let link = cx.members.find(&target).and_then(|peer| cx.link(peer));
         let (Some(link), Some(asker)) = (link, cx.members.key_of(from)) else { return };
         let theirs = self.forwarded.range((from, PeerId(0))..=(from, PeerId(u32::MAX)));
         if theirs.count() >= MAX_PER_ASKER
@@ -61,16 +65,12 @@ impl Relay {
         statement: &Statement,
         signature: Signature,
     ) {
-        let Some(asker) = find(cx.members, &statement.asker) else { return };
+        let Some(asker) = cx.members.find(&statement.asker) else { return };
         let poll = self.forwarded.get_mut(&(asker, from));
-        if poll.is_none_or(|poll| std::mem::replace(&mut poll.is_answered, true)) {
-            return;
-        }
-        match statement.signer.signed(&statement.signed_bytes(&cx.config.chain), &signature) {
-            true => {
-                cx.send(asker, Lookup::Signed { statement: Box::new(statement.clone()), signature })
-            }
-            false => cx.command(Command::Ban(from, Offence::Malformed)),
+        if poll.is_some_and(|poll| !std::mem::replace(&mut poll.is_answered, true))
+            && check(cx, from, statement, signature)
+        {
+            cx.send(asker, Lookup::Signed { statement: Box::new(statement.clone()), signature });
         }
     }
 }

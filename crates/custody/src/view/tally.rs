@@ -5,14 +5,15 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Deref;
 
-use swell_types::quorum::{self, Quorum, Weight};
-use swell_types::seam::Links;
+use swell_types::quorum::{self, Weight};
+
 use swell_types::wire::lookup::{PeerState, Setup};
-use swell_types::{Config, Epoch, Membership, PeerId, RosterStatus, Slot, Time};
+use swell_types::{Epoch, Membership, PeerId, RosterStatus, Slot, Time};
 
-use super::{Conclusions, Local, Poll, setup};
-use crate::links;
+use super::{Local, Poll, View, setup};
+use crate::cx::Env;
 
 /// A member of a large set is partitioned if it has fewer live links than this.
 const FEWEST_LINKS: usize = 8;
@@ -67,34 +68,29 @@ pub enum Dissent {
 
 /// All that the conclusions depend on.
 pub struct Tally<'a> {
-    pub now: Time,
-    pub config: &'a Config,
-    pub members: &'a Membership,
-    pub links: &'a Links,
+    pub env: &'a Env<'a>,
     pub setup: &'a Setup,
     pub records: &'a BTreeMap<PeerId, Record>,
-    /// The quorum test of the set that is in force at the frontier.
-    pub quorum: &'a Quorum,
+
     /// True once the node has stopped waiting for the first answers.
     pub has_started: bool,
     /// True once every validator has been tried since the dissent began.
     pub has_surveyed: bool,
 }
 
-/// The number of an epoch's validators other than this node.
-pub fn count_others(epoch: &Epoch, members: &Membership) -> usize {
-    epoch.roster().validators().len() - usize::from(is_member(epoch, members))
-}
+impl<'a> Deref for Tally<'a> {
+    type Target = Env<'a>;
 
-fn is_member(epoch: &Epoch, members: &Membership) -> bool {
-    members.me().is_some_and(|me| epoch.validator(me).is_some())
+    fn deref(&self) -> &Env<'a> {
+        self.env
+    }
 }
 
 impl Tally<'_> {
-    pub fn conclude(&self, local: Local) -> Conclusions {
+    pub fn conclude(&self, local: Local) -> View {
         let (now, members) = (self.now, self.members);
         let rosters = self.rosters();
-        Conclusions {
+        View {
             is_supported: self.has_started && self.is_supported(),
             is_partitioned: self.is_partitioned(),
             has_left: self.has_left(),
@@ -157,10 +153,10 @@ impl Tally<'_> {
     pub fn is_confirmed(&self) -> bool {
         let is_confirmed_by = |epoch: &Epoch| {
             let agreeing = self.those(epoch, |record| self.agrees(record));
-            count_others(epoch, self.members) == 0
+            self.members.count_others(epoch) == 0
                 || (!agreeing.is_empty() && self.are_quorum(epoch, &agreeing))
         };
-        match count_others(self.epoch(), self.members) {
+        match self.members.count_others(self.epoch()) {
             0 => self.later_than(self.epoch()).all(is_confirmed_by),
             _ => is_confirmed_by(self.epoch()),
         }
@@ -177,8 +173,8 @@ impl Tally<'_> {
         let (ayes, noes) = (self.those(epoch, supports), self.those(epoch, opposes));
         let is_outweighed = if quorum::is_large(epoch) {
             // One rich liar could outweigh all of a node's contacts, so they are counted.
-            self.count_contacts(&noes) > self.count_contacts(&ayes)
-                && !self.are_quorum(epoch, &ayes)
+            let share = |peers: &[PeerId]| self.share_of_contacts(|peer| peers.contains(peer));
+            share(&noes).exceeds(share(&ayes)) && !self.are_quorum(epoch, &ayes)
         } else {
             // This node's own stake says nothing of whether its slot is right.
             let ahead = Weight::of(epoch, self.those(epoch, |it| opposes(it) && self.is_ahead(it)));
@@ -186,19 +182,12 @@ impl Tally<'_> {
             Weight::of(epoch, noes).exceeds(self.with_own(epoch, &ayes))
                 || (ahead.exceeds(theirs) && !self.are_quorum(epoch, &ayes))
         };
-        count_others(epoch, self.members) == 0
+        self.members.count_others(epoch) == 0
             || (self.records.values().any(supports) && !is_outweighed)
     }
 
-    fn count_contacts(&self, peers: &[PeerId]) -> usize {
-        let links = peers.iter().filter_map(|&peer| links::find(self.links, peer));
-        links.filter(|link| link.is_live && link.is_contact).count()
-    }
-
     fn are_most_contacts(&self, test: impl Fn(&Record) -> bool) -> bool {
-        let contacts = links::sources(self.links).filter(|link| link.is_contact);
-        let some = contacts.clone().filter(|it| self.records.get(&it.peer).is_some_and(&test));
-        Weight::by_count(some.count(), contacts.count()).is_majority()
+        self.share_of_contacts(|peer| self.records.get(peer).is_some_and(&test)).is_majority()
     }
 
     pub fn are_most_contacts_ahead(&self) -> bool {
@@ -210,7 +199,7 @@ impl Tally<'_> {
             record.setup.as_ref().is_some_and(|other| !setup::is_compatible(self.setup, other))
         };
         let warns = |it: &Record| differs(it) || it.answer.is_some_and(|it| it.state.is_outvoted);
-        let counts = |peer| self.epoch().stake(peer) > 0 && links::find(self.links, peer).is_some();
+        let counts = |peer| self.epoch().stake(peer) > 0 && self.link(peer).is_some();
         if !self.those(self.epoch(), warns).into_iter().any(counts) {
             Dissent::None
         } else if self.are_most_contacts(differs) {
@@ -246,7 +235,7 @@ impl Tally<'_> {
     /// The greatest slot that an honest peer has named. Where this node has most of the stake itself, two
     /// thirds of the others will do, by number and by stake.
     fn honest_max(&self, epoch: &Epoch, slot: impl Fn(&Answer) -> Slot) -> Slot {
-        let others = count_others(epoch, self.members);
+        let others = self.members.count_others(epoch);
         let include_honest = |peers: &[PeerId]| {
             let weight = Weight::of(epoch, peers.iter().copied());
             weight.includes_honest()
@@ -265,7 +254,7 @@ impl Tally<'_> {
         let is_current_heard =
             !level.is_empty() && self.with_own(current, &level).includes_honest();
         let may_have_left =
-            !is_current_heard && (self.has_started || count_others(current, self.members) == 0);
+            !is_current_heard && (self.has_started || self.members.count_others(current) == 0);
         let begun = self.later_than(current).filter(|_| may_have_left).filter(|epoch| {
             // Until its chain tells it the slot, a joiner is in its set's first slot.
             let first = epoch.first_slot().saturating_add((!self.members.follows_clock()).into());
@@ -297,15 +286,11 @@ impl Tally<'_> {
             None => Slot::MAX,
         };
         // This node's clock may be the wrong one, so no slot is aged that an honest peer's clock retains.
-        let linked = self.answers().filter(|it| members.follows_clock() && self.is_linked(it.0));
+        let linked = self.answers().filter(|it| members.follows_clock() && self.is_live(it.0));
         let clocks = linked.map(|(peer, it)| (peer, Reverse(it.likely_slot_now(now, members))));
         quorum::honest_max(self.epoch(), clocks).map_or(aged, |Reverse(slot)| {
             aged.min(calendar.oldest_for_clients(calendar.after(slot, calendar.leeway)))
         })
-    }
-
-    fn is_linked(&self, peer: PeerId) -> bool {
-        links::is_live(self.links, peer)
     }
 
     fn rosters(&self) -> RosterStatus {
@@ -373,7 +358,7 @@ impl Tally<'_> {
         for epoch in self.later_than(in_force) {
             let by_set = answered_at(epoch, &|peers| self.with_own(epoch, peers).includes_honest());
             // A set that has this node links to it as soon as it runs. A large one is heard through any link.
-            let is_any_enough = is_member(epoch, members) || quorum::is_large(epoch);
+            let is_any_enough = epoch.find(&members.key()).is_some() || quorum::is_large(epoch);
             let by_any = self.answers().map(|it| it.1.asked_at).max().filter(|_| is_any_enough);
             asked_at = asked_at.min(by_set.max(by_any));
         }
@@ -382,9 +367,9 @@ impl Tally<'_> {
 
     fn is_partitioned(&self) -> bool {
         let (epoch, members) = (self.epoch(), self.members);
-        let live = links::sources(self.links).count();
+        let live = self.sources().count();
         if live == 0 || members.is_outside() {
-            return live == 0 && count_others(epoch, members) > 0;
+            return live == 0 && members.count_others(epoch) > 0;
         }
         let is_behind_nat = members.me().is_some_and(|me| members.is_hidden(me));
         let linkable = quorum::validators(epoch).filter(|&peer| {
@@ -393,11 +378,11 @@ impl Tally<'_> {
         if quorum::is_large(epoch) {
             return 3 * live < linkable.take(3 * FEWEST_LINKS).count();
         }
-        let (linked, lacked): (Vec<_>, Vec<_>) = linkable.partition(|&peer| self.is_linked(peer));
+        let (linked, lacked): (Vec<_>, Vec<_>) = linkable.partition(|&peer| self.is_live(peer));
         // A node behind NAT cannot see on which side the others behind NAT are, but its links can.
         let mut cut_off =
             self.those(epoch, |it| it.answer.is_some_and(|it| it.state.is_partitioned));
-        cut_off.retain(|&peer| self.is_linked(peer));
+        cut_off.retain(|&peer| self.is_live(peer));
         let are_links_cut_off =
             !lacked.is_empty() && Weight::by_count(cut_off.len(), linked.len()).is_majority();
         let (linked, lacked) = (Weight::of(epoch, linked), Weight::of(epoch, lacked));
@@ -407,7 +392,7 @@ impl Tally<'_> {
     /// Leavers may keep an outrun set in use among themselves for longer than the current set does.
     fn has_left(&self) -> bool {
         // A dial that is refused can seem to succeed, but it never has a round trip.
-        let mut answering = links::sources(self.links).filter(|link| link.rtt.is_some());
+        let mut answering = self.sources().filter(|link| link.rtt.is_some());
         self.members.has_left()
             || (self.members.has_only_outrun_epochs()
                 && !answering.any(|link| self.epoch().validator(link.peer).is_some()))

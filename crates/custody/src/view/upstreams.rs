@@ -10,7 +10,7 @@ use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, MAX_PATH, Setup, Summary};
 use swell_types::{PeerId, PublicKey, Slot, Time};
 
-use super::{Conclusions, Local, POLL_GAP, Poll, setup};
+use super::{Local, POLL_GAP, Poll, setup};
 use crate::cx::Cx;
 use crate::links;
 
@@ -34,7 +34,6 @@ pub struct Upstreams {
     mark: [u8; 8],
     /// The position of the upstream whose summary is passed on.
     best: Option<usize>,
-    pub(super) conclusions: Conclusions,
 }
 
 impl Upstreams {
@@ -43,7 +42,6 @@ impl Upstreams {
             upstreams: vec![Upstream::default(); count],
             mark: *key.0.first_chunk().expect("it has 32"),
             best: None,
-            conclusions: Conclusions { is_partitioned: true, ..Conclusions::default() },
         }
     }
 
@@ -60,7 +58,7 @@ impl Upstreams {
                 }
             }
             Report::Tick(_) => {
-                for link in links::sources(cx.links).filter(|link| links::has_room(link)) {
+                for link in cx.sources().filter(|link| links::has_room(link)) {
                     self.poll(cx, local, link.peer, POLL_GAP);
                 }
             }
@@ -108,11 +106,11 @@ impl Upstreams {
     }
 
     /// Silence changes no conclusion, except that the node is then partitioned.
-    pub fn review(&mut self, cx: &Cx, local: Local, own: &Setup) {
+    pub fn review(&mut self, cx: &mut Cx, local: Local, own: &Setup) {
         let last_live = *cx.members.live_slots().end();
         let heard = self.upstreams.iter().enumerate().filter_map(|(at, upstream)| {
             let summary = upstream.summary.as_ref();
-            let summary = summary.filter(|_| links::is_live(cx.links, PeerId(at as u32)))?;
+            let summary = summary.filter(|_| cx.is_live(PeerId(at as u32)))?;
             let is_compatible = setup::is_compatible(own, upstream.setup.as_ref()?);
             Some((at, summary, is_compatible && summary.is_caught_up))
         });
@@ -122,7 +120,7 @@ impl Upstreams {
             heard.iter().min_by_key(|it| (!supports(it), it.1.lacks_headers, it.1.path.0.len()));
         self.best = best.map(|it| it.0);
 
-        let mut new = self.conclusions;
+        let mut new = cx.view;
         new.is_partitioned = !best.is_some_and(|it| supports(it) && !it.1.lacks_headers);
         if let Some(least) = heard.iter().map(|it| it.1.slot).min() {
             (new.latest, new.least) = (least, Some(least));
@@ -144,7 +142,8 @@ impl Upstreams {
             0 => (new.rosters.outvoted, new.rosters.outvoted_on_settings),
             all => (rosters.differing == all, !self.setups().any(|it| setup::accepts(own, it))),
         };
-        self.conclusions = Conclusions { rosters, ..new };
+        new.rosters = rosters;
+        cx.env.view = new;
     }
 
     /// Makes this node's summary rest on that of its best upstream alone.

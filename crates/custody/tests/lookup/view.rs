@@ -13,8 +13,8 @@ fn a_node_catches_up_at_once_with_a_quorum_later_with_fewer_and_never_alone() {
         assert_eq!(net.is_caught_up(0), at_once, "{up} are up");
         net.run(4.0);
         assert_eq!(net.is_caught_up(0), later, "{up} are up");
-        assert_eq!(net.view(0).last_poll().is_some(), at_once, "{up} are up");
-        assert_eq!(net.view(0).is_partitioned(), !at_once, "{up} are up");
+        assert_eq!(net.view(0).poll.is_some(), at_once, "{up} are up");
+        assert_eq!(net.view(0).is_partitioned, !at_once, "{up} are up");
     }
 }
 
@@ -25,10 +25,10 @@ fn over_a_third_of_the_stake_shows_a_node_that_it_is_behind_and_a_third_does_not
         net.run(4.0);
         net.advance(0..count / 3, 500);
         net.run(15.0);
-        assert!(!net.is_behind(last) && net.view(last).proven_slot() == 0, "{count}");
+        assert!(!net.is_behind(last) && net.view(last).proven == 0, "{count}");
         net.advance(0..2 * count / 3, 500);
         net.run(20.0);
-        assert!(net.is_behind(last) && net.view(last).proven_slot() == 500, "{count}");
+        assert!(net.is_behind(last) && net.view(last).proven == 500, "{count}");
         assert_eq!(
             net.get(last, block(0).commitment().root(), None, 1.0),
             Err(Absence::CatchingUp)
@@ -61,13 +61,13 @@ fn the_smaller_side_is_outvoted_until_all_have_the_set() {
             net.run(5.0);
             // A node most of whose contacts agree with it asks one stranger a second.
             for _ in 0..if count > 128 { count } else { 0 } {
-                if !net.view(loser).rosters().outvoted {
+                if !net.view(loser).rosters.outvoted {
                     net.run(1.0);
                 }
             }
             let case = format!("{given} tenths of {count}, {public} with addresses");
-            assert!(net.view(loser).rosters().outvoted && !net.is_caught_up(loser), "{case}");
-            assert!(!net.view(winner).rosters().outvoted && net.is_caught_up(winner), "{case}");
+            assert!(net.view(loser).rosters.outvoted && !net.is_caught_up(loser), "{case}");
+            assert!(!net.view(winner).rosters.outvoted && net.is_caught_up(winner), "{case}");
             net.give_set(count * given / 10..count, 1);
             net.run(5.0);
             assert!((0..count).all(|node| net.is_caught_up(node)), "{case}");
@@ -84,8 +84,8 @@ fn other_settings_outvote_a_node_unless_only_its_limit_is_higher() {
             }
         });
         net.run(1.0);
-        assert_eq!(net.view(0).rosters().outvoted_on_settings, is_outvoted);
-        assert_eq!(net.view(0).rosters().other_settings, 3);
+        assert_eq!(net.view(0).rosters.outvoted_on_settings, is_outvoted);
+        assert_eq!(net.view(0).rosters.other_settings, 3);
         assert!(net.is_caught_up(1));
     }
 }
@@ -100,7 +100,7 @@ fn a_pin_gets_a_fresh_poll_behind_nat_in_a_large_set_and_at_a_follower() {
         let supplied_at = net.now;
         net.supply(node, &block(0));
         net.run(20.0);
-        let poll = net.view(node).last_poll().unwrap();
+        let poll = net.view(node).poll.unwrap();
         assert!(poll.asked_at >= supplied_at && poll.reached == 20, "{count}");
     }
 }
@@ -120,7 +120,7 @@ fn a_relay_can_neither_change_an_answer_nor_replay_it() {
         });
         net.supply(6, &block(0));
         net.run(20.0);
-        assert!(net.view(6).last_poll().is_none() && !net.is_behind(6));
+        assert!(net.view(6).poll.is_none() && !net.is_behind(6));
     }
 }
 
@@ -145,9 +145,7 @@ fn a_ring_of_followers_does_not_back_itself() {
     let stopped_at = net.now;
     net.run(20.0);
     assert!((4..7).all(|node| !net.is_caught_up(node)));
-    assert!(
-        (4..7).all(|node| net.view(node).last_poll().is_none_or(|it| it.asked_at <= stopped_at))
-    );
+    assert!((4..7).all(|node| net.view(node).poll.is_none_or(|it| it.asked_at <= stopped_at)));
 }
 
 #[test]
@@ -155,7 +153,7 @@ fn the_slot_of_one_upstream_proves_nothing_to_a_follower() {
     let mut net = Network::new(validators(4, 4), &[&[0]], |_, _| {});
     net.advance(0..1, 500);
     net.run(5.0);
-    assert!(net.is_behind(4) && net.view(4).proven_slot() == 0);
+    assert!(net.is_behind(4) && net.view(4).proven == 0);
     net.advance(0..4, 500);
     net.run(8.0);
     assert_eq!(net.get(4, block(0).commitment().root(), Some(1), 0.0), Err(Absence::Expired));
@@ -185,7 +183,7 @@ fn a_node_in_a_set_that_has_left_goes_by_the_set_in_force() {
         net.supply(0, &block(0));
         net.run(5.0);
         assert!(net.is_behind(0), "{founders}");
-        assert_eq!(net.view(0).last_poll().map(|poll| poll.reached), Some(90), "{founders}");
+        assert_eq!(net.view(0).poll.map(|poll| poll.reached), Some(90), "{founders}");
     }
 }
 
@@ -195,7 +193,7 @@ fn a_poll_shows_how_far_the_chain_had_come_while_all_replay_it() {
     (1..4).for_each(|node| net.handle(node, Input::Disk(DiskNews::Reached(900))));
     net.advance(0..4, 5);
     net.run(3.0);
-    assert_eq!(net.view(0).last_poll().map(|poll| poll.reached), Some(900));
+    assert_eq!(net.view(0).poll.map(|poll| poll.reached), Some(900));
 }
 
 #[test]
@@ -206,10 +204,8 @@ fn two_nodes_that_are_behind_do_not_complete_a_poll_with_the_first_that_is_not()
     let supplied_at = net.now;
     net.supply(0, &block(0));
     net.run(30.0);
-    assert!(net.view(0).last_poll().is_none_or(|poll| poll.asked_at < supplied_at));
+    assert!(net.view(0).poll.is_none_or(|poll| poll.asked_at < supplied_at));
     net.tamper = Box::new(|_, _, _| true);
     net.run(2.0);
-    assert!(
-        net.view(0).last_poll().is_some_and(|it| it.asked_at >= supplied_at && it.reached == 900)
-    );
+    assert!(net.view(0).poll.is_some_and(|it| it.asked_at >= supplied_at && it.reached == 900));
 }

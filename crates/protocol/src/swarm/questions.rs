@@ -58,7 +58,7 @@ impl Swarm {
         Status {
             ready: self.is_ready(),
             custody: self.keeper().status(),
-            peer_rosters: self.custody.view().rosters(),
+            peer_rosters: self.custody.view().rosters,
             safe_to_wipe: self.is_safe_to_wipe(),
             standby: self.is_standby(),
             blocks,
@@ -158,17 +158,17 @@ impl Swarm {
 
     /// True if so many validators go by another validator set that one of them is honest.
     pub fn is_outvoted(&self) -> bool {
-        self.custody.view().rosters().outvoted
+        self.custody.view().rosters.outvoted
     }
 
     /// True if so many have other settings. This node may then refuse blocks that all others take.
     pub fn is_outvoted_on_settings(&self) -> bool {
-        self.custody.view().rosters().outvoted_on_settings
+        self.custody.view().rosters.outvoted_on_settings
     }
 
     /// The first slot of each peer's current validator set.
     pub fn epochs_of_peers(&self) -> Vec<Slot> {
-        self.custody.view().epochs_of_peers()
+        self.custody.epochs_of_peers()
     }
 
     /// True if another process runs with this key, and this one has yielded to it.

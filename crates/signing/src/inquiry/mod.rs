@@ -255,7 +255,7 @@ impl Inquiry {
         let current = members.current_epoch();
         let is_heard = |peer| Some(peer) == members.me() || self.answers.contains_key(&peer);
         self.wait != Wait::Running
-            || match count_others(current, members) {
+            || match members.count_others(current) {
                 0 => now - self.began_at > PATIENCE,
                 _ => quorum::validators(current).all(is_heard),
             }
@@ -337,11 +337,7 @@ fn could_sign(start: Slot, slot: Slot, members: &Membership) -> bool {
     slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
 }
 
-fn count_others(epoch: &Epoch, members: &Membership) -> usize {
-    epoch.roster().validators().len() - usize::from(epoch.find(&members.key()).is_some())
-}
-
 /// The most other validators that any set has.
 fn most_others(members: &Membership) -> usize {
-    members.epochs().iter().map(|epoch| count_others(epoch, members)).max().unwrap_or(0)
+    members.epochs().iter().map(|epoch| members.count_others(epoch)).max().unwrap_or(0)
 }
