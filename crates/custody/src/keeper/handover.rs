@@ -17,7 +17,7 @@ use super::{Keeper, validator_key};
 use crate::DiskJob;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
 use crate::drain::{Drain, Nonce};
-use crate::ledger::Lease;
+use crate::ledger::{Entry, Lease};
 
 /// Blocks are first offered to just enough peers. One more is asked each time this has passed.
 const WIDEN_EVERY: Duration = Duration::from_secs(1);
@@ -88,7 +88,9 @@ impl Keeper {
         }
         let (now, ledger) = (cx.now, &self.ledger);
         self.drain.retain(now, ledger, |root| {
-            let is_held = ledger.get(root).is_some_and(|entry| !entry.is_bare());
+            let is_on_disk = |entry: &Entry| !entry.readable().is_empty() || entry.has_unreadable();
+            let is_held =
+                ledger.get(root).is_some_and(is_on_disk) || self.saving.buffer.get(root).is_some();
             // A follower confirms only supplies. Nobody takes those over, so they must expire.
             let is_pinned = ledger.get(root).is_some_and(|it| it.lease(ClaimKey::Pinned).is_some());
             (is_pinned || !cx.is_follower()) && (is_held || !self.jobs.is_unawaited(root))

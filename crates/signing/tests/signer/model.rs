@@ -15,8 +15,8 @@ use super::*;
 
 /// The processes are numbered as the validators are, and the last is a second host with key 0.
 const HOSTS: [usize; 2] = [0, 4];
-const WITNESSES: [usize; 3] = [1, 2, LIAR];
-/// It denies every signature, and passes on no beacon.
+const WITNESSES: [usize; 3] = [LIAR, 2, 1];
+/// It answers first, denies every signature, and passes on no beacon.
 const LIAR: usize = 3;
 const FIRST_SLOT: Slot = 10;
 const TICK: Duration = Duration::from_millis(250);
@@ -453,6 +453,10 @@ fn snapshots_crashes_and_replays() {
     let actions =
         &[Ticks(1), Ticks(16), Sign, Advance, Replay, Restore(0), Start(1), Crash(1), Crash(2)];
     check(&[Sign], actions, 4);
+    // With so many signatures, the second is in the middle of a span.
+    let many =
+        &[Sign, Advance, Sign, Advance, Sign, Advance, Sign, Advance, Sign, Advance, Sign, Replay];
+    check(many, actions, 3);
 }
 
 #[test]
@@ -475,6 +479,9 @@ fn a_spare_that_stands_by() {
 #[test]
 fn twins_and_witnesses_that_start_in_any_order() {
     let actions =
-        &[Ticks(1), Ticks(16), Sign, Start(0), Start(4), Start(1), Start(2), Pause(0), Mend(0)];
+        &[Ticks(1), Ticks(16), Sign, Advance, Start(0), Start(4), Start(2), Pause(0), Mend(0)];
     check(&[], actions, 3);
+    check(&[Pause(0), Start(4), Ticks(8)], actions, 3);
+    // Each host has some of the links.
+    check(&[Pause(0), Start(4), Start(1), Ticks(1), Mend(0)], actions, 3);
 }

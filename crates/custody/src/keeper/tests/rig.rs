@@ -362,6 +362,12 @@ impl Net {
     }
 
     pub fn tick(&mut self) {
+        self.connect();
+        self.run_timers();
+    }
+
+    /// The first half of a tick: links come and go, and their messages are delivered.
+    pub fn connect(&mut self) {
         self.now += TICK;
         self.end_links();
         let all = 0..self.nodes.len();
@@ -371,7 +377,11 @@ impl Net {
             }
         }
         self.deliver();
-        for node in Vec::from_iter(all.filter(|&node| self.is_running(node))) {
+    }
+
+    /// The second half of a tick, in which fetches bring their blocks.
+    pub fn run_timers(&mut self) {
+        for node in Vec::from_iter((0..self.nodes.len()).filter(|&node| self.is_running(node))) {
             self.nodes[node].disk.running_time += TICK;
             let link = |other| Link {
                 peer: peer(other),

@@ -75,7 +75,7 @@ const HELD: &[Action] =
 #[test]
 fn crashes_wipes_and_rollbacks() {
     let actions =
-        [Tick, Wait, Wipe(0), Wipe(1), Wipe(2), Rollback(1), Crash(1), Crash(2), Start(1), Advance];
+        [Tick, Wait, Roll(0), Wipe(1), Roll(2), Rollback(1), Crash(1), Crash(2), Start(1), Advance];
     check(ALL_CHAINS, &[HELD], &actions, 3);
 }
 
@@ -85,6 +85,13 @@ fn an_outage_after_any_message_of_a_repair() {
     let actions = Vec::from_iter(cuts.chain([Wait, Mend(1), Stall(1), Crash(1)]));
     let wiped = &[Supply(1), Supply(2), Publish(&[0, 1, 3]), Wait, Advance, Wipe(1)];
     check(&[Chain::Told], &[wiped], &actions, 3);
+}
+
+#[test]
+fn disks_that_fail_under_running_nodes() {
+    let actions =
+        [Wait, Erase(1), Erase(2), Fill(1), Stall(1), Mend(1), Supply(1), Restart(1), Drain(2)];
+    check(&[Chain::Told], &[HELD], &actions, 3);
 }
 
 #[test]

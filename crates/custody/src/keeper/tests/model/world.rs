@@ -53,6 +53,10 @@ pub enum Action {
     Start(usize),
     Restart(usize),
     Wipe(usize),
+    /// The node is wiped, and two seconds pass.
+    Roll(usize),
+    /// The directory is emptied under the running node.
+    Erase(usize),
     /// Every disk is copied.
     Backup,
     Rollback(usize),
@@ -66,7 +70,9 @@ pub enum Action {
     Delay(usize),
     /// The node's disk does nothing.
     Stall(usize),
-    /// Ends the node's cut, delay and stall.
+    /// The node's disk refuses every save.
+    Fill(usize),
+    /// Ends the node's cut and delay, and its disk's faults.
     Mend(usize),
     /// The node's chain or clock gives a slot that is far ahead.
     FalseSlot(usize),
@@ -184,7 +190,7 @@ impl Facts {
         let (net, nodes) = (&self.net, &self.net.nodes);
         let runs = |node| net.is_running(node);
         match action {
-            Tick | Wait | Leap | Backup | Wipe(_) | Rollback(_) => true,
+            Tick | Wait | Leap | Backup | Wipe(_) | Roll(_) | Rollback(_) => true,
             // A chain goes on only with two thirds of the stake.
             Advance => HONEST.filter(|&it| runs(it) && self.told[it] != Told::First).count() >= 2,
             Publish(_) => self.published.is_none(),
@@ -198,6 +204,7 @@ impl Facts {
             }
             Delay(node) => runs(node) && nodes[node].delayed_mail.is_none(),
             Stall(node) => runs(node) && nodes[node].stalled_jobs.is_none(),
+            Erase(node) | Fill(node) => self.is_well(node),
             Mend(node) => runs(node) && (!self.is_well(node) || nodes[node].cut_after.is_some()),
             FalseSlot(node) => runs(node) && self.told[node] == Told::Truth,
             Lag(node) => self.chain != Chain::Clock && self.told[node] == Told::Truth,
@@ -228,6 +235,16 @@ impl Facts {
             Crash(node) => self.net.stop(node),
             Start(node) | Restart(node) => self.restart(node),
             Wipe(node) | Retire(node) => self.replace_disk(node, Disk::default()),
+            Roll(node) => {
+                self.act(Wipe(node));
+                (0..8).for_each(|_| self.tick(Duration::ZERO));
+            }
+            Erase(node) => {
+                self.lose_disk(node);
+                self.net.delete_directory(node);
+                self.begin_repair(node);
+            }
+            Fill(node) => self.net.nodes[node].disk.is_full = true,
             Backup => self.backups = self.net.nodes.iter().map(|it| it.disk.clone()).collect(),
             Rollback(node) => self.replace_disk(node, self.backups[node].clone()),
             Drain(node) => self.net.input(node, Input::Drain(true)),
@@ -242,6 +259,7 @@ impl Facts {
             Mend(node) => {
                 self.net.end_links();
                 (self.net.nodes[node].is_cut_off, self.net.nodes[node].cut_after) = (false, None);
+                self.net.nodes[node].disk.is_full = false;
                 self.net.release(node);
             }
             FalseSlot(node) => self.tell(node, Told::FalseSince(self.net.now)),
@@ -274,6 +292,10 @@ impl Facts {
         self.net.restart(node);
         self.net.slot = truth;
         self.gets.retain(|&(at, _), _| at != node);
+        self.begin_repair(node);
+    }
+
+    fn begin_repair(&mut self, node: usize) {
         for at in 0..self.promises.len() {
             let Promise { node: owner, ref state, .. } = self.promises[at];
             if owner == node && *state != State::Kept {
@@ -284,7 +306,13 @@ impl Facts {
 
     fn replace_disk(&mut self, node: usize, disk: Disk) {
         self.net.stop(node);
-        (self.net.nodes[node].disk, self.has_lost_disk) = (disk, true);
+        self.net.nodes[node].disk = disk;
+        self.lose_disk(node);
+        self.restart(node);
+    }
+
+    fn lose_disk(&mut self, node: usize) {
+        self.has_lost_disk = true;
         for promise in &mut self.promises {
             promise.recorded_at.iter_mut().for_each(|keepers| _ = keepers.remove(&node));
             match &mut promise.state {
@@ -297,7 +325,6 @@ impl Facts {
                 State::Kept => {}
             }
         }
-        self.restart(node);
     }
 
     /// The state of a promise whose node starts without its disk.
@@ -312,7 +339,9 @@ impl Facts {
         if self.chain == Chain::Clock {
             self.begin_slot(1 + (self.net.now - Time::ZERO).div_duration_f64(SLOT_TIME) as Slot);
         }
-        self.net.tick();
+        self.net.connect();
+        self.observe();
+        self.net.run_timers();
         for at in 0..self.promises.len() {
             let Promise { node, ref state, .. } = self.promises[at];
             let is_sent = *state == State::Kept && self.is_well(node);
@@ -428,7 +457,10 @@ impl Facts {
     /// True if the node runs with no fault.
     fn is_well(&self, node: usize) -> bool {
         let it = &self.net.nodes[node];
-        self.net.is_reachable(node) && it.delayed_mail.is_none() && it.stalled_jobs.is_none()
+        self.net.is_reachable(node)
+            && it.delayed_mail.is_none()
+            && it.stalled_jobs.is_none()
+            && !it.disk.is_full
     }
 
     fn has_false_slot(&self, node: usize) -> bool {
