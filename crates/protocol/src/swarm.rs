@@ -165,6 +165,10 @@ impl Engine for Swarm {
                 let has_changed = self.live.add_epoch(now, epoch);
                 self.on_chain(has_changed);
             }
+            Input::Custody(custody::Input::Supply(block)) if self.is_standby() => {
+                let refusal = Err(custody::SupplyError::Standby);
+                self.outputs.push_back(Output::Supplied(block.commitment().root(), refusal));
+            }
             Input::Custody(input) => {
                 if let custody::Input::Disk(news) = &input {
                     self.tell_signer(news);

@@ -217,8 +217,9 @@ impl Keeper {
         {
             self.accept(cx, header);
         }
+        let entry = self.ledger.get(root).filter(|entry| !self.ledger.is_hidden(entry))?;
         let answer = self.saving.given_verdict(root)?.into();
-        self.claim_for_client(cx, self.ledger.get(root)?.commitment);
+        self.claim_for_client(cx, entry.commitment);
         self.review(cx, root);
         Some(answer)
     }

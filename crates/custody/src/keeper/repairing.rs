@@ -1,7 +1,7 @@
 //! The repair loop, which every start runs and which never ends.
 //!
 //! It compares lists with a contact every 1.5 s, and with other validators more slowly, and it fetches what is
-//! owed and not held. A *round* begins at each start, and after the node has been behind: the node then reads
+//! owed and not held. A *round* begins at each start, and after the node has been behind, paused or cut off: the node then reads
 //! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
 //! waiting for a peer or a block, but the loop goes on asking.
 
@@ -97,6 +97,8 @@ pub(super) struct Repairing {
     /// The validator that was last dialled for a routine comparison.
     visiting: Option<PeerId>,
     ticked_at: Time,
+    /// The last tick at which the node had a live link, or needed none.
+    linked_at: Time,
     compare_at: Time,
     comparisons: u32,
     last_reviewed: Option<Root>,
@@ -111,6 +113,7 @@ impl Repairing {
             stale_before: now,
             slot: config.earliest_slot.is_none().then_some(members.slot()),
             ticked_at: now,
+            linked_at: now,
             compare_at: now + COMPARE_EVERY,
             ..Self::default()
         }
@@ -317,7 +320,18 @@ impl Keeper {
         state.on_ledger_changed();
         state.served.clear();
         state.blocks.on_tick();
-        let roots = self.ledger.roots_after(state.last_reviewed).take(REVIEWS_PER_TICK);
+        let is_away = now - state.linked_at >= PAUSE;
+        if live_links > 0 || quorum::is_own(cx.members) {
+            state.linked_at = now;
+        }
+        if is_away && state.round != Round::Listing && !cx.is_follower() {
+            // Another process may have stood in for this one, and have confirmed blocks with its key.
+            if !self.is_refilling() {
+                self.expiry.reached_before.get_or_insert(0);
+            }
+            self.begin_round(cx);
+        }
+        let roots = self.ledger.roots_after(self.repairing.last_reviewed).take(REVIEWS_PER_TICK);
         for root in Vec::from_iter(roots) {
             self.repairing.last_reviewed = Some(root);
             self.plan(cx, root);

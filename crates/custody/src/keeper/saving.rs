@@ -263,6 +263,7 @@ impl Keeper {
         let fresh = others.iter().find(|it| {
             matches!(it.lease.claim, Claim::Pinned { .. } | Claim::Fetched { .. })
                 && saved.contains(&it.lease.claim)
+                && it.lease.claim.slot().is_none_or(|slot| slot >= *cx.members.live_slots().start())
         });
         if let Some(synced) = fresh.filter(|_| has_gained && published.is_empty()) {
             let slot = synced.lease.claim.slot().unwrap_or(u64::MAX).min(cx.members.slot());

@@ -36,6 +36,8 @@ pub enum SupplyError {
     NotSaved,
     /// The node is draining, and confirms nothing.
     Draining,
+    /// The process is on standby, so no peer could record the pin.
+    Standby,
 }
 
 fn supplied_room(cx: &Cx) -> u64 {

@@ -337,6 +337,7 @@ impl Driver {
             SupplyError::NoRoom => Error::TooManySupplied,
             SupplyError::NotSaved => Error::NotSaved(self.disk_fault()),
             SupplyError::Draining => Error::Draining,
+            SupplyError::Standby => PublishError::Standby.into(),
         });
         if let Some(supplier) = self.clients.supplier.take() {
             supplier(outcome);

@@ -288,6 +288,36 @@ fn a_process_that_takes_over_is_not_ready_without_what_its_twin_has_confirmed() 
 }
 
 #[test]
+fn a_process_that_was_paused_or_cut_off_gets_what_its_stand_in_has_confirmed() {
+    for is_paused in [true, false] {
+        let mut net = Net::new(4, 0, by_default);
+        net.nodes[1].is_cut_off = !is_paused;
+        net.run(3);
+        let mut first = net.nodes[1].clone();
+        (net.nodes[1].is_cut_off, first.is_cut_off) = (false, false);
+        net.wipe(1);
+        let roots = [published(&mut net, 0..4), supplied(&mut net, [1, 2])];
+        net.run(5);
+        net.stop(1);
+        net.nodes[1] = first;
+        net.tick();
+        net.wait_until_ready(1);
+        assert!(roots.iter().all(|&root| net.hold([1], root)));
+    }
+}
+
+#[test]
+fn a_get_does_not_renew_a_block_that_has_expired_during_its_save() {
+    let mut net = Net::new(1, 0, only_slots_count);
+    net.nodes[0].stalled_jobs = Some(Vec::new());
+    let root = published(&mut net, [0]);
+    net.advance(120);
+    net.input(0, crate::Input::Fetch(root, net.now));
+    net.release(0);
+    assert!(net.run_until(5, is_empty));
+}
+
+#[test]
 fn a_pin_is_listed_with_a_slot_while_a_full_disk_refuses_its_new_one() {
     let mut net = Net::new(4, 0, by_default);
     let root = supplied(&mut net, [1]);
