@@ -29,8 +29,8 @@ pub const TAKEOVER_SILENCE: Duration = Duration::from_millis(1500);
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const LEASE: Duration = Duration::from_secs(3);
 
-/// A spare renews its lease more than once a second, so it waits for longer than this after the last contact.
-const HEARTBEAT_LEASE: Duration = Duration::from_secs(2);
+/// This is less than [`TAKEOVER_SILENCE`], after which a peer gives the key's link to a twin.
+const HEARTBEAT_LEASE: Duration = Duration::from_millis(1250);
 /// So many links are asked at each tick.
 const HEARTBEAT_PEERS: usize = 2;
 

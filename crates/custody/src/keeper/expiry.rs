@@ -197,6 +197,10 @@ impl Keeper {
         for (root, key) in Vec::from_iter(due.map(|it| (it.0.commitment.root(), it.1.claim.key())))
         {
             self.ledger.set_slot(cx.now, root, key, Some(slot));
+            if self.ledger.get(root).is_some_and(|entry| entry.held().is_empty()) {
+                // No save will follow, and a record with no slot would come back as a new pin.
+                self.record_pin(root);
+            }
 
             self.review(cx, root);
         }

@@ -474,6 +474,8 @@ fn a_spare_that_stands_by() {
         Mend(4),
     ];
     check(&[Start(4), Ticks(32)], actions, 3);
+    // The spare has lost its lease, so only the witnesses hold it back.
+    check(&[Start(4), Ticks(32), Cut(4), Ticks(16)], actions, 3);
 }
 
 #[test]

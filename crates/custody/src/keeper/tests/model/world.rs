@@ -467,6 +467,11 @@ impl Facts {
         matches!(self.told[node], Told::FalseSince(_))
     }
 
+    /// A node takes its chain's word for a slot that has stood for a retention.
+    fn trusts_false_slot(&self, node: usize) -> bool {
+        matches!(self.told[node], Told::FalseSince(at) if self.net.now - at >= RETENTION)
+    }
+
     /// Custody's part of readiness.
     fn is_ready(&self, node: usize) -> bool {
         self.net.nodes[node].process.as_ref().is_some_and(|(custody, members)| {
@@ -519,11 +524,7 @@ impl Facts {
             let (has_block, is_owed) =
                 (self.net.hold([node], promise.root), self.is_in_force(promise.term));
             let breach = match &mut promise.state {
-                // A node takes its chain's word for a slot that has stood for a retention.
-                _ if matches!(self.told[node], Told::FalseSince(at) if self.net.now - at >= RETENTION) =>
-                {
-                    continue;
-                }
+                _ if self.trusts_false_slot(node) => continue,
                 _ if !is_owed => None,
                 State::Kept if !has_block => Some(Breach::DeletedEarly(node)),
                 State::Kept => {
@@ -570,7 +571,8 @@ impl Facts {
             })
         });
         // Where only slots count, a node takes its chain's word at once.
-        let is_misled = self.chain == Chain::OnlySlots && self.has_false_slot(node);
+        let is_misled = self.trusts_false_slot(node)
+            || (self.chain == Chain::OnlySlots && self.has_false_slot(node));
         let wait = self.gets.get(&(node, root)).copied().unwrap_or(self.net.now)..self.net.now;
         let says = |slot| custody.absence(members, root, slot, wait.clone()) == answer;
         (owes || (is_retained && answer == Absence::Expired))
