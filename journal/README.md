@@ -31,6 +31,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Custody and answers
 
 - [One view, one search, one rule for answers](view-and-search.md).
+- [Model checking](model-checking.md) of custody and signing, and what it found.
 - [Disk format 4](disk-format-4.md), on [the log of segments](custody-on-disk.md).
 - Earlier designs that those replace in part: [fetching by root](fetching-by-root.md), [clocks that leap](clocks-that-leap.md), and [comparing rosters](comparing-rosters.md).
 
