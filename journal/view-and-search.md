@@ -47,3 +47,12 @@ within 6 s, on real processes.
 - With 7 of 15 validators behind NAT, one of those never hears two thirds, and said "ask again" of a deleted block for ever. The
   simulator found it. Two thirds of those with addresses would not do, since a block can be certified behind NAT alone. Such a node now
   has each link gather a quorum, and believes over a third of the stake. That costs a question for each pair of links, for such gets only.
+- A search dialled a twentieth of the set at each tick before its contacts had shown that they looked for the root too. Their
+  overlapping parts had paused its waves. After a dead proposer among 400, nodes had 228 links on average, against a bound of 120. The first
+  waves now go on for a second, with no dial.
+- Most of those links came from the start, when all nodes dial their samples and keepers at once. Each change in turn, on a shortened
+  form of that scenario: the search's mend left 171; letting a link go once it is read, 147; reading the signer's sample first and more slowly, 128; and
+  halving the dials while no block is known, just under 120. The whole scenario still had 123, and over 200 at the richest validators, which are in most
+  samples. So a node that knows no block now dials four a second, and a new chain of over 128 validators is ready after about 14 s.
+- That was not the whole cause. A search kept every link whose peer had a part, so a block that nobody had whole gathered two links a second for as long as a client asked.
+  A part now keeps its link for 1.5 s, unless the fetch draws on it. The scenario has 113 links on average.

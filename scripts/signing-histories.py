@@ -2,8 +2,8 @@
 """Plays random histories of one validator's key on real nodes, and fails if it signs a slot twice.
 
 Three hosts have the key. They start, stop, crash and pause, and their data directories are emptied,
-restored from snapshots and copied from each other. A client asks every host to sign other bytes in every
-slot. When the faults end, exactly one host must sign again.
+restored from snapshots and copied from each other. A client asks every host to sign other bytes in
+every slot. When the faults end, exactly one host must sign again.
 """
 
 import argparse
@@ -60,7 +60,10 @@ class Host:
     def post(self, path: str, body: bytes) -> bytes | None:
         """Returns the body of a success."""
         connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=30)
-        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, http.client.HTTPException),
+        ):
             connection.request("POST", path, body, self.headers)
             reply = connection.getresponse()
             return reply.read() if reply.status < 300 else None
@@ -73,11 +76,22 @@ class History:
     def __init__(self, program: str, folder: Path, port: int, seed: int) -> None:
         self.random, self.snapshot = random.Random(seed), folder / "snapshot"
         size, self.is_told = self.random.choice([4, 7]), self.random.random() < 0.5
-        init = [program, "init", "--validators", str(size), "--out", str(folder), "--port", str(port)]
+        init = [
+            program,
+            "init",
+            "--validators",
+            str(size),
+            "--out",
+            str(folder),
+            "--port",
+            str(port),
+        ]
         init += ["--slot-ms", str(int(SLOT_S * 1000))] + ["--told-slots"] * self.is_told
         subprocess.run(init, check=True, capture_output=True)
         roster = folder / "roster.toml"
-        roster.write_text(roster.read_text().replace("\nfirst_slot", "\nschedule = [0]\nfirst_slot"))
+        roster.write_text(
+            roster.read_text().replace("\nfirst_slot", "\nschedule = [0]\nfirst_slot")
+        )
         genesis = re.search(r"genesis_unix_ms = (\d+)", roster.read_text())
         self.genesis = int(genesis[1]) / 1000 if genesis else time.time()
         for index in (size, size + 1):
@@ -148,9 +162,12 @@ class History:
                 host.stop()
         for thread in threads:
             thread.join()
-        twice = {slot: list(roots.values()) for slot, roots in self.signed.items() if len(roots) > 1}
+        twice = {
+            slot: list(roots.values()) for slot, roots in self.signed.items() if len(roots) > 1
+        }
         lost = [slot for slot in range(calm, last) if slot not in self.signed]
-        print(f"  signed {len(self.signed)} of {last} slots; twice: {twice}; lost after the faults: {lost}")
+        signed = f"signed {len(self.signed)} of {last} slots"
+        print(f"  {signed}; twice: {twice}; lost after the faults: {lost}")
         return not twice and not lost
 
 

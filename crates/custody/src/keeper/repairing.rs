@@ -34,7 +34,10 @@ const SETS_WITH_KEEPERS: usize = 3;
 /// So many of a large set's sample are asked at first. Each that stays silent is replaced by two.
 const FIRST_SAMPLE: usize = 24;
 pub(super) const DIALS_PER_TICK: usize = 4;
-
+/// While no block is known, the chain may be new, and then every node is dialling at once.
+const FIRST_DIALS_PER_TICK: usize = 1;
+/// A round renews its links at each tick, and lets each go once it is read. All nodes may start at once.
+const ROUND_LINGER: Duration = Duration::from_millis(300);
 /// Readiness waits this long for a dialled peer to link: briefly if a quorum has answered and nothing is in doubt.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(750);
 const DIAL_PATIENCE: Duration = Duration::from_secs(3);
@@ -155,9 +158,9 @@ impl Repairing {
             && (self.keepers.is_empty() || !self.pins.completed().is_empty())
     }
 
-    /// The peers that this round has yet to read.
+    /// The peers that this round has yet to read. The sample goes first, since the signer needs the same links.
     fn unread(&self, cx: &Cx) -> Vec<PeerId> {
-        let mut peers = [&self.keepers[..], &self.others].concat();
+        let mut peers = Vec::new();
         if quorum::is_large(cx.quorum.epoch()) && (self.is_in_doubt || !self.has_quorum(cx)) {
             let mut wanted = if self.is_in_doubt { 3 * FIRST_SAMPLE } else { FIRST_SAMPLE };
             for (nth, &peer) in cx.quorum.candidates().iter().enumerate() {
@@ -167,6 +170,7 @@ impl Repairing {
                 peers.extend((nth < wanted.min(quorum::SMALL_SET)).then_some(peer));
             }
         }
+        peers.extend(self.keepers.iter().chain(&self.others));
         peers.retain(|&peer| !self.has_read(peer) && cx.members.admits(peer));
         peers
     }
@@ -350,8 +354,8 @@ impl Keeper {
     fn read_round(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
         let is_large = quorum::is_large(cx.quorum.epoch());
-        let mut budget =
-            cx.links.dial_budget.min(if is_large { DIALS_PER_TICK } else { usize::MAX });
+        let pace = self.ledger.entries().next().map_or(FIRST_DIALS_PER_TICK, |_| DIALS_PER_TICK);
+        let mut budget = cx.links.dial_budget.min(if is_large { pace } else { usize::MAX });
         for peer in state.unread(cx) {
             if cx.is_live(peer) {
                 state.begin_reading(cx.now, peer);
@@ -363,7 +367,7 @@ impl Keeper {
                 first_dial.insert(cx.now);
             }
             if state.round != Round::Complete {
-                cx.command(Command::Dial(peer, LINGER));
+                cx.command(Command::Dial(peer, ROUND_LINGER));
             }
         }
     }

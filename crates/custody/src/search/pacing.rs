@@ -37,6 +37,8 @@ const LOOKUP_TIME: Duration = Duration::from_millis(500);
 /// A search asks relays once it is this old, and asks others at this interval.
 const RELAY_AFTER: Duration = Duration::from_millis(500);
 const RELAY_GAP: Duration = Duration::from_millis(1500);
+/// Nobody is dialled for this long after the first wave. The contacts' own waves then show if the root is common.
+const WAVES_TIME: Duration = Duration::from_secs(1);
 /// Once a client has waited this long, a twentieth of the validators are dialled at each tick.
 const OVERDUE: Duration = Duration::from_millis(1500);
 const DIAL_ROUNDS: usize = 20;
@@ -79,8 +81,7 @@ impl Pacer {
                 *spent > 0
             });
         }
-        let is_of_use = |it| matches!(it, Reply::Have | Reply::Part { .. } | Reply::Fetching);
-        for peer in BTreeSet::from_iter(queries.values().flat_map(|it| it.replied(is_of_use))) {
+        for peer in BTreeSet::from_iter(queries.values().flat_map(|it| it.useful_peers(cx.now))) {
             cx.command(Command::Keep(peer, LINK_TIME));
         }
 
@@ -156,6 +157,7 @@ impl Pacer {
         due.shuffle(cx.rng);
         due.sort_by_key(|&(sent_at, _)| sent_at);
         let wave = query.urgent_since.map_or(FIRST_WAVE << query.waves.min(2), |_| usize::MAX);
+        query.first_asked_at.get_or_insert(cx.now);
         (query.waves, query.asked_at) = (query.waves.saturating_add(1), cx.now);
         due.into_iter().take(wave).for_each(|(_, peer)| self.ask(cx, root, query, peer, scope));
     }
@@ -211,6 +213,8 @@ impl Pacer {
     fn dial_count(&self, cx: &Cx, query: &Query, is_common: bool) -> usize {
         if is_common {
             usize::from(cx.now - self.dialled_at >= Duration::from_secs(1))
+        } else if is_in_first_waves(cx, query) {
+            0
         } else if query.client.is_some_and(|client| cx.now - client.since >= OVERDUE) {
             cx.members.current_epoch().key_count().div_ceil(DIAL_ROUNDS)
         } else {
@@ -243,7 +247,14 @@ fn is_open(cx: &Cx, root: Root, query: &Query) -> bool {
             && query.waves == 0
             && cx.now - query.began_at < LOOKUP_TIME);
     let is_overdue = cx.now - query.began_at >= 2 * OVERDUE;
-    (query.urgent_since.is_some() || is_overdue || !is_with_live_path) && query.needs_holders(cx)
+    (query.urgent_since.is_some() || is_overdue || !is_with_live_path)
+        && (query.needs_holders(cx) || is_in_first_waves(cx, query))
+}
+
+/// True if the search has just begun to ask its links, and none of them has offered the whole block.
+fn is_in_first_waves(cx: &Cx, query: &Query) -> bool {
+    query.first_asked_at.is_some_and(|at| cx.now - at < WAVES_TIME)
+        && query.replied(|it| matches!(it, Reply::Have | Reply::Fetching)).next().is_none()
 }
 
 /// True if the search includes this link.

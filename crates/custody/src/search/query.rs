@@ -92,6 +92,8 @@ pub struct Query {
     /// When the fetch last gained a chunk, or stopped waiting for this node's own memory, downlink or places.
     pub gained_at: Option<Time>,
     pub waves: u32,
+    /// When the first wave was sent, and the last.
+    pub first_asked_at: Option<Time>,
     pub asked_at: Time,
     pub relayed_at: Time,
 }
@@ -173,6 +175,17 @@ impl Query {
 
     pub fn is_offered(&self, cx: &Env) -> bool {
         self.has_prospect(cx, Duration::MAX)
+    }
+
+    /// The peers that offer the block, or have just offered a part. The fetch keeps the parts' holders that it
+    /// draws on. The others must go, or a block that nobody has whole would gather links for ever.
+    pub fn useful_peers(&self, now: Time) -> impl Iterator<Item = PeerId> {
+        let is_useful = move |it: &Exchange| match it.reply {
+            Some((Reply::Have | Reply::Fetching, _)) => true,
+            Some((Reply::Part { .. }, _)) => it.offered_at.is_some_and(|at| now - at < STALL_TIME),
+            _ => false,
+        };
+        self.exchanges.iter().filter(move |it| is_useful(it.1)).map(|it| *it.0)
     }
 
     pub fn is_coming(&self, cx: &Env) -> bool {

@@ -9,11 +9,10 @@ use swell_lab::check::{Status, check};
 use swell_lab::history::{Event, History};
 use swell_lab::plan::{Action, Overrides, Plan};
 use swell_lab::scenario::Scenario;
-use swell_lab::sim::Simulation;
 use swell_protocol::wire::{Hop, Message, Packet, Piece, PieceId};
 use swell_protocol::{Header, Input, PeerId, Swarm, Time, live};
 
-use crate::harness::{add_step, plan, run};
+use crate::harness::{Meddler, add_step, plan, run, run_meddled};
 
 const INCONSISTENT: &str =
     "[blocks]\nlist = [{ slot = 0, size_mb = 0.3, conduct = { inconsistent = 'spliced' } }]";
@@ -76,16 +75,23 @@ fn so_does_a_chunk_that_comes_before_its_header() {
     assert_eq!(probe.take_reached(root), Some([3].into()));
 }
 
+/// A validator that can send only every fourth chunk, which is k/2 in all, whatever the protocol's timing.
+struct FewChunks;
+
+impl Meddler for FewChunks {
+    fn packet(&mut self, _: PeerId, mut packet: Packet) -> Vec<Packet> {
+        packet.piece.take_if(|piece| matches!(piece.id, PieceId::Chunk(index) if index % 4 != 0));
+        vec![packet]
+    }
+}
+
 /// With no record of what came, P3c is owed until the block expires.
 #[test]
 fn with_no_excuse_p3c_demands_a_verdict_from_under_k_chunks() {
     let path = "../../scenarios/faults/an-inconsistent-block-that-never-leaves.toml";
     let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(path)).unwrap();
-    let mut plan = Plan::resolve(&scenario, Overrides::default()).unwrap();
-    // Even a policer's burst, at ten times the uplink's rate, cannot carry k chunks in this time.
-    let proposer = plan.blocks[0].proposer;
-    add_step(&mut plan, 0.02, proposer, Action::PowerLoss);
-    let mut history = Simulation::new(plan).run();
+    let plan = Plan::resolve(&scenario, Overrides::default()).unwrap();
+    let mut history = run_meddled(plan, |_| FewChunks).history;
     let (ever, k) = reached(&history, f64::INFINITY);
     assert!(0 < ever && ever < k && !check(&history).broken(), "{ever} of {k}");
     history.records.retain(|record| !matches!(record.event, Event::Reached { .. }));

@@ -11,7 +11,7 @@ use swell_codec::{Encoded, Layout, encode};
 use swell_lab::chain::Chain;
 use swell_lab::plan::{Action, DiskState, Overrides, Plan};
 use swell_lab::scenario::Scenario;
-use swell_protocol::{Engine, Event, Input, Output, Slot, Time, custody};
+use swell_protocol::{Answer, Engine, Event, Input, Output, Slot, Time, custody};
 
 use crate::harness::{Meddler, add_step, run_meddled, run_on_lanes_only};
 
@@ -132,6 +132,11 @@ impl Meddler for Archive {
             }
             Output::Answer(root, _) if is(&self.wants, root) => {
                 self.waits.lock().unwrap().entry(self.validator).or_insert(now - self.asked_at?);
+            }
+            // The plan does not know this block, so the checker cannot judge the supplier's answer.
+            Output::Answer(root, answer) if is(&self.has, root) => {
+                let bytes = self.has.as_ref()?.block();
+                assert!(matches!(answer, Answer::Available(it) if it == bytes));
             }
             Output::Event(Event::Custody { block, .. })
                 if is(&self.wants, block.root) || is(&self.has, block.root) => {}

@@ -35,6 +35,8 @@ const MIN_SLOT: Duration = Duration::from_secs(6);
 const MAX_SLOT: Duration = Duration::from_secs(15);
 /// A new link is kept for this long, in which either end can say that it has a use for it.
 const FIRST_LINGER: Duration = Duration::from_secs(2);
+/// A link that was dialled for a question lasts at least until that question has been sent.
+const SCOUT_LINGER: Duration = Duration::from_millis(300);
 /// A link on which nothing has been heard for this long is probed. NATs forget a flow after 30 s.
 const HEARTBEAT: Duration = Duration::from_secs(12);
 /// Housekeeping also probes this many of the links that have been quiet longest. A sample is
@@ -287,8 +289,9 @@ impl Links {
 
     /// Starts a session. Any earlier one must have been [ended](Self::end_session).
     pub fn on_connected(&mut self, now: Time, peer: PeerId, packet_bytes: usize) {
+        let is_scout = self.dials.get(&peer).is_some_and(|dial| dial.is_scout);
         self.end_dial(peer).failures = 0;
-        self.keep(now, peer, FIRST_LINGER);
+        self.keep(now, peer, if is_scout { SCOUT_LINGER } else { FIRST_LINGER });
         let mut session = Session {
             link: Link::new(now, packet_bytes),
             requests: Bucket::new(REQUESTS_PER_S, REQUEST_BURST),

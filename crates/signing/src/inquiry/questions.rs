@@ -20,8 +20,8 @@ const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs
 const ASK_GAP: Duration = Duration::from_millis(1500);
 /// A relayed answer is taken for this long.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(6);
-/// A link that is dialled for a question is kept for several round trips.
-const LINK_TIME: Duration = Duration::from_secs(1);
+/// A link that is dialled for a question needs no time of its own, since the answer comes before the peer lets go.
+const LINK_TIME: Duration = Duration::from_millis(500);
 /// Only this many of a set's candidates are dialled or relayed to, which is a large set's whole sample.
 const MAX_CANDIDATES: usize = 256;
 
@@ -119,8 +119,9 @@ fn dials_per_tick(cx: &Cx, quorum: &Quorum) -> usize {
     let members = cx.members;
     match members.turn(cx.now, quorum.epoch().first_slot(), |_| false) {
         _ if members.is_out_of_step() && quorum::is_large(quorum.epoch()) => 0,
-        Turn::Near | Turn::Next => 32,
-        Turn::Far if !members.is_my_slot(members.slot().saturating_sub(1)) => 2,
+        Turn::Next => 32,
+        Turn::Near => 8,
+        Turn::Far if !members.is_my_slot(members.slot().saturating_sub(1)) => 1,
         _ => 8,
     }
 }

@@ -113,14 +113,14 @@ fn a_link_that_the_overlay_does_not_need_is_kept_for_as_long_as_custody_asks() {
     let peer = PeerId(999);
     for (command, is_kept) in [
         (None, false),
-        (Some(Command::Keep(peer, ms(30_000))), true),
-        (Some(Command::Dial(peer, ms(30_000))), true),
+        (Some(Command::Keep(peer, ms(5000))), true),
+        (Some(Command::Dial(peer, ms(5000))), true),
     ] {
         let mut node = Scripted::new(1000, SLOT);
         node.connect(peer);
         command.into_iter().for_each(|command| node.handle(command));
         let mut lets_go_within =
             |span| node.watch(span).messages(peer).contains(&Message::Keep(false));
-        assert_eq!([ms(25_000), ms(10_000)].map(&mut lets_go_within), [!is_kept, is_kept]);
+        assert_eq!([ms(4000), ms(2000)].map(&mut lets_go_within), [!is_kept, is_kept]);
     }
 }
