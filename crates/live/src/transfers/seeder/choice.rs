@@ -217,8 +217,12 @@ impl Seeder {
         let uplink = offered.min(self.tuning.max_uplink * cost.mean_uplink);
         let relayed = load * uplink / cost.mean_uplink;
         let each = copy_time(self.layout, &self.epoch, uplink);
-        let seeds = self.entries.seeds(peer).iter();
-        let idle_at = seeds.fold(Time::ZERO, |at, seed| at.max(seed.given_at) + each);
+        let idle_at = self.entries.fold(
+            now,
+            peer,
+            |sums| &sums.idle_at,
+            |at, seed| at.max(seed.given_at) + each,
+        );
         let copying = (idle_at - now) + each * self.burst_chunks / 2;
 
         contacts.one_way_ms(peer, &peers.links)

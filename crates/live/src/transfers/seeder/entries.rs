@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::sums::{RunningSum, Sums};
 use crate::links::{Link, Links};
 use crate::{IndexSet, PeerId, Time};
 
@@ -27,6 +28,7 @@ struct Entry {
     /// How many of those the proposer's uplink does not explain, since other entries lose far fewer.
     own_losses: f64,
     has_refused: bool,
+    sums: Sums,
 }
 
 impl Entry {
@@ -68,6 +70,18 @@ impl Entries {
     /// In the order in which they were given.
     pub fn seeds(&self, peer: PeerId) -> &[Seed] {
         self.entries.get(&peer).map_or(&[], |entry| &entry.seeds)
+    }
+
+    /// The fold of `add` over an entry's seeds. A long one may be a moment old, and is kept in `sum`.
+    pub fn fold<T: Copy + Default>(
+        &self,
+        now: Time,
+        peer: PeerId,
+        sum: impl Fn(&Sums) -> &RunningSum<T>,
+        add: impl Fn(T, &Seed) -> T,
+    ) -> T {
+        let entry = self.entries.get(&peer);
+        entry.map(|entry| sum(&entry.sums).fold(now, &entry.seeds, add)).unwrap_or_default()
     }
 
     pub fn lost(&self, peer: PeerId) -> f64 {
@@ -151,6 +165,7 @@ impl Entries {
             return false;
         };
         entry.lost += 1;
+        entry.sums = Sums::default();
         entry.missed.insert(index.into());
         entry.taken_back.remove(index.into());
         !entry.seeds.remove(position).is_taken_back
@@ -170,6 +185,7 @@ impl Entries {
         let entry = self.entries.entry(peer).or_default();
         entry.has_refused = true;
         entry.proofs.clear();
+        entry.sums = Sums::default();
         entry.taken_back = IndexSet::EMPTY;
         entry.seeds.drain(..).filter(|seed| !seed.is_taken_back).map(|seed| seed.index).collect()
     }

@@ -11,6 +11,7 @@
 //! | [`entries`] | what each entry was given |
 //! | [`monitors`] | who holds each chunk, by the word of a random sample |
 //! | [`trust`] | how far each entry is doubted, and which seeds are given up |
+//! | [`sums`] | which sums over an entry's seeds may be used again |
 //! | [`findings`] | what the later transfers of the slot begin with |
 
 mod budget;
@@ -18,6 +19,7 @@ mod choice;
 mod entries;
 mod findings;
 mod monitors;
+mod sums;
 mod trust;
 
 use std::collections::VecDeque;

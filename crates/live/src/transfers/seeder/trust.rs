@@ -35,10 +35,11 @@ impl Seeder {
     /// The chunks that an entry may have wasted. One that half of the monitors lack counts in full.
     /// One that a third lack counts for nothing, or silent liars would hold every honest entry at its limit.
     pub(super) fn at_risk(&self, now: Time, peer: PeerId, lane: usize) -> f64 {
-        let risk = |seed| (2.0 * self.lacking(now, seed, lane)).min(1.0);
-        let seeds = self.entries.seeds(peer).iter();
-        let unconfirmed: f64 =
-            seeds.filter(|seed| !self.monitors.may_all_honest_hold(seed.index)).map(risk).sum();
+        let add = |sum, seed: &Seed| match self.monitors.may_all_honest_hold(seed.index) {
+            true => sum,
+            false => sum + (2.0 * self.lacking(now, seed, lane)).min(1.0),
+        };
+        let unconfirmed = self.entries.fold(now, peer, |sums| &sums.risk, add);
         self.entries.lost(peer) + self.penalty(peer) + unconfirmed
     }
 
@@ -60,7 +61,8 @@ impl Seeder {
         let wait_ms = |seed: &Seed| {
             self.lacking(now, seed, lane).powi(3) * (until - seed.given_at).as_secs_f64() * 1e3
         };
-        let waits_ms: f64 = self.entries.seeds(peer).iter().map(wait_ms).sum();
+        let waits_ms =
+            self.entries.fold(now, peer, |sums| &sums.waits_ms, |sum, it| sum + wait_ms(it));
         let lane_rate = contacts.cost().pace * self.share(lane, contacts);
         let prior = lane_rate * doubt_prior_ms / 1e3 / self.layout.chunk_bytes() as f64;
         let seeds = (prior + f64::from(self.entries.count(peer))).max(1.0);
@@ -69,8 +71,8 @@ impl Seeder {
 
     /// Whether most monitors have had any of its seeds.
     pub(super) fn is_proven(&self, now: Time, peer: PeerId, lane: usize) -> bool {
-        self.earlier.is_good(peer)
-            || self.entries.seeds(peer).iter().any(|seed| self.lacking(now, seed, lane) < 0.5)
+        let add = |any, seed: &Seed| any || self.lacking(now, seed, lane) < 0.5;
+        self.earlier.is_good(peer) || self.entries.fold(now, peer, |sums| &sums.is_proven, add)
     }
 
     /// How many of an entry's seeds spread in time, and how many were taken back.
