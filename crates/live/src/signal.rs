@@ -32,6 +32,8 @@ pub(crate) enum Signal {
 
     /// The link to this peer has ended.
     LinkDown(PeerId),
+    /// An acknowledgement has made room in a link's window, which was full.
+    WindowOpen(PeerId),
     /// A piece that was sent to this peer did not arrive.
     Lost(PeerId, Shipment),
     /// The peer did something that no honest peer does.

@@ -11,6 +11,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use swell_codec::PACKET_CHUNK_BYTES;
+
 use super::control::Control;
 use super::inbound::{ACK_DELAY, Inbound};
 use super::outbound::{Cargo, Outbound, Sent};
@@ -34,6 +36,9 @@ const SILENT_AFTER: Duration = Duration::from_millis(400);
 const MAX_PROBE_GAP: Duration = Duration::from_secs(1);
 /// Packet numbers are 16 bits on the wire, and must not be ambiguous.
 const MAX_IN_FLIGHT: usize = 8192;
+/// Beyond what its grant keeps on the path, a link has this many packets in flight. They may all be waiting in
+/// the receiver's socket, whose buffer holds what a few such links send.
+const QUEUED_PACKETS: usize = 1280;
 /// One that has changed by this factor, as it does when it begins or ends, is told even to an idle peer.
 const GRANT_LEAP: f64 = 4.0;
 /// A grant, in bytes a second, is never taken to be less, so that the loss of a better one stalls no link
@@ -53,6 +58,8 @@ pub(crate) struct Link {
     control: Control,
     reports: VecDeque<Message>,
     grant: Bucket,
+    /// No piece goes while this many packets are in flight.
+    window: usize,
     heard_at: Time,
     probe_at: Time,
     /// When a seed may next ask for a prompt acknowledgement.
@@ -72,6 +79,7 @@ impl Link {
             control: Control::new(),
             reports: VecDeque::new(),
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
+            window: QUEUED_PACKETS,
             heard_at: now,
             probe_at: Time::NEVER,
             prompt_at: now,
@@ -232,8 +240,18 @@ impl Link {
 
     /// When the peer's grant next allows a piece; `None` while the link takes none at all.
     pub fn ready_at(&self) -> Option<Time> {
-        let is_open = !self.silent && self.control.ahead_of_pieces == 0;
-        (is_open && self.outbound.in_flight() < MAX_IN_FLIGHT).then(|| self.grant.free_at())
+        (self.is_open() && !self.is_window_full()).then(|| self.grant.free_at())
+    }
+
+    /// True if the next piece must wait for an acknowledgement.
+    pub fn is_window_full(&self) -> bool {
+        self.outbound.in_flight() >= self.window
+    }
+
+    fn is_open(&self) -> bool {
+        !self.silent
+            && self.control.ahead_of_pieces == 0
+            && self.outbound.in_flight() < MAX_IN_FLIGHT
     }
 
     /// Puts a piece in a packet, with an acknowledgement if one would soon need its own.
@@ -256,9 +274,11 @@ impl Link {
         packet
     }
 
-    /// A packet of padding, unless the link takes none at present. It is not held to the grant.
+    /// A packet of padding, unless the link takes none at present. It is held to neither grant nor window.
     pub fn pad(&mut self, now: Time, urgent: bool) -> Option<Packet> {
-        self.ready_at()?;
+        if !self.is_open() {
+            return None;
+        }
         let stamp = Stamp { number: 0, ticks: 0, urgent };
         let mut packet = Packet { stamp: Some(stamp), ..Packet::default() };
         packet.padding = (PADDED_BYTES - packet.wire_bytes()) as u16;
@@ -292,7 +312,8 @@ impl Link {
         lost: &mut Vec<Shipment>,
     ) -> Option<Sample> {
         self.heard_at = now;
-        self.grant.correct_rate(now, (f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT));
+        let grant = (f64::from(ack.grant_kb_per_s) * 1e3).max(MIN_GRANT);
+        self.grant.correct_rate(now, grant);
         let mut settled =
             Sample { queue: Duration::from_millis(ack.queue_ms.into()), ..Sample::default() };
         let progress = self.outbound.acknowledge(now, ack, |sent, arrived| {
@@ -311,6 +332,9 @@ impl Link {
                 Cargo::Piece(_) | Cargo::Padding => {}
             }
         });
+        let on_path_bytes = grant * self.rtt().unwrap_or_default().as_secs_f64();
+        self.window =
+            MAX_IN_FLIGHT.min(QUEUED_PACKETS + on_path_bytes as usize / PACKET_CHUNK_BYTES);
         if progress {
             self.unanswered = 0;
             self.silent = false;

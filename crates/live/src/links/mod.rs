@@ -516,7 +516,14 @@ impl Links {
     /// Takes in an acknowledgement, and says what it shows of the uplink.
     pub fn on_ack(&mut self, cx: &mut Cx, peer: PeerId, ack: &Ack) -> Option<Sample> {
         let mut lost = Vec::new();
-        let sample = self.with_link(peer, |link| link.acknowledged(cx.now, ack, &mut lost));
+        let sample = self.with_link(peer, |link| {
+            let was_full = link.is_window_full();
+            let sample = link.acknowledged(cx.now, ack, &mut lost);
+            if was_full && !link.is_window_full() {
+                cx.raise(Signal::WindowOpen(peer));
+            }
+            sample
+        });
         cx.counters.incidents.add(Incident::PacketLost, lost.len());
         report_lost(cx, peer, lost);
         sample.flatten()

@@ -75,6 +75,7 @@ impl Live {
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
             Signal::Scout(peer, span) => self.peers.links.scout(cx, peer, span),
             Signal::LinkDown(peer) => self.on_link_down(peer),
+            Signal::WindowOpen(peer) => self.transfers.on_window_open(peer),
             Signal::Lost(peer, shipment) => {
                 if self.may_resend(peer, shipment) {
                     self.transfers.on_lost(peer, shipment);

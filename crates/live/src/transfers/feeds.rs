@@ -357,6 +357,15 @@ impl Feeds {
         }
     }
 
+    /// Has a peer's feed look at its link again, if it is asleep.
+    pub fn end_sleep(&mut self, peer: PeerId) {
+        let asleep = self.asleep.len();
+        self.asleep.retain(|&Reverse((_, other))| other != peer);
+        if self.asleep.len() < asleep {
+            self.enqueue(peer);
+        }
+    }
+
     pub fn on_lost(&mut self, peer: PeerId, id: PieceId, hop: Hop) {
         let Some(feed) = self.feeds.get_mut(&peer).filter(|feed| !feed.is_stopped) else { return };
         match (feed.cursor, id) {

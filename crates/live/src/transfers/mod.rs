@@ -528,6 +528,10 @@ impl Transfers {
         cx.counters.dropped.add(Dropped::UncheckablePiece, dropped);
     }
 
+    pub fn on_window_open(&mut self, peer: PeerId) {
+        self.memory.iter_mut().for_each(|transfer| transfer.on_window_open(peer));
+    }
+
     pub fn on_lost(&mut self, peer: PeerId, shipment: Shipment) {
         if let Some(transfer) = self.memory.by_alias_mut(shipment.alias) {
             transfer.on_lost(peer, shipment.id, shipment.hop);

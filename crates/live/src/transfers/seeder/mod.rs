@@ -300,6 +300,11 @@ impl Seeder {
         if self.has_work() && !self.is_once { until } else { Time::ZERO }
     }
 
+    /// An entry that was not ready may be so now.
+    pub fn unblock(&mut self) {
+        self.blocked_until = Time::ZERO;
+    }
+
     /// An entry that refused the block may be used again.
     pub fn readmit(&mut self, peer: PeerId) {
         self.entries.readmit(peer);

@@ -47,6 +47,11 @@ impl Transfer {
         }
     }
 
+    pub fn on_window_open(&mut self, peer: PeerId) {
+        self.feeds.end_sleep(peer);
+        self.seeder_mut().into_iter().for_each(|seeder| seeder.unblock());
+    }
+
     pub fn on_want(
         &mut self,
         cx: &mut Cx,
