@@ -327,14 +327,16 @@ impl Controller {
         }
     }
 
-    /// Takes in what a train showed. `is_fastest` says that the helpers allow no faster one.
-    pub fn on_train(&mut self, reading: Option<Reading>, is_fastest: bool) {
-        let Some(probe) = &mut self.probe else { return };
+    /// Takes in what a train showed. `is_fastest` says that the helpers allow no faster one. Returns true if
+    /// such a train has passed with room to spare.
+    pub fn on_train(&mut self, reading: Option<Reading>, is_fastest: bool) -> bool {
+        let Some(probe) = &mut self.probe else { return false };
         let Some(reading) = reading else {
             probe.tries += MAX_TRIES / 2;
-            return if probe.tries >= MAX_TRIES {
-                self.end_probe()
-            };
+            if probe.tries >= MAX_TRIES {
+                self.end_probe();
+            }
+            return false;
         };
         let first = self.judge.judge(&reading);
         let this = (!first.has_queue).then_some((first.least, reading.fair()));
@@ -375,6 +377,16 @@ impl Controller {
         }
         if is_over || matches!(self.state, State::Steady { .. }) {
             self.end_probe();
+        }
+        is_fastest && !is_full && !finding.is_strained && self.rate < self.ceiling
+    }
+
+    /// Takes in the least that a burst has shown the link to carry. That is rough, so it counts only if it is
+    /// more than the link would be offered anyway.
+    pub fn on_burst(&mut self, rate: f64) {
+        if rate > self.offer().max(GROWTH * self.rate) {
+            self.step(Event::TrainPassed(rate));
+            self.proven = Some(self.rate);
         }
     }
 

@@ -10,11 +10,13 @@
 //! | `judge` | whether it was full |
 //! | `controller` | its rate, and what it is offered next |
 //! | `prober` | when trains run, and with whose help |
+//! | `burst` | what a link carries that is faster than any paced train |
 //! | `trains` | the padding that goes out, and what peers may ask for |
 //! | `grants` | each peer's share of the downlink |
 //!
 //! This part owns both estimates and all grants. It knows other parts only by a [`View`].
 
+mod burst;
 mod controller;
 mod grants;
 mod judge;
@@ -26,6 +28,7 @@ mod trains;
 
 use std::time::Duration;
 
+use self::burst::BurstMeter;
 use self::controller::{Controller, Flow, State};
 use self::grants::Grants;
 use self::meter::{Meter, Reading, median};
@@ -172,6 +175,8 @@ impl View<'_> {
 /// One direction of the link.
 struct Gauge {
     meter: Meter,
+    /// Present while a burst is under way.
+    burst: Option<BurstMeter>,
     controller: Controller,
     /// The bytes that have arrived, or been acknowledged, since the period began.
     delivered_bytes: usize,
@@ -191,6 +196,9 @@ impl Gauge {
     fn observe(&mut self, peer: PeerId, sample: Sample) {
         self.delivered_bytes += sample.bytes;
         self.meter.observe(peer, sample);
+        if let Some(burst) = &mut self.burst {
+            burst.observe(peer, sample);
+        }
     }
 
     fn on_pieces(&mut self, peer: PeerId, sample: Sample) {
@@ -205,6 +213,7 @@ impl Gauge {
     /// Forgets what has been counted.
     fn restart(&mut self, now: Time) {
         self.meter.restart(now..Time::NEVER);
+        self.burst = None;
         (self.delivered_bytes, self.began_at) = (0, now);
     }
 
@@ -372,6 +381,7 @@ impl Capacity {
     pub fn new(cx: &mut Cx, config: &Config, tuning: Tuning) -> Self {
         let gauge = |direction, remembered, ceiling| Gauge {
             meter: Meter::new(),
+            burst: None,
             controller: Controller::new(tuning, direction, remembered, ceiling),
             delivered_bytes: 0,
             began_at: cx.now,

@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
+use super::burst::{BURST_BYTES, BURST_SPAN, BurstMeter};
 use super::controller::{State, agree};
 use super::meter::median;
 use super::trains::{LONGEST_TRAIN, PADDED_BYTES, Trains};
@@ -20,7 +21,7 @@ use crate::tunable::millis;
 use crate::wire::Message;
 use crate::{Confidence, LinkRates, PeerId, Time};
 
-/// No helper is sent, or asked for, more than 100 Mbit/s. That bounds the work in a small network.
+/// In a paced train no helper is sent, or asked for, more than 100 Mbit/s. That bounds the work in a small network.
 pub(super) const HELPER_RATE: f64 = 12.5e6;
 /// A train has this many helpers at most, and this many packets for each at least.
 pub(super) const MAX_HELPERS: usize = 32;
@@ -70,6 +71,8 @@ struct Schedule {
     turnout: f64,
     /// Whether the last probe was for a backlog. Peers can cause one, so it must put off no other.
     is_for_backlog: bool,
+    /// True if the fastest paced train has passed, so that a burst is next.
+    is_burst_due: bool,
 }
 
 /// A train that has been sent or asked for.
@@ -111,6 +114,7 @@ impl Prober {
             found: 0.0,
             turnout: 1.0,
             is_for_backlog: false,
+            is_burst_due: false,
         };
         Self {
             tuning,
@@ -129,7 +133,7 @@ impl Prober {
     }
 
     pub fn limit(&mut self, peer: PeerId, rate: f64) {
-        self.limits.insert(peer, rate.clamp(*LinkRates::PLAUSIBLE.start(), HELPER_RATE));
+        self.limits.insert(peer, rate.max(*LinkRates::PLAUSIBLE.start()));
     }
 
     pub fn forget(&mut self, peer: PeerId) {
@@ -206,7 +210,7 @@ impl Prober {
             let credit = if direction == Direction::Up { CREDIT } else { Duration::ZERO };
             let is_due = (is_routine && cx.now >= schedule.paid_at)
                 || (gauge.controller.dispute().is_some() && cx.now + credit >= schedule.paid_at);
-            if is_due && gauge.controller.train().is_none() {
+            if is_due && !schedule.is_burst_due && gauge.controller.train().is_none() {
                 schedule.probes += 1;
                 schedule.is_for_backlog = false;
                 if schedule.probes > 2 {
@@ -230,10 +234,13 @@ impl Prober {
         gauge: &mut Gauge,
         trains: &mut Trains,
     ) -> Option<Trial> {
-        let (wanted, span) = gauge.controller.train()?;
+        let is_burst = self.schedules[direction as usize].is_burst_due;
+        let burst = (BURST_BYTES / BURST_SPAN.as_secs_f64(), BURST_SPAN);
+        let (wanted, span) = if is_burst { burst } else { gauge.controller.train()? };
+        let most_each = if is_burst { wanted } else { HELPER_RATE };
         let limit_of = |peer| {
             let limit = self.limits.get(&peer).filter(|_| direction == Direction::Up);
-            limit.copied().unwrap_or(HELPER_RATE)
+            limit.map_or(most_each, |limit| limit.min(most_each))
         };
         let mut candidates: Vec<_> =
             contacts.iter().filter_map(|c| Some((c.peer, c.rtt?))).collect();
@@ -243,8 +250,7 @@ impl Prober {
         let most = candidates.len().min(MAX_HELPERS);
         let rate = wanted.min(each * most as f64).min(gauge.controller.ceiling());
         let rate = rate.max(*LinkRates::PLAUSIBLE.start());
-        let span = span.mul_f64((FAST_TRAIN / rate).clamp(0.4, 1.0));
-        let span = span.max(Duration::from_secs_f64(MIN_TRAIN_BYTES / rate)).min(LONGEST_TRAIN);
+        let span = if is_burst { span } else { paced_span(span, rate) };
         let bytes = rate * span.as_secs_f64();
         let count = (bytes / PADDED_BYTES as f64 / PACKETS_PER_HELPER).max((rate / each).ceil());
         let helpers = candidates.into_iter().choose_multiple(&mut cx.rng, most.min(count as usize));
@@ -269,22 +275,24 @@ impl Prober {
             }
         };
         gauge.meter.restart(start + span.mul_f64(UNREAD)..start + span);
+        let began_at = if direction == Direction::Up { start } else { Time::NEVER };
+        gauge.burst = is_burst.then(|| BurstMeter::new(began_at, &peers));
         // A train at twice the link's rate leaves a queue as long as itself.
         let read_at = cx.now + farthest + 2 * span + SLACK;
         Some(Trial { direction, helpers: peers, bytes, is_fastest: rate < wanted, read_at })
     }
 
     fn read(&mut self, cx: &mut Cx, trial: &Trial, gauge: &mut Gauge) {
-        let is_helper = |peer| trial.helpers.contains(&peer);
-        let reading = gauge.meter.read(self.tuning.reference_share, is_helper);
-        debug!(direction = ?trial.direction, bytes = trial.bytes, ?reading, "a train was read");
-        gauge.restart(cx.now);
-        // Helpers refuse when they are busy, and the few that are left may be liars.
-        let reading = reading.filter(|reading| 2 * reading.paths >= trial.helpers.len());
-        let reading = reading.filter(|reading| reading.all.sent >= MIN_READ_PACKETS);
-        gauge.controller.on_train(reading, trial.is_fastest);
         let schedule = &mut self.schedules[trial.direction as usize];
-        schedule.turnout = reading.map_or(1.0, |it| it.paths as f64 / trial.helpers.len() as f64);
+        if std::mem::take(&mut schedule.is_burst_due) {
+            let rate = gauge.burst.take().and_then(|burst| burst.rate());
+            debug!(direction = ?trial.direction, rate, "a burst was read");
+            gauge.controller.on_burst(rate.unwrap_or(0.0));
+        } else {
+            self.read_paced(trial, gauge);
+        }
+        gauge.restart(cx.now);
+        let schedule = &mut self.schedules[trial.direction as usize];
         if schedule.is_for_backlog {
             self.backlog_at = cx.now + BACKLOG_WAIT;
             return;
@@ -296,4 +304,23 @@ impl Prober {
             _ => schedule.paid_at + cost.div_f64(BUDGET_SHARE),
         };
     }
+
+    fn read_paced(&mut self, trial: &Trial, gauge: &mut Gauge) {
+        let is_helper = |peer| trial.helpers.contains(&peer);
+        let reading = gauge.meter.read(self.tuning.reference_share, is_helper);
+        debug!(direction = ?trial.direction, bytes = trial.bytes, ?reading, "a train was read");
+        // Helpers refuse when they are busy, and the few that are left may be liars.
+        let reading = reading.filter(|reading| 2 * reading.paths >= trial.helpers.len());
+        let reading = reading.filter(|reading| reading.all.sent >= MIN_READ_PACKETS);
+        let has_room = gauge.controller.on_train(reading, trial.is_fastest);
+        let schedule = &mut self.schedules[trial.direction as usize];
+        schedule.turnout = reading.map_or(1.0, |it| it.paths as f64 / trial.helpers.len() as f64);
+        schedule.is_burst_due = has_room && !schedule.is_for_backlog;
+    }
+}
+
+/// How long a paced train of this `rate` lasts, if `usual` is the span that its state asks for.
+fn paced_span(usual: Duration, rate: f64) -> Duration {
+    let span = usual.mul_f64((FAST_TRAIN / rate).clamp(0.4, 1.0));
+    span.max(Duration::from_secs_f64(MIN_TRAIN_BYTES / rate)).min(LONGEST_TRAIN)
 }

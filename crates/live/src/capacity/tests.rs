@@ -47,13 +47,21 @@ fn trains_find_the_rate_behind_every_kind_of_queue_whatever_the_random_loss() {
 }
 
 #[test]
-fn a_link_that_no_train_fills_carries_at_least_the_fastest() {
-    let mut model = Model::new(Up, 10_000.0, QUEUE, 0);
-    model.contacts.truncate(3);
-    model.idle(WARM_UP);
-    assert_eq!(model.controller().confidence(), Confidence::AtLeast);
-    assert_close(&model, 0.029..0.031);
-    assert!(model.padding_bytes < 20e6, "{}", model.padding_bytes);
+fn a_burst_gives_a_lower_bound_for_a_link_that_no_paced_train_fills() {
+    let kinds = [QUEUE, Kind::Queue(0.002)];
+    for (mbps, kind) in
+        [1000.0, 10_000.0, 25_000.0].into_iter().flat_map(|it| kinds.map(|k| (it, k)))
+    {
+        for (direction, third) in [(Up, Third::Truth), (Up, Third::Better), (Down, Third::Truth)] {
+            let mut model = Model::new(direction, mbps, kind, 0);
+            model.link.third = third;
+            model.contacts.truncate(3);
+            model.idle(WARM_UP);
+            assert_eq!(model.controller().confidence(), Confidence::AtLeast);
+            assert_close(&model, 0.4..1.0);
+            assert!(model.padding_bytes < 20e6, "{}", model.padding_bytes);
+        }
+    }
 }
 
 #[test]

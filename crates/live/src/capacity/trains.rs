@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::burst::BURST_SPAN;
 use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::{Dropped, PeerId, Time};
@@ -40,6 +41,8 @@ struct Train {
     due_at: Time,
     send_at: Time,
     until: Time,
+    /// True if its packets do not wait until they are due.
+    is_burst: bool,
     /// How often it asks for acknowledgements, and when it next does.
     ack_gap: Option<Duration>,
     ack_at: Time,
@@ -56,6 +59,7 @@ impl Train {
             due_at: start,
             send_at: start,
             until: start + span,
+            is_burst: span <= BURST_SPAN,
             ack_gap: None,
             ack_at: start,
             is_round_urgent: false,
@@ -82,7 +86,9 @@ impl Train {
         let peer = self.peers[self.next];
         self.next = (self.next + 1) % self.peers.len();
         self.due_at = self.due_at.max(cx.now.before(MAX_LAG)) + self.gap;
-        self.send_at = self.due_at + self.gap.mul_f64(cx.rng.random());
+        if !self.is_burst {
+            self.send_at = self.due_at + self.gap.mul_f64(cx.rng.random());
+        }
         (peer, self.is_round_urgent)
     }
 }

@@ -137,7 +137,7 @@ fn a_probe_ends_if_its_trains_show_nothing() {
     for reading in [None, reading(0.0, 100.0, 1.0), reading(1e4, 100.0, 0.0)] {
         let mut controller = Controller::new(Tuning::default(), Direction::Up, None, None);
         controller.begin_probe();
-        (0..=MAX_TRIES).for_each(|_| controller.on_train(reading, false));
+        (0..=MAX_TRIES).for_each(|_| _ = controller.on_train(reading, false));
         assert_eq!(controller.train(), None);
     }
 }
@@ -147,7 +147,7 @@ fn helpers_that_send_little_do_not_show_a_downlink_to_be_full() {
     let mut controller = Controller::new(Tuning::default(), Direction::Down, None, None);
     controller.guess(RATE);
     controller.begin_probe();
-    (0..MAX_TRIES).for_each(|_| controller.on_train(reading(RATE / 50.0, 100.0, 0.0), false));
+    (0..MAX_TRIES).for_each(|_| _ = controller.on_train(reading(RATE / 50.0, 100.0, 0.0), false));
     assert_near(controller.rate(), RATE);
 }
 

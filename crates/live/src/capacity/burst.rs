@@ -1,0 +1,60 @@
+//! Reading a *burst*: a train of a few megabytes that is sent all at once.
+//!
+//! A paced train must last for tens of milliseconds, which at 25 Gbps would be over 100 MB. So paced
+//! trains stop at 100 Mbps for each helper, and a link that carries the fastest gets one burst. The
+//! bytes that arrive, over the time that they took, are a lower bound on the link's rate.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Sample;
+use super::meter::median;
+use super::trains::PADDED_BYTES;
+use crate::{PeerId, Time};
+
+/// A burst's length. It fits in a receiver's socket buffer, and takes 29 ms at 1 Gbps.
+pub(super) const BURST_BYTES: f64 = 3.6e6;
+/// A train that is asked to last no longer than this is sent all at once.
+pub(super) const BURST_SPAN: Duration = Duration::from_millis(2);
+/// Fewer bytes than this say nothing. A ceiling at either end can make a burst so short.
+const MIN_BYTES: usize = 100_000;
+/// Acknowledgements give delays in whole milliseconds, rounded down.
+const RESOLUTION: Duration = Duration::from_millis(1);
+
+/// What has arrived of one burst.
+pub(super) struct BurstMeter {
+    /// When the first packet reached the link. A sender knows that from the start.
+    began_at: Time,
+    /// For each helper: when its last packet left the link, and its bytes.
+    paths: BTreeMap<PeerId, (Time, usize)>,
+}
+
+impl BurstMeter {
+    pub fn new(began_at: Time, helpers: &[PeerId]) -> Self {
+        Self { began_at, paths: helpers.iter().map(|&peer| (peer, (Time::ZERO, 0))).collect() }
+    }
+
+    pub fn observe(&mut self, peer: PeerId, sample: Sample) {
+        if let Some((ended_at, bytes)) = self.paths.get_mut(&peer)
+            && 2 * sample.bytes > PADDED_BYTES
+        {
+            self.began_at = self.began_at.min(sample.sent_at);
+            *ended_at = (*ended_at).max(sample.sent_at + sample.queue);
+            *bytes += sample.bytes;
+        }
+    }
+
+    /// The least that the link carries, in bytes a second. It takes the word of most of the helpers, so
+    /// a third cannot raise it, and a slow few do not lower it much.
+    pub fn rate(&self) -> Option<f64> {
+        let mut paths = Vec::from_iter(self.paths.values().filter(|(_, bytes)| *bytes > 0));
+        paths.sort_unstable();
+        let most = median(paths.iter().map(|&&(_, bytes)| bytes as f64))? as usize;
+        let rates = paths.into_iter().scan(0, |sum, &(ended_at, bytes)| {
+            *sum += bytes.min(most);
+            Some((*sum, ended_at - self.began_at + RESOLUTION))
+        });
+        let rates = rates.skip(self.paths.len() / 2).filter(|&(bytes, _)| bytes >= MIN_BYTES);
+        rates.map(|(bytes, span)| bytes as f64 / span.as_secs_f64()).reduce(f64::max)
+    }
+}
