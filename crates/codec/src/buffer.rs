@@ -20,7 +20,7 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller buffers gain little from huge pages, which are the ones that a host takes back first.
 const MIN_HUGE_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 
-/// The halves of two blocks, and a work area for each of a few threads.
+/// So many spares are kept for the halves of blocks, and as many again for work areas and short blocks.
 const MAX_SPARES: usize = 8;
 
 /// A spare goes back to the system once it has been passed over this often.
@@ -126,10 +126,12 @@ impl Drop for Buffer {
         if let Memory::Mapped(spare) = std::mem::replace(&mut self.memory, Memory::Heap(Vec::new()))
         {
             let mut spares = SPARES.lock().unwrap_or_else(PoisonError::into_inner);
-            if spares.len() == MAX_SPARES {
-                spares.remove(0);
-            }
+            let is_short = |spare: &Spare| spare.map.len() <= MIN_HUGE_BYTES + HUGE_PAGE_BYTES;
+            let alike = (0..spares.len()).filter(|&at| is_short(&spares[at]) == is_short(&spare));
+            let oldest = alike.rev().nth(MAX_SPARES - 1).map(|at| spares.remove(at));
             spares.push(spare);
+            // Unmapping takes a while, and must not hold the lock.
+            drop((spares, oldest));
         }
     }
 }

@@ -9,7 +9,11 @@ const INTAKE: Intake = Intake { grant: 1e6, own_queue: Duration::ZERO };
 
 fn carry(link: &mut Link, now: Time, bytes: usize) -> Packet {
     let bytes = Bytes::from(vec![0; bytes]);
-    link.carry(now, Piece { alias: 1, id: PieceId::Chunk(0), hop: Hop::Relay, bytes }, || INTAKE)
+    link.carry(
+        now,
+        Piece { alias: 1, id: PieceId::Chunk(0), hop: Hop::Relay, bytes, hashed: None },
+        || INTAKE,
+    )
 }
 
 fn poll(link: &mut Link, now: Time) -> Option<Packet> {
@@ -49,11 +53,22 @@ fn pieces_go_at_the_granted_rate_which_has_a_floor() {
 #[test]
 fn a_link_takes_no_piece_whose_number_would_be_ambiguous() {
     let mut link = Link::new(START, PACKET_BYTES);
-    for _ in 0..MAX_IN_FLIGHT {
-        assert!(link.ready_at().is_some());
-        carry(&mut link, START, 0);
+    assert_eq!(fill(&mut link, u32::MAX, ms(100)), MAX_IN_FLIGHT);
+}
+
+#[test]
+fn a_window_holds_what_the_grant_keeps_on_the_path_and_a_part_of_the_receivers_buffer() {
+    for (rtt, on_path) in [(Duration::ZERO, 0), (ms(1), 1000)] {
+        let mut link = Link::new(START, PACKET_BYTES);
+        assert_eq!(fill(&mut link, 1_408_001, rtt), QUEUED_PACKETS + on_path);
     }
-    assert_eq!(link.ready_at(), None);
+}
+
+/// Has the link measure its round trip and hear of a grant, and says how many pieces it then takes.
+fn fill(link: &mut Link, grant_kb_per_s: u32, rtt: Duration) -> usize {
+    carry(link, START, 0);
+    ack(link, START + rtt, Ack { grant_kb_per_s, ..Ack::default() });
+    std::iter::from_fn(|| link.ready_at().map(|_| carry(link, START + rtt, 0))).count()
 }
 
 #[test]
