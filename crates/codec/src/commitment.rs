@@ -11,7 +11,7 @@ use bytes::Bytes;
 #[cfg(feature = "pinning")]
 use crate::pinned::Pinned;
 use crate::{
-    Layout, Root, TooLarge,
+    Hashed, Layout, Root, TooLarge,
     hash::{self, Hash},
     tree::{self, Tree},
 };
@@ -147,33 +147,39 @@ impl Proof {
 
     /// Checks, with one hash, that `bytes` are chunk `index` of the block.
     pub fn check_chunk(&self, index: u32, bytes: Bytes) -> Result<Chunk, Rejected> {
+        self.check_shape(index, &bytes)?;
+        #[cfg(feature = "pinning")]
+        if self.0.pinned.is_some_and(|pinned| pinned.has_chunk(self.0.layout, index, &bytes)) {
+            return Ok(self.trust(index, bytes));
+        }
+        self.check_hashed(index, Hashed { leaf: hash::leaf(&bytes), bytes })
+    }
+
+    /// Checks that bytes which are already hashed are chunk `index` of the block.
+    pub fn check_hashed(&self, index: u32, hashed: Hashed) -> Result<Chunk, Rejected> {
+        self.check_shape(index, &hashed.bytes)?;
+        if hashed.leaf != *self.leaf(index) {
+            return Err(Rejected::Hash);
+        }
+        Ok(self.trust(index, hashed.bytes))
+    }
+
+    /// Those of these chunks that [`check_chunk`](Self::check_chunk) would accept. They are hashed
+    /// side by side, which is several times faster.
+    pub fn check_chunks(&self, chunks: Vec<(u32, Bytes)>) -> impl Iterator<Item = Chunk> {
+        let (indexes, chunks): (Vec<_>, _) = chunks.into_iter().unzip();
+        let hashed = indexes.into_iter().zip(Hashed::all(chunks));
+        hashed.filter_map(|(index, hashed)| self.check_hashed(index, hashed).ok())
+    }
+
+    fn check_shape(&self, index: u32, bytes: &[u8]) -> Result<(), Rejected> {
         if !self.0.layout.chunks_of(self.0.group).contains(&index) {
             return Err(Rejected::Index);
         }
         if bytes.len() != self.0.layout.chunk_bytes() {
             return Err(Rejected::Length);
         }
-        #[cfg(feature = "pinning")]
-        if self.0.pinned.is_some_and(|pinned| pinned.has_chunk(self.0.layout, index, &bytes)) {
-            return Ok(self.trust(index, bytes));
-        }
-        if hash::leaf(&bytes) != *self.leaf(index) {
-            return Err(Rejected::Hash);
-        }
-        Ok(self.trust(index, bytes))
-    }
-
-    /// Those of these chunks that [`check_chunk`](Self::check_chunk) would accept. They are hashed
-    /// side by side, which is several times faster.
-    pub fn check_chunks(&self, mut chunks: Vec<(u32, Bytes)>) -> impl Iterator<Item = Chunk> {
-        let CheckedProof { layout, group, .. } = *self.0;
-        chunks.retain(|(index, bytes)| {
-            layout.chunks_of(group).contains(index) && bytes.len() == layout.chunk_bytes()
-        });
-        let hashes = hash::leaves(&Vec::from_iter(chunks.iter().map(|(_, bytes)| &bytes[..])));
-        (chunks.into_iter().zip(hashes))
-            .filter(|((index, _), hash)| hash == self.leaf(*index))
-            .map(|((index, bytes), _)| self.trust(index, bytes))
+        Ok(())
     }
 
     /// Wraps a chunk that this node has already hashed into this proof.

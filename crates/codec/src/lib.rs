@@ -42,6 +42,7 @@ mod draft;
 mod encoded;
 mod evidence;
 mod hash;
+mod hashed;
 mod layout;
 #[cfg(feature = "pinning")]
 mod pinned;
@@ -54,6 +55,7 @@ pub use commitment::{Chunk, Commitment, Pieces, Proof, Rejected};
 pub use draft::{Draft, Holes};
 pub use encoded::{Encoded, encode};
 pub use evidence::{BadEvidence, Evidence};
+pub use hashed::Hashed;
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
 pub use rebuild::{TooFew, Verdict, prepare, rebuild};
 pub use root::{BadRoot, Root};

@@ -172,7 +172,7 @@ impl Sample {
     }
 
     pub fn piece(&self, id: PieceId, hop: Hop) -> Piece {
-        Piece { alias: 7, id, hop, bytes: self.bytes(id) }
+        Piece { alias: 7, id, hop, bytes: self.bytes(id), hashed: None }
     }
 
     pub fn pieces(&self, chunks: &IndexSet) -> Pieces {

@@ -27,14 +27,14 @@ use crate::followers::Following;
 use crate::handle::{BlockingJobs, Shared, StoreRef};
 use crate::items::{self, Stock};
 use crate::prints::Settings;
-use crate::transport::Transport;
+use crate::transport::{Helpers, Transport};
 use crate::{BadFollowing, Clock, MAX_SLOT, Node, Socket, UdpSocket, Upstream, ValidatorSet};
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
 
-/// Coding gains little from more.
-const DEFAULT_CODING_THREADS: usize = 4;
+/// A node has a coding thread for each core up to the first number, and for a quarter of them up to the second.
+const DEFAULT_CODING_THREADS: (usize, usize) = (4, 8);
 
 /// Slots are counted in milliseconds, and no chain waits over a day for a block.
 const SLOT_DURATIONS: RangeInclusive<Duration> =
@@ -112,6 +112,10 @@ pub enum StartError {
     System(#[from] io::Error),
 }
 
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 fn bind_advice(cause: &io::Error) -> &'static str {
     match cause.kind() {
         io::ErrorKind::AddrInUse => "stop what is using it",
@@ -155,7 +159,6 @@ impl Builder {
         listen: SocketAddr,
         data_dir: impl Into<PathBuf>,
     ) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             config: Config::new(ChainId::named(chain), key, config::random_bytes()),
             slot: None,
@@ -166,7 +169,8 @@ impl Builder {
             genesis_unix_ms: None,
             store: Options::default(),
             items: items::Settings::default(),
-            coding_threads: cores.min(DEFAULT_CODING_THREADS),
+            coding_threads: cores()
+                .min((cores() / 4).clamp(DEFAULT_CODING_THREADS.0, DEFAULT_CODING_THREADS.1)),
             tick: DEFAULT_TICK,
             clock: Clock::default(),
             socket: None,
@@ -309,7 +313,8 @@ impl Builder {
         self
     }
 
-    /// How many threads encode and rebuild. The default is one for each core, and four at most.
+    /// How many threads encode and rebuild. The default is one for each core up to four, and up to
+    /// eight on a host with over 16 cores.
     pub fn coding_threads(mut self, threads: usize) -> Self {
         self.coding_threads = threads;
         self
@@ -438,6 +443,8 @@ impl Builder {
         self.following.check_addresses(&in_use);
         let mut transport =
             Transport::new(&config.chain, &config.key, self.following.kind(), socket);
+        let helpers = Helpers::for_cores(cores());
+        transport.helpers = helpers.clone();
         transport.seats = self.following.seats();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
         addresses.upstreams = self.following.upstreams;
@@ -462,6 +469,9 @@ impl Builder {
         let driver = Driver {
             engine,
             transport,
+            helpers,
+            is_heavy: false,
+            outgoing: Vec::new(),
             addresses,
             sets,
             disk,

@@ -504,7 +504,9 @@ impl Node {
     async fn gather_metrics(&self) -> Result<String, Error> {
         let permit = permit(&self.0.jobs.gathering_metrics).await;
         let (metrics, socket) = self
-            .ask(|driver| (driver.clients.metrics.clone(), SocketId::of(driver.transport.fd())))
+            .ask(|driver| {
+                (driver.clients.metrics.clone(), SocketId::of(driver.transport.socket().fd()))
+            })
             .await?;
         let status = self.status().await?;
         run_blocking(&permit, move || metrics.render(&status, socket)).await

@@ -89,6 +89,12 @@ pub trait Socket: Send {
     /// called in every turn, readable or not.
     fn receive(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool;
 
+    /// Another handle, through which a second thread can [`send`](Self::send) at the same time. If there is none,
+    /// threads take turns with this one.
+    fn try_clone(&self) -> Option<Box<dyn Socket>> {
+        None
+    }
+
     /// Called at the end of every turn.
     fn flush(&mut self, _now: Instant) {}
 
@@ -226,6 +232,11 @@ impl Socket for UdpSocket {
         let outcome = self.send_burst(burst);
         self.enforce_route_mtu(true);
         outcome
+    }
+
+    fn try_clone(&self) -> Option<Box<dyn Socket>> {
+        let clone = Self::adopt(self.socket.try_clone().ok()?.into()).ok()?;
+        Some(Box::new(Self { max_segments: self.max_segments, ..clone }))
     }
 
     fn receive(&mut self, _now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {

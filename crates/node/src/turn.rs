@@ -8,7 +8,7 @@ use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, PublishError, Slot, Time, live};
 
 /// The engine must be polled after so many inputs, or its acknowledgements fall behind.
-const MAX_BATCH_INPUTS: usize = 128;
+pub(crate) const MAX_BATCH_INPUTS: usize = 128;
 
 /// An engine, and all that surrounds it.
 pub trait Host {
@@ -26,6 +26,11 @@ pub trait Host {
 
     /// The next thing that the transport has received or noticed.
     fn poll_input(&mut self) -> Option<Input>;
+
+    /// How many packets it takes before its next [`flush`](Self::flush).
+    fn send_room(&self) -> usize {
+        usize::MAX
+    }
 
     /// Gives the transport a packet.
     fn send(&mut self, peer: PeerId, packet: Packet);
@@ -46,7 +51,8 @@ pub fn handle(host: &mut impl Host, input: Input) {
     take_outputs(host);
 }
 
-/// Takes in what has arrived and sends what is ready. Says whether more is waiting in the socket.
+/// Takes in what has arrived and sends what is ready. Says whether more may be waiting, in the
+/// socket or in the engine.
 pub fn exchange(host: &mut impl Host) -> bool {
     limit_handshakes(host);
     let more = host.receive();
@@ -59,9 +65,9 @@ pub fn exchange(host: &mut impl Host) -> bool {
                 transmit(host);
             }
         }
-        transmit(host);
+        let is_unsent = transmit(host);
         // Sending can end a connection, which the engine must hear of before it sleeps.
-        let Some(input) = host.poll_input() else { return more };
+        let Some(input) = host.poll_input() else { return more || is_unsent };
         handle(host, input);
     }
 }
@@ -84,16 +90,25 @@ pub fn may_publish(
     answer
 }
 
-fn transmit(host: &mut impl Host) {
+/// Sends what is ready, and says whether the engine may have more.
+fn transmit(host: &mut impl Host) -> bool {
     host.read_clock();
-    while let (engine, now) = host.engine()
+    let mut room = host.send_room();
+    while room > 0
+        && let (engine, now) = host.engine()
         && let Some((peer, packet)) = engine.poll_transmit(now)
     {
         host.send(peer, packet);
+        room -= 1;
     }
     take_outputs(host);
     limit_handshakes(host);
     host.flush();
+    report_overhead(host);
+    room == 0
+}
+
+pub(crate) fn report_overhead(host: &mut impl Host) {
     while let Some(overhead) = host.poll_overhead() {
         tell(host, overhead);
     }
@@ -107,7 +122,7 @@ fn take_outputs(host: &mut impl Host) {
     }
 }
 
-fn limit_handshakes(host: &mut impl Host) {
+pub(crate) fn limit_handshakes(host: &mut impl Host) {
     let affordable = host.engine().0.swarm().live().affordable_handshakes();
     host.limit_handshakes(affordable);
 }

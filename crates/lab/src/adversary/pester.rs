@@ -350,7 +350,8 @@ impl Pest {
                 Behaviour::Decoys { skip, late_ms, bytes, .. } => {
                     if std::mem::replace(&mut self.notes(peer).knows_decoy, true) {
                         let (id, bytes) = (PieceId::Chunk(0), vec![0; bytes.into()].into());
-                        let piece = Piece { alias: DECOY_ALIAS, id, hop: Hop::Relay, bytes };
+                        let piece =
+                            Piece { alias: DECOY_ALIAS, id, hop: Hop::Relay, bytes, hashed: None };
                         tap.feign(now, piece, skip, Duration::from_secs_f64(late_ms / 1e3));
                     } else {
                         let header = sign_nothing(DECOY_SLOT, rng.random(), role);

@@ -135,11 +135,23 @@ impl Stock {
     ) {
         for group in groups {
             let bytes = self.encoded.proof(group).bytes().clone();
-            tap.give(Piece { alias: self.alias, id: PieceId::Proof(group as u16), hop, bytes });
+            tap.give(Piece {
+                alias: self.alias,
+                id: PieceId::Proof(group as u16),
+                hop,
+                bytes,
+                hashed: None,
+            });
         }
         for index in chunks {
             let bytes = self.encoded.chunk(index).bytes().clone();
-            tap.give(Piece { alias: self.alias, id: PieceId::Chunk(index as u16), hop, bytes });
+            tap.give(Piece {
+                alias: self.alias,
+                id: PieceId::Chunk(index as u16),
+                hop,
+                bytes,
+                hashed: None,
+            });
         }
     }
 }

@@ -117,7 +117,7 @@ impl Tap {
             self.junk -= 1;
             let stamp = Some(Stamp { number: self.number(None), ticks: ticks(now), urgent: false });
             let (id, bytes) = (PieceId::Chunk(0), (&JUNK[..]).into());
-            let piece = Some(Piece { alias: JUNK_ALIAS, id, hop: Hop::Relay, bytes });
+            let piece = Some(Piece { alias: JUNK_ALIAS, id, hop: Hop::Relay, bytes, hashed: None });
             return Some(Packet { stamp, piece, ..Packet::default() });
         }
         let overdue = self.unacknowledged.pop_front_if(|added| now >= added.sent + REPEAT_AFTER);

@@ -154,7 +154,7 @@ impl Meddler for NoLedger {
         let stamp = Some(packet.stamp.unwrap_or(Stamp { number: 0, ticks: 0, urgent: false }));
         let carry = |index: u32| {
             let (id, bytes) = (PieceId::Chunk(index as u16), encoded.chunk(index).bytes().clone());
-            let piece = Piece { alias, id, hop: Hop::Relay, bytes };
+            let piece = Piece { alias, id, hop: Hop::Relay, bytes, hashed: None };
             Packet { stamp, piece: Some(piece), ..Packet::default() }
         };
         let extra = owed.split_off(owed.len().saturating_sub(32));

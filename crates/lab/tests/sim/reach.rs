@@ -61,7 +61,7 @@ fn so_does_a_chunk_that_comes_before_its_header() {
     probe.watch(root);
     for (alias, index) in [(5, 3), (6, 4)] {
         let (id, bytes) = (PieceId::Chunk(index), block.chunk_bytes(index.into()));
-        let piece = Some(Piece { alias, id, hop: Hop::Seed, bytes });
+        let piece = Some(Piece { alias, id, hop: Hop::Seed, bytes, hashed: None });
         node.handle(
             Time::ZERO,
             Input::Live(live::Input::Packet(PeerId(1), Packet { piece, ..Packet::default() })),

@@ -120,6 +120,12 @@ impl Allowance {
         }
     }
 
+    /// The bytes that may yet be spent before the transport has reported what it added to any of them.
+    pub fn safe_bytes(&self, now: Time) -> Option<usize> {
+        let most = self.bytes / (FRAGMENT_PART + 1) * FRAGMENT_PART;
+        (self.is_published() && !self.has_ended(now)).then(|| most.saturating_sub(self.spent))
+    }
+
     pub fn spend(&mut self, cx: &mut Cx, bytes: usize) {
         if !self.has_ended(cx.now) && self.spent < self.bytes && self.spent + bytes >= self.bytes {
             tracing::debug!("a block's allowance is spent");

@@ -267,6 +267,13 @@ impl Egress {
         self.overhead.affordable_handshakes(now)
     }
 
+    /// How many packets can keep every cap, however late the transport reports what it adds to them.
+    pub fn safe_packets(&self, now: Time) -> usize {
+        let allowances = self.accounts.values().filter_map(|account| account.allowance.as_ref());
+        let least = allowances.filter_map(|allowance| allowance.safe_bytes(now)).min();
+        least.map_or(usize::MAX, |bytes| bytes / FULL_PACKET_BYTES)
+    }
+
     /// How many of those may be this node's own dials. One is left for peers, or two nodes that have
     /// both just started could dial each other and never answer.
     pub fn affordable_dials(&self, now: Time) -> Option<usize> {

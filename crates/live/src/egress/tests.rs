@@ -181,7 +181,8 @@ fn a_proposer_keeps_its_cap_however_often_it_is_restarted_and_publishes_again() 
 fn every_piece_of_a_block_can_be_sent_once_within_its_allowance() {
     let wire_bytes = |bytes| {
         let bytes = vec![0; bytes].into();
-        let piece = Piece { alias: OWN, id: PieceId::Chunk(0), hop: Hop::Seed, bytes };
+        let piece =
+            Piece { alias: OWN, id: PieceId::Chunk(0), hop: Hop::Seed, bytes, hashed: None };
         let stamp = Stamp { number: 0, ticks: 0, urgent: false };
         Packet { stamp: Some(stamp), piece: Some(piece), ..Packet::default() }.wire_bytes()
     };

@@ -234,7 +234,7 @@ impl Follower {
         let root = ask.id.root;
         let arrival = self.arrivals.iter_mut().find(|arrival| arrival.id.root == root);
         let arrival = arrival.expect("a block that is asked for is being gathered");
-        match (arrival.held.check(piece.id, &piece.bytes)?, piece.id) {
+        match (arrival.held.check(&piece)?, piece.id) {
             (Checked::Uncheckable, _) => {
                 ask.waiting.push(piece);
                 Ok(false)

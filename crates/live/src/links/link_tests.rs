@@ -66,7 +66,7 @@ impl Pair {
                 let ready = self.ends[0].ready_at().is_some_and(|at| at <= now);
                 if let Some(alias) = self.unsent.pop_front_if(|_| ready) {
                     let (id, hop) = (PieceId::Chunk(0), Hop::Relay);
-                    let piece = Piece { alias, id, hop, bytes: Bytes::new() };
+                    let piece = Piece { alias, id, hop, bytes: Bytes::new(), hashed: None };
                     let packet = self.ends[0].carry(now, piece, || INTAKE);
                     self.transmit(0, packet);
                 }

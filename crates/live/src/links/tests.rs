@@ -46,7 +46,13 @@ fn receive(world: &mut World, nth: u16, urgent: bool, message: Option<Message>) 
 }
 
 fn carry(world: &mut World, index: u16) -> Packet {
-    let piece = Piece { alias: 1, id: PieceId::Chunk(index), hop: Hop::Relay, bytes: Bytes::new() };
+    let piece = Piece {
+        alias: 1,
+        id: PieceId::Chunk(index),
+        hop: Hop::Relay,
+        bytes: Bytes::new(),
+        hashed: None,
+    };
     world.carry(PEER, piece)
 }
 

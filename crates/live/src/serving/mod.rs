@@ -141,7 +141,7 @@ impl Seat {
                 }
             };
             if let Some((id, bytes)) = next {
-                return Some(Piece { alias: feed.alias, id, hop: Hop::Relay, bytes });
+                return Some(Piece { alias: feed.alias, id, hop: Hop::Relay, bytes, hashed: None });
             }
         }
         None

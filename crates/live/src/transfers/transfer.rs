@@ -550,7 +550,7 @@ impl Transfer {
             self.turn_away(cx, peer);
             return Ok(Checked::Held);
         }
-        let checked = self.held.check(piece.id, &piece.bytes)?;
+        let checked = self.held.check(piece)?;
         if checked == Checked::Uncheckable {
             return Ok(checked);
         }

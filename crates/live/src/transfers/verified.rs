@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use swell_codec::{Chunk, Commitment, Encoded, Evidence, Layout, Pieces, Proof, Verdict};
 
-use crate::wire::{Message, PieceId};
+use crate::wire::{Message, Piece, PieceId};
 use crate::{BlockId, IndexSet, Offence};
 
 pub(crate) struct Verified {
@@ -92,7 +92,8 @@ impl Verified {
 
     /// Checks a piece from a peer, and keeps it if it is good. A copy of a held piece is compared
     /// with it, so that corruption is noticed at any time.
-    pub fn check(&mut self, id: PieceId, bytes: &Bytes) -> Result<Checked, Offence> {
+    pub fn check(&mut self, piece: &Piece) -> Result<Checked, Offence> {
+        let (id, bytes) = (piece.id, &piece.bytes);
         let offence = match id {
             PieceId::Proof(_) => Offence::BadProof,
             PieceId::Chunk(_) => Offence::BadChunk,
@@ -109,8 +110,11 @@ impl Verified {
             PieceId::Chunk(index) => {
                 let Content::Partial { proofs, .. } = &self.content else { return Err(offence) };
                 let Some(proof) = &proofs[group as usize] else { return Ok(Checked::Uncheckable) };
-                let chunk = proof.check_chunk(index.into(), bytes.clone()).or(Err(offence))?;
-                self.add_chunk(chunk);
+                let chunk = match piece.hashed.clone() {
+                    Some(hashed) => proof.check_hashed(index.into(), hashed),
+                    None => proof.check_chunk(index.into(), bytes.clone()),
+                };
+                self.add_chunk(chunk.or(Err(offence))?);
             }
         }
         Ok(Checked::New)

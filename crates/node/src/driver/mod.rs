@@ -10,6 +10,7 @@ mod crew;
 mod disk;
 pub mod inbox;
 mod items;
+mod pipeline;
 mod prepare;
 pub mod sets;
 mod snapshot;
@@ -33,7 +34,7 @@ use tokio::sync::oneshot;
 use crate::clock::{Now, Timetable};
 use crate::items::Hint;
 use crate::log::Log;
-use crate::transport::Transport;
+use crate::transport::{Helpers, Transport};
 use crate::turn::{self, Host};
 use crate::{Clock, Error, Publication};
 pub use addresses::AddressBook;
@@ -42,13 +43,13 @@ pub use clients::{Clients, FETCH_LEASE, Holding};
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
+use pipeline::TURN_PACKETS;
 pub use prepare::Preparation;
 use sets::Sets;
 pub use workers::{QueueDrops, Workers};
 
-/// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
-/// before its timers judge a peer.
-const READS_PER_TURN: usize = 4;
+/// On a fast link the tick is cut to the time in which this much can arrive: 128 packets.
+const BATCH_BYTES: f64 = 190_000.0;
 
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,6 +63,11 @@ const STOP_POLL: Duration = Duration::from_millis(2);
 pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
+    pub helpers: Helpers,
+    /// True if the load is so heavy that the next turn should be [pipelined](pipeline).
+    pub is_heavy: bool,
+    /// The packets of a pipelined turn, which leave in the next.
+    pub outgoing: Vec<(PeerId, Packet)>,
     pub addresses: AddressBook,
     pub sets: Sets,
     pub disk: DiskThreads,
@@ -107,6 +113,7 @@ impl Driver {
         }
         self.now = self.clock.now();
         self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
+        self.release_outgoing();
         self.transport.close_all(self.now);
         let mut store = self.disk.store().clone();
         let refusal = self.refusal.take();
@@ -135,7 +142,7 @@ impl Driver {
             errand(self);
             errands += 1;
         }
-        let more = turn::exchange(self);
+        let more = self.exchange();
         self.start_work();
         self.transport.socket().flush(self.now.real);
         more || errands == inbox::CAPACITY
@@ -216,7 +223,8 @@ impl Driver {
     fn sleep(&mut self, inbox: &Inbox, flowing: bool) {
         let Now { real, time } = self.now;
         let until = if flowing {
-            real + self.tick
+            let batch = Duration::from_secs_f64(BATCH_BYTES / self.swarm().live().downlink());
+            real + self.tick.min(self.clock.real(batch))
         } else {
             let deadline = self.engine.deadline().min(self.transport.deadline());
             let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
@@ -224,8 +232,9 @@ impl Driver {
             held.unwrap_or(timer).min(timer).min(self.next_chores)
         };
         let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
+        let socket = self.transport.socket();
         let mut fds =
-            [inbox.fd(), self.transport.fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+            [inbox.fd(), socket.fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         // An interrupted sleep is only an early turn.
         poll(&mut fds[..if flowing { 1 } else { 2 }], timeout.as_ref()).ok();
         if !fds[0].revents().is_empty() {
@@ -249,7 +258,7 @@ impl Host for Driver {
     }
 
     fn receive(&mut self) -> bool {
-        (0..READS_PER_TURN).all(|_| self.transport.receive(self.now))
+        self.transport.receive(self.now, self.send_room())
     }
 
     fn poll_input(&mut self) -> Option<Input> {
@@ -257,8 +266,13 @@ impl Host for Driver {
         beacon.or_else(|| self.transport.poll_input().map(Input::Live))
     }
 
+    fn send_room(&self) -> usize {
+        if self.helpers.exist() { TURN_PACKETS } else { usize::MAX }
+    }
+
     fn send(&mut self, peer: PeerId, packet: Packet) {
-        self.transport.send(self.now, peer, &packet);
+        self.release_outgoing();
+        self.transport.send(peer, packet);
     }
 
     fn flush(&mut self) {
@@ -319,7 +333,10 @@ impl Driver {
             Dial(peer) => {
                 self.addresses.dial(self.engine.swarm().slot(), peer, &mut self.transport)
             }
-            Close(peer) => self.transport.close(self.now, peer),
+            Close(peer) => {
+                self.release_outgoing();
+                self.transport.close(self.now, peer);
+            }
             Rebuild(block, commitment, pieces) => {
                 let live = self.engine.swarm().live();
                 self.workers.rebuild(block, commitment, pieces, |id| live.is_rebuilding(id));

@@ -78,7 +78,7 @@ impl Transport {
     /// Ends a dial that could not be started, unless the peer has connected meanwhile.
     pub fn fail_dial(&mut self, peer: PeerId) {
         if !self.by_peer.contains_key(&peer) {
-            self.wire.counters.failed_dials += 1;
+            self.wire.counters().failed_dials += 1;
             self.unreached.insert(peer);
             self.inputs.push_back(Input::Disconnected(peer));
         }
@@ -96,8 +96,9 @@ impl Transport {
         if self.twins.is_standby() && holder.is_some() {
             return self.endpoint.ignore(incoming);
         }
+        let admission = self.gate.admit(now.time, remote, holder, proven, &self.wire.cap());
         let buffer = &mut self.wire.buffer;
-        match self.gate.admit(now.time, remote, holder, proven, &self.wire.cap) {
+        match admission {
             Admission::Accept(priority) => {
                 let config = self.settings.server(remote);
                 match self.endpoint.accept(self.clock.instant(now.time), incoming, config, buffer) {
@@ -118,11 +119,11 @@ impl Transport {
                 if let Some(reply) = self.endpoint.retry(incoming, buffer)
                     && self.wire.reply(now.real, &reply, priority)
                 {
-                    self.wire.counters.retries += 1;
+                    self.wire.counters().retries += 1;
                 }
             }
             Admission::Ignore => {
-                self.wire.counters.dropped.handshake_flood += 1;
+                self.wire.counters().dropped.handshake_flood += 1;
                 self.endpoint.ignore(incoming);
             }
         }
@@ -135,7 +136,7 @@ impl Transport {
         let Some(kind) = quic::kind(&session.connection) else {
             // The other end gets our last handshake packet, so that it can tell its operator too.
             session.flush(now, &mut self.wire);
-            self.wire.counters.dropped.no_common_version += 1;
+            self.wire.counters().dropped.no_common_version += 1;
             let complaint = format!(
                 "the node there speaks none of our wire versions (this node speaks only \
                  {VERSION}); compare `swell --version`, and upgrade the older node"
@@ -160,7 +161,7 @@ impl Transport {
             ),
         };
         let (Some(peer), Some(packet_bytes)) = (peer, session.packet_bytes()) else {
-            self.wire.counters.dropped.stranger += 1;
+            self.wire.counters().dropped.stranger += 1;
             self.warn(now, remote, complaint);
             return self.lose(now, handle, STRANGER);
         };
@@ -179,7 +180,7 @@ impl Transport {
             self.gate.finished(session.origin);
         }
         session.open(peer, packet_bytes, allowance);
-        self.wire.counters.handshakes += 1;
+        self.wire.counters().handshakes += 1;
         match self.is_contested(handle, peer) {
             true => self.hold(now, handle, peer),
             false => self.link(now, handle, peer),
@@ -195,6 +196,7 @@ impl Transport {
         if let Some((own, left)) = session.allowance().zip(self.allowances.remove(&peer)) {
             *own = left;
         }
+        session.is_announced = false;
         let packet_bytes = session.frame_bytes;
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);
@@ -216,7 +218,7 @@ impl Transport {
         let Some(remote) = self.sessions[handle.0].as_ref().map(|session| session.remote()) else {
             return;
         };
-        self.wire.counters.dropped.cut_off += 1;
+        self.wire.counters().dropped.cut_off += 1;
         self.warn(now, remote, "cut off a validator that dials or asks far too often");
         self.lose(now, handle, OVER_ALLOWANCE);
     }
@@ -224,7 +226,7 @@ impl Transport {
     /// Tells the operator of the failures that only an operator can mend.
     pub(super) fn explain(&mut self, now: Now, remote: SocketAddr, error: &ConnectionError) {
         if is_mismatch(error) {
-            self.wire.counters.dropped.mismatch += 1;
+            self.wire.counters().dropped.mismatch += 1;
             self.warn(
                 now,
                 remote,

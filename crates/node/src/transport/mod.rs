@@ -15,6 +15,7 @@
 //! | `allowance` | what one key may make us send and do |
 //! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
+//! | `shards` | which thread does the work for each packet |
 //! | `window` | how many packets may be unacknowledged |
 //! | `frame` | what a DATAGRAM frame holds |
 //! | `path` | whether a path's MTU is too small for whole packets |
@@ -36,6 +37,7 @@ mod path;
 mod probe;
 mod quic;
 mod session;
+mod shards;
 #[cfg(test)]
 mod tests;
 mod twins;
@@ -45,14 +47,13 @@ mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::net::SocketAddr;
-use std::os::fd::BorrowedFd;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Event};
 use swell_protocol::live::Input;
-use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
+use swell_protocol::wire::Packet;
 use swell_protocol::{ChainId, Epoch, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
@@ -63,13 +64,14 @@ use budget::{Budget, Priority, Rate};
 use endpoint::Endpoint;
 use gate::Gate;
 use handshake::Dial;
-use inputs::Inputs;
+pub use inputs::Inputs;
 use pass::Passes;
-use path::AccessLink;
 pub use probe::{Probed, probe};
 use quic::QuicClock;
 pub use quic::QuicSettings;
-use session::{Overdrawn, Session, Stage};
+use session::{Session, Stage};
+pub use shards::Helpers;
+use shards::Shard;
 use twins::Twins;
 pub use version::Kind;
 use wire::Wire;
@@ -89,8 +91,9 @@ const WARNINGS: Rate = Rate::every(Duration::from_secs(10), 3);
 /// timers and dials wait too, but no longer than this, or a flood could stop them.
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
 
-/// Packets are written into blocks of this size, which are used again once they have left.
-const SCRATCH_BYTES: usize = 64 << 10;
+/// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
+/// before its timers judge a peer.
+const READS_PER_TURN: usize = 4;
 
 pub struct Transport {
     key: PublicKey,
@@ -125,8 +128,9 @@ pub struct Transport {
     /// The driver empties it after every batch.
     inputs: Inputs,
     batch: Vec<(Route, BytesMut)>,
-    scratch: BytesMut,
-    access_link: AccessLink,
+    pub helpers: Helpers,
+    /// There is always a first.
+    shards: Vec<Shard>,
     warnings: Budget,
 }
 
@@ -137,6 +141,7 @@ impl Transport {
     }
 
     fn with_settings(key: PublicKey, settings: QuicSettings, socket: Box<dyn Socket>) -> Self {
+        let wire = Wire::new(socket);
         Self {
             key,
             epochs: Vec::new(),
@@ -145,7 +150,8 @@ impl Transport {
             passes: settings.passes(),
             settings,
             clock: QuicClock::new(Instant::now()),
-            wire: Wire::new(socket),
+            shards: vec![Shard::new(wire.clone())],
+            wire,
             gate: Gate::default(),
             sessions: Vec::new(),
             by_peer: BTreeMap::new(),
@@ -159,8 +165,7 @@ impl Transport {
             deadline: Time::NEVER,
             inputs: Inputs::default(),
             batch: Vec::new(),
-            scratch: BytesMut::new(),
-            access_link: AccessLink::default(),
+            helpers: Helpers::for_cores(1),
             warnings: Budget::default(),
         }
     }
@@ -206,16 +211,12 @@ impl Transport {
         }
     }
 
-    pub fn fd(&self) -> BorrowedFd<'_> {
-        self.wire.fd()
-    }
-
-    pub fn socket(&mut self) -> &mut dyn Socket {
+    pub fn socket(&self) -> MutexGuard<'_, Box<dyn Socket>> {
         self.wire.socket()
     }
 
     pub fn counters(&self) -> TransportCounters {
-        self.wire.counters
+        *self.wire.counters()
     }
 
     /// How many connections are up, and how many of those have narrow paths.
@@ -232,15 +233,37 @@ impl Transport {
     }
 
     pub fn poll_input(&mut self) -> Option<Input> {
-        self.inputs.pop_front()
+        let input = self.inputs.pop_front();
+        if let Some(Input::Connected { peer, .. }) = input
+            && let Some(handle) = self.by_peer.get(&peer)
+            && let Some(session) = &mut self.sessions[handle.0]
+        {
+            let is_open = matches!(session.stage, Stage::Unconfirmed(_) | Stage::Settled(_));
+            session.is_announced = is_open && !self.inputs.has_connected(peer);
+        }
+        input
+    }
+
+    /// How many inputs and beacons wait for the protocol.
+    pub fn waiting_inputs(&self) -> usize {
+        self.inputs.len() + self.twins.beacons()
+    }
+
+    /// True if the protocol has yet to hear of no connection and no beacon.
+    pub fn has_only_packets(&self) -> bool {
+        self.twins.beacons() == 0 && self.inputs.are_packets()
+    }
+
+    /// Takes all the inputs, which must be [packets](Self::has_only_packets).
+    pub fn take_packets(&mut self) -> Inputs {
+        std::mem::take(&mut self.inputs)
     }
 
     /// Closes the connection that the protocol knows of, but not a newer one.
     pub fn close(&mut self, now: Now, peer: PeerId) {
         self.dials.retain(|dial| dial.peer != peer);
-        let is_news = |input: &_| matches!(input, Input::Connected { peer: p, .. } if *p == peer);
         if let Some(&handle) = self.by_peer.get(&peer)
-            && !self.inputs.iter().any(is_news)
+            && !self.inputs.has_connected(peer)
         {
             self.remove(now, handle, DONE);
         }
@@ -256,26 +279,21 @@ impl Transport {
     }
 
     /// Queues a packet. It leaves with the next [`flush`](Self::flush), or sooner.
-    pub fn send(&mut self, now: Now, peer: PeerId, packet: &Packet) {
+    pub fn send(&mut self, peer: PeerId, packet: Packet) {
         let open = self.by_peer.get(&peer).and_then(|&handle| {
-            let session = self.sessions[handle.0].as_mut()?;
-            let is_open = matches!(session.stage, Stage::Unconfirmed(_) | Stage::Settled(_));
-            is_open.then_some((handle, session))
+            Some((handle, self.sessions[handle.0].as_mut().filter(|it| it.is_announced)?))
         });
         let Some((handle, session)) = open else {
-            self.wire.counters.dropped.unsendable += 1;
+            self.wire.counters().dropped.unsendable += 1;
             return;
         };
-        if self.scratch.capacity() < MAX_PACKET_BYTES {
-            self.scratch.reserve(SCRATCH_BYTES);
-        }
-        session.send(now, &mut self.wire, &mut self.scratch, packet);
-        session.probe_path(now, &mut self.wire, &self.access_link);
+        session.outgoing.push(packet);
         self.activate(handle);
     }
 
     /// Runs the timers that are due, and sends all that is ready.
     pub fn flush(&mut self, now: Now) {
+        self.work(now);
         if self.backlog_since.is_none_or(|since| now.time - since > BACKLOG_PATIENCE) {
             if now.time >= self.deadline {
                 self.expire(now);
@@ -312,39 +330,57 @@ impl Transport {
         self.wire.poll_overhead()
     }
 
-    /// Takes in one batch from the socket, and says whether more may be waiting.
-    pub fn receive(&mut self, now: Now) -> bool {
+    /// Takes in what the socket has, up to about `limit` datagrams, and says whether more may be waiting.
+    pub fn receive(&mut self, now: Now, limit: usize) -> bool {
+        let more = self.read(now, limit);
+        self.work(now);
+        more
+    }
+
+    /// Like [`receive`](Self::receive), but leaves open sessions' datagrams for the next [`flush`](Self::flush).
+    pub fn read(&mut self, now: Now, limit: usize) -> bool {
         let mut batch = std::mem::take(&mut self.batch);
-        let more = self.wire.receive(now.real, &mut batch);
-        let quic_now = self.clock.instant(now.time);
-        for (route, datagram) in batch.drain(..) {
-            self.wire.buffer.clear();
-            let is_retry = endpoint::is_retry(&datagram);
-            match self.endpoint.handle(quic_now, route, datagram, &mut self.wire.buffer) {
-                Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                    if let Some(session) = &mut self.sessions[handle.0]
-                        && (!is_retry || matches!(session.stage, Stage::Dialling(..)))
-                    {
-                        session.connection.handle_event(event);
-                        self.service(now, handle);
-                    }
-                }
-                Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
-                Some(DatagramEvent::Response(reply)) => {
-                    self.wire.counters.dropped.stray += 1;
-                    if let Some(priority) = self.gate.may_reply(now.time, route.remote) {
-                        self.wire.reply(now.real, &reply, priority);
-                    }
-                }
-                None => self.wire.counters.dropped.stray += 1,
-            }
+        let mut reads = 0..READS_PER_TURN;
+        let mut more = true;
+        while more && batch.len() < limit && reads.next().is_some() {
+            more = self.wire.receive(now.real, &mut batch);
         }
+        batch.drain(..).for_each(|(route, datagram)| self.route(now, route, datagram));
         self.batch = batch;
         self.backlog_since = more.then(|| self.backlog_since.unwrap_or(now.time));
         more
     }
 
-    /// Acts on what a datagram has done to its session.
+    fn route(&mut self, now: Now, route: Route, datagram: BytesMut) {
+        self.wire.buffer.clear();
+        let (quic_now, is_retry) = (self.clock.instant(now.time), endpoint::is_retry(&datagram));
+        match self.endpoint.handle(quic_now, route, datagram, &mut self.wire.buffer) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let Some(session) = &mut self.sessions[handle.0] else { return };
+                match session.stage {
+                    Stage::Settled(_) if !is_retry => {
+                        session.arrivals.push(event);
+                        self.activate(handle);
+                    }
+                    stage if !is_retry || matches!(stage, Stage::Dialling(..)) => {
+                        session.connection.handle_event(event);
+                        self.service(now, handle);
+                    }
+                    _ => {}
+                }
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming),
+            Some(DatagramEvent::Response(reply)) => {
+                self.wire.counters().dropped.stray += 1;
+                if let Some(priority) = self.gate.may_reply(now.time, route.remote) {
+                    self.wire.reply(now.real, &reply, priority);
+                }
+            }
+            None => self.wire.counters().dropped.stray += 1,
+        }
+    }
+
+    /// Acts on what datagrams have done to their session.
     fn service(&mut self, now: Now, handle: ConnectionHandle) {
         let mut has_progressed = false;
         while let Some(session) = &mut self.sessions[handle.0] {
@@ -373,13 +409,15 @@ impl Transport {
             // datagram with the protocol's first packet.
             session.flush(now, &mut self.wire);
         }
-        match session.receive(now, &mut self.wire, &mut self.access_link, &mut self.inputs) {
-            Ok(()) => self.activate(handle),
-            Err(Overdrawn) => self.cut_off(now, handle),
+        match session.is_overdrawn
+            || session.receive(now, &mut self.wire, &mut self.inputs).is_err()
+        {
+            true => self.cut_off(now, handle),
+            false => self.activate(handle),
         }
         while let Some(session) = &mut self.sessions[handle.0]
             && let Stage::Settled(peer) | Stage::Aside(peer) = session.stage
-            && let Some(frame) = session.twin_frames.pop()
+            && let Some(frame) = session.twin_frames.pop_front()
         {
             self.on_twin_frame(now, handle, peer, &frame);
         }

@@ -18,6 +18,7 @@
 //! it, so the result is known in one round trip. Probes test a path that is new or suspect, and find
 //! out when a narrow path has recovered. journal/path-mtu.md has the measurements.
 
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use swell_protocol::Time;
@@ -32,7 +33,7 @@ const LOSSES_TO_SPLIT: u8 = 3;
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// After this long with no long datagram sent, the next ones are followed by a query.
-const IDLE_AFTER: Duration = Duration::from_secs(2);
+pub const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 /// A query with this identifier asks whether any long frame arrived in half of [`IDLE_AFTER`].
 const ANY_LONG_FRAME: u16 = 0;
@@ -48,12 +49,12 @@ const PROBES_TO_TRUST: u8 = 4;
 /// MTU nearly always is.
 #[derive(Default)]
 pub struct AccessLink {
-    arrived_in_a_row: u8,
+    arrived_in_a_row: AtomicU8,
 }
 
 impl AccessLink {
     fn is_trusted(&self) -> bool {
-        self.arrived_in_a_row >= PROBES_TO_TRUST
+        self.arrived_in_a_row.load(Relaxed) >= PROBES_TO_TRUST
     }
 }
 
@@ -173,16 +174,16 @@ impl Path {
     }
 
     /// Records the peer's reply. For a probe, only the first reply to the last one counts.
-    pub fn on_reply(&mut self, id: u16, arrived: bool, link: &mut AccessLink) {
+    pub fn on_reply(&mut self, id: u16, arrived: bool, link: &AccessLink) {
         if id == ANY_LONG_FRAME && !arrived && self.has_unconfirmed_run() {
             self.losses = self.losses.max(LOSSES_TO_SPLIT);
         }
         let Some(bytes) = self.probe_bytes.take_if(|_| id == self.probe_id) else { return };
         if arrived {
-            link.arrived_in_a_row = link.arrived_in_a_row.saturating_add(1);
+            _ = link.arrived_in_a_row.fetch_update(Relaxed, Relaxed, |count| count.checked_add(1));
             self.on_arrived(bytes);
         } else {
-            link.arrived_in_a_row = 0;
+            link.arrived_in_a_row.store(0, Relaxed);
             self.has_report = true;
             self.lose_sample_if(|sample| sample.bytes >= bytes);
         }

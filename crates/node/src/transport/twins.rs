@@ -63,6 +63,11 @@ impl Twins {
         self.is_standby
     }
 
+    /// How many beacons and requests for them wait for the signer.
+    pub fn beacons(&self) -> usize {
+        self.heard.len()
+    }
+
     pub fn deadline(&self) -> Time {
         self.aside.iter().map(|aside| aside.due).min().unwrap_or(Time::NEVER)
     }

@@ -10,6 +10,8 @@ use std::time::Instant;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
+use super::path::IDLE_AFTER;
+
 /// QUIC remembers each packet until it is acknowledged. A peer this far behind is sent no more.
 const MAX_UNACKNOWLEDGED: u64 = 1 << 15;
 
@@ -61,8 +63,11 @@ impl Controller for OpenWindow {
         self.0.sent.store(last_packet_number, Relaxed);
     }
 
-    fn on_ack(&mut self, _now: Instant, _sent: Instant, bytes: u64, _idle: bool, _: &RttEstimator) {
-        self.0.longest_acknowledged_bytes.fetch_max(bytes, Relaxed);
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _idle: bool, _: &RttEstimator) {
+        // An idle peer acknowledges late, and the path's MTU may have fallen since.
+        if now.saturating_duration_since(sent) < IDLE_AFTER {
+            self.0.longest_acknowledged_bytes.fetch_max(bytes, Relaxed);
+        }
     }
 
     fn on_end_acks(&mut self, _now: Instant, _in_flight: u64, _idle: bool, largest: Option<u64>) {

@@ -3,20 +3,25 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::BorrowedFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, Transmit};
 use serde::{Deserialize, Serialize};
 use swell_protocol::PeerId;
 use swell_protocol::live::Input;
+use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
 
 use super::budget::{Cap, Priority};
+use super::path::AccessLink;
 use super::quic;
 use crate::{Burst, Route, Socket};
 
 const ETHERNET_BYTES: usize = 14;
+
+/// Packets are written into blocks of this size, which are used again once they have left.
+pub const SCRATCH_BYTES: usize = 64 << 10;
 
 /// So many full datagrams make the largest burst that the kernel takes.
 pub const MAX_SEGMENTS: usize = 44;
@@ -76,48 +81,101 @@ pub struct TransportDrops {
     pub cut_off: u64,
 }
 
+/// One thread's way to the socket. Clones have buffers of their own, and share the rest.
 pub struct Wire {
-    socket: Box<dyn Socket>,
+    socket: Arc<Mutex<Box<dyn Socket>>>,
+    /// The socket's limit, as it was after the last burst.
+    max_segments: usize,
     /// Where QUIC writes what is to be sent.
     pub buffer: Vec<u8>,
-    pub counters: TransportCounters,
-    pub cap: Cap,
+    /// Where packets are written before QUIC gets them.
+    pub scratch: BytesMut,
+    shared: Arc<Shared>,
+}
+
+/// No lock is taken while another is held.
+#[derive(Default)]
+struct Shared {
+    counters: Mutex<TransportCounters>,
+    cap: Mutex<Cap>,
     /// The overhead that the protocol has yet to hear of, by peer.
-    unreported_bytes: BTreeMap<Option<PeerId>, usize>,
+    unreported_bytes: Mutex<BTreeMap<Option<PeerId>, usize>>,
+    access_link: AccessLink,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Clone for Wire {
+    fn clone(&self) -> Self {
+        let (socket, shared) = (self.socket.clone(), self.shared.clone());
+        Self { socket, shared, buffer: Vec::new(), scratch: BytesMut::new(), ..*self }
+    }
 }
 
 impl Wire {
     pub fn new(socket: Box<dyn Socket>) -> Self {
         Self {
-            socket,
+            max_segments: socket.max_segments(),
+            socket: Arc::new(Mutex::new(socket)),
             buffer: Vec::new(),
-            counters: Default::default(),
-            cap: Cap::default(),
-            unreported_bytes: BTreeMap::new(),
+            scratch: BytesMut::new(),
+            shared: Arc::default(),
         }
     }
 
-    pub fn socket(&mut self) -> &mut dyn Socket {
-        &mut *self.socket
+    /// A clone that does not wait for this one's system calls, if the socket allows that.
+    pub fn with_own_socket(&self) -> Self {
+        let own = self.socket().try_clone().map(|socket| Arc::new(Mutex::new(socket)));
+        Self { socket: own.unwrap_or_else(|| self.socket.clone()), ..self.clone() }
     }
 
-    pub fn fd(&self) -> BorrowedFd<'_> {
-        self.socket.fd()
+    pub fn socket(&self) -> MutexGuard<'_, Box<dyn Socket>> {
+        lock(&self.socket)
+    }
+
+    pub fn counters(&self) -> MutexGuard<'_, TransportCounters> {
+        lock(&self.shared.counters)
+    }
+
+    pub fn cap(&self) -> MutexGuard<'_, Cap> {
+        lock(&self.shared.cap)
+    }
+
+    pub fn access_link(&self) -> &AccessLink {
+        &self.shared.access_link
     }
 
     pub fn receive(&mut self, now: Instant, batch: &mut Vec<(Route, BytesMut)>) -> bool {
-        self.socket.receive(now, &mut |route, datagram| {
-            self.counters.received_datagrams += 1;
-            self.counters.received_bytes += (framing_bytes(route.remote) + datagram.len()) as u64;
+        let (mut datagrams, mut bytes) = (0, 0);
+        let more = self.socket().receive(now, &mut |route, datagram| {
+            datagrams += 1;
+            bytes += (framing_bytes(route.remote) + datagram.len()) as u64;
             batch.push((route, datagram));
-        })
+        });
+        let mut counters = self.counters();
+        counters.received_datagrams += datagrams;
+        counters.received_bytes += bytes;
+        more
+    }
+
+    pub fn encode(&mut self, packet: &Packet) -> Bytes {
+        if self.scratch.capacity() < MAX_PACKET_BYTES {
+            self.scratch.reserve(SCRATCH_BYTES);
+        }
+        packet.encode(&mut self.scratch);
+        self.scratch.split().freeze()
     }
 
     /// Has a connection write its next burst to the buffer.
     pub fn poll(&mut self, quic_now: Instant, connection: &mut Connection) -> Option<Transmit> {
-        let segments = self.socket.max_segments().clamp(1, MAX_SEGMENTS);
         self.buffer.clear();
-        connection.poll_transmit(quic_now, segments, &mut self.buffer)
+        connection.poll_transmit(
+            quic_now,
+            self.max_segments.clamp(1, MAX_SEGMENTS),
+            &mut self.buffer,
+        )
     }
 
     /// Sends what QUIC has just written to the buffer, and gives the wire bytes that left.
@@ -125,41 +183,45 @@ impl Wire {
         let route = Route { remote: transmit.destination, local_ip: transmit.src_ip };
         let segment_bytes = segment_bytes(transmit);
         let burst = Burst { route, bytes: &self.buffer[..transmit.size], segment_bytes };
-        self.socket.send(now, burst).inspect_err(|_| {
-            self.counters.dropped.send_error += datagrams(transmit) as u64;
-        })?;
-        self.counters.sent_bursts += 1;
-        self.counters.sent_datagrams += datagrams(transmit) as u64;
-        self.counters.sent_bytes += bytes(transmit) as u64;
+        let mut socket = lock(&self.socket);
+        let outcome = socket.send(now, burst);
+        self.max_segments = socket.max_segments();
+        drop(socket);
+        let mut counters = self.counters();
+        outcome.inspect_err(|_| counters.dropped.send_error += datagrams(transmit) as u64)?;
+        counters.sent_bursts += 1;
+        counters.sent_datagrams += datagrams(transmit) as u64;
+        counters.sent_bytes += bytes(transmit) as u64;
         Ok(bytes(transmit))
     }
 
     /// Sends a reply to someone with no connection if the cap allows it, and says whether it did.
     pub fn reply(&mut self, now: Instant, reply: &Transmit, priority: Priority) -> bool {
-        let affordable = self.cap.spend(bytes(reply), priority);
+        let affordable = self.cap().spend(bytes(reply), priority);
         if affordable {
             let sent_bytes = self.send(now, reply).unwrap_or(0);
             self.report(None, sent_bytes);
         } else {
-            self.counters.dropped.unaffordable += 1;
+            self.counters().dropped.unaffordable += 1;
         }
         affordable
     }
 
     /// Sets the cap to what the protocol can afford now.
     pub fn limit(&mut self, handshakes: Option<usize>) {
-        self.cap = Cap::new(handshakes, self.unreported_bytes.values().sum());
+        let unreported_bytes = lock(&self.shared.unreported_bytes).values().sum();
+        *self.cap() = Cap::new(handshakes, unreported_bytes);
     }
 
     /// Notes bytes that were sent beyond those that the protocol has counted.
     pub fn report(&mut self, peer: Option<PeerId>, wire_bytes: usize) {
         if wire_bytes > 0 {
-            *self.unreported_bytes.entry(peer).or_default() += wire_bytes;
+            *lock(&self.shared.unreported_bytes).entry(peer).or_default() += wire_bytes;
         }
     }
 
     pub fn poll_overhead(&mut self) -> Option<Input> {
-        let (peer, wire_bytes) = self.unreported_bytes.pop_first()?;
+        let (peer, wire_bytes) = lock(&self.shared.unreported_bytes).pop_first()?;
         Some(Input::Overhead { peer, wire_bytes })
     }
 }

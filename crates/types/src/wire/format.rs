@@ -68,6 +68,11 @@ impl Packet {
         }
     }
 
+    /// True if a datagram says that it has messages. Without any, a packet takes no more memory than its bytes.
+    pub fn has_messages(datagram: &[u8]) -> bool {
+        datagram.first().is_some_and(|flags| flags & MESSAGES != 0)
+    }
+
     /// Parses a whole datagram. A piece's bytes are a slice of it, not a copy.
     pub fn decode(mut datagram: Bytes) -> Result<Self, Malformed> {
         let input = &mut datagram;
@@ -105,7 +110,7 @@ impl Packet {
         if let Some(hop) = hop {
             let (alias, at) = (get(input)?, get(input)?);
             let id = if has(PROOF) { PieceId::Proof(at) } else { PieceId::Chunk(at) };
-            packet.piece = Some(Piece { alias, id, hop, bytes: datagram });
+            packet.piece = Some(Piece { alias, id, hop, bytes: datagram, hashed: None });
         } else if has(PADDED) == input.is_empty() || input[..] != ZEROS[..input.len()] {
             return Err(Malformed);
         } else {

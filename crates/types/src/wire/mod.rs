@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swell_codec::Root;
+use swell_codec::{Hashed, Root};
 
 use crate::{
     Binding, BlobHeader, BlockId, ChainId, Header, IndexSet, PublicKey, SecretKey, Signature, Slot,
@@ -103,6 +103,8 @@ pub struct Piece {
     pub hop: Hop,
     /// Its content.
     pub bytes: Bytes,
+    /// The same with its hash, if the receiver's transport has computed that. It is not on the wire.
+    pub hashed: Option<Hashed>,
 }
 
 /// Names a piece within its block.

@@ -72,7 +72,9 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         earlier: vec![0xfd, 1],
     };
     let ack = Some(Box::new(ack));
-    let piece = |id, hop| Some(Piece { alias: 9, id, hop, bytes: Bytes::from_static(b"piece") });
+    let piece = |id, hop| {
+        Some(Piece { alias: 9, id, hop, bytes: Bytes::from_static(b"piece"), hashed: None })
+    };
     let carrying = |id, hop| Packet { piece: piece(id, hop), ..stamped.clone() };
     let saying = |message| Packet { messages: vec![(10, message)], ..stamped.clone() };
     let block = header.id();
@@ -232,7 +234,8 @@ fn malformed_datagrams_are_refused() {
     let messages = vec![(0, Message::Keep(true)); Packet::MAX_MESSAGES + 1];
     let ack = Ack { earlier: vec![0; Ack::MAX_EARLIER_BYTES + 1], ..Ack::default() };
     let bytes = vec![0; MAX_PACKET_BYTES].into();
-    let piece = Some(Piece { alias: 0, id: PieceId::Chunk(0), hop: Hop::Seed, bytes });
+    let piece =
+        Some(Piece { alias: 0, id: PieceId::Chunk(0), hop: Hop::Seed, bytes, hashed: None });
     for oversized in [
         Packet { stamp, messages, ..Packet::default() },
         Packet { ack: Some(Box::new(ack)), ..Packet::default() },
@@ -349,8 +352,10 @@ fn packet() -> impl Strategy<Value = Packet> {
     let id =
         prop_oneof![any::<u16>().prop_map(PieceId::Proof), any::<u16>().prop_map(PieceId::Chunk)];
     let hop = prop_oneof![Just(Hop::Seed), Just(Hop::Copy), Just(Hop::Relay)];
-    let piece = (any::<u16>(), id, hop, vec(any::<u8>(), 0..100))
-        .prop_map(|(alias, id, hop, bytes)| Piece { alias, id, hop, bytes: bytes.into() });
+    let piece =
+        (any::<u16>(), id, hop, vec(any::<u8>(), 0..100)).prop_map(|(alias, id, hop, bytes)| {
+            Piece { alias, id, hop, bytes: bytes.into(), hashed: None }
+        });
     let messages = vec((any::<u16>(), message()), 0..=Packet::MAX_MESSAGES);
     (option::weighted(0.9, stamp), option::of(ack), messages, option::of(piece)).prop_map(
         |(stamp, ack, messages, piece)| match stamp {

@@ -250,6 +250,6 @@ impl Transfer {
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
         let bytes = self.held.get(pick.id).expect("only what is held is picked");
-        Some((pick, Piece { alias: self.alias, id: pick.id, hop: pick.hop, bytes }))
+        Some((pick, Piece { alias: self.alias, id: pick.id, hop: pick.hop, bytes, hashed: None }))
     }
 }

@@ -1,7 +1,8 @@
-use swell_codec::Verdict;
+use swell_codec::{Hashed, Verdict};
 
 use super::*;
 use crate::fixture::*;
+use crate::wire::Hop;
 use crate::wire::PieceId::{Chunk, Proof};
 
 /// It has 64 groups of two chunks.
@@ -14,7 +15,7 @@ fn block() -> (Sample, Verified) {
 #[test]
 fn a_chunk_is_kept_only_once_its_proof_has_checked_it() {
     let (block, mut held) = block();
-    let mut check = |id| held.check(id, &block.bytes(id)).unwrap();
+    let mut check = |id| held.check(&block.piece(id, Hop::Relay)).unwrap();
     assert_eq!(check(Chunk(7)), Checked::Uncheckable);
     assert_eq!([Proof(3), Chunk(7), Chunk(6)].map(&mut check), [Checked::New; 3]);
     assert_eq!([Proof(3), Chunk(7)].map(check), [Checked::Held; 2]);
@@ -35,12 +36,19 @@ fn a_chunk_is_kept_only_once_its_proof_has_checked_it() {
 fn wrong_bytes_and_impossible_numbers_are_offences_whatever_is_held() {
     let (block, mut held) = block();
     held.add(&block.pieces(&set(0..1)));
+    let [proof, chunk] = [Proof(9), Chunk(9)].map(|id| block.piece(id, Hop::Relay));
     for _ in 0..2 {
         for group in [0, 1, 64, u16::MAX] {
-            assert_eq!(held.check(Proof(group), &block.bytes(Proof(9))), Err(Offence::BadProof));
+            assert_eq!(
+                held.check(&Piece { id: Proof(group), ..proof.clone() }),
+                Err(Offence::BadProof)
+            );
         }
         for index in [0, 1, 128, u16::MAX] {
-            assert_eq!(held.check(Chunk(index), &block.bytes(Chunk(9))), Err(Offence::BadChunk));
+            for hashed in [None, Hashed::all(vec![chunk.bytes.clone()]).next()] {
+                let piece = Piece { id: Chunk(index), hashed, ..chunk.clone() };
+                assert_eq!(held.check(&piece), Err(Offence::BadChunk));
+            }
         }
         held.complete(block.encoded.clone());
     }

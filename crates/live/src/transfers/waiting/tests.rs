@@ -5,7 +5,13 @@ use crate::wire::{Hop, PieceId};
 const PEER: PeerId = PeerId(2);
 
 fn piece(bytes: usize) -> Piece {
-    Piece { alias: 0, id: PieceId::Chunk(0), hop: Hop::Relay, bytes: vec![0; bytes].into() }
+    Piece {
+        alias: 0,
+        id: PieceId::Chunk(0),
+        hop: Hop::Relay,
+        bytes: vec![0; bytes].into(),
+        hashed: None,
+    }
 }
 
 /// Adds pieces of this length while there is room, and says how many.

@@ -236,7 +236,7 @@ impl Network {
 
     pub fn send(&mut self, from: usize, to: usize, packet: &Packet) {
         self.accounted_bytes += packet.wire_bytes() as u64;
-        self.nodes[from].0.send(self.now, PeerId(to as u32), packet);
+        self.nodes[from].0.send(PeerId(to as u32), packet.clone());
     }
 
     /// A well-formed start of a handshake, which its sender will never finish.
@@ -284,7 +284,7 @@ impl Network {
                 if let Some(cap) = &mut cap {
                     transport.limit_handshakes(Some(cap.refill()));
                 }
-                transport.receive(self.now);
+                transport.receive(self.now, usize::MAX);
                 transport.flush(self.now);
                 while let Some(input) = transport.poll_overhead().or_else(|| transport.poll_input())
                 {
@@ -294,7 +294,8 @@ impl Network {
                             assert_eq!(version, VERSION);
                         }
                         Input::Disconnected(peer) => heard.push(Heard::Disconnected(peer.index())),
-                        Input::Packet(peer, packet) => {
+                        Input::Packet(peer, mut packet) => {
+                            packet.piece.iter_mut().for_each(|piece| piece.hashed = None);
                             heard.push(Heard::Packet(peer.index(), packet))
                         }
                         Input::Overhead { peer, wire_bytes } => {

@@ -145,7 +145,7 @@ impl Rig {
         let (chunk, alias) = (block.encoded.chunk(index), block.header.slot as u16);
         let proof = (PieceId::Proof(chunk.proof().group() as u16), chunk.proof().bytes());
         for (id, bytes) in [proof, (PieceId::Chunk(index as u16), chunk.bytes())] {
-            let piece = Some(Piece { alias, id, hop, bytes: bytes.clone() });
+            let piece = Some(Piece { alias, id, hop, bytes: bytes.clone(), hashed: None });
             self.send(from, Packet { piece, ..Packet::default() });
         }
     }
