@@ -107,8 +107,12 @@ impl Lanes {
     }
 
     /// The chunks that a lane keeps: those it carries. Where there are only two lanes, the smaller
-    /// keeps a few of the other's too, so that either can rebuild the block alone.
+    /// keeps a few of the other's too, so that either can rebuild the block alone. A lone lane
+    /// carries all, and keeps the block itself with a fifth of the parity, which mends damage.
     pub fn custody(&self, lane: usize, layout: Layout) -> IndexSet {
+        if self.count() == 1 {
+            return (0..layout.k() + layout.k() / 5).into();
+        }
         let mut chunks = self.chunks(lane, layout);
         if self.count() == 2 {
             let short = layout.k().saturating_sub(chunks.len()) as usize;

@@ -71,6 +71,12 @@ fn the_lanes_carry_each_chunk_once_and_either_of_two_keeps_enough_to_rebuild_the
 }
 
 #[test]
+fn a_lone_lane_keeps_the_block_and_a_fifth_of_the_parity() {
+    let layout = Layout::of(1000 * 1408).unwrap();
+    assert_eq!(epoch(validators(0..4)).lanes().custody(0, layout), (0..1200).into());
+}
+
+#[test]
 fn each_subscriber_has_its_own_order_of_a_lane_and_every_member_is_first_for_its_share() {
     let epoch = epoch(validators(0..256));
     let lanes = epoch.lanes();
