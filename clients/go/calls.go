@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 )
 
@@ -95,6 +96,23 @@ func (c *Client) GetRange(ctx context.Context, root Root, offset, length uint32,
 // Header gives the signed header of the latest retained block with this root.
 func (c *Client) Header(ctx context.Context, root Root) (Header, error) {
 	return ask[Header](ctx, c, get("/v1/blocks/%s/header", root))
+}
+
+// SlotBlocks lists a slot's proposers and blocks.
+func (c *Client) SlotBlocks(ctx context.Context, slot uint64) (SlotBlocks, error) {
+	return ask[SlotBlocks](ctx, c, get("/v1/slots/%d/blocks", slot))
+}
+
+// Certificate gathers the certificate of a proposer's block, in the binary form that a chain passes around.
+func (c *Client) Certificate(ctx context.Context, root Root, slot uint64, proposer string, threshold Threshold, wait time.Duration) ([]byte, error) {
+	const path = "/v1/blocks/%s/certificate?format=binary&slot=%d&proposer=%s&threshold=%s&timeout_ms=%d"
+	return c.call(ctx, get(path, root, slot, url.QueryEscape(proposer), threshold, wait.Milliseconds()))
+}
+
+// VerifyCertificate checks what [Client.Certificate] has given at any node. A false one gives
+// [ErrBadCertificate], or [ErrBadRequest] if it cannot be read.
+func (c *Client) VerifyCertificate(ctx context.Context, certificate []byte) (Verified, error) {
+	return ask[Verified](ctx, c, post(certificate, "/v1/certificates/verify?format=binary"))
 }
 
 // Custody lists the chunks that the node has acknowledged.

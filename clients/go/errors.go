@@ -32,6 +32,8 @@ var ErrTooManySupplied = &Refusal{Word: "too_many_supplied"}
 var (
 	// ErrOutOfTurn says that the slot is another validator's.
 	ErrOutOfTurn = &Refusal{Word: "out_of_turn"}
+	// ErrBadCertificate says that a certificate is forged, or has too little stake.
+	ErrBadCertificate = &Refusal{Word: "bad_certificate"}
 	// ErrWrongTime says that the slot is not near.
 	ErrWrongTime = &Refusal{Word: "wrong_time"}
 	// ErrAlreadySigned says that this validator has signed other bytes for the slot.

@@ -149,6 +149,10 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	}
 	n.expect(bytes.Equal(must(reader.GetRange(ctx, root, 10, 30, wait)), block[10:40]), "another range")
 	n.expect(must(reader.Header(ctx, root)).Proposer == set.Validators[2].Key, "another proposer")
+	n.expect(must(reader.SlotBlocks(ctx, 1)).Blocks[0].Root == root, "another block")
+	certificate := must(reader.Certificate(ctx, root, 1, set.Validators[2].Key, TwoThirds, wait))
+	n.expect(must(proposer.VerifyCertificate(ctx, certificate)).Threshold == TwoThirds, "another threshold")
+	certificate[len(certificate)-1] ^= 1
 	chunk := must(reader.Chunk(ctx, root, must(reader.Custody(ctx, root)).Chunks[0]))
 	n.expect(bytes.Equal(chunk.Tree, published.Certificate.Header.Tree) && len(chunk.Chunk) > 0, chunk)
 	n.expect(len(must(reader.Explain(ctx, root))) == 1 && len(must(reader.ExplainSlot(ctx, 1))) == 1, "no explanation")
@@ -167,6 +171,7 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	for _, it := range [][2]error{
 		{ErrMissing, refused(reader.Evidence(ctx, root, wait))},
 		{ErrMissing, refused(reader.GetByRoot(ctx, Root{1}, 0))},
+		{ErrBadCertificate, refused(reader.VerifyCertificate(ctx, certificate))},
 		{ErrOutOfTurn, refused(reader.Publish(ctx, 1, block))},
 		{ErrAlreadySigned, refused(proposer.Publish(ctx, 1, nil))},
 		{ErrReadOnly, n.client(3, "read-token").AdvanceSlot(ctx, 2)},

@@ -43,6 +43,8 @@ type Validator struct {
 	Address string `json:"address,omitempty"`
 	Stake   uint64 `json:"stake"`
 	Region  string `json:"region,omitempty"`
+	// BLSKey is what `swell bls-key` prints. If every validator has one, certificates can be aggregates.
+	BLSKey string `json:"bls_key,omitempty"`
 }
 
 // ValidatorSet says who validates from FirstSlot on, and in what order they propose.
@@ -55,6 +57,8 @@ type ValidatorSet struct {
 	// Schedule has positions among the validators, and repeats. Without it, turns are drawn by stake.
 	Schedule     []int  `json:"schedule,omitempty"`
 	SlotsPerTurn uint64 `json:"slots_per_turn,omitempty"`
+	// ProposersPerSlot is a number, or "all". Without it, a slot has one proposer.
+	ProposersPerSlot any `json:"proposers_per_slot,omitempty"`
 	// ToldProposers says that the chain names each proposer, with [Client.SetProposer].
 	ToldProposers bool        `json:"told_proposers"`
 	Validators    []Validator `json:"validators"`
@@ -97,6 +101,44 @@ type Published struct {
 	Certificate Certificate `json:"certificate"`
 	SignedStake *big.Int    `json:"signed_stake"`
 	TotalStake  *big.Int    `json:"total_stake"`
+}
+
+// Threshold is the stake that a certificate's signers must exceed.
+type Threshold string
+
+// The thresholds. The proposer's own stake counts only towards the second.
+const (
+	OneThird  Threshold = "one_third"
+	TwoThirds Threshold = "two_thirds"
+)
+
+// Verified is what a certificate shows. Compare it with the block for which the certificate was shown.
+type Verified struct {
+	Slot        uint64    `json:"slot"`
+	Proposer    string    `json:"proposer"`
+	Root        Root      `json:"root"`
+	BlockBytes  uint64    `json:"block_bytes"`
+	Signers     int       `json:"signers"`
+	SignedStake *big.Int  `json:"signed_stake"`
+	TotalStake  *big.Int  `json:"total_stake"`
+	Threshold   Threshold `json:"threshold"`
+}
+
+// SlotBlocks lists a slot's proposers, and those of their blocks that a node has heard of.
+type SlotBlocks struct {
+	Slot      uint64      `json:"slot"`
+	Proposers []string    `json:"proposers"`
+	Blocks    []SlotBlock `json:"blocks"`
+}
+
+// SlotBlock is one block of a slot.
+type SlotBlock struct {
+	Proposer   string `json:"proposer"`
+	Root       Root   `json:"root"`
+	BlockBytes uint64 `json:"block_bytes"`
+	State      string `json:"state"`
+	// Equivocated says that its proposer has signed another root for the slot.
+	Equivocated bool `json:"equivocated"`
 }
 
 // Custody lists the chunks of a root that a node has acknowledged.

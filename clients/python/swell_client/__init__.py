@@ -12,9 +12,12 @@ from ._types import (
     Header,
     Published,
     Receipt,
+    SlotBlock,
+    SlotBlocks,
     Status,
     Validator,
     ValidatorSet,
+    Verified,
 )
 
 __all__ = [
@@ -28,8 +31,11 @@ __all__ = [
     "Published",
     "Receipt",
     "Refused",
+    "SlotBlock",
+    "SlotBlocks",
     "Status",
     "Swell",
     "Validator",
     "ValidatorSet",
+    "Verified",
 ]

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import Any, Self, cast
+from urllib.parse import urlencode
 
 from ._http import RETRY_PAUSE_S, Path, Refused, Transport, insist
 from ._types import (
@@ -16,9 +17,11 @@ from ._types import (
     Event,
     Header,
     Published,
+    SlotBlocks,
     Status,
     Validator,
     ValidatorSet,
+    Verified,
 )
 
 # A stream of events that is alive has a comment this often.
@@ -130,6 +133,31 @@ class Swell:
     def header(self, root: str) -> Header:
         """Gives the signed header of the latest retained block with this root."""
         return cast(Header, self._ask(f"/v1/blocks/{root}/header"))
+
+    def slot_blocks(self, slot: int) -> SlotBlocks:
+        """Lists a slot's proposers and blocks."""
+        return cast(SlotBlocks, self._ask(f"/v1/slots/{slot}/blocks"))
+
+    def certificate(
+        self,
+        root: str,
+        timeout_ms: int = 5000,
+        *,
+        two_thirds: bool = False,
+        slot: int | None = None,
+        proposer: str | None = None,
+    ) -> bytes:
+        """Gathers a block's certificate, in the binary form that a chain passes around."""
+        threshold = "two_thirds" if two_thirds else "one_third"
+        fields = dict(threshold=threshold, timeout_ms=timeout_ms, slot=slot, proposer=proposer)
+        query = urlencode({name: value for name, value in fields.items() if value is not None})
+        path = f"/v1/blocks/{root}/certificate?format=binary&{query}"
+        return self._call("GET", path, wait_ms=timeout_ms)
+
+    def verify_certificate(self, certificate: bytes) -> Verified:
+        """Checks what `certificate` has given at any node. A false one raises `Refused`."""
+        answer = self._call("POST", "/v1/certificates/verify?format=binary", certificate)
+        return cast(Verified, json.loads(answer))
 
     def custody(self, root: str) -> Custody:
         """Lists the chunks that the node has acknowledged."""

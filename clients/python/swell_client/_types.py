@@ -10,6 +10,7 @@ class Validator(TypedDict):
     stake: int
     address: NotRequired[str]
     region: NotRequired[str]
+    bls_key: NotRequired[str]
 
 
 class ValidatorSet(TypedDict):
@@ -21,6 +22,7 @@ class ValidatorSet(TypedDict):
     last_slot: NotRequired[int]
     schedule: NotRequired[list[int]]
     slots_per_turn: NotRequired[int]
+    proposers_per_slot: NotRequired[int | str]
     told_proposers: NotRequired[bool]
 
 
@@ -62,6 +64,37 @@ class Published(TypedDict):
     certificate: NotRequired[Certificate]
     signed_stake: NotRequired[int]
     total_stake: NotRequired[int]
+
+
+class Verified(TypedDict):
+    """What a certificate shows. Compare it with the block for which the certificate was shown."""
+
+    slot: int
+    proposer: str
+    root: str
+    block_bytes: int
+    signers: int
+    signed_stake: int
+    total_stake: int
+    threshold: str
+
+
+class SlotBlock(TypedDict):
+    """One block of a slot, and whether its proposer has signed another root there."""
+
+    proposer: str
+    root: str
+    block_bytes: int
+    state: str
+    equivocated: bool
+
+
+class SlotBlocks(TypedDict):
+    """A slot's proposers, and those of their blocks that a node has heard of."""
+
+    slot: int
+    proposers: list[str]
+    blocks: list[SlotBlock]
 
 
 class Custody(TypedDict):

@@ -91,6 +91,13 @@ class Nodes(unittest.TestCase):
         self.assertEqual(reader.supply(block), root)
         self.assertEqual(reader.fetch(root, part=range(10, 40)), block[10:40])
         self.assertEqual(self.typed("Header", reader.header(root)), certificate["header"])
+        listed = self.typed("SlotBlocks", reader.slot_blocks(1))["blocks"]
+        self.assertEqual([self.typed("SlotBlock", it)["root"] for it in listed], [root])
+        short = reader.certificate(root, WAIT_MS, two_thirds=True, slot=1, proposer=self.keys[2])
+        self.assertEqual(self.typed("Verified", proposer.verify_certificate(short))["root"], root)
+        self.assert_refused("bad_certificate", reader.verify_certificate, short[:-48] + bytes(48))
+        (self.dir / "short").write_bytes(short)
+        self.run_line(SWELL, "verify certificate short --binary --two-thirds --roster roster.toml")
         index = self.typed("Custody", reader.custody(root))["chunks"][0]
         self.assertEqual(self.typed("Chunk", reader.chunk(root, index))["index"], index)
         self.assertEqual([len(reader.explain(root)), len(reader.explain_slot(1))], [1, 1])

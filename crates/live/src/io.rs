@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
 use swell_types::wire::Packet;
-use swell_types::{BlockId, Header, LinkRates, PeerId, Recipe, Slot};
+use swell_types::{AnyCertificate, BlockId, Header, LinkRates, PeerId, Recipe, Slot, Threshold};
 
 /// Something that has happened in the transport, the codec or a proposer's client.
 #[derive(Clone, Debug)]
@@ -48,6 +48,10 @@ pub enum Input {
     /// A client still waits for the certificate of this block of the node's own. The search for
     /// receipts ends 30 s after the last such word, or the last [`Publish`](Self::Publish).
     Awaited(BlockId),
+    /// A client wants a certificate for the block of this checked header. The search ends 3 s after the last such word.
+    WantCertificate(Box<Header>, Threshold),
+    /// The answer to [`Output::Bls`].
+    Bls(Box<crate::bls::Done>),
     /// What the driver knows of the block that it is about to publish. It comes just before
     /// [`Publish`](Self::Publish), if there is a recipe or items went ahead.
     Hint {
@@ -130,6 +134,10 @@ pub enum Output {
     Recipe(Box<Header>, Bytes),
     /// Fill the draft's holes from these parity chunks, and answer with [`Input::Assembled`].
     Mend(BlockId, Pieces),
+    /// Run this job off the network thread, and answer with [`Input::Bls`].
+    Bls(Box<crate::bls::Job>),
+    /// The answer to [`Input::WantCertificate`] for this threshold.
+    Certificate(Threshold, AnyCertificate),
     /// Keep these rates on disk, for the next [`Config::remembered`](crate::Config::remembered).
     /// They need no sync. It comes every few seconds at most.
     Remember(LinkRates),

@@ -29,6 +29,7 @@
 mod ahead;
 mod capacity;
 mod catalog;
+mod certificates;
 mod cx;
 mod dispersal;
 mod egress;
@@ -59,3 +60,8 @@ pub use router::Live;
 // The parts name the shared types as `crate::Header` and so on.
 use swell_types::*;
 pub use tuning::{Tuning, TuningError};
+
+/// The BLS work that a driver does for the live path.
+pub mod bls {
+    pub use crate::certificates::{Done, Job};
+}

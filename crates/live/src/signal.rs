@@ -19,6 +19,10 @@ use crate::{BlockId, Checked, Header, IndexSet, Offence, PeerId, Slot, Time};
 pub(crate) enum Signal {
     /// Queue this message, if the peer is connected.
     Send(PeerId, Message),
+    /// Queue this message for a validator, a follower or an upstream, if it is connected.
+    Tell(PeerId, Message),
+    /// A validator, a follower or an upstream did something that no honest node does.
+    Ban(PeerId, Offence),
     /// Tell a proposer, once and with no acknowledgement, which chunks have come.
     Report(PeerId, BlockId, IndexSet),
     /// Ask the peer for a sign of life.

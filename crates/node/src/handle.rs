@@ -4,6 +4,7 @@
 //! else does. Work that blocks runs on the caller's runtime, a few jobs of each kind at a time. A call
 //! that takes a permit for that is [unattended](crate::unattended), so one that is not polled holds nobody up.
 
+mod certificates;
 mod chain;
 mod drain;
 mod error;
@@ -25,6 +26,7 @@ use swell_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::timeout_at;
 
+pub use self::certificates::Verified;
 pub use self::drain::DrainStatus;
 pub use self::error::Error;
 pub use self::slots::{SlotBlock, SlotBlocks};

@@ -82,7 +82,7 @@ pub use config::{ConfigFile, RosterFile};
 pub use event::Event;
 pub use event_log::{EventId, Events};
 pub use followers::{BadFollowing, Upstream};
-pub use handle::{DrainStatus, Error, Node, Outcome, Publication, SlotBlock, SlotBlocks};
+pub use handle::{DrainStatus, Error, Node, Outcome, Publication, SlotBlock, SlotBlocks, Verified};
 pub use items::{BadItems, MAX_ITEM_BYTES};
 pub use socket::{Burst, Route, Socket, UdpSocket};
 pub use status::Status;
@@ -90,10 +90,11 @@ pub use swell_codec::{
     BadEvidence, BadRoot, Chunk, Commitment, Evidence, Layout, Proof, Root, TooLarge,
 };
 pub use swell_protocol::{
-    AheadError, Answer, BadAddress, BadCertificate, BadEntry, BadKey, Binding, BlockId, BlockState,
-    Certificate, ChainId, Confidence, Epoch, Header, IndexSet, PeerId, ProposerError,
-    ProposersPerSlot, PublicKey, PublishError, Receipt, Roster, RosterError, Schedule, SecretKey,
-    Signature, Slot, Validator, explain,
+    Aggregate, AggregateCertificate, AheadError, Answer, AnyCertificate, BadAddress,
+    BadCertificate, BadEntry, BadKey, Binding, BlockId, BlockState, BlsKey, Certificate, ChainId,
+    Confidence, Entries, Entry, Epoch, Header, IndexSet, PeerId, ProposerError, ProposersPerSlot,
+    PublicKey, PublishError, Receipt, Roster, RosterError, Schedule, SecretKey, Signature, Slot,
+    Threshold, Validator, explain,
 };
 pub use swell_store::{Fault, GuardError, OpenError};
 pub use validators::{BadEpoch, EpochFile, MAX_FUTURE_EPOCHS, MAX_SLOT, Turns, ValidatorSet};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 use swell_protocol::{
-    BadEntry, Calendar, Consecutive, Epoch, Listed, ProposersPerSlot, Roster, RosterError,
-    Schedule, Slot, StakeWeighted, Told, Validator,
+    BadEntry, Calendar, Consecutive, Entries, Epoch, Listed, ProposersPerSlot, Roster, RosterError,
+    Schedule, Slot, StakeWeighted, Told,
 };
 
 /// A node takes so many sets ahead of their time. A chain knows its next, or perhaps the next few.
@@ -168,7 +168,7 @@ impl ValidatorSet {
             Turns::Listed(turns) => Some(turns.clone()),
             Turns::Computed(_) => return None,
         };
-        let validators = self.roster.validators().to_vec();
+        let validators = Entries::from(&self.roster);
         let Self { first_slot, last_slot, seed, proposers_per_slot, .. } = *self;
         let told_proposers = matches!(self.turns, Turns::Told);
         let slots_per_turn = Some(self.slots_per_turn).filter(|slots| slots.get() > 1);
@@ -196,7 +196,8 @@ impl ValidatorSet {
     /// may be put right. So may the set of slot 0, which has taken over from none.
     pub(crate) fn conflicts_with(&self, other: &Self) -> bool {
         let seats = |set: &Self| {
-            Vec::from_iter(set.roster.validators().iter().map(|it| (it.key, it.stake)))
+            let stakes = set.roster.validators().iter().map(|it| (it.key, it.stake));
+            (Vec::from_iter(stakes), Vec::from_iter(set.roster.bls_keys()))
         };
         let turns = |set: &Self| {
             (
@@ -275,9 +276,9 @@ pub struct EpochFile {
     #[serde(default, skip_serializing_if = "ProposersPerSlot::is_one")]
     #[cfg_attr(feature = "http", schema(value_type = Value, example = 16))]
     pub proposers_per_slot: ProposersPerSlot,
-    /// Each with `key`, `address` and `stake`, and perhaps `region`. Link rates are not needed.
+    /// Each with `key`, `address` and `stake`, and perhaps `region` and `bls_key`. Link rates are not needed.
     #[cfg_attr(feature = "http", schema(value_type = Vec<Object>))]
-    pub validators: Vec<Validator>,
+    pub validators: Entries,
 }
 
 /// The default is never written, so that a set has one fingerprint.
@@ -347,14 +348,17 @@ impl TryFrom<EpochFile> for ValidatorSet {
     type Error = BadEpoch;
 
     fn try_from(file: EpochFile) -> Result<Self, BadEpoch> {
+        // Each proof of possession takes a millisecond to check.
+        if file.validators.len() > MAX_VALIDATORS {
+            return Err(BadEpoch::TooLarge);
+        }
         let turns = match (file.schedule, file.told_proposers) {
             (None, false) => Turns::ByStake,
             (None, true) => Turns::Told,
             (Some(turns), false) => Turns::Listed(turns),
             (Some(_), true) => return Err(BadEpoch::TwoSchedules),
         };
-        let set =
-            Self::new(file.first_slot, Roster::new(file.validators)?, file.seed).taking(turns);
+        let set = Self::new(file.first_slot, file.validators.try_into()?, file.seed).taking(turns);
         let slots_per_turn = file.slots_per_turn.unwrap_or(NonZeroU64::MIN);
         let set = Self {
             last_slot: file.last_slot,

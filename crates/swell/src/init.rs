@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use swell_node::config::{random_bytes, write_file, write_secret};
-use swell_protocol::{SecretKey, Validator};
+use swell_protocol::{Entry, SecretKey, Validator};
 
 use crate::roster::Chain;
 
@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let members: Vec<_> = (*first_port..=last_port)
         .map(|port| (SecretKey::from_bytes(random_bytes()), (Ipv4Addr::LOCALHOST, port).into()))
         .collect();
-    let entry = |(key, address): &(SecretKey, SocketAddr)| Validator {
+    let validator = |(key, address): &(SecretKey, SocketAddr)| Validator {
         key: key.public(),
         address: Some(address.to_string()),
         stake: 1,
@@ -50,7 +50,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         down_mbps: args.mbps,
         region: None,
     };
-    let roster = args.chain.roster(members.iter().map(entry).collect())?;
+    let entry = |member: &(SecretKey, _)| Entry {
+        validator: validator(member),
+        bls: Some(member.0.bls().public()),
+    };
+    let roster = args.chain.roster(Vec::from_iter(members.iter().map(entry)).into())?;
 
     let folder = |index: usize| out.join(format!("validator-{index}"));
     for (index, (key, address)) in members.iter().enumerate() {

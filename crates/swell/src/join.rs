@@ -87,7 +87,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         eprintln!("\nHave each upstream's operator add it to `followers`.");
         return Ok(next_steps(&out.join(roster), &config));
     }
-    let entry = Entry { validator: entry, consensus: args.consensus }.to_toml()?;
+    let bls = Some(key.bls().public());
+    let entry = Entry { validator: entry, bls, consensus: args.consensus }.to_toml()?;
     write_file(&entry_file, &entry)?;
 
     eprintln!("Wrote a key, a token and {}. The roster entry is:\n", config.display());

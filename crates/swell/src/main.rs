@@ -1,5 +1,6 @@
 //! The command line. Each subcommand is a module with its `Args` and its `run`.
 
+mod bls_key;
 mod client;
 mod doctor;
 mod drain;
@@ -73,6 +74,8 @@ enum Command {
     /// Check a certificate, evidence or an equivocation, offline
     #[command(subcommand)]
     Verify(verify::Args),
+    /// Print the BLS key for a roster entry that lacks one
+    BlsKey(bls_key::Args),
     /// Run a scenario on real processes, one for each validator
     #[cfg(all(feature = "lab", target_os = "linux"))]
     Testnet(swell_lab::testnet::Args),
@@ -138,6 +141,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Explain(args) => explain::run(args),
+        Command::BlsKey(args) => bls_key::run(args),
         Command::Verify(args) => verify::run(args),
         #[cfg(all(feature = "lab", target_os = "linux"))]
         Command::Testnet(args) => swell_lab::testnet::run(args),

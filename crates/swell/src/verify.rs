@@ -12,15 +12,21 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use swell_codec::{Evidence, Root};
 use swell_node::http::model::Published;
-use swell_node::{Event, RosterFile};
-use swell_protocol::{Certificate, ChainId, Epoch, Header, Slot};
+use swell_node::{Event, RosterFile, Verified};
+use swell_protocol::{AnyCertificate, ChainId, Epoch, Header, Slot, Threshold};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// That a block can be rebuilt without its proposer
     Certificate {
-        /// From `swell publish --certificate`, or the API's answer to a publish
+        /// From `swell publish --certificate`, or the API's answer to a publish or to a request for a certificate
         file: PathBuf,
+        /// The file has the binary form, and not JSON
+        #[arg(long)]
+        binary: bool,
+        /// Fail unless the signers hold over two thirds of the stake
+        #[arg(long)]
+        two_thirds: bool,
         /// The network's roster
         #[arg(long, env = "SWELL_ROSTER", value_name = "FILE")]
         roster: PathBuf,
@@ -45,29 +51,32 @@ pub enum Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args {
-        Args::Certificate { file, roster } => {
-            let claims = Claims::read(&file)?;
-            let certificate: Certificate = claims.part("certificate")?;
-            let Certificate { header, margin, receipts } = &certificate;
-            let (chain, epoch) = network_at(&roster, header.slot)?;
-            certificate.verify(&chain, &epoch)?;
-            let (slot, root, signers) = (header.slot, header.id().root, receipts.len());
-            let (signed, total) = (certificate.signed_stake(&epoch), epoch.total_stake());
-            let layout = header.commitment.layout();
-            let answer = Published {
-                slot,
-                root,
-                block_bytes: layout.block_bytes(),
-                k: layout.k(),
-                n: layout.n(),
-                certificate: Some(certificate.clone()),
-                signed_stake: Some(signed),
-                total_stake: Some(total),
+        Args::Certificate { file, binary, two_thirds, roster } => {
+            let claims = (!binary).then(|| Claims::read(&file)).transpose()?;
+            let certificate = match &claims {
+                Some(claims) => claims.part("certificate")?,
+                None => AnyCertificate::from_bytes(&read(&file)?)
+                    .with_context(|| format!("{} is not as Swell wrote it", file.display()))?,
             };
-            claims.hold_to(&certificate, &answer)?;
+            let (chain, epoch) = network_at(&roster, certificate.header().slot)?;
+            let verified = Verified::of(&certificate, &chain, &epoch)?;
+            if let Some(claims) = claims {
+                claims.hold_to(&certificate, &publish_answer(&certificate, &verified))?;
+            }
+            let Verified { slot, root, signers, signed_stake: signed, total_stake: total, .. } =
+                verified;
+            ensure!(
+                !two_thirds || verified.threshold == Threshold::TwoThirds,
+                "the signers hold {signed} of the {total} stake, which is not over two thirds"
+            );
+            let claim = match &certificate {
+                AnyCertificate::Receipts(it) => {
+                    format!("without its proposer, even if {} of them fail", it.margin)
+                }
+                AnyCertificate::Aggregate(_) => format!("from {}", verified.proposer),
+            };
             println!(
-                "verified: {signers} validators can rebuild block {root} of slot {slot} \
-                 without its proposer, even if {margin} of them fail; \
+                "verified: {signers} validators can rebuild block {root} of slot {slot} {claim}; \
                  they hold {signed} of the {total} stake"
             );
         }
@@ -98,6 +107,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// What a node answers to a publish that has this certificate. That is never an aggregate.
+fn publish_answer(certificate: &AnyCertificate, verified: &Verified) -> Published {
+    let layout = certificate.header().commitment.layout();
+    Published {
+        slot: verified.slot,
+        root: verified.root,
+        block_bytes: layout.block_bytes(),
+        k: layout.k(),
+        n: layout.n(),
+        certificate: match certificate {
+            AnyCertificate::Receipts(receipts) => Some((**receipts).clone()),
+            AnyCertificate::Aggregate(_) => None,
+        },
+        signed_stake: Some(verified.signed_stake),
+        total_stake: Some(verified.total_stake),
+    }
 }
 
 fn network_at(roster: &Path, slot: Slot) -> Result<(ChainId, Epoch)> {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use swell_codec::{Commitment, Root};
 
-use crate::{PublicKey, SecretKey, Signature};
+use crate::{Epoch, PublicKey, SecretKey, Signature};
 
 /// The version that every signature binds. Signed statements are relayed and kept on disk, so they
 /// outlive connections and upgrades, and this must not follow the wire's versions.
@@ -98,6 +98,11 @@ impl Header {
     pub fn is_signed_by(&self, chain: &ChainId, proposer: &PublicKey) -> bool {
         self.proposer == *proposer
             && proposer.signed(&chain.statement(KIND, self.id()), &self.signature)
+    }
+
+    /// True if the key that it names has signed it for `chain`, and may propose in its slot by `epoch`.
+    pub fn is_in_turn(&self, chain: &ChainId, epoch: &Epoch) -> bool {
+        epoch.may_propose(self.slot, &self.proposer) && self.is_signed_by(chain, &self.proposer)
     }
 
     /// The block that it announces.

@@ -3,6 +3,7 @@
 //! Keys, validator sets, the signed statements, the [`wire`] format, the stake thresholds in
 //! [`quorum`], and the [`seam`] between the live path and custody.
 
+mod aggregate;
 mod blob;
 pub mod bucket;
 mod checked;
@@ -27,6 +28,7 @@ mod status;
 mod time;
 pub mod wire;
 
+pub use aggregate::*;
 pub use blob::*;
 pub use checked::Checked;
 pub use claim::*;

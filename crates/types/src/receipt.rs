@@ -117,6 +117,9 @@ pub enum BadCertificate {
         /// The epoch's stake.
         total: u128,
     },
+    /// An aggregate's signature is not that of its signers, for this block in this validator set.
+    #[error("the aggregate is forged, or is for another block or validator set")]
+    Aggregate,
     /// The margin is not less than the number of signers that have stake.
     #[error("the receipts do not give the stated margin")]
     Margin,
@@ -146,11 +149,10 @@ impl Certificate {
 
     /// Checks every signature, that the signers have enough stake, and the stated margin.
     pub fn verify(&self, chain: &ChainId, epoch: &Epoch) -> Result<(), BadCertificate> {
-        let Header { slot, proposer, .. } = self.header;
-        if !epoch.may_propose(slot, &proposer) || !self.header.is_signed_by(chain, &proposer) {
+        if !self.header.is_in_turn(chain, epoch) {
             return Err(BadCertificate::Header);
         }
-        let mut seen = BTreeSet::from([proposer]);
+        let mut seen = BTreeSet::from([self.header.proposer]);
         for receipt in &self.receipts {
             let counts = epoch.find(&receipt.signer).is_some() && seen.insert(receipt.signer);
             if !counts || !Binding::of(epoch).verifies(receipt, chain, &self.header) {

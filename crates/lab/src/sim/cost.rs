@@ -50,6 +50,9 @@ pub(super) const HAND_OVER: Cost = Cost { fixed_us: 300, us_per_mb: 700 };
 const SAVE: Cost = Cost { fixed_us: 2000, us_per_mb: 2000 };
 /// Reading chunks back and checking them.
 pub(super) const LOAD: Cost = Cost { fixed_us: 300, us_per_mb: 2000 };
+/// Signing a BLS share, and checking a sum of shares.
+pub(super) const BLS_SIGN: Duration = Duration::from_micros(200);
+pub(super) const BLS_CHECK: Duration = Duration::from_micros(2000);
 /// How many syncs the signing guard takes, one after another, before a block may be signed.
 pub(super) const GUARD_SYNCS: u32 = 1;
 

@@ -182,6 +182,10 @@ impl Process {
                 self.code(now, takes, Job::Rebuild(block, commitment, pieces));
             }
             Output::Live(live::Output::Remember(rates)) => parts.disk.remember(rates),
+            Output::Live(live::Output::Bls(job)) => {
+                let takes = if job.is_signing() { cost::BLS_SIGN } else { cost::BLS_CHECK };
+                self.code(now, takes, Job::Tell(live::Input::Bls(Box::new(job.run())).into()));
+            }
             // The planner takes the work on items.
             Output::Live(_) | Output::Expire(_) | Output::Prune(_) => {}
             Output::Disk(job @ DiskJob::Load(..)) => {

@@ -7,31 +7,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use tracing::debug;
 
-use super::{is_old, is_valid, receipt_of};
+use super::{Asker, counts, is_old, is_valid, receipt_of};
 use crate::Time;
 use crate::cx::Cx;
-use crate::overlay::{Contacts, Overlays};
+use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::quorum::Weight;
 use crate::seam::Report;
 use crate::signal::Signal;
-use crate::wire::{Message, SignedReceipt};
+use crate::wire::SignedReceipt;
 use crate::{
     Binding, Certificate, ChainId, Epoch, Event, Header, IndexSet, Offence, PeerId, PublicKey,
 };
 
 /// Collectors are asked once half of the contacts have signed, or else when the block is due.
 const DUE: Duration = Duration::from_secs(2);
-/// The time between attempts, in which a receipt can go twice round the world. Each attempt asks
-/// twice as many new collectors as the one before, up to 16 in a lane.
-const RETRY: Duration = Duration::from_millis(750);
-const MAX_DOUBLINGS: u32 = 4;
-/// A peer that did not know the block has dropped the request. So each attempt also asks again this
-/// many of those that were asked before, which takes a fifth of the proposer's overhead.
-const REPEATS: usize = 32;
 /// After this long, a third of the stake will do. That leaves slack within the promised 5 s.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -48,14 +40,7 @@ pub(super) struct Certifier {
     receipts: BTreeMap<PublicKey, SignedReceipt>,
     /// Their signers, but for those that have named a later validator set than this node has for the slot.
     signers: IndexSet,
-    /// The contacts that were asked for their own receipts, and those that were asked to collect.
-    asked: IndexSet,
-    collectors: IndexSet,
-    /// Those that have lately been sent the header, since the block no longer flows.
-    reminded: IndexSet,
-    /// How often it has asked for receipts, and when it next will.
-    attempts: u32,
-    ask_at: Time,
+    asker: Asker,
     /// Whether [`Signal::Spread`] has been raised.
     has_spread: bool,
     certificate: Option<Arc<Certificate>>,
@@ -73,11 +58,7 @@ impl Certifier {
             is_owed: me.is_some() && epoch.roster().validators().len() > 1,
             receipts: BTreeMap::new(),
             signers: IndexSet::default(),
-            asked: IndexSet::default(),
-            collectors: IndexSet::default(),
-            reminded: IndexSet::default(),
-            attempts: 0,
-            ask_at: if is_old(&header, peers) { now } else { now + DUE },
+            asker: Asker::new(if is_old(&header, peers) { now } else { now + DUE }),
             has_spread: false,
             certificate: None,
         }
@@ -92,7 +73,7 @@ impl Certifier {
             self.signers =
                 counted.filter_map(|receipt| Some(epoch.find(&receipt.signer)?.0)).collect();
         }
-        (self.started_at, self.ask_at) = (old.started_at, old.ask_at);
+        (self.started_at, self.asker.ask_at) = (old.started_at, old.asker.ask_at);
         self.wanted_at = old.wanted_at;
     }
 
@@ -117,7 +98,7 @@ impl Certifier {
 
     /// Whether it is time to ask for receipts.
     pub fn is_due(&self, now: Time) -> bool {
-        self.certificate.is_none() && now >= self.ask_at
+        self.certificate.is_none() && now >= self.asker.ask_at
     }
 
     /// Reports the certificate, if there is one.
@@ -138,9 +119,7 @@ impl Certifier {
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
-        self.asked.remove(peer.0);
-        self.collectors.remove(peer.0);
-        self.reminded.remove(peer.0);
+        self.asker.on_link_down(peer);
     }
 
     /// Checks the receipts that are new and still of use. An honest collector has checked them too.
@@ -209,8 +188,13 @@ impl Certifier {
             && peers.members.has_set(self.header.slot)
         {
             self.certify(cx, epoch);
-        } else if cx.now >= self.ask_at || (self.attempts == 0 && 2 * signed > live.len()) {
-            self.ask(cx, contacts, peers);
+        } else if cx.now >= self.asker.ask_at
+            || (self.asker.attempts == 0 && 2 * signed > live.len())
+        {
+            let is_late = is_old(&self.header, peers) || self.age(cx.now) >= PATIENCE;
+            for request in self.asker.choose(cx, &self.signers, contacts, peers) {
+                self.asker.ask_for_receipts(cx, request, &self.header, is_late);
+            }
         }
     }
 
@@ -233,76 +217,6 @@ impl Certifier {
         self.certificate = Some(Arc::new(Certificate::new(self.header, receipts)));
         self.report(cx);
     }
-
-    /// Asks more collectors in each lane that has members out of reach. From the second attempt on,
-    /// it also asks the contacts themselves, which may have signed while they were not linked.
-    fn ask(&mut self, cx: &mut Cx, contacts: &Contacts, peers: &Peers) {
-        // A peer may have had no time to check the header, or not yet have been told whose slot it is.
-        if self.attempts < 2 || self.attempts.is_multiple_of(2) {
-            self.reminded = IndexSet::default();
-        }
-        let links = &peers.links;
-        let is_owing = |peer: &PeerId| {
-            self.collectors.contains(peer.0)
-                || (self.asked.contains(peer.0) && !self.signers.contains(peer.0))
-        };
-        let owing = links.live().filter(|peer| self.attempts > 1 && is_owing(peer));
-        for peer in owing.choose_multiple(&mut cx.rng, REPEATS) {
-            self.request(cx, peer, peers);
-        }
-        let signers = self.signers.clone();
-        let is_out_of_reach = |peer: PeerId| {
-            !signers.contains(peer.0) && !links.is_live(peer) && Some(peer) != peers.members.me()
-        };
-        let (epoch, lanes) = (contacts.epoch(), 0..contacts.lane_count());
-        let is_hidden = |peer| epoch.validator(peer).is_some_and(|it| it.address.is_none());
-        // Any lane's collector may be the only one that is linked to such a validator.
-        let is_all_short = lanes.clone().any(|lane| {
-            (self.attempts > 1 || contacts.live(lane, links).next().is_none())
-                && epoch
-                    .lanes()
-                    .members(lane)
-                    .iter()
-                    .any(|&it| is_hidden(it) && is_out_of_reach(it))
-        });
-        for lane in lanes {
-            let is_short =
-                is_all_short || epoch.lanes().members(lane).iter().any(|&it| is_out_of_reach(it));
-            let fresh = contacts.live(lane, links).filter(|peer| !self.collectors.contains(peer.0));
-            let count = if is_short { 1 << self.attempts.min(MAX_DOUBLINGS) } else { 0 };
-            for peer in fresh.choose_multiple(&mut cx.rng, count) {
-                self.collectors.insert(peer.0);
-                self.asked.insert(peer.0);
-                self.request(cx, peer, peers);
-            }
-            if is_short && self.attempts > 0 {
-                let epoch = epoch.first_slot();
-                cx.raise(Signal::NeedContacts { epoch, lane, count: 2 * count });
-            }
-        }
-        let is_again = self.attempts > 0;
-        for peer in links.live().filter(|_| is_again) {
-            if !self.signers.contains(peer.0) && self.asked.insert(peer.0) {
-                self.request(cx, peer, peers);
-            }
-        }
-        self.attempts += 1;
-        self.ask_at = cx.now + RETRY;
-    }
-
-    fn request(&mut self, cx: &mut Cx, peer: PeerId, peers: &Peers) {
-        let is_late = is_old(&self.header, peers) || self.age(cx.now) >= PATIENCE;
-        if is_late && self.reminded.insert(peer.0) {
-            cx.send(peer, Message::Headers(vec![self.header]));
-        }
-        let (block, lane) = (self.header.id(), self.collectors.contains(peer.0));
-        cx.send(peer, Message::WantReceipts { block, lane });
-    }
-}
-
-/// False if the receipt's signer has a later validator set, or one in which receipts sign something else.
-fn counts(receipt: &SignedReceipt, epoch: &Epoch) -> bool {
-    !epoch.yields_to(receipt.set) && receipt.binding == Binding::of(epoch)
 }
 
 fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {

@@ -8,6 +8,7 @@
 //! This part owns the receipts for this node's own blocks ([`certifier`]), and peers' requests for
 //! receipts. It reports each certificate, and raises [`Signal::Spread`].
 
+mod asker;
 mod certifier;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 
+pub(crate) use self::asker::{Asker, Request};
 use self::certifier::Certifier;
 use crate::catalog::MAX_ROOTS;
 use crate::cx::Cx;
@@ -26,7 +28,8 @@ use crate::signal::Signal;
 use crate::transfers::OVERDUE;
 use crate::wire::{List, Message, SignedReceipt};
 use crate::{
-    Binding, BlockId, ChainId, Config, Header, IndexSet, Offence, PeerId, Receipt, Slot, Time,
+    Binding, BlockId, ChainId, Config, Epoch, Header, IndexSet, Offence, PeerId, Receipt, Slot,
+    Time,
 };
 
 /// Receipts are sought, and requests for them stand, for five of the proposer's upload windows. The
@@ -112,7 +115,7 @@ impl Dispersal {
         self.requests.get(&id).is_some_and(|Requests { header, since, waiting, .. }| {
             let is_collector = || {
                 id.slot >= members.calendar().before(members.slot(), COLLECTED_HEIGHTS)
-                    && lane_mates(header, peers).any(|mate| mate == peer)
+                    && lane_mates(id.slot, peers).any(|mate| mate == peer)
             };
             // The receipt of a validator that has left counts for nothing, and it gets no new blocks.
             let Some(me) = members.epoch_of(id.slot).and_then(|it| it.validator(members.me()?))
@@ -180,13 +183,7 @@ impl Dispersal {
         peers: &Peers,
     ) {
         let Some(epoch) = peers.members.epoch_of(header.slot) else { return };
-        let mut signed = SignedReceipt {
-            signer: receipt.signer,
-            signature: receipt.signature,
-            binding: Binding::of(epoch),
-            set: (epoch.first_slot(), epoch.fingerprint()),
-            set_signature: None,
-        };
+        let mut signed = SignedReceipt::new(receipt, epoch);
         let mut requests = self.requests.get_mut(&header.id());
         let mut owed =
             requests.as_mut().map(|it| std::mem::take(&mut it.waiting)).unwrap_or_default();
@@ -241,7 +238,7 @@ impl Dispersal {
             let is_again = requests.collects_for.replace(peer).is_some();
             requests.collect_at = cx.now + COLLECT_AGAIN.max(cx.now - requests.since);
             let is_owing = |mate: &PeerId| *mate != peer && !requests.answered.contains(mate.0);
-            let asked = lane_mates(header, peers).chain(hidden(header, is_again, peers));
+            let asked = lane_mates(id.slot, peers).chain(hidden(id.slot, is_again, peers));
             for mate in asked.filter(is_owing) {
                 requests.awaited.insert(mate.0);
                 if cx.now - requests.since >= COLLECT_AGAIN || is_old(header, peers) {
@@ -331,7 +328,7 @@ impl Dispersal {
 
 /// Whether its block is no longer passed on. A peer may then never have heard of it, and would drop a
 /// request that came without the header.
-fn is_old(header: &Header, peers: &Peers) -> bool {
+pub(crate) fn is_old(header: &Header, peers: &Peers) -> bool {
     header.slot < *peers.members.live_slots().start()
 }
 
@@ -339,11 +336,16 @@ fn first_k(header: &Header) -> IndexSet {
     (0..header.commitment.layout().k()).into()
 }
 
-fn receipt_of(signed: &SignedReceipt, header: &Header) -> Receipt {
+/// False if the receipt's signer has a later validator set, or one in which receipts sign something else.
+pub(crate) fn counts(receipt: &SignedReceipt, epoch: &Epoch) -> bool {
+    !epoch.yields_to(receipt.set) && receipt.binding == Binding::of(epoch)
+}
+
+pub(crate) fn receipt_of(signed: &SignedReceipt, header: &Header) -> Receipt {
     Receipt { signer: signed.signer, chunks: first_k(header), signature: signed.signature }
 }
 
-fn is_valid(signed: &SignedReceipt, header: &Header, chain: &ChainId) -> bool {
+pub(crate) fn is_valid(signed: &SignedReceipt, header: &Header, chain: &ChainId) -> bool {
     signed.binding.verifies(&receipt_of(signed, header), chain, header)
 }
 
@@ -371,16 +373,16 @@ fn proposer_of(header: &Header, peers: &Peers) -> Option<PeerId> {
 }
 
 /// The members of this node's lane, in the block's epoch, that it is linked to.
-fn lane_mates(header: &Header, peers: &Peers) -> impl Iterator<Item = PeerId> {
-    let lanes = peers.members.epoch_of(header.slot).map(|epoch| epoch.lanes());
+pub(crate) fn lane_mates(slot: Slot, peers: &Peers) -> impl Iterator<Item = PeerId> {
+    let lanes = peers.members.epoch_of(slot).map(|epoch| epoch.lanes());
     let members = lanes.and_then(|lanes| Some(lanes.members(lanes.lane_of(peers.members.me()?)?)));
     members.into_iter().flatten().copied().filter(|&mate| peers.links.get(mate).is_some())
 }
 
 /// The members of other lanes that have no address, and are linked to this node. Unless it is to be `all`,
 /// they are left to a lane-mate that has an address and is seen to be up.
-fn hidden(header: &Header, all: bool, peers: &Peers) -> Vec<PeerId> {
-    let Some(epoch) = peers.members.epoch_of(header.slot) else { return Vec::new() };
+pub(crate) fn hidden(slot: Slot, all: bool, peers: &Peers) -> Vec<PeerId> {
+    let Some(epoch) = peers.members.epoch_of(slot) else { return Vec::new() };
     let (lanes, links) = (epoch.lanes(), &peers.links);
     let has_address = |peer| epoch.validator(peer).is_some_and(|it| it.address.is_some());
     let is_served =

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use crate::wire::{Message, Packet};
+use crate::wire::{Certify, Message, Packet};
 
 /// How far past the oldest unacknowledged message a sender may go, and so the most that a receiver
 /// ever keeps out of order. This and the other limits on counts grow with the [scale](crate::Membership::scale).
@@ -233,6 +233,10 @@ fn heap_bytes(message: &Message) -> usize {
         Message::Want { proofs, chunks, .. } => proofs.memory_bytes() + chunks.memory_bytes(),
         Message::Headers(headers) => size_of_val(&headers[..]),
         Message::Receipts(_, receipts) => size_of_val(&receipts.0[..]),
+        Message::Certify(message) => match &**message {
+            Certify::Shares { aggregate, .. } => aggregate.signers.memory_bytes(),
+            _ => 0,
+        },
         Message::Control(_) => message.encoded_len(),
         _ => 0,
     }

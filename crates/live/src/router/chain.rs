@@ -51,6 +51,7 @@ impl Live {
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         self.catalog.reschedule(0, &self.peers.members);
         self.prune_blobs();
+        self.certificates.on_epoch(epoch.first_slot());
         self.dispersal.on_epoch(now, epoch.first_slot(), &self.peers);
         self.timers.housekeeping_at = now;
         self.on_schedule_changed();

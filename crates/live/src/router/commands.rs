@@ -8,7 +8,7 @@ use super::Live;
 use crate::explain::{self, Origin, Step};
 use crate::seam::Command;
 use crate::signal::Signal;
-use crate::wire::{Control, Message};
+use crate::wire::Message;
 use crate::{BlockId, Checked, FollowerId, Header, IndexSet, Offence, PeerId, Time};
 
 impl Live {
@@ -16,7 +16,7 @@ impl Live {
     pub fn obey(&mut self, now: Time, command: Command) {
         self.cx.now = now;
         match command {
-            Command::Send(peer, message) => self.send_control(peer, message),
+            Command::Send(peer, message) => self.send_to_any(peer, Message::Control(message)),
             Command::Dial(peer, span) => self.dial(peer, span),
             Command::Keep(peer, span) => {
                 if self.peers.links.get(peer).is_some() {
@@ -38,6 +38,7 @@ impl Live {
                 let (header, receipt) = &*signed;
                 self.cx.note(header.id(), Step::Saved);
                 self.dispersal.on_signed(&mut self.cx, header, receipt, &self.config, &self.peers);
+                self.certifying(|it, cx, at| it.on_signed(cx, header.id(), receipt, at));
             }
             Command::Standing(standing) => {
                 self.standing = standing;
@@ -51,8 +52,7 @@ impl Live {
         self.route();
     }
 
-    fn send_control(&mut self, peer: PeerId, message: Box<Control>) {
-        let message = Message::Control(message);
+    pub(super) fn send_to_any(&mut self, peer: PeerId, message: Message) {
         if let Some(id) = FollowerId::of(peer) {
             self.serving.send(id, message);
         } else if let Some(upstream) = self.follower.upstreams.get_mut(peer.index()) {
@@ -66,7 +66,7 @@ impl Live {
         }
     }
 
-    fn ban(&mut self, peer: PeerId, offence: Offence) {
+    pub(super) fn ban(&mut self, peer: PeerId, offence: Offence) {
         if let Some(id) = FollowerId::of(peer) {
             self.drop_follower(id, offence);
         } else if let Some(upstream) = self.follower.upstreams.get_mut(peer.index()) {
@@ -134,6 +134,7 @@ impl Live {
         if !earlier.is_subset(&chunks) {
             self.transfers.on_stock_lost(root);
             self.dispersal.on_stock_lost(root);
+            self.certificates.on_stock_lost(root);
         }
         if chunks.is_empty() && !earlier.is_empty() {
             self.transfers.on_withdrawn(&mut self.cx, root, env!(self));

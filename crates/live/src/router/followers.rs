@@ -61,7 +61,7 @@ impl Live {
             Message::Stop(block) => self.serving.on_stop(id, block.root),
             Message::WatchRoot(root) => self.offer_to(id, BlockId::of_root(root)),
             Message::Control(message) => self.cx.report(Report::Message(id.connection(), message)),
-            _ => {}
+            message => self.on_certifying(id.connection(), &message),
         }
     }
 

@@ -10,6 +10,7 @@
 //! | [`commands`], [`roots`] | what custody and signing ask |
 //! | [`chain`] | slots, proposers and validator sets |
 //! | [`publishing`] | this node's own blocks, and the cap on their upload |
+//! | [`certifying`] | requests for certificates, and their shares |
 //! | [`verdicts`] | the codec's results |
 //! | [`signals`] | what one part tells another |
 //! | [`timers`] | the timers, and the choice of the next packet |
@@ -24,6 +25,7 @@ use tracing::debug;
 use crate::ahead::Ahead;
 use crate::capacity::Capacity;
 use crate::catalog::{Announcements, Catalog, Evidence};
+use crate::certificates::Certificates;
 use crate::cx::Cx;
 use crate::dispersal::Dispersal;
 use crate::egress::Egress;
@@ -65,6 +67,7 @@ pub struct Live {
     transfers: Transfers,
     stock: Stock,
     dispersal: Dispersal,
+    certificates: Certificates,
     ahead: Ahead,
     /// The slots with items for which signing has last agreed that blobs may be signed.
     signable: Vec<Slot>,
@@ -100,6 +103,7 @@ macro_rules! env {
 
 // These modules use the macro above, so they must come after it.
 mod blobs;
+mod certifying;
 mod chain;
 mod commands;
 mod followers;
@@ -147,6 +151,7 @@ impl Live {
             transfers: Transfers::new(&config, &tuning),
             stock: Stock::default(),
             dispersal: Dispersal::default(),
+            certificates: Certificates::new(),
             ahead: Ahead::new(config.slot_duration),
             signable: Vec::new(),
             hint: None,
@@ -220,6 +225,10 @@ impl Live {
             Input::Publishing { block_bytes } => self.on_publishing(block_bytes),
             Input::Publish(slot, block) => self.on_publish(slot, block),
             Input::Awaited(block) => self.dispersal.on_awaited(cx.now, block),
+            Input::WantCertificate(header, threshold) => {
+                self.on_want_certificate(*header, threshold)
+            }
+            Input::Bls(done) => self.on_bls(*done),
             Input::Hint { slot, root, recipe, unused_bytes } => {
                 self.hint = Some(blobs::Hint { slot, root, recipe, unused_bytes })
             }

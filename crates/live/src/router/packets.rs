@@ -127,9 +127,11 @@ impl Live {
         {
             return self.cx.count_drop(Dropped::Request);
         }
+        self.on_certifying(peer, &message);
         let cx = &mut self.cx;
         let peers = &self.peers;
         match message {
+            Message::Certify(_) => {}
             Message::Keep(keep) => {
                 if keep {
                     let is_active = |epoch| peers.members.is_active(epoch);

@@ -23,6 +23,11 @@ impl Live {
         &self.peers.members
     }
 
+    /// The chain that this node signs for.
+    pub fn chain(&self) -> crate::ChainId {
+        self.config.chain
+    }
+
     /// True if k chunks of the root are in memory, so that its verdict is near.
     pub fn has_gathered(&self, root: Root) -> bool {
         let is_enough = |held: &Verified| held.count() >= held.layout().k();

@@ -68,6 +68,8 @@ impl Live {
                 self.peers.capacity.on_demand(now, peer, demand);
                 self.review_grant(peer);
             }
+            Signal::Tell(peer, message) => self.send_to_any(peer, message),
+            Signal::Ban(peer, offence) => self.ban(peer, offence),
             Signal::Forgive(peer) => self.peers.capacity.forgive(peer),
             Signal::Useful(peer) => self.peers.capacity.repay(now, peer),
             Signal::Probe(peer) => self.peers.links.probe(now, peer),
@@ -164,6 +166,7 @@ impl Live {
         self.announcements.on_link_down(peer);
         self.transfers.on_link_down(&mut self.cx, peer);
         self.dispersal.on_link_down(peer);
+        self.certificates.on_link_down(peer);
         self.holders.on_link_down(peer);
         self.watchers.on_link_down(peer);
         self.egress.on_link_down(peer);

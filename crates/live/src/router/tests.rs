@@ -8,6 +8,7 @@ mod backlogs;
 mod batches;
 mod blobs;
 mod bounds;
+mod certifying;
 mod chains;
 mod congestion;
 mod connections;

@@ -9,6 +9,7 @@ use swell_codec::Root;
 
 use super::{HOUSEKEEPING, Live, TICK};
 use crate::capacity::{Contact, View};
+use crate::certificates::Certificates;
 use crate::egress::Pace;
 use crate::explain::Step;
 use crate::membership::Turn;
@@ -103,6 +104,7 @@ impl Live {
             self.transfers.tick(&mut self.cx, |root| self.fetches.is_requested(root), env!(self))
                 || self.ahead.is_waiting();
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
+        let is_busy = self.certifying(Certificates::tick) || is_busy;
         self.timers.tick_at = if is_busy { now + TICK } else { Time::NEVER };
         self.route();
         self.read_for_follower();
@@ -162,6 +164,7 @@ impl Live {
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.evidence.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);
+        self.certifying(Certificates::tend);
         self.tend_watchers();
         self.holders.tend(now);
         self.grant_proposers();

@@ -47,7 +47,7 @@ impl Live {
                     label.into_iter().for_each(|label| self.follow(from, (alias, &label), false));
                 }
                 Message::Control(message) => self.cx.report(Report::Message(from, message)),
-                _ => {}
+                message => self.on_certifying(from, &message),
             }
         }
         match packet.piece {

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use swell_codec::Root;
-use swell_protocol::{Answer, BlockId, Calendar, Certificate, Event as News, Swarm};
+use swell_protocol::{
+    Answer, AnyCertificate, BlockId, Calendar, Certificate, Event as News, Swarm, Threshold,
+};
 use tokio::sync::oneshot;
 
 use crate::event_log::EventLog;
@@ -114,6 +116,8 @@ pub type Supplier = Box<dyn FnOnce(Result<Root, Error>) + Send>;
 pub struct Clients {
     pub verdicts: Waiting<Root, Answer>,
     pub certificates: Waiting<BlockId, Arc<Certificate>>,
+    /// Those that have asked for any block's certificate.
+    pub gathered: Waiting<(BlockId, Threshold), AnyCertificate>,
     pub events: EventLog,
     #[cfg(feature = "metrics")]
     pub metrics: Metrics,
@@ -130,6 +134,7 @@ impl Clients {
         Self {
             verdicts: Waiting::new(2 * FETCH_LEASE),
             certificates: Waiting::new(Duration::MAX),
+            gathered: Waiting::new(Duration::MAX),
             events: EventLog::new(),
             #[cfg(feature = "metrics")]
             metrics: Metrics::new(calendar),
@@ -151,10 +156,20 @@ impl Clients {
         true
     }
 
+    /// Adds a client that waits for a block's certificate.
+    pub fn await_certificate(
+        &mut self,
+        block: BlockId,
+        threshold: Threshold,
+    ) -> Result<oneshot::Receiver<AnyCertificate>, Error> {
+        self.gathered.add((block, threshold), MAX_WAITING)
+    }
+
     /// Forgets the clients that have given up.
     pub fn sweep(&mut self) {
         self.verdicts.sweep();
         self.certificates.sweep();
+        self.gathered.sweep();
     }
 
     /// Passes on something that has just happened.

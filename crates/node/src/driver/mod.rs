@@ -342,6 +342,10 @@ impl Driver {
                 self.workers.rebuild(block, commitment, pieces, |id| live.is_rebuilding(id));
             }
             Pack(..) | Items(..) | Recipe(..) | Mend(..) => self.start_work(),
+            live::Output::Bls(job) => self.workers.run_bls(*job),
+            live::Output::Certificate(threshold, certificate) => {
+                self.clients.gathered.answer(&(certificate.header().id(), threshold), &certificate);
+            }
             Remember(rates) => {
                 self.store().remember(rates);
                 self.disk.write();

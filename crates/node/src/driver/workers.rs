@@ -102,6 +102,15 @@ impl Workers {
         self.coding.spawn_fifo(move || swell_codec::prepare(&layouts));
     }
 
+    /// Signs a share, or checks a sum of shares. The protocol has three such jobs at most for each block.
+    pub fn run_bls(&self, job: swell_protocol::live::bls::Job) {
+        let mailer = self.mailer.clone();
+        self.coding.spawn_fifo(move || {
+            let done = Input::Bls(Box::new(job.run()));
+            mailer.send_blocking(move |driver| driver.handle(done));
+        });
+    }
+
     /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks
     /// that it waits for, so a starved pool holds no more chunks than the protocol does.
     pub fn rebuild(

@@ -61,6 +61,25 @@ pub enum Error {
         /// The epoch's stake.
         total: u128,
     },
+    /// A certificate was asked for a block whose header this node does not have.
+    #[error("no slot's proposer has announced this block here; check the root, or ask again later")]
+    NoHeader,
+    /// Too few validators signed in time.
+    #[error(
+        "too few validators have signed for the block so far; check this node's peers, and ask again"
+    )]
+    NotCertified,
+    /// The validators that can sign for this block do not have the stake that was asked for.
+    #[error("the block's proposer holds too much of the stake for such a certificate to exist")]
+    Uncertifiable,
+    /// A certificate is of a slot for which this node has no validator set.
+    #[error(
+        "this node has no validator set for slot {0}; give it that set, or use `swell verify` with an older roster"
+    )]
+    NoValidatorSet(Slot),
+    /// A certificate proves nothing.
+    #[error(transparent)]
+    BadCertificate(#[from] swell_protocol::BadCertificate),
     /// The node's custody could not be read. What was asked for may well be there.
     #[error(
         "cannot read from the disk ({0}); try again, and check the disk and the descriptor limit"

@@ -8,7 +8,7 @@ use super::Shared;
 use super::failure::Failure;
 use super::model::{Followers, Problem};
 use super::routes::{Client, Reply, receive_json};
-use crate::Validator;
+use crate::Entry;
 
 /// Check one validator's entry
 ///
@@ -16,10 +16,10 @@ use crate::Validator;
 #[utoipa::path(
     post,
     path = "/v1/validators/check",
-    request_body(content = Object, description = "`key` and `stake`, and perhaps `address` and `region`"),
+    request_body(content = Object, description = "`key` and `stake`, and perhaps `address`, `region` and `bls_key`"),
     responses(
         (status = 204),
-        (status = 400, body = Problem, description = "The key cannot sign, or the address cannot be dialled"),
+        (status = 400, body = Problem, description = "The key cannot sign, the address cannot be dialled, or the BLS key is not proven"),
     )
 )]
 pub async fn check_validator(
@@ -27,8 +27,13 @@ pub async fn check_validator(
     Extension(client): Client,
     request: Request,
 ) -> Reply<StatusCode> {
-    let (entry, _hold) = receive_json::<Validator>(&shared, client, request).await?;
-    entry.check().map_err(Failure::bad_request)?;
+    let (Entry { validator, bls }, _hold) = receive_json::<Entry>(&shared, client, request).await?;
+    validator.check().map_err(Failure::bad_request)?;
+    if bls.is_some_and(|bls| !bls.is_proven(validator.key)) {
+        return Err(Failure::bad_request(
+            "the bls_key has a false proof; give what `swell bls-key` prints there",
+        ));
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

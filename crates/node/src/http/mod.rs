@@ -8,6 +8,7 @@
 //! `connections` limits descriptors and time, `memory` limits bodies, and `scrapes` limits the work that needs no token.
 
 mod access;
+mod certificates;
 mod connections;
 mod doors;
 mod drain;
@@ -109,6 +110,8 @@ impl FromRef<Shared> for Node {
         routes::supply,
         routes::block,
         routes::header,
+        certificates::certificate,
+        certificates::verify_certificate,
         routes::custody,
         routes::chunk,
         routes::evidence,
@@ -283,6 +286,8 @@ fn router(tokens: Tokens) -> Router<Shared> {
         .route("/v1/followers", post(members::set_followers))
         .route("/v1/blocks/{root}", get(routes::block))
         .route("/v1/blocks/{root}/header", get(routes::header))
+        .route("/v1/blocks/{root}/certificate", get(certificates::certificate))
+        .route("/v1/certificates/verify", post(certificates::verify_certificate))
         .route("/v1/blocks/{root}/custody", get(routes::custody))
         .route("/v1/blocks/{root}/chunks/{index}", get(routes::chunk))
         .route("/v1/blocks/{root}/evidence", get(routes::evidence))

@@ -288,7 +288,9 @@ pub async fn set_validators(
     request: Request,
 ) -> Reply<StatusCode> {
     let (epoch, _hold) = receive_json::<EpochFile>(&shared, client, request).await?;
-    let set = ValidatorSet::try_from(epoch).map_err(Failure::bad_request)?;
+    // New BLS keys take a millisecond each to check.
+    let set = tokio::task::spawn_blocking(|| ValidatorSet::try_from(epoch)).await;
+    let set = set.map_err(|_| Error::Stopped)?.map_err(Failure::bad_request)?;
     shared.node.set_validators(set).await?;
     Ok(StatusCode::NO_CONTENT)
 }

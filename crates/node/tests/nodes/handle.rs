@@ -70,7 +70,7 @@ async fn a_dispersed_block_outlives_its_proposer_and_a_restart_of_everyone_else(
             first_slot: 0,
             seed: [1; 32],
             schedule: Some(vec![0, 1, 2, 3, 4]),
-            validators: cluster.validators.clone(),
+            validators: cluster.validators.clone().into(),
         }],
     };
     certificate.verify(&ChainId::named("test"), &roster.epoch_at(0).unwrap()).unwrap();

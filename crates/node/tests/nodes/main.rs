@@ -2,6 +2,7 @@
 //! wait side by side.
 
 mod catching_up;
+mod certificates;
 mod chain;
 #[path = "../common/mod.rs"]
 mod common;

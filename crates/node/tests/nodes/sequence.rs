@@ -364,7 +364,7 @@ fn write_sets(cluster: &Cluster, first_slots: std::ops::RangeInclusive<Slot>) {
             slots_per_turn: None,
             told_proposers: false,
             proposers_per_slot: Default::default(),
-            validators,
+            validators: validators.into(),
         };
         store.epochs().keep(first_slot, &serde_json::to_vec(&file).unwrap(), 0).unwrap();
     }

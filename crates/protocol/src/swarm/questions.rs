@@ -244,6 +244,23 @@ impl Swarm {
         }
     }
 
+    /// The header of a root in a slot, from this proposer or from any.
+    pub fn header_in(&self, slot: Slot, root: Root, proposer: Option<PublicKey>) -> Option<Header> {
+        let rows = self.keeper().blocks(Some(root), Some(slot), usize::MAX, self.members());
+        rows.into_iter().filter_map(|(header, _)| header).find(|header| {
+            proposer.is_none_or(|key| key == header.proposer)
+                && self.members().has_slot(slot, &header.proposer) != Some(false)
+        })
+    }
+
+    /// The certificate of receipts that custody keeps for a root's latest certified block.
+    pub fn stored_certificate(
+        &self,
+        root: Root,
+    ) -> Option<std::sync::Arc<swell_types::Certificate>> {
+        self.keeper().facts(root, self.members()).certificate
+    }
+
     /// The blocks that a slot's proposers have signed for it, as far as this node has their headers.
     pub fn slot_blocks(&self, slot: Slot) -> Vec<BlockStatus> {
         let rows = self.keeper().blocks(None, Some(slot), usize::MAX, self.members());

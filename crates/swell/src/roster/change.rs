@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use humantime::{format_duration, format_rfc3339_seconds};
 use swell_node::config::{lock_file, random_bytes};
 use swell_node::{EpochFile, Error, MAX_FUTURE_EPOCHS, RosterFile, unix_ms};
-use swell_protocol::{ProposersPerSlot, PublicKey, Slot, Validator};
+use swell_protocol::{Entries, ProposersPerSlot, PublicKey, Slot, Validator};
 
 use super::{Entry, Stakes, save, slot_now};
 
@@ -96,18 +96,14 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
-    fn validators(&self, current: &[Validator]) -> Result<Vec<Validator>> {
-        let mut validators = current.to_vec();
+    fn validators(&self, current: &Entries) -> Result<Entries> {
+        let mut validators = current.clone();
         for key in &self.remove {
-            validators.remove(position_of(key, &validators)?);
+            let position = position_of(key, &validators)?;
+            validators.remove(position);
         }
         let added: Vec<_> = self.add.iter().map(|path| Entry::read(path)).collect::<Result<_>>()?;
-        for Entry { validator: new, .. } in &added {
-            match validators.iter_mut().find(|old| old.key == new.key) {
-                Some(old) => old.clone_from(new),
-                None => validators.push(new.clone()),
-            }
-        }
+        added.iter().for_each(|entry| validators.insert(entry.for_roster()));
         added.iter().try_for_each(|entry| entry.check_among(&validators))?;
         self.stakes.apply(&mut validators, &added)?;
         Ok(validators)

@@ -5,12 +5,13 @@ use std::path::Path;
 
 use anyhow::{Result, anyhow, bail};
 use swell_node::config::read_toml;
-use swell_protocol::Validator;
+use swell_protocol::{BlsKey, Validator};
 
 const CONSENSUS: &str = "consensus";
 
 pub struct Entry {
     pub validator: Validator,
+    pub bls: Option<BlsKey>,
     /// What CometBFT calls this validator. It does not go into the roster.
     pub consensus: Option<String>,
 }
@@ -26,16 +27,20 @@ impl Entry {
         };
         let consensus =
             table.remove(CONSENSUS).map(|it| it.try_into()).transpose().map_err(malformed)?;
-        let validator: Validator = table.try_into().map_err(malformed)?;
+        let swell_protocol::Entry { validator, bls } = table.try_into().map_err(malformed)?;
         validator.check().map_err(|fault| anyhow!("{}: {fault}", path.display()))?;
-        Ok(Self { validator, consensus })
+        Ok(Self { validator, bls, consensus })
+    }
+
+    pub fn for_roster(&self) -> swell_protocol::Entry {
+        swell_protocol::Entry { validator: self.validator.clone(), bls: self.bls }
     }
 
     pub fn to_toml(&self) -> Result<String> {
         let consensus = toml::Table::from_iter(
             self.consensus.as_deref().map(|name| (CONSENSUS.into(), name.into())),
         );
-        Ok(toml::to_string(&self.validator)? + &toml::to_string(&consensus)?)
+        Ok(toml::to_string(&self.for_roster())? + &toml::to_string(&consensus)?)
     }
 
     /// Refuses an address that another of the `validators` has.

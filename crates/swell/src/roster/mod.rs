@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use swell_node::config::random_bytes;
 use swell_node::{EpochFile, RosterFile, ValidatorSet, unix_ms};
-use swell_protocol::{Config, ProposersPerSlot, Slot, Validator};
+use swell_protocol::{Config, Entries, ProposersPerSlot, Slot};
 
 pub use self::entry::Entry;
 use self::stakes::Stakes;
@@ -76,7 +76,7 @@ pub struct Chain {
 
 impl Chain {
     /// The roster of a network that begins now.
-    pub fn roster(&self, validators: Vec<Validator>) -> Result<RosterFile> {
+    pub fn roster(&self, validators: Entries) -> Result<RosterFile> {
         let has_rounds = self.rounds_per_height.is_some();
         let epoch = EpochFile {
             first_slot: 0,
@@ -107,7 +107,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             ensure!(!path.exists(), "{} exists; use swell roster change", path.display());
             let entries: Vec<_> =
                 entries.iter().map(|it| Entry::read(it)).collect::<Result<_>>()?;
-            let mut validators = Vec::from_iter(entries.iter().map(|it| it.validator.clone()));
+            let mut validators =
+                Entries::from(Vec::from_iter(entries.iter().map(Entry::for_roster)));
             entries.iter().try_for_each(|entry| entry.check_among(&validators))?;
             stakes.apply(&mut validators, &entries)?;
             let mut roster = chain.roster(validators)?;
@@ -124,6 +125,12 @@ fn save(roster: &RosterFile, path: &Path) -> Result<()> {
     let newest @ EpochFile { first_slot, validators, .. } = &roster.epochs[roster.epochs.len() - 1];
     ValidatorSet::try_from(newest.clone())?.check_entries()?;
     roster.save(path)?;
+    let keyless = validators.bls_keys().filter(Option::is_none).count();
+    if (1..validators.len()).contains(&keyless) {
+        eprintln!(
+            "{keyless} of the entries lack a bls_key, so this epoch has no aggregate certificates; see `swell bls-key`."
+        );
+    }
     let (count, fingerprint) = (validators.len(), roster.fingerprint());
     println!("Roster {fingerprint} has {count} validators from slot {first_slot} on.");
     println!("Copy {} to every validator. One that is running needs a SIGHUP.", path.display());

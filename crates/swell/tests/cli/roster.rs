@@ -50,7 +50,7 @@ fn a_validator_can_be_removed_by_the_short_key_that_doctor_prints() {
     let key = validators[0].key;
     network.fails(&format!("roster change roster.toml --remove {key:.3}"), "at least 8 digits");
     network.succeeds(&format!("roster change roster.toml --remove {key:.12}"));
-    assert_eq!(roster(&network).epochs[1].validators, validators[1..]);
+    assert_eq!(roster(&network).epochs[1].validators[..], validators[1..]);
     network.fails(&format!("roster change roster.toml --remove {key:.12}"), "not in the newest");
 }
 

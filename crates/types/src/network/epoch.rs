@@ -112,6 +112,9 @@ impl Epoch {
         if let slots @ 2.. = schedule.slots_per_turn().get() {
             hasher.update(b"slots").update(&slots.to_be_bytes());
         }
+        for (_, bls) in roster.bls_keys().filter(|_| roster.can_aggregate()) {
+            hasher.update(&bls.key);
+        }
         let fingerprint = (&hasher.finalize().as_bytes()[..]).get_u64();
         Self {
             first_slot,
@@ -218,7 +221,12 @@ impl Epoch {
 
     /// A peer's roster entry in this epoch.
     pub fn validator(&self, peer: PeerId) -> Option<&Validator> {
-        Some(&self.roster.validators()[(*self.positions.get(peer.index())?)?])
+        Some(&self.roster.validators()[self.position(peer)?])
+    }
+
+    /// A peer's position in this epoch's roster.
+    pub fn position(&self, peer: PeerId) -> Option<usize> {
+        *self.positions.get(peer.index())?
     }
 
     /// A peer's stake in this epoch, which is zero if it is not in the roster.

@@ -1,6 +1,8 @@
 //! Who may speak, and where each validator stands in the swarm.
 
 mod address;
+mod bls;
+mod entry;
 mod epoch;
 mod key_text;
 mod keys;
@@ -9,6 +11,9 @@ mod roster;
 mod schedule;
 
 pub use address::{BadAddress, check_address};
+pub(crate) use bls::ProvenKey;
+pub use bls::{BlsKey, BlsSecret, BlsSignature};
+pub use entry::{Entries, Entry};
 pub use epoch::{Epoch, FollowerId, PeerId};
 pub use key_text::{BadKey, decode_key};
 pub use keys::{PublicKey, SecretKey, Signature};

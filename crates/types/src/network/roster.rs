@@ -1,10 +1,11 @@
 //! The list of validators, as the chain gives it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{BadAddress, PublicKey, check_address};
+use super::{BadAddress, BlsKey, ProvenKey, PublicKey, check_address};
 
 /// Rates outside this range, in Mbit/s, are taken for mistakes.
 const PLAUSIBLE_MBPS: std::ops::RangeInclusive<f64> = 0.1..=1e6;
@@ -68,7 +69,11 @@ impl Validator {
 
 /// A checked list of validators. Every node must hold the same list, in the same order.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Roster(Vec<Validator>);
+pub struct Roster {
+    validators: Vec<Validator>,
+    /// The BLS keys that were given, by position.
+    bls_keys: Arc<BTreeMap<usize, (BlsKey, ProvenKey)>>,
+}
 
 /// Why a list of validators is not a roster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,6 +90,11 @@ pub enum RosterError {
     /// An address has no port.
     #[error("validator {0} has a malformed address; write it as host:port or [v6]:port")]
     BadAddress(usize),
+    /// A BLS key is no point of its group, or its proof of possession is not for this validator.
+    #[error(
+        "validator {0} has a bls_key with a false proof; give what `swell bls-key` prints there"
+    )]
+    BadBlsKey(usize),
 }
 
 impl Roster {
@@ -105,12 +115,44 @@ impl Roster {
         if validators.iter().all(|validator| validator.stake == 0) {
             return Err(RosterError::NoStake);
         }
-        Ok(Self(validators))
+        Ok(Self { validators, bls_keys: Arc::default() })
+    }
+
+    /// The same roster, with these validators' BLS keys. If all have one, its certificates can be aggregates.
+    ///
+    /// It checks each proof that this process has not seen before, which takes about a millisecond.
+    pub fn with_bls_keys(
+        self,
+        keys: impl IntoIterator<Item = (PublicKey, BlsKey)>,
+    ) -> Result<Self, RosterError> {
+        let (keys, mut checked) = (BTreeMap::from_iter(keys), BTreeMap::new());
+        for (position, validator) in self.validators.iter().enumerate() {
+            if let Some(&key) = keys.get(&validator.key) {
+                let proven = key.proven(validator.key).ok_or(RosterError::BadBlsKey(position))?;
+                checked.insert(position, (key, proven));
+            }
+        }
+        Ok(Self { bls_keys: Arc::new(checked), ..self })
+    }
+
+    /// The validators that have BLS keys, with those keys.
+    pub fn bls_keys(&self) -> impl Iterator<Item = (PublicKey, BlsKey)> {
+        self.bls_keys.iter().map(|(&position, &(key, _))| (self.validators[position].key, key))
+    }
+
+    /// True if every validator has a BLS key, so that receipts can be aggregated.
+    pub fn can_aggregate(&self) -> bool {
+        self.bls_keys.len() == self.validators.len()
+    }
+
+    /// The BLS key of the validator at this position, if all validators have one.
+    pub(crate) fn bls_key(&self, position: usize) -> Option<&(BlsKey, ProvenKey)> {
+        self.bls_keys.get(&position).filter(|_| self.can_aggregate())
     }
 
     /// The validators, of which there is at least one.
     pub fn validators(&self) -> &[Validator] {
-        &self.0
+        &self.validators
     }
 }
 

@@ -197,6 +197,7 @@ impl Field for Message {
             Self::Reserve(block, is_reserved) => sink.put(&24u8).put(block).put(is_reserved),
             Self::AnnounceRoot(alias, root) => sink.put(&25u8).put(alias).put(root),
             Self::Relaying(root) => sink.put(&26u8).put(root),
+            Self::Certify(message) => sink.put(&40u8).put(message),
             Self::Control(control) => sink.put(&32u8).put(control),
         };
     }
@@ -240,6 +241,7 @@ impl Field for Message {
             24 => Self::Reserve(get(input)?, get(input)?),
             25 => Self::AnnounceRoot(get(input)?, get(input)?),
             26 => Self::Relaying(get(input)?),
+            40 => Self::Certify(get(input)?),
             32 => Self::Control(get(input)?),
             _ => return Err(Malformed),
         })

@@ -4,6 +4,7 @@
 //! acknowledgement, an acknowledgement, control messages, and one piece of a block. A chunk costs
 //! nine bytes of framing, so that 1,408 bytes of it fit one packet even over IPv6.
 
+mod certify;
 mod control;
 mod derive;
 mod format;
@@ -24,6 +25,7 @@ use crate::{
     Time,
 };
 
+pub use certify::Certify;
 pub use control::Control;
 pub use derive::List;
 pub(crate) use derive::{wire_enum, wire_struct};
@@ -222,6 +224,8 @@ pub enum Message {
     /// Whether this block needs my whole downlink. While it does, send it first, and nothing that comes
     /// after it in the order of sending. This replaces any earlier reservation.
     Reserve(BlockId, bool),
+    /// A message about the certificate that a client wants.
+    Certify(Box<Certify>),
     /// A message for custody or signing. The live path delivers it unread.
     Control(Box<Control>),
 }
@@ -238,6 +242,7 @@ impl Message {
         match self {
             Self::Announce(_, header) | Self::Watch(header) => Some(header.id()),
             Self::AnnounceBlob(_, header) => Some(header.id()),
+            Self::Certify(message) => Some(message.block()),
             Self::AnnounceRoot(_, root) | Self::WatchRoot(root) => Some(BlockId::of_root(*root)),
             Self::Stop(block)
             | Self::More(block)
@@ -297,6 +302,17 @@ wire_struct! {
 }
 
 impl SignedReceipt {
+    /// A receipt that was signed in this validator set.
+    pub fn new(receipt: &crate::Receipt, epoch: &crate::Epoch) -> Self {
+        Self {
+            signer: receipt.signer,
+            signature: receipt.signature,
+            binding: Binding::of(epoch),
+            set: (epoch.first_slot(), epoch.fingerprint()),
+            set_signature: None,
+        }
+    }
+
     /// Adds the signature that the receipt needs in order to pass through a collector.
     pub fn sign_set(&mut self, chain: &ChainId, key: &SecretKey, block: BlockId) {
         self.set_signature = Some(key.sign(&self.set_statement(chain, block)));

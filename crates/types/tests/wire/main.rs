@@ -124,6 +124,31 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("AnnounceBlob, of items", saying(blob(Content::Items))),
         ("AnnounceBlob, a recipe", saying(blob(Content::Recipe { block: header, parity: 600 }))),
         ("Reserve", saying(Message::Reserve(block, true))),
+        ("WantShare", saying(wire::Certify::WantShare { block, lane: true }.into())),
+        (
+            "Shares",
+            saying(
+                wire::Certify::Shares {
+                    block,
+                    aggregate: swell_types::Aggregate {
+                        set: 7,
+                        signers: (2..5).into(),
+                        signature: swell_types::BlsSignature([3; 48]),
+                    },
+                }
+                .into(),
+            ),
+        ),
+        (
+            "WantCertificate",
+            saying(
+                wire::Certify::WantCertificate {
+                    header,
+                    threshold: swell_types::Threshold::TwoThirds,
+                }
+                .into(),
+            ),
+        ),
         ("More", saying(Message::More(block))),
         ("Follow", saying(Message::Follow(block, wire::Stripe { index: 2, count: 4 }))),
         ("Stop", saying(Message::Stop(block))),

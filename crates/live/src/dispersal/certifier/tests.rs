@@ -1,7 +1,9 @@
 use super::*;
 use crate::Validator;
+use crate::dispersal::asker::{REPEATS, RETRY};
 use crate::dispersal::{Dispersal, LIFETIME};
 use crate::fixture::*;
+use crate::wire::Message;
 
 /// A proposer that has just published.
 struct Rig {

@@ -16,8 +16,10 @@ use rand_chacha::ChaCha8Rng;
 use swell_codec::{Chunk, Encoded, Root, rebuild};
 
 use crate::fixture::*;
-use crate::wire::{Message, Packet};
-use crate::{Answer, BlockId, DiskError, Epoch, Event, Header, Input, Listed, Output};
+use crate::wire::{Certify, Message, Packet};
+use crate::{
+    Answer, AnyCertificate, BlockId, DiskError, Epoch, Event, Header, Input, Listed, Output,
+};
 use crate::{Config, PeerId, Roster, Slot, Time, ToSave};
 
 const DELAY: Duration = ms(10);
@@ -51,6 +53,9 @@ pub struct Network {
     pub drafts: Vec<(Option<u32>, Option<Arc<Encoded>>)>,
     /// Whether proposers never hear that a peer has their blob.
     pub loses_confirmations: bool,
+    /// The nodes whose shares and aggregates leave with a signature over something else.
+    pub forgers: BTreeSet<usize>,
+    pub certificates: Vec<(usize, AnyCertificate)>,
     /// The items that wait to be asked for, at whichever node.
     pub waiting: Bytes,
     pub items: Vec<Vec<(Slot, Bytes)>>,
@@ -93,6 +98,8 @@ impl Network {
             withholders: BTreeSet::new(),
             drafts: vec![(None, None); size],
             loses_confirmations: false,
+            forgers: BTreeSet::new(),
+            certificates: Vec::new(),
             waiting: Bytes::new(),
             items: vec![Vec::new(); size],
             events: vec![Vec::new(); size],
@@ -258,6 +265,14 @@ impl Network {
                     *message = Message::Keep(true);
                 }
             }
+            for (_, message) in packet.messages.iter_mut().filter(|_| self.forgers.contains(&node))
+            {
+                if let Message::Certify(message) = message
+                    && let Certify::Shares { aggregate, .. } = &mut **message
+                {
+                    aggregate.signature = key(peer(node)).bls().public().proof;
+                }
+            }
             self.sent_bytes[node] += packet.wire_bytes() as u64;
             if self.links.contains(&(node, to.index()))
                 && self.has_path(node, to.index())
@@ -298,6 +313,12 @@ impl Network {
             Job::Live(Output::Rebuild(id, commitment, pieces)) => {
                 let verdict = rebuild(&commitment, pieces).unwrap();
                 self.post(self.work_time, node, Input::Rebuilt(id, verdict));
+            }
+            Job::Live(Output::Bls(job)) => {
+                self.post(self.work_time, node, Input::Bls(Box::new(job.run())))
+            }
+            Job::Live(Output::Certificate(_, certificate)) => {
+                self.certificates.push((node, certificate))
             }
             Job::Live(Output::Pack(slot, most)) => {
                 let items = self.waiting.split_to(most.min(self.waiting.len()));

@@ -1,0 +1,181 @@
+//! Getting any retained block's certificate, and checking one.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swell_codec::Root;
+use swell_protocol::{
+    AnyCertificate, BlockId, ChainId, Epoch, IndexSet, PublicKey, Slot, Threshold, live,
+};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::{Error, MAX_TIMEOUT, Node, RENEWAL, permit, run_blocking};
+use crate::driver::Driver;
+
+/// How often a call looks whether the block's header has come.
+const HEADER_POLL: Duration = Duration::from_millis(20);
+
+/// What a certificate has been found to show.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
+pub struct Verified {
+    /// The block's slot.
+    pub slot: u64,
+    /// Its proposer.
+    #[cfg_attr(feature = "http", schema(value_type = String))]
+    pub proposer: PublicKey,
+    /// Its root.
+    #[cfg_attr(feature = "http", schema(value_type = String))]
+    pub root: Root,
+    /// Its length.
+    pub block_bytes: u64,
+    /// How many validators have signed that they hold it.
+    pub signers: u32,
+    /// Their stake.
+    pub signed_stake: u128,
+    /// The stake of all validators of the slot.
+    pub total_stake: u128,
+    /// The highest threshold that they meet: `one_third` or `two_thirds`.
+    #[cfg_attr(feature = "http", schema(value_type = String))]
+    pub threshold: Threshold,
+}
+
+impl Verified {
+    /// Checks a certificate against the validator set of its slot. It needs no node.
+    pub fn of(
+        certificate: &AnyCertificate,
+        chain: &ChainId,
+        epoch: &Epoch,
+    ) -> Result<Self, swell_protocol::BadCertificate> {
+        let threshold = certificate.verify(chain, epoch)?;
+        let BlockId { slot, proposer, root } = certificate.header().id();
+        Ok(Self {
+            slot,
+            proposer,
+            root,
+            block_bytes: certificate.header().commitment.layout().block_bytes(),
+            signers: certificate.signers(epoch).len(),
+            signed_stake: certificate.signed_stake(epoch),
+            total_stake: epoch.total_stake(),
+            threshold,
+        })
+    }
+}
+
+/// The block that a client means: a root's latest, or its block in a slot, perhaps from one proposer.
+type Wanted = (Root, Option<(Slot, Option<PublicKey>)>);
+
+impl Node {
+    /// Gathers a certificate for the latest retained block with this root. Any node can, whoever published it.
+    ///
+    /// It is an aggregate if every validator of the block's set has a BLS key. A proposer may call this as soon as
+    /// [`publish`](Self::publish) has returned. A certificate shows that a block is available, and not that it is
+    /// its proposer's only one for the slot.
+    pub async fn certificate(
+        &self,
+        root: Root,
+        threshold: Threshold,
+        timeout: Duration,
+    ) -> Result<AnyCertificate, Error> {
+        self.gather((root, None), threshold, timeout).await
+    }
+
+    /// Like [`certificate`](Self::certificate), for one of several blocks that may have the same root.
+    pub async fn certificate_of(
+        &self,
+        block: BlockId,
+        threshold: Threshold,
+        timeout: Duration,
+    ) -> Result<AnyCertificate, Error> {
+        self.gather((block.root, Some((block.slot, Some(block.proposer)))), threshold, timeout)
+            .await
+    }
+
+    pub(crate) async fn gather(
+        &self,
+        wanted: Wanted,
+        threshold: Threshold,
+        timeout: Duration,
+    ) -> Result<AnyCertificate, Error> {
+        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+        loop {
+            let failure = match self.ask(move |driver| seek(driver, wanted, threshold)).await? {
+                Ok(answer) => {
+                    match timeout_at(deadline.min(Instant::now() + RENEWAL), answer).await {
+                        Ok(Ok(certificate)) => return Ok(certificate),
+                        _ => Error::NotCertified,
+                    }
+                }
+                Err(error) if error.is_transient() || matches!(error, Error::NoHeader) => {
+                    sleep_until(deadline.min(Instant::now() + HEADER_POLL)).await;
+                    error
+                }
+                Err(error) => return Err(error),
+            };
+            if Instant::now() >= deadline {
+                return Err(failure);
+            }
+        }
+    }
+
+    /// Checks a certificate against this node's validator set for its slot.
+    pub async fn verify_certificate(&self, certificate: AnyCertificate) -> Result<Verified, Error> {
+        let slot = certificate.header().slot;
+        let (chain, epoch) = self
+            .ask(move |driver| {
+                Ok::<_, Error>((driver.swarm().live().chain(), epoch_of(driver, slot)?))
+            })
+            .await??;
+        self.unattended(async move |node| {
+            let permit = permit(&node.0.jobs.reading).await;
+            Ok(run_blocking(&permit, move || Verified::of(&certificate, &chain, &epoch)).await??)
+        })
+        .await
+    }
+}
+
+/// A slot's validator set, unless this node has reason to doubt it.
+fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error> {
+    let epoch = driver.epoch_of(slot).filter(|epoch| !epoch.ends_before(slot));
+    match epoch {
+        _ if driver.lacks_set(slot) => Err(Error::Unreadable),
+        None => Err(Error::NoValidatorSet(slot)),
+        Some(epoch) if driver.swarm().live().members().trusts_stakes(&epoch) => Ok(epoch),
+        Some(_) => Err(Error::CatchingUp),
+    }
+}
+
+/// Begins or prolongs the search for a certificate, and adds a client that waits for it.
+fn seek(
+    driver: &mut Driver,
+    (root, place): Wanted,
+    threshold: Threshold,
+) -> Result<oneshot::Receiver<AnyCertificate>, Error> {
+    let latest = driver.header(root)?;
+    let header = match place {
+        Some((slot, proposer)) => driver.swarm().header_in(slot, root, proposer),
+        None => latest,
+    };
+    let header = header.ok_or(Error::NoHeader)?;
+    let (block, epoch) = (header.id(), epoch_of(driver, header.slot)?);
+    let mut signers = IndexSet::from(0..epoch.roster().validators().len() as u32);
+    let proposer = epoch.find(&block.proposer).and_then(|peer| epoch.position(peer));
+    if let Some(proposer) = proposer.filter(|_| !epoch.roster().can_aggregate()) {
+        signers.remove(proposer as u32);
+    }
+    if Threshold::met_by(&epoch, &signers, &block.proposer) < Some(threshold) {
+        return Err(Error::Uncertifiable);
+    }
+    let answer = driver.clients.await_certificate(block, threshold)?;
+    let stored = driver
+        .swarm()
+        .stored_certificate(root)
+        .filter(|it| it.header == header && !epoch.roster().can_aggregate());
+    match stored.map(AnyCertificate::Receipts).filter(|it| it.threshold(&epoch) >= Some(threshold))
+    {
+        Some(stored) => driver.clients.gathered.answer(&(block, threshold), &stored),
+        None => driver.handle(live::Input::WantCertificate(Box::new(header), threshold)),
+    }
+    Ok(answer)
+}

@@ -1,0 +1,130 @@
+//! The requests that get and verify certificates.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use serde::Deserialize;
+use swell_codec::Root;
+use swell_protocol::{AnyCertificate, PublicKey, Threshold};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Shared;
+use super::connections::Connection;
+use super::failure::Failure;
+use super::memory::Turn;
+use super::model::Problem;
+use crate::{Node, Verified};
+
+/// The time in which a new block's certificate is promised.
+const DEFAULT_TIMEOUT_MS: u64 = 5_000;
+/// Room for the receipts of 10,000 validators, in JSON.
+const MAX_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Format {
+    #[default]
+    Json,
+    Binary,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Wish {
+    /// The stake to wait for: `one_third`, which is the default, or `two_thirds`.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    threshold: Threshold,
+    /// How long to wait. The default is 5,000.
+    timeout_ms: Option<u64>,
+    /// The block's slot. Without it, the root's latest block is meant.
+    slot: Option<u64>,
+    /// With `slot`: the block's proposer, in case several have published this root there.
+    #[param(value_type = Option<String>)]
+    proposer: Option<PublicKey>,
+    /// The default is `json`.
+    #[serde(default)]
+    #[param(inline)]
+    format: Format,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Encoding {
+    /// The format of the body. The default is `json`.
+    #[serde(default)]
+    #[param(inline)]
+    format: Format,
+}
+
+/// Get a block's certificate
+///
+/// Any node gathers it from the validators. It has a `header` and an `aggregate` if every validator has a BLS key,
+/// and otherwise a `header`, a `margin` and `receipts`. A proposer may ask as soon as it has published.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{root}/certificate",
+    params(("root" = String, Path), Wish),
+    responses(
+        (status = 200, content((Object = "application/json"), ([u8] = "application/octet-stream"))),
+        (status = 404, body = Problem, description = "No such block was announced here in time"),
+        (status = 409, body = Problem, description = "`cannot_disperse`: the proposer holds too much of the stake"),
+        (status = 504, body = Problem, description = "Too few validators signed in time"),
+    )
+)]
+pub async fn certificate(
+    State(node): State<Node>,
+    root: Result<Path<Root>, PathRejection>,
+    wish: Result<Query<Wish>, QueryRejection>,
+) -> Result<Response, Failure> {
+    let Wish { threshold, timeout_ms, slot, proposer, format } = wish?.0;
+    if proposer.is_some() && slot.is_none() {
+        return Err(Failure::bad_request("give `slot` with `proposer`"));
+    }
+    let timeout = Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
+    let certificate =
+        node.gather((root?.0, slot.map(|slot| (slot, proposer))), threshold, timeout).await?;
+    Ok(match format {
+        Format::Json => Json(certificate).into_response(),
+        Format::Binary => certificate.to_bytes().into_response(),
+    })
+}
+
+/// Verify a certificate
+///
+/// The body is a certificate of either kind. It is checked against this node's validator set for its slot. The
+/// answer names the block, so compare that with the block that the certificate was shown for.
+#[utoipa::path(
+    post,
+    path = "/v1/certificates/verify",
+    params(Encoding),
+    request_body(content((Object = "application/json"), ([u8] = "application/octet-stream"))),
+    responses(
+        (status = 200, body = Verified),
+        (status = 400, body = Problem, description = "The body is no certificate"),
+        (status = 409, body = Problem, description = "`no_validator_set`: this node has no set for that slot"),
+        (status = 422, body = Problem, description = "`bad_certificate`: it is forged, or has too little stake"),
+    )
+)]
+pub async fn verify_certificate(
+    State(Shared { node, uploads, .. }): State<Shared>,
+    Extension(client): Extension<Arc<Connection>>,
+    encoding: Result<Query<Encoding>, QueryRejection>,
+    body: Body,
+) -> Result<Json<Verified>, Failure> {
+    let format = encoding?.format;
+    let too_large = |_| Failure::bad_request(format!("send {MAX_BYTES} bytes at most"));
+    let (bytes, _hold) = uploads.receive(body, client, MAX_BYTES, Turn::First, too_large).await?;
+    let certificate = match format {
+        Format::Json => serde_json::from_slice(&bytes).map_err(Failure::bad_request)?,
+        Format::Binary => AnyCertificate::from_bytes(&bytes).map_err(Failure::bad_request)?,
+    };
+    Ok(Json(node.verify_certificate(certificate).await?))
+}
