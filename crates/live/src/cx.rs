@@ -20,6 +20,8 @@ pub(crate) struct Cx {
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     pub records: Records,
+    /// The largest [scale](crate::Membership::scale) so far, by which the limits of followers and upstreams grow.
+    pub scale: usize,
     /// The router empties this before it returns to the driver.
     signals: VecDeque<Signal>,
     /// The driver empties these three after every batch of inputs.
@@ -35,6 +37,7 @@ impl Cx {
             rng: ChaCha8Rng::from_seed(seed),
             counters: Counters::default(),
             records: Records::default(),
+            scale: 1,
             signals: VecDeque::new(),
             outputs: VecDeque::new(),
             reports: VecDeque::new(),

@@ -29,7 +29,7 @@ fn taking(plan: &Plan, action: Action) -> Vec<&Step> {
 
 #[test]
 fn every_shipped_scenario_resolves_with_live_proposers() {
-    let dirs = ["", "attacks", "faults", "few", "followers", "items", "links"]
+    let dirs = ["", "attacks", "faults", "few", "followers", "items", "links", "proposers"]
         .map(|dir| scenarios().join(dir).read_dir().unwrap());
     let paths = dirs.into_iter().flatten().map(|entry| entry.unwrap().path());
     let files = paths.filter(|path| path.extension().is_some_and(|ending| ending == "toml"));
@@ -47,7 +47,9 @@ fn every_shipped_scenario_resolves_with_live_proposers() {
                 .for_each(|s| condition.apply(s.action));
             let mut listed = scenario.blocks.list.iter();
             let by_attacker =
-                listed.any(|b| b.by_attacker && b.slot + plan.first_slot == block.slot);
+                scenario.blocks.by_attackers.is_some_and(|it| {
+                    block.seat + it.per_slot >= scenario.blocks.proposers_per_slot
+                }) || listed.any(|b| b.by_attacker && b.slot + plan.first_slot == block.slot);
             assert!(condition.is_live(), "{}", plan.name);
             assert_eq!(proposer.adversary.is_some(), by_attacker, "{}", plan.name);
             assert_eq!(

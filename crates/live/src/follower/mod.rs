@@ -174,7 +174,7 @@ impl Follower {
         is_own: bool,
     ) {
         let id = label.id();
-        let Some(arrival) = self.open(cx.now, from, label, reason) else {
+        let Some(arrival) = self.open(cx, from, label, reason) else {
             return cx.count_drop(Dropped::Transfer);
         };
         if arrival.is_gathered() {
@@ -186,7 +186,7 @@ impl Follower {
         // The block that is being sent is gaining, so one always finishes.
         let asked = || self.upstreams[from.index()].asked();
         let stalest = asked().min_by_key(|&root| self.arrival(root).map(|it| it.gained_at));
-        if let Some(root) = stalest.filter(|_| asked().count() >= MAX_FEEDS) {
+        if let Some(root) = stalest.filter(|_| asked().count() >= MAX_FEEDS * cx.scale) {
             cx.count_drop(Dropped::Transfer);
             self.upstreams[from.index()].stop(root);
         }
@@ -196,8 +196,9 @@ impl Follower {
     }
 
     /// The arrival of a root, which is begun if there is room.
-    fn open(&mut self, now: Time, from: PeerId, label: &Label, reason: Reason) -> Option<&Arrival> {
-        let has_room = self.arrivals.iter().filter(|it| it.is_gathered()).count() < MAX_FEEDS;
+    fn open(&mut self, cx: &Cx, from: PeerId, label: &Label, reason: Reason) -> Option<&Arrival> {
+        let (now, gathered) = (cx.now, self.arrivals.iter().filter(|it| it.is_gathered()));
+        let has_room = gathered.count() < MAX_FEEDS * cx.scale;
         if has_room && self.arrival(label.id().root).is_none() {
             let shares = |it: &&Upstream| {
                 Some(it.key) != label.proposer() && (it.peer == from || it.answers())

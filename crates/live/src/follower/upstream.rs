@@ -292,7 +292,7 @@ impl Upstream {
         let Some(Connection { early, .. }) = &mut self.connection else { return };
         early.retain(|&(_, kept)| kept != header);
         early.push_back((alias, header));
-        if early.len() > MAX_EARLY {
+        if early.len() > MAX_EARLY * cx.scale {
             cx.count_drop(Dropped::FutureHeader);
             early.pop_front();
         }

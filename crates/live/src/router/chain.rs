@@ -122,6 +122,7 @@ impl Live {
         let Peers { members, links, capacity, .. } = &mut self.peers;
         let keys = members.key_count();
         links.set_keys(keys, members.scale());
+        self.cx.scale = self.cx.scale.max(members.scale());
         self.announcements.set_proposers(members.max_proposers());
         let others = keys.saturating_sub(members.is_validator(&members.key()).into());
         capacity.set_others(&mut self.cx, others, links.linked());

@@ -274,7 +274,7 @@ impl Live {
         self.dispersal.check_invariants();
         self.holders.check_invariants(&self.peers);
         self.watchers.check_invariants(is_linked);
-        self.serving.check_invariants();
+        self.serving.check_invariants(&self.cx);
         let is_served = |peer| self.serving.ids().any(|id| id.connection() == peer);
         self.egress.check_invariants(|peer| is_linked(peer) || is_served(peer));
     }

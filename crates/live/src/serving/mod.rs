@@ -25,7 +25,7 @@ use crate::transfers::Verified;
 use crate::wire::{Hop, Message, Packet, Piece, Stripe};
 use crate::{BlockId, Dropped, FollowerId, IndexSet, Output, PeerId, Time};
 
-/// The most blocks that a follower may be asking one upstream for.
+/// The most blocks that a follower may be asking one upstream for. This and the rate of requests grow with [`Cx::scale`].
 pub(crate) const MAX_FEEDS: usize = 16;
 /// A link that has not answered for this long is closed.
 pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(12);
@@ -72,6 +72,8 @@ impl Session {
         packet: &Packet,
         take: impl FnOnce(&mut Bucket, usize) -> bool,
     ) -> bool {
+        self.link.set_scale(cx.scale);
+        self.requests.set_rate(REQUESTS_PER_S * cx.scale as f64);
         let is_urgent = packet.stamp.is_some_and(|stamp| stamp.urgent);
         let price_of = |(_, message): &(u16, Message)| match message {
             Message::Control(control) => control.price(),
@@ -223,6 +225,7 @@ impl Serving {
         }
         let (stamp, wire_bytes) = (packet.stamp, packet.wire_bytes());
         let (now, all) = (cx.now, &mut self.requests);
+        all.set_keys(usize::MAX, cx.scale);
         let take = |link: &mut Bucket, price| all.take(now, id.connection(), link, price);
         let stamp = stamp.filter(|_| seat.session.pays(cx, &packet, take));
         let link = &mut seat.session.link;
@@ -246,7 +249,7 @@ impl Serving {
         let root = record.id().root;
         if feeds.iter().any(|feed| feed.id.root == root) {
             return;
-        } else if feeds.len() >= MAX_FEEDS {
+        } else if feeds.len() >= MAX_FEEDS * cx.scale {
             return cx.count_drop(Dropped::Request);
         }
         if is_live && stripe.count == 1 && record.seen_at > *precedence_since {
@@ -406,8 +409,8 @@ impl Serving {
         gone.map(close).collect()
     }
 
-    pub fn check_invariants(&self) {
-        assert!(self.seats.iter().all(|seat| seat.feeds.len() <= MAX_FEEDS));
+    pub fn check_invariants(&self, cx: &Cx) {
+        assert!(self.seats.iter().all(|seat| seat.feeds.len() <= MAX_FEEDS * cx.scale));
     }
 }
 
