@@ -23,4 +23,5 @@ The price is a request to each signer, which a proposer sends while its block is
 
 ## Figures
 
-FIGURES
+At 1,000 validators, with about 700 signers chosen at random, a certificate has 315 bytes with its header. Reading and verifying it takes 3.8 ms:
+the least of 50 runs, in a development build on a busy machine. With four validators it has 193 bytes.

@@ -366,7 +366,7 @@ impl Network {
             }
             Job::Answer(root, answer) => _ = self.answers.insert((node, root), answer),
             Job::Event(Event::Banned(peer, offence)) => {
-                panic!("{peer:?} is honest: {offence:?}")
+                assert!(self.forgers.contains(&peer.index()), "{peer:?} is honest: {offence:?}");
             }
             Job::Event(event) => self.events[node].push(event),
             _ => {}
