@@ -17,7 +17,7 @@ NO_VERDICT = (404, 429, 503)
 # docs/embedding.md: a search stops "a few seconds" after its last caller has gone.
 SEARCH_S = 6
 ROUTES = {
-    "publish": r"/v1/slots/(?P<slot>\d+)/block",
+    "publish": r"/v1/slots/(?P<slot>\d+)/(?:block|stream)",
     "ahead": r"/v1/slots/(?P<slot>\d+)/ahead",
     "known": r"/v1/known",
     "get": r"/v1/blocks/(?P<root>\w{64})",

@@ -337,8 +337,10 @@ class Network:
     def _authorized(self, node, token=None):
         return {"Authorization": f"Bearer {self.tokens[node] if token is None else token}"}
 
-    async def call(self, node, path, body=None, token=None, **claim):
-        """One request: a POST if it has a body. Its status is None if no answer came."""
+    async def call(self, node, path, body=None, token=None, parts=None, **claim):
+        """One request: a POST if it has a body. Its status is None if no answer came.
+
+        With `parts`, the body is sent in chunks, as that gives them."""
         entry = {"node": node, "path": path, "began": time.time(), "status": None, **claim}
         headers = self._authorized(node, token)
         if isinstance(body, dict):
@@ -352,7 +354,7 @@ class Network:
             async with self.session.request(
                 "GET" if body is None else "POST",
                 self.apis[node] + path,
-                data=body,
+                data=parts or body,
                 headers=headers,
             ) as reply:
                 answer, digest = await self._read(reply)

@@ -8,7 +8,7 @@ import itertools
 
 EXTRAS = (
     "backlogs replays backups rolls swaps promotions disks clocks nat releases defaults "
-    "drains copies twins"
+    "drains copies twins streams"
 ).split()
 
 
@@ -224,3 +224,14 @@ class Extras:
             steps = [[kind, rng.choice([0.3, 0.9, 2, 5, 8])] for kind in kinds]
             node, disk = rng.randrange(self.network["validators"]), ["data", "backup", "none"]
             self.add(at, "twin", node=node, disk=rng.choice(disk), steps=steps)
+
+    def add_streams(self):
+        """Most blocks are streamed and read as they come. Some lose their client, or a node."""
+        rng = self.rng
+        proposals = [it for it in self.of("propose") if rng.random() < 0.6]
+        for action in proposals:
+            fault = "hang up" if rng.random() < 0.05 else None
+            action["stream"] = {"pause": rng.choice([0, 0.05, 0.2, 0.3]), "fault": fault}
+        early = [it for it in proposals if it["at"] < self.end() - 10]
+        for action in rng.sample(early, min(len(early), rng.randint(3, 6))):
+            action["stream"] = {"pause": 0.3, "fault": rng.choice(["kill proposer", "kill other"])}

@@ -17,12 +17,11 @@ import extras
 import model
 import plan as plans
 import play
-import signatures
-import twins
+import streams
 
 
 def judge(path, is_timed=True):
-    checker = signatures.Checker()
+    checker = streams.Checker()
     for line in open(path):
         checker.take(json.loads(line))
     checker.failures = [it for it in checker.failures if is_timed or not it["is_timed"]]
@@ -40,7 +39,7 @@ def run_here(folder):
     with tempfile.TemporaryDirectory(prefix="histories-") as homes:
         with open(f"{folder}/record.jsonl", "w") as file:
             try:
-                play.play(twins.Player, plan, f"{homes}/net", file)
+                play.play(streams.Player, plan, f"{homes}/net", file)
             finally:
                 for home in os.scandir(f"{homes}/net"):
                     if os.path.exists(f"{home.path}/log"):
@@ -145,7 +144,7 @@ def shrink(options):
 
 def tell(path, block, node):
     """Prints what happened to one block, among the faults and the sets."""
-    checker = signatures.Checker()
+    checker = streams.Checker()
     quiet = ("begin", "tell", "name", "status", "known", "ahead", "network")
     quiet += ("turn", "listening", "explain", "asking")
     records = [json.loads(line) for line in open(path)]

@@ -10,7 +10,7 @@ from world import Node
 
 
 class Checker(Handover):
-    """The whole checker: this class adds the last rules to those that it inherits."""
+    """This class adds the rules for signatures to those that it inherits."""
 
     def __init__(self) -> None:
         super().__init__()

@@ -17,9 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 SCENARIOS = ROOT / "scenarios"
-FOLDERS = ["faults", "few", "items", "followers", "links", "attacks", "custody", "known-issues"]
+FOLDERS = ["faults", "few", "items", "streams", "followers", "links", "attacks", "custody", "known-issues"]
 MAX_VALIDATORS = 999
-# An attack that moves more megabytes than this takes many minutes of a core.
+# An attack or a stream that moves more megabytes than this takes many minutes of a core.
 MAX_ATTACK_MB = 4000
 
 
@@ -39,7 +39,7 @@ def chosen(names, everything):
             continue
         for path in (SCENARIOS / name).glob("*.toml"):
             count, megabytes = size(path)
-            is_costly = count > MAX_VALIDATORS or (name == "attacks" and megabytes > MAX_ATTACK_MB and not everything)
+            is_costly = count > MAX_VALIDATORS or (name in ("attacks", "streams") and megabytes > MAX_ATTACK_MB and not everything)
             if not is_costly or noted(path, "Expected to break"):
                 yield path
 

@@ -167,6 +167,22 @@ func TestEveryCallOfTheAPI(t *testing.T) {
 	stop()
 	n.expect(events[lagged].ID != "" && events["announced"].BlockBytes == 2_000_000, events)
 
+	for _, node := range nodes {
+		check(errors.Join(node.AdvanceSlot(ctx, 2), node.SetProposer(ctx, 2, set.Validators[2].Key)))
+	}
+	// The block ends only once all of it has been read at another validator.
+	pipe, builder := io.Pipe()
+	streamed, read := make(chan Published), []byte{}
+	go func() { streamed <- must(proposer.Stream(ctx, 2, pipe, wait)) }()
+	must(builder.Write(block[:700_000]))
+	end := must(reader.ReadStream(ctx, 2, set.Validators[2].Key, wait, func(slice []byte) error {
+		if read = append(read, slice...); len(read) == 700_000 {
+			return builder.Close()
+		}
+		return nil
+	}))
+	n.expect(bytes.Equal(read, block[:700_000]) && end.Verdict == "available" && end.Root == (<-streamed).Root, end)
+
 	refused := func(_ any, err error) error { return err }
 	for _, it := range [][2]error{
 		{ErrMissing, refused(reader.Evidence(ctx, root, wait))},

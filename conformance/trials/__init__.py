@@ -15,6 +15,7 @@ from .overload import overload
 from .rounds import late_followers, old_blocks, rounds, signing_in_rounds
 from .signing import signing, signing_by_clock
 from .stake import uneven_stake, whale
+from .streams import streams
 
 TRIALS = {
     trial.__name__: trial
@@ -40,6 +41,7 @@ TRIALS = {
         overload,
         timed_items,
         items,
+        streams,
         chaos_with_items,
         rounds,
         signing_in_rounds,

@@ -19,6 +19,7 @@ from ._types import (
     Published,
     SlotBlocks,
     Status,
+    StreamEnd,
     Validator,
     ValidatorSet,
     Verified,
@@ -101,6 +102,42 @@ class Swell:
         query = f"?wait=dispersed&timeout_ms={timeout_ms}" if dispersed else ""
         answer = self._call("POST", f"/v1/slots/{slot}/block{query}", block, wait_ms=timeout_ms)
         return cast(Published, json.loads(answer))
+
+    def stream(
+        self, slot: int, parts: Iterable[bytes], *, dispersed: bool = True, timeout_ms: int = 12_000
+    ) -> Published:
+        """Publishes the block that `parts` make, and sends each on as it is given.
+
+        This call is never repeated. If it or `parts` raises, the slot may have no block.
+        """
+        query = f"?wait=dispersed&timeout_ms={timeout_ms}" if dispersed else ""
+        with closing(self._transport.connection()) as connection:
+            path, begin = f"/v1/slots/{slot}/stream{query}", self._transport.begin
+            answer = begin(connection, "POST", path, iter(parts), {}, timeout_ms / 1000).read()
+        return cast(Published, json.loads(answer))
+
+    def read_stream(
+        self, slot: int, *, proposer: str | None = None, timeout_ms: int = 60_000
+    ) -> Iterator[bytes | StreamEnd]:
+        """Gives a slot's block in slices as they arrive, and last how it has ended.
+
+        `timeout_ms` is the longest wait for each. A node that goes away raises ConnectionError.
+        """
+        query = f"timeout_ms={timeout_ms}" + (f"&proposer={proposer}" if proposer else "")
+        connection = self._transport.connection()
+
+        def attempt() -> HTTPResponse:
+            connection.close()
+            path = f"/v1/slots/{slot}/stream?{query}"
+            return self._transport.begin(connection, "GET", path, None, {}, timeout_ms / 1000)
+
+        with closing(connection), insist(self.patience_s, attempt) as response:
+            try:
+                while length := int.from_bytes(response.read(4)):
+                    yield response.read(length)
+                yield cast(StreamEnd, json.loads(response.read()))
+            except (HTTPException, ValueError) as error:
+                raise ConnectionError("the stream was cut short; read it again") from error
 
     def supply(self, block: bytes) -> str:
         """Gives a block's root, once it is on the node's disk and is retained as if it were new."""

@@ -4,7 +4,7 @@ import json
 import socket
 import ssl
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from os import PathLike
 from typing import TypeVar
@@ -92,7 +92,7 @@ class Transport:
         connection: HTTPConnection,
         method: str,
         path: str,
-        body: bytes | None,
+        body: Iterable[bytes] | bytes | None,
         headers: Mapping[str, str],
         wait_s: float,
     ) -> HTTPResponse:

@@ -1,6 +1,6 @@
 """The API's JSON. Roots, keys and other bytes are in hex."""
 
-from typing import Any, NotRequired, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 
 class Validator(TypedDict):
@@ -174,3 +174,12 @@ class Event(TypedDict):
     receipt_slot: NotRequired[int]
     headers: NotRequired[list[Header]]
     missed: NotRequired[int]
+
+
+class StreamEnd(TypedDict):
+    """How a stream has ended. Unless it is available, undo whatever was made of its slices."""
+
+    verdict: Literal["available", "invalid", "abandoned", "missing", "expired", "timeout"]
+    root: NotRequired[str]
+    block_bytes: NotRequired[int]
+    reason: NotRequired[str]

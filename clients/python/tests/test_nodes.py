@@ -105,6 +105,18 @@ class Nodes(unittest.TestCase):
         custody = next(event for event in events if event["type"] == "custody")
         self.assertEqual(self.typed("Receipt", custody["receipt"])["signer"], self.keys[0])
 
+        self.begin(2, proposer=2)
+        read = self.client(3, "read-token").read_stream(2)
+
+        def parts():
+            for part in (b"first", b"second"):
+                yield part
+                self.assertEqual(next(read), part)
+
+        streamed = proposer.stream(2, parts(), timeout_ms=WAIT_MS)
+        self.assertEqual(self.typed("StreamEnd", next(read))["root"], streamed["root"])
+        read.close()
+
         self.assertIsNone(reader.get("01" * 32, 0))
         self.assert_refused("missing", reader.evidence, root)
         self.assert_refused("out_of_turn", reader.publish, 1, block)

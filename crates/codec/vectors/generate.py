@@ -110,6 +110,18 @@ def evidence_vector():
                 root=root.hex(), file=file.hex())
 
 
+def stream_vector(lengths):
+    block, slices, offset = sample(sum(lengths)), [], 0
+    for length in lengths:
+        root = commit(length, chunks_of(block[offset:offset + length]))[0]
+        name = blake3(root + struct.pack(">II", offset, length), derive_key_context="swell 1 blob")
+        slices.append(dict(offset=offset, length=length, blob_root=root.hex(), name=name.hexdigest()))
+        offset += length
+    return dict(slices=slices, end=(b"swell stream end" + struct.pack(">Q", offset)).hex(),
+                root=commit(offset, chunks_of(block))[0].hex())
+
+
+STREAMS = [[100], [1, 99], [2048, 1, 43008], [45056, 1]]
 LAYOUTS = [0, 2048, 2049, 45056, 45057, 88704, 88705, 100_000, 1_440_384, 1_440_385, 2_000_000,
            16_000_000, 46_137_344, 46_137_345, 128_000_000, 268_435_456]
 BLOCKS = [0, 1, 100, 2048, 2049, 45057, 200_000, 1_500_000]
@@ -119,4 +131,5 @@ print(json.dumps(dict(
     layouts=[layout(length) for length in LAYOUTS],
     blocks=[block_vector(length) for length in BLOCKS],
     evidence=[evidence_vector()],
+    streams=[stream_vector(lengths) for lengths in STREAMS],
 ), indent=1))

@@ -125,6 +125,17 @@ impl Ahead {
         late.chain(confirmed).max().is_some_and(|(_, was_late)| was_late)
     }
 
+    /// The length of the longest blob that a slot may risk now, if `most` bytes may be on their way.
+    pub fn window(&self, now: Time, slot: Slot, most: u64) -> u64 {
+        let blobs = self.unconfirmed.iter().filter(|(id, it)| id.slot == slot && now <= it.due_at);
+        let on_their_way = blobs.map(|(_, blob)| blob.item_bytes).reduce(|a, b| a + b);
+        match (self.is_failing(now, slot), on_their_way) {
+            (false, bytes) => most.max(MIN_BLOB_BYTES).saturating_sub(bytes.unwrap_or(0)),
+            (true, Some(_)) => 0,
+            (true, None) => MIN_BLOB_BYTES,
+        }
+    }
+
     /// Whether any blob of the slot has been late.
     pub fn has_been_late(&self, now: Time, slot: Slot) -> bool {
         self.due_times(slot).any(|due_at| now > due_at)
@@ -154,11 +165,7 @@ impl Ahead {
                 self.excuse(cx.now, slot);
                 continue;
             };
-            let most = match self.is_failing(cx.now, slot) {
-                false => room.min(MAX_BLOB_BYTES),
-                true if self.due_times(slot).any(|due_at| cx.now <= due_at) => 0,
-                true => room.min(MIN_BLOB_BYTES),
-            };
+            let most = room.min(MAX_BLOB_BYTES).min(self.window(cx.now, slot, u64::MAX));
             let items = self.slots.get_mut(&slot).expect("it has just been listed");
             let least = match cx.now {
                 now if now - items.taken_at >= PAUSE => 1,
@@ -207,6 +214,16 @@ impl Ahead {
         let Some(blob) = self.unconfirmed.get_mut(&id) else { return };
         blob.lacking -= usize::from(blob.awaited.remove(peer.0));
         if blob.lacking == 0 {
+            self.confirm(cx, id);
+        }
+    }
+
+    pub fn is_confirmed(&self, id: BlockId) -> bool {
+        !self.unconfirmed.contains_key(&id)
+    }
+
+    pub fn confirm(&mut self, cx: &mut Cx, id: BlockId) {
+        if let Some(blob) = self.unconfirmed.remove(&id) {
             debug!(blob = ?id, "a blob is confirmed");
             cx.raise(Signal::Confirmed(id, blob.item_bytes));
             if let Some(items) = self.slots.get_mut(&id.slot) {
@@ -214,7 +231,6 @@ impl Ahead {
                 items.last_confirmed =
                     items.last_confirmed.max((blob.due_at, cx.now > blob.due_at));
             }
-            self.unconfirmed.remove(&id);
         }
     }
 

@@ -5,7 +5,24 @@ use std::sync::Arc;
 use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
 use swell_types::wire::Packet;
-use swell_types::{AnyCertificate, BlockId, Header, LinkRates, PeerId, Recipe, Slot, Threshold};
+use swell_types::{
+    AnyCertificate, BlobHeader, BlockId, Header, LinkRates, PeerId, Recipe, Slice, Slot, Threshold,
+};
+
+/// When the bytes that wait in a stream are cut into a slice. A later variant overrides an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cut {
+    /// When they are many, or have waited for a while.
+    WhenDue,
+    /// As soon as the stream may have another slice.
+    Soon,
+    /// At once or never, since the block is about to be published.
+    Last,
+    /// Never. Readers are told that there will be no block.
+    Abandon,
+    /// Never, since the stream has ended.
+    Never,
+}
 
 /// Something that has happened in the transport, the codec or a proposer's client.
 #[derive(Clone, Debug)]
@@ -82,7 +99,19 @@ pub enum Input {
         /// Their own length.
         item_bytes: u64,
     },
-    /// The answer to [`Output::Items`]: the cache has the items of this blob.
+    /// The driver has taken bytes for one of this node's streams, and keeps them until the stream ends. It has
+    /// checked that the slot may be signed, and has made sure on disk that no later process will sign it.
+    Written {
+        /// The slot whose block begins with them.
+        slot: Slot,
+        /// The length of all that it has taken so far.
+        bytes: u64,
+        /// When they should go.
+        cut: Cut,
+    },
+    /// The answer to [`Output::Cut`]: the slice, packed and encoded.
+    Slice(Slot, Slice, Arc<Encoded>),
+    /// The answer to [`Output::Items`] or [`Output::Slice`]: the driver has kept what this blob holds.
     Kept(BlockId),
     /// The answer to [`Output::Recipe`]: how many parity chunks the draft needs, or `None` if the
     /// recipe is of no use. It may come again with a lower number, when more items have arrived.
@@ -129,6 +158,11 @@ pub enum Output {
     /// The proposer of this blob's slot has sent these packed items ahead. They are unchecked. Answer with
     /// [`Input::Kept`] if the cache takes them.
     Items(BlockId, Bytes),
+    /// Make a blob of this part of the slot's stream, and answer with [`Input::Slice`].
+    Cut(Slot, Slice),
+    /// A slot's proposer, which may be this node, has signed this packed slice. It overlaps no earlier
+    /// one of its stream. Answer with [`Input::Kept`] if it is taken.
+    Slice(Arc<BlobHeader>, Bytes),
     /// This block's proposer has sent its recipe, which is unchecked. Make a draft from it, and
     /// answer with [`Input::Drafted`]. The draft is of no use after the root's verdict.
     Recipe(Box<Header>, Bytes),

@@ -73,8 +73,13 @@ impl Label {
         }
     }
 
+    /// True for the blobs that go before their block: batches of items, and slices.
     pub fn is_items(&self) -> bool {
-        self.content() == Some(&Content::Items)
+        self.content().is_some_and(|content| content.block().is_none())
+    }
+
+    pub fn is_slice(&self) -> bool {
+        self.content().is_some_and(|content| content.slice().is_some())
     }
 
     /// The message that tells a peer what our `alias` stands for.

@@ -16,6 +16,7 @@
 //! | `fetches` | custody's orders for roots, and which of them starts next |
 //! | `holders`, `watchers` | the two sides of asking links who has a root |
 //! | `ahead` | this node's own items, until the network has confirmed them |
+//! | `streams` | when this node's own streams are cut into slices |
 //! | `dispersal` | the collection of receipts, and certificates |
 //! | `overlay` | contacts and subscriptions |
 //! | `links` | connections: acknowledgements, loss, ordered messages, dials |
@@ -50,12 +51,13 @@ mod scores;
 mod serving;
 mod signal;
 mod stock;
+mod streams;
 mod transfers;
 mod tunable;
 mod tuning;
 mod watchers;
 
-pub use io::{Input, Output};
+pub use io::{Cut, Input, Output};
 pub use router::Live;
 // The parts name the shared types as `crate::Header` and so on.
 use swell_types::*;

@@ -1,7 +1,7 @@
 //! The parts' tuning values, gathered so that an experiment can change one by name.
 
 use crate::tunable::{MAX_VALUE, Value};
-use crate::{capacity, egress, overlay, transfers};
+use crate::{capacity, egress, overlay, streams, transfers};
 
 /// Earlier names, which scenarios may still use, and the present ones.
 const RENAMED: [(&str, &str); 5] = [
@@ -33,6 +33,7 @@ pub struct Tuning {
     pub(crate) scheduler: transfers::SchedulerTuning,
     pub(crate) egress: egress::Tuning,
     pub(crate) capacity: capacity::Tuning,
+    pub(crate) streams: streams::Tuning,
 }
 
 impl Tuning {
@@ -68,6 +69,7 @@ impl Tuning {
             ("scheduler", self.scheduler.values()),
             ("egress", self.egress.values()),
             ("capacity", self.capacity.values()),
+            ("streams", self.streams.values()),
         ];
         let named = parts.into_iter().flat_map(|(part, values)| {
             values.into_iter().map(move |(name, value)| (format!("{part}.{name}"), value))

@@ -9,7 +9,9 @@ mod chain;
 mod drain;
 mod error;
 mod items;
+mod reader;
 mod slots;
+mod writer;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
@@ -29,7 +31,9 @@ use tokio::time::timeout_at;
 pub use self::certificates::Verified;
 pub use self::drain::DrainStatus;
 pub use self::error::Error;
+pub use self::reader::{Abandonment, StreamEnd, StreamPart, StreamReader};
 pub use self::slots::{SlotBlock, SlotBlocks};
+pub use self::writer::StreamWriter;
 use crate::driver::inbox::Mailer;
 use crate::driver::{Driver, FETCH_LEASE, SharedStock};
 use crate::items::Hint;
@@ -72,8 +76,8 @@ const MAX_PUBLISHING: usize = 2;
 const MAX_READING: usize = 4;
 
 /// All blocking jobs at once: those above, and one each to take in known items, to supply a block,
-/// to save a validator set, to check the files and to gather metrics.
-pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 5;
+/// to save a validator set, to check the files, to check what a stream's reader has had and to gather metrics.
+pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 6;
 
 /// Permits for each kind of blocking job, so that no kind waits for threads that another has taken.
 /// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
@@ -81,6 +85,7 @@ pub(crate) struct BlockingJobs {
     publishing: Arc<Semaphore>,
     reading: Arc<Semaphore>,
     caching: Arc<Semaphore>,
+    comparing: Arc<Semaphore>,
     supplying: Arc<Semaphore>,
     saving_epoch: Arc<Semaphore>,
     checking: Arc<Semaphore>,
@@ -94,6 +99,7 @@ impl Default for BlockingJobs {
             publishing: permits(MAX_PUBLISHING),
             reading: permits(MAX_READING),
             caching: permits(1),
+            comparing: permits(1),
             supplying: permits(1),
             saving_epoch: permits(1),
             checking: permits(1),
@@ -215,10 +221,7 @@ impl Node {
     }
 
     async fn sign_and_send(&self, slot: Slot, block: Bytes) -> Result<Publication, Error> {
-        let _running = self.0.publishes.clone();
-        if self.0.is_stopping.load(std::sync::atomic::Ordering::SeqCst) {
-            return Err(Error::Stopped);
-        }
+        let _running = self.begin_publishing()?;
         let bytes = block.len() as u64;
         self.may_publish(slot, bytes, None).await?;
         let permit = permit(&self.0.jobs.publishing).await;
@@ -227,10 +230,29 @@ impl Node {
         let encode =
             move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block, rate);
         let (encoded, hint) = self.on_disk(&permit, encode).await??;
+        self.sign(&permit, slot, encoded, hint).await
+    }
+
+    /// Gives what a publish holds for as long as it runs.
+    fn begin_publishing(&self) -> Result<Arc<()>, Error> {
+        let running = self.0.publishes.clone();
+        let is_stopping = self.0.is_stopping.load(std::sync::atomic::Ordering::SeqCst);
+        if is_stopping { Err(Error::Stopped) } else { Ok(running) }
+    }
+
+    /// Signs and sends a block whose slot the guard has reserved.
+    async fn sign(
+        &self,
+        permit: &Permit,
+        slot: Slot,
+        encoded: Encoded,
+        hint: Hint,
+    ) -> Result<Publication, Error> {
         let commitment = encoded.commitment();
+        let bytes = commitment.layout().block_bytes();
         // Peers may remember a block that our disk does not, and then this one must leave no trace.
         self.may_publish(slot, bytes, Some(commitment.root())).await?;
-        self.on_disk(&permit, move |store| store.guard().record(slot, commitment.root())).await??;
+        self.on_disk(permit, move |store| store.guard().record(slot, commitment.root())).await??;
         let encoded = Arc::new(encoded);
         self.once_caught_up(move |driver| driver.publish(slot, encoded, hint)).await
     }

@@ -35,7 +35,7 @@
 //! |---|---|
 //! | `handle`, `validators`, `followers`, `event`, `status`, `shed` | what a chain calls and is told |
 //! | `driver` | the network thread, and the workers that code and use the disk |
-//! | `items` | what is sent ahead, recipes and drafts |
+//! | `items` | what is sent ahead, streams, recipes and drafts |
 //! | `transport` | authenticated datagrams, over QUIC |
 //! | `socket`, `clock` | the world outside, which can be replaced |
 //! | [`config`], `prints`, `http`, `metrics`, `daemon` | a node as a process of its own |
@@ -82,7 +82,10 @@ pub use config::{ConfigFile, RosterFile};
 pub use event::Event;
 pub use event_log::{EventId, Events};
 pub use followers::{BadFollowing, Upstream};
-pub use handle::{DrainStatus, Error, Node, Outcome, Publication, SlotBlock, SlotBlocks, Verified};
+pub use handle::{
+    Abandonment, DrainStatus, Error, Node, Outcome, Publication, SlotBlock, SlotBlocks, StreamEnd,
+    StreamPart, StreamReader, StreamWriter, Verified,
+};
 pub use items::{BadItems, MAX_ITEM_BYTES};
 pub use socket::{Burst, Route, Socket, UdpSocket};
 pub use status::Status;

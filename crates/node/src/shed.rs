@@ -39,6 +39,8 @@ reasons! {
     DownloadMemory => "download_memory",
     /// Too many event streams were open.
     EventStream => "event_stream",
+    /// Too many readers of blocks' streams were open.
+    StreamReader => "stream_reader",
     /// A get ended while too many other unannounced roots were being searched for.
     Search => "search",
     /// The network thread did not answer a get in time.

@@ -145,7 +145,7 @@ impl Engine for Swarm {
     fn handle(&mut self, now: Time, input: Input) {
         self.now = now;
         match input {
-            Input::Live(input @ live::Input::Waiting { .. }) => {
+            Input::Live(input @ (live::Input::Waiting { .. } | live::Input::Written { .. })) => {
                 self.live.handle(now, input);
                 self.release_items();
             }

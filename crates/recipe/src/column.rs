@@ -49,14 +49,26 @@ pub(crate) fn put_number(out: &mut Vec<u8>, mut number: usize) {
 
 /// Appends a column, compressed if that pays.
 pub(crate) fn put_column(out: &mut Vec<u8>, bytes: &[u8]) {
-    put_sampled_column(out, bytes, bytes.len() <= SAMPLES * SAMPLE_BYTES || ratio(bytes) < 1.0);
+    put_sampled_column(out, bytes, may_compress(bytes));
+}
+
+fn may_compress(bytes: &[u8]) -> bool {
+    bytes.len() <= SAMPLES * SAMPLE_BYTES || ratio(bytes) < 1.0
+}
+
+/// The bytes as one zstd frame, if that pays.
+pub(crate) fn compressed(bytes: &[u8]) -> Option<Vec<u8>> {
+    may_compress(bytes).then(|| shorter_frame(bytes))?
+}
+
+fn shorter_frame(bytes: &[u8]) -> Option<Vec<u8>> {
+    Some(compress(bytes))
+        .filter(|it| it.len() < bytes.len() && check_frame(it, bytes.len()).is_ok())
 }
 
 /// Appends a column that has been [sampled](ratio) already.
 pub(crate) fn put_sampled_column(out: &mut Vec<u8>, bytes: &[u8], may_compress: bool) {
-    let packed = may_compress.then(|| compress(bytes));
-    let packed = packed
-        .filter(|packed| packed.len() < bytes.len() && check_frame(packed, bytes.len()).is_ok());
+    let packed = may_compress.then(|| shorter_frame(bytes)).flatten();
     let stored = packed.as_deref().unwrap_or(bytes);
     put_number(out, bytes.len());
     put_number(out, stored.len());

@@ -50,6 +50,7 @@ mod make;
 mod plan;
 mod recipe;
 mod shelf;
+pub mod slice;
 
 pub use assembly::Assembly;
 pub use batch::{Batch, BatchId};

@@ -230,6 +230,15 @@ impl Guard {
         Ok(())
     }
 
+    /// Reserves a slot for a stream, whose root is not known before it has sent a part of the block.
+    pub fn reserve_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
+        self.reserve(slot)?;
+        match locked(&self.state).slots.get(&slot) {
+            Some(&Claim::Signed(root)) => Err(GuardError::AlreadySigned(slot, root)),
+            _ => Ok(()),
+        }
+    }
+
     /// The last slot that has been reserved.
     pub fn last_slot(&self) -> Option<Slot> {
         locked(&self.state).slots.keys().next_back().copied()

@@ -11,8 +11,8 @@ use swell_codec::{Evidence, Root};
 
 use crate::client::{Client, Target, refusal};
 
-const MISSING: u8 = 3;
-const INVALID: u8 = 4;
+pub const MISSING: u8 = 3;
+pub const INVALID: u8 = 4;
 
 #[derive(clap::Args)]
 #[command(

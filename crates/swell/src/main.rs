@@ -15,6 +15,7 @@ mod publish;
 mod roster;
 mod run;
 mod status;
+mod stream;
 mod verify;
 
 use std::any::TypeId;
@@ -65,6 +66,8 @@ enum Command {
     Ahead(items::Ahead),
     /// Get a block by its root, through a running validator
     Get(get::Args),
+    /// Read a slot's block as it arrives, before it ends
+    Read(stream::Args),
     /// Show a running validator's peers, lanes, blocks and custody
     Status(status::Args),
     /// Have other validators confirm all that a running one holds, so that its disk may be wiped
@@ -138,6 +141,7 @@ fn main() -> ExitCode {
         Command::Known(args) => items::known(args),
         Command::Ahead(args) => items::ahead(args),
         Command::Get(args) => get::run(args),
+        Command::Read(args) => stream::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Explain(args) => explain::run(args),

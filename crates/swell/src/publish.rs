@@ -10,6 +10,7 @@ use swell_node::http::model::Published;
 use swell_protocol::{PublishError, Slot};
 
 use crate::client::{Client, Reply, Target, refusal};
+use crate::stream::Source;
 
 /// How often to ask again while the chain has yet to reach our turn, or the node is catching up.
 const POLL: Duration = Duration::from_millis(100);
@@ -17,7 +18,11 @@ const POLL: Duration = Duration::from_millis(100);
 #[derive(clap::Args)]
 pub struct Args {
     /// The block
-    file: PathBuf,
+    #[arg(required_unless_present = "stream")]
+    file: Option<PathBuf>,
+    /// Send the block while it is read, from a pipe: standard input, or the file. Its end finishes the block
+    #[arg(long)]
+    stream: bool,
     /// The slot to publish in, now [default: wait for this validator's next]
     #[arg(long)]
     slot: Option<Slot>,
@@ -40,22 +45,27 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let timeout = Duration::from_millis(args.timeout_ms);
     let client = Client::new(args.target, timeout)?;
-    let unreadable = || format!("cannot read {}; check the path", args.file.display());
-    let bytes = std::fs::metadata(&args.file).with_context(unreadable)?.len();
+    let file = args.file.filter(|file| !(args.stream && file.as_os_str() == "-"));
+    let file = file.unwrap_or_else(|| "/dev/stdin".into());
+    let unreadable = || format!("cannot read {}; check the path", file.display());
+    let bytes = std::fs::metadata(&file).with_context(unreadable)?.len();
     let max = client.status()?.max_block_bytes;
     if bytes > max {
         bail!(PublishError::TooLarge { bytes, max });
     }
-    let block = std::fs::read(&args.file).with_context(unreadable)?;
     let query = match args.wait || args.certificate.is_some() {
         true => format!("?wait=dispersed&timeout_ms={}", args.timeout_ms),
         false => String::new(),
     };
 
-    let answer = insist(timeout, || {
-        let slot = args.slot.map_or_else(|| await_turn(&client, 0), Ok)?;
-        client.post(&format!("/v1/slots/{slot}/block{query}"), &block)
-    })?;
+    let slot = || args.slot.map_or_else(|| await_turn(&client, 0), Ok);
+    let answer = if args.stream {
+        let mut source = Source::open(&file, max).with_context(unreadable)?;
+        insist(timeout, || source.post(&client, &format!("/v1/slots/{}/stream{query}", slot()?)))?
+    } else {
+        let block = std::fs::read(&file).with_context(unreadable)?;
+        insist(timeout, || client.post(&format!("/v1/slots/{}/block{query}", slot()?), &block))?
+    };
     let published: Published = serde_json::from_slice(&answer)?;
     if args.json {
         println!("{}", serde_json::to_string(&published)?);

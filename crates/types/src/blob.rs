@@ -1,9 +1,11 @@
 //! Blobs: what a proposer sends so that less of its block has to travel.
 //!
 //! A blob is signed and coded, and takes the lanes as a block does. It has no verdict and no
-//! custody, and the swarm never looks inside it. It holds either *items* that may go into the block
-//! of a coming slot, or the *recipe* from which a receiver can assemble a block out of items.
+//! custody, and the swarm never looks inside it. It holds *items* that may go into the block of a
+//! coming slot, a *slice* of a block that is still being written, or the *recipe* from which a receiver
+//! can assemble a block out of either.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use swell_codec::{Commitment, Encoded, Root};
@@ -14,6 +16,10 @@ use crate::{BlockId, ChainId, Header, PublicKey, SecretKey, Signature, Slot};
 pub const MAX_ITEM_BLOBS: usize = 160;
 /// Items are taken for the current slot and for this many after it.
 pub const AHEAD_SLOTS: Slot = 2;
+/// The most slices of one stream.
+pub const MAX_SLICES: usize = 512;
+/// The longest slice, before it is compressed.
+pub const MAX_SLICE_BYTES: u64 = 4 << 20;
 
 const KIND: &[u8] = b"swell blob";
 
@@ -29,6 +35,42 @@ pub enum Content {
         /// How many of its parity chunks most receivers will need beside the recipe.
         parity: u32,
     },
+    /// A part of a block that is still being written.
+    Slice(Slice),
+}
+
+/// The place of a slice in its block. A slice with no bytes says that the stream is abandoned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slice {
+    /// The length of all that comes before it.
+    pub offset: u32,
+    /// Its own length. Its blob is shorter if it is compressed.
+    pub bytes: u32,
+}
+
+impl Slice {
+    /// The positions of its bytes in the block.
+    pub fn range(self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.bytes)
+    }
+}
+
+impl Content {
+    /// The place of the slice, if the blob is one.
+    pub fn slice(&self) -> Option<Slice> {
+        match *self {
+            Self::Slice(slice) => Some(slice),
+            _ => None,
+        }
+    }
+
+    /// The header of the block, if the blob is its recipe.
+    pub fn block(&self) -> Option<&Header> {
+        match self {
+            Self::Recipe { block, .. } => Some(block),
+            _ => None,
+        }
+    }
 }
 
 /// A blob's commitment, with a signature that has yet to be checked.
@@ -100,9 +142,15 @@ impl BlobHeader {
 fn name(slot: Slot, proposer: PublicKey, commitment: Commitment, content: &Content) -> BlockId {
     let mut hasher = blake3::Hasher::new_derive_key("swell 1 blob");
     hasher.update(commitment.root().as_bytes());
-    if let Content::Recipe { block, parity } = content {
-        hasher.update(block.commitment.root().as_bytes()).update(&parity.to_be_bytes());
-    }
+    match content {
+        Content::Items => &mut hasher,
+        Content::Recipe { block, parity } => {
+            hasher.update(block.commitment.root().as_bytes()).update(&parity.to_be_bytes())
+        }
+        Content::Slice(Slice { offset, bytes }) => {
+            hasher.update(&offset.to_be_bytes()).update(&bytes.to_be_bytes())
+        }
+    };
     BlockId { slot, proposer, root: Root::from_bytes(*hasher.finalize().as_bytes()) }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use swell_codec::Commitment;
 
-use crate::{BlobHeader, ChainId, Config, Content, Header, Slot};
+use crate::{BlobHeader, ChainId, Config, Content, Header, Slice, Slot};
 
 /// All the signatures in it are those of the key that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +38,7 @@ impl Checked<Arc<BlobHeader>> {
     /// A recipe also carries its block's signature, which its own does not cover.
     pub fn blob(header: &Arc<BlobHeader>, chain: &ChainId) -> Option<Self> {
         let is_block_signed = || match header.content() {
-            Content::Items => true,
+            Content::Items | Content::Slice(_) => true,
             Content::Recipe { block, .. } => Checked::header(*block, chain).is_some(),
         };
         (header.is_signed(chain) && is_block_signed()).then(|| Self(header.clone()))
@@ -52,6 +52,12 @@ impl Checked<Arc<BlobHeader>> {
     ) -> Self {
         let recipe = recipe.map(|(block, parity)| Content::Recipe { block: *block, parity });
         let content = recipe.unwrap_or(Content::Items);
+        Self(Arc::new(BlobHeader::sign(&config.chain, &config.key, slot, commitment, content)))
+    }
+
+    /// Signs a slice of this node's stream.
+    pub fn sign_slice(config: &Config, slot: Slot, commitment: Commitment, slice: Slice) -> Self {
+        let content = Content::Slice(slice);
         Self(Arc::new(BlobHeader::sign(&config.chain, &config.key, slot, commitment, content)))
     }
 }

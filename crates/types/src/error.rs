@@ -29,6 +29,16 @@ pub enum PublishError {
     /// Signing it would be equivocation.
     #[error("slot {0} already has the block {1}; use a later slot for other bytes")]
     AlreadySigned(Slot, Root),
+    /// The slot has had a stream, whose slices others may have read.
+    #[error(
+        "slot {0} has a stream, which is open or was abandoned; use a later slot for other bytes"
+    )]
+    Streamed(Slot),
+    /// Nothing was written to the slot's stream for too long.
+    #[error(
+        "the stream of slot {0} was left open and is abandoned; write or finish sooner, in a later slot"
+    )]
+    LeftOpen(Slot),
     /// It may have signed for this slot before it lost its disk, and too few peers have said; or they
     /// have shown that its slot or its validator set is out of date.
     #[error("this node has not yet caught up with enough peers; start more, or run `swell doctor`")]
@@ -48,6 +58,9 @@ pub enum PublishError {
 /// Why this node will not take the chain's word on a slot's proposer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposerError {
+    /// A stream is read without saying whose.
+    #[error("slot {0} may have several proposers; name the one whose block is to be read")]
+    Several(Slot),
     /// Its epoch has a schedule, which says otherwise.
     #[error("slot {0} has its proposer from a schedule; give a set whose proposers are told")]
     Scheduled(Slot),
@@ -85,7 +98,7 @@ pub enum AheadError {
     #[error("this node lacks the validator set of slot {0}; give it that set")]
     LacksSet(Slot),
     /// They could not be in the block.
-    #[error("slot {0} already has its block; send these items ahead for a later slot")]
+    #[error("slot {0} already has its block or a stream; send these items ahead for a later slot")]
     Published(Slot),
     /// Peers would not take so many.
     #[error("no more than {max} bytes can go ahead for one slot; leave the rest to the block")]

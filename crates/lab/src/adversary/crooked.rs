@@ -44,6 +44,13 @@ pub(super) fn encoded(bytes: Vec<u8>) -> Encoded {
     encode(bytes.into()).expect("a plan's blocks are not too large")
 }
 
+/// The same chunks with one wrong, which then encode nothing.
+pub(super) fn spoiled(honest: &Encoded) -> Encoded {
+    let mut chunks = chunks_of(honest);
+    spoil(&mut chunks[0]);
+    Encoded::commit_unchecked(honest.block().len() as u64, chunks).expect("it is no longer")
+}
+
 fn same_shape(a: Layout, b: Layout) -> bool {
     (a.k(), a.chunk_bytes()) == (b.k(), b.chunk_bytes())
 }
@@ -83,6 +90,7 @@ mod tests {
                     superseded: false,
                     content: Default::default(),
                     items: None,
+                    stream: None,
                     slot: 1,
                     at: Duration::ZERO,
                     proposer: 0,

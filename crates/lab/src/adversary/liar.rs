@@ -247,7 +247,7 @@ impl Engine for Liar {
             Disconnected(peer) => self.forget(*peer),
             Packet(peer, _) if self.role.does(Behaviour::PlayDead, *peer) => return,
             Packet(peer, packet) => self.hear(*peer, packet),
-            &mut (Publish(slot, _) | Hint { slot, .. } | Ahead { slot, .. }) => {
+            &mut (Publish(slot, _) | Hint { slot, .. } | Ahead { slot, .. } | Slice(slot, ..)) => {
                 let is_passed_on = self.corrupt(slot, &mut input);
                 return if is_passed_on {
                     self.inner.handle(now, input.into())

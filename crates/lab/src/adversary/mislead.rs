@@ -9,17 +9,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, RngCore};
-use swell_codec::Encoded;
+use swell_codec::{Encoded, Root};
 use swell_protocol::live::Input;
 use swell_protocol::wire::{Hop, Message, Packet};
-use swell_protocol::{Content, Header, PeerId, Recipe, Slot, Time};
+use swell_protocol::{Content, Header, PeerId, Recipe, Slice, Slot, Time};
 
-use super::crooked::{encoded, encoding};
+use super::crooked::{encoded, encoding, spoiled};
 use super::role::{FIRST_OWN_ALIAS, Role};
 use super::stock::{Signed, Stock};
 use super::supply::{ALIAS_RANGE, Supply};
 use super::tap::Tap;
-use crate::plan::{Block, Conduct, Forgery, Misleading};
+use crate::plan::{Block, Conduct, Forgery, Misleading, SliceLie};
 
 /// The blobs of a flood follow each other by this, which is faster than honest nodes take them.
 const FLOOD_GAP: Duration = Duration::from_millis(20);
@@ -36,6 +36,8 @@ pub(super) struct Misleader {
     favoured: BTreeMap<Slot, Vec<PeerId>>,
     /// Its swarm's aliases for the blocks whose pieces it withholds.
     withheld: BTreeSet<u16>,
+    /// The roots of the blobs of the slices that it withholds.
+    withheld_slices: BTreeSet<Root>,
     /// The aliases under which it has given some of those to a few. A peer keeps one for each block.
     given: BTreeMap<Slot, u16>,
 }
@@ -68,6 +70,13 @@ impl Misleader {
                 self.favour(count, &stock, 0..stock.layout().k(), &mut means);
                 false
             }
+            Input::Slice(_, place, blob) => {
+                let middle = block.size_bytes as u64 / 2;
+                if let Some(lie) = how.slice.filter(|_| place.range().contains(&middle)) {
+                    self.falsify_slice(lie, (block.slot, *place), blob, &mut means);
+                }
+                true
+            }
             Input::Hint { root, recipe, .. } if !how.never_publishes => {
                 let stock = Stock::sign(block.slot, encoding(block, 0), self.alias(), means.role);
                 let Signed::Block(header) = stock.header else { unreachable!("it is a block") };
@@ -87,7 +96,27 @@ impl Misleader {
         }
     }
 
-    /// Cuts the pieces of the blocks that it withholds out of its swarm's packet.
+    fn falsify_slice(
+        &mut self,
+        lie: SliceLie,
+        (slot, place): (Slot, Slice),
+        blob: &mut Arc<Encoded>,
+        means: &mut Means<impl Rng>,
+    ) {
+        let other = junk(place.bytes as usize, means.rng);
+        match lie {
+            SliceLie::Equivocate => {
+                let rival = self.sign(slot, other, Content::Slice(place), means.role);
+                means.supply.spread(vec![rival], means.now);
+                means.supply.reveal_to_half(means.taps);
+            }
+            SliceLie::False => *blob = other,
+            SliceLie::Spoil => *blob = Arc::new(spoiled(blob)),
+            SliceLie::Withhold => _ = self.withheld_slices.insert(blob.commitment().root()),
+        }
+    }
+
+    /// Cuts the pieces of the blocks and slices that it withholds out of its swarm's packet.
     pub fn edit(&mut self, packet: &mut Packet, role: &Role) {
         for (_, message) in &mut packet.messages {
             if let Message::Announce(alias, header) = message
@@ -96,6 +125,10 @@ impl Misleader {
             {
                 self.withheld.insert(*alias);
                 *alias = *self.given.get(&header.slot).unwrap_or(alias);
+            } else if let Message::AnnounceBlob(alias, header) = message
+                && self.withheld_slices.contains(&header.commitment().root())
+            {
+                self.withheld.insert(*alias);
             }
         }
         packet.piece.take_if(|piece| self.withheld.contains(&piece.alias));

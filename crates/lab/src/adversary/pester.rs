@@ -467,7 +467,7 @@ fn testimony(header: &Signed, share: impl Fn(u32) -> f64, rng: &mut impl Rng) ->
 /// Asks for all of a blob, and with a recipe for all of its block.
 fn ask_more(blob: &BlobHeader) -> Vec<Message> {
     let block = match blob.content() {
-        swell_protocol::Content::Items => None,
+        swell_protocol::Content::Items | swell_protocol::Content::Slice(_) => None,
         swell_protocol::Content::Recipe { block, .. } => Some(block.id()),
     };
     block.into_iter().chain([blob.id()]).map(Message::More).collect()

@@ -267,7 +267,7 @@ impl Engine for Probed {
                 self.aliases.remove(peer);
                 self.early.remove(peer);
             }
-            Input::Live(live::Input::Ahead { blob, .. })
+            Input::Live(live::Input::Ahead { blob, .. } | live::Input::Slice(_, _, blob))
             | Input::Live(live::Input::Hint { recipe: Some(Recipe { blob, .. }), .. }) => {
                 self.given.truncate(RECENT * MAX_ITEM_BLOBS - 1);
                 self.given.push_front(blob.commitment());

@@ -114,6 +114,7 @@ impl Facts<'_> {
         // A proposer killed at the very instant of `pub_done(ok)` had finished.
         let needed_s = publish.dispersed_s.map_or(until_s, |t_s| t_s.next_down().min(until_s));
         let planned = &self.plan.blocks[block];
+        let needed_from_s = planned.stream.map_or(start_s, |_| planned.begins_at().as_secs_f64());
         let members = self.plan.members(planned.slot);
         let removed = members.iter().filter(|&&v| !self.takes_part(v, block)).count();
         if until_s > self.end_s {
@@ -124,7 +125,7 @@ impl Facts<'_> {
             Some("an epoch gave its slot to another")
         } else if self.owed_from_s(planned.proposer, block) > start_s {
             Some("its epoch was announced too late")
-        } else if !self.lives[planned.proposer].live(start_s, needed_s) {
+        } else if !self.lives[planned.proposer].live(needed_from_s, needed_s) {
             Some("its proposer was stopped")
         } else if removed as f64 > self.plan.expect.max_offline * members.len() as f64 {
             Some("too many validators were removed")

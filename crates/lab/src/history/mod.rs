@@ -126,7 +126,8 @@ pub struct Delayed {
 #[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum Event {
     /// The proposer's client called `ahead` with `item_bytes`, of which the block will lack
-    /// `unused_bytes`. The node took them, or refused with `error`.
+    /// `unused_bytes`. The node took them, or refused with `error`. Opening a stream is recorded
+    /// likewise: its `unused_bytes` are what a slow stream's cap counts beyond the block.
     Ahead { block: usize, item_bytes: u64, unused_bytes: u64, error: Option<String> },
     /// The proposer's client began its publish call. Latency counts from here.
     PubStart { block: usize },

@@ -53,6 +53,7 @@ pub(super) fn lay_out(scenario: &Scenario, count: Option<usize>, plan: &mut Plan
                     .items
                     .clone()
                     .filter(|items| plan.blocks.len().is_multiple_of(items.one_in)),
+                stream: blocks.stream,
                 ..scenario::Block::default()
             };
             let block =
@@ -94,6 +95,7 @@ fn settle(
         content: listed.content.unwrap_or(content),
         items: items
             .map(|items| Items { skip_bytes: items.skip_bytes + taken_bytes, ..items.clone() }),
+        stream: listed.stream.or(usual.stream),
         seed,
     }
 }
@@ -228,7 +230,7 @@ fn live_around(
     let mut eligible = honest.to_vec();
     for step in steps.into_iter().take_while(|step| step.at <= at + margin) {
         let condition = &mut conditions[step.validator];
-        eligible[step.validator] &= step.at + margin <= at || can_propose(condition);
+        eligible[step.validator] &= step.at + margin <= block.begins_at() || can_propose(condition);
         condition.apply(step.action);
     }
     (0..eligible.len()).filter(|&v| eligible[v] && can_propose(&conditions[v])).collect()

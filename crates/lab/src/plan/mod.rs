@@ -20,6 +20,7 @@ mod events;
 mod followers;
 mod links;
 mod slots;
+mod stream;
 mod supplies;
 #[cfg(test)]
 mod tests;
@@ -36,7 +37,7 @@ use swell_codec::Root;
 
 pub use crate::scenario::{
     Behaviour, Conduct, Content, Direction, DiskState, Expect, Flaw, Forgery, Items, Loss,
-    LossPlace, Misleading, NodeSettings, Slots,
+    LossPlace, Misleading, NodeSettings, SliceLie, Slots, Stream,
 };
 use crate::scenario::{Error, Scenario, Tactic};
 pub use action::{Action, Condition, DiskFault, Replacement, Step};
@@ -222,6 +223,9 @@ pub struct Block {
     /// The items that it is made of instead, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub items: Option<Items>,
+    /// How it is streamed, if it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<Stream>,
     /// Settles its bytes.
     pub seed: u64,
 }
@@ -413,7 +417,11 @@ fn warm_up_s(scenario: &Scenario) -> f64 {
     let listed = scenario.blocks.list.iter().filter_map(|b| Some((b.slot, b.items.as_ref()?)));
     let items = listed.chain(scenario.blocks.items.iter().map(|items| (0, items)));
     let items = items.map(|(slot, items)| slot as f64 * scenario.node.slot_s - items.over_s);
-    let lead_s = events.chain(blocks).chain(items).map(|at_s| -at_s).fold(0.0, f64::max);
+    let listed = scenario.blocks.list.iter().filter_map(|b| Some((b.slot, b.stream?)));
+    let streams = listed.chain(scenario.blocks.stream.map(|stream| (0, stream)));
+    let streams = streams.map(|(slot, it)| slot as f64 * scenario.node.slot_s - it.over_s);
+    let lead_s =
+        events.chain(blocks).chain(items).chain(streams).map(|at_s| -at_s).fold(0.0, f64::max);
     scenario.warm_up_s.unwrap_or(connect_s + lead_s).max(lead_s)
 }
 

@@ -74,6 +74,8 @@ pub struct Misleading {
     pub items_to: Option<usize>,
     /// The same for its recipe.
     pub recipe_to: Option<usize>,
+    /// What it does with one slice of its stream.
+    pub slice: Option<super::SliceLie>,
     /// It sends no chunk of the block itself.
     pub withholds: bool,
     /// It signs no block and no recipe at all.
@@ -90,6 +92,7 @@ impl Default for Misleading {
             recipe: Forgery::True,
             items_to: None,
             recipe_to: None,
+            slice: None,
             withholds: false,
             never_publishes: false,
             flood: 0,

@@ -8,6 +8,7 @@
 mod faults;
 mod items;
 mod network;
+mod stream;
 mod tactics;
 mod validate;
 mod write;
@@ -28,6 +29,7 @@ pub use network::{
     Amount, Class, Declared, Loss, LossPlace, Network, QueueKind, Region, Regions, Sites, Stake,
     ThinPath, Validator,
 };
+pub use stream::{SliceLie, Stream};
 pub use tactics::{Field, Part, Pulse, Request, Topic, Victims};
 
 /// Why a scenario cannot be used.
@@ -211,6 +213,8 @@ pub struct Blocks {
     pub content: Content,
     /// Makes them of items instead.
     pub items: Option<Items>,
+    /// Has their proposers stream them.
+    pub stream: Option<Stream>,
     /// Draws sizes from a Pareto distribution.
     pub heavy_tail: Option<HeavyTail>,
     /// The least share of blocks whose proposer has the slowest uplink.
@@ -236,6 +240,7 @@ impl Default for Blocks {
             size_mb: 2.0,
             content: Content::Random,
             items: None,
+            stream: None,
             heavy_tail: None,
             slowest_proposers: 0.25,
             proposer_skew: None,
@@ -317,6 +322,8 @@ pub struct Block {
     pub content: Option<Content>,
     /// What its items are.
     pub items: Option<Items>,
+    /// How it is streamed.
+    pub stream: Option<Stream>,
     /// How long after the start of the slot publishing begins, or before it if negative.
     pub offset_s: Option<f64>,
     /// It is published under the old schedule, by a node that has not yet been told of the slot's

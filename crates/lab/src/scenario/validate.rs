@@ -296,8 +296,10 @@ impl Scenario {
             within("blocks.heavy_tail.max_mb", tail.max_mb, blocks.size_mb..=*SIZE_MB.end())?;
         }
         blocks.items.iter().try_for_each(|items| Self::validate_items("blocks.items", items))?;
+        within("blocks.stream.over_s", blocks.stream.map(|it| it.over_s), 0.0..=3_600.0)?;
         for (index, block) in blocks.list.iter().enumerate() {
             let field = |name| format!("blocks.list[{index}].{name}");
+            within(&field("stream.over_s"), block.stream.map(|it| it.over_s), 0.0..=3_600.0)?;
             block
                 .items
                 .iter()
@@ -334,7 +336,11 @@ impl Scenario {
                 Conduct::Misleads(how) => {
                     let has_items = block.items.is_some()
                         || (block.content.is_none() && blocks.items.is_some());
-                    require(&field("conduct.misleads"), has_items, "needs a block of `items`")?;
+                    let is_streamed = block.stream.or(blocks.stream).is_some();
+                    let problem = "needs a block of `items`, or a `stream`";
+                    require(&field("conduct.misleads"), has_items || is_streamed, problem)?;
+                    let has_slices = is_streamed || how.slice.is_none();
+                    require(&field("conduct.misleads.slice"), has_slices, "needs a `stream`")?;
                     within(&field("conduct.misleads.flood"), f64::from(how.flood), 0.0..=1_000.0)?;
                     within(&field("conduct.misleads.flood_mb"), how.flood_mb, SIZE_MB)?;
                 }

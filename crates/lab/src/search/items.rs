@@ -60,6 +60,7 @@ fn draw_misleading(count: usize, rng: &mut impl Rng) -> Misleading {
     let recipes = [True, True, True, False, Colliding, Garbled, Huge, Two];
     let few = [None, None, Some(1), Some(count / 2)];
     Misleading {
+        slice: None,
         recipe: recipes[rng.random_range(0..recipes.len())],
         items_to: few[rng.random_range(0..few.len())],
         recipe_to: few[rng.random_range(0..few.len())],

@@ -109,6 +109,12 @@ impl Disk {
         guard.reserve(slot).and_then(|()| guard.record(slot, root))
     }
 
+    /// The same for a stream, whose root is yet to come.
+    pub fn reserve_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
+        let Self::Real(real) = self else { return Ok(()) };
+        real.store().guard().reserve_unsigned(slot)
+    }
+
     /// Carries out these jobs, whose writes share one sync, and gives what the engine must be told.
     pub fn perform(&mut self, now: Time, jobs: Vec<DiskJob>) -> Vec<Input> {
         let real = match self {

@@ -108,6 +108,10 @@ impl Items {
 
     /// Does some work, and says how long it takes.
     pub fn work(&mut self, stage: &Stage, work: Work<Draft>) -> (Done<Draft>, Duration) {
+        if let Work::Stream(work) = work {
+            let (done, takes) = super::streams::work(stage, work);
+            return (Done::Stream(done), takes);
+        }
         let mut takes = cost_of(stage, &work, self.knows_any);
         let mut done = match &mut self.cache {
             Cache::Own(stock) => wrap(stock.work(unwrap(work))),
@@ -133,7 +137,7 @@ pub(super) fn batches(items: &[Bytes]) -> Vec<Batch> {
 
 impl Stage {
     /// This cost if the bytes of a slot's block compress, and otherwise none.
-    fn if_packed(&self, slot: Slot, cost: Duration) -> Duration {
+    pub(super) fn if_packed(&self, slot: Slot, cost: Duration) -> Duration {
         let mut blocks = self.plan.blocks.iter();
         cost * u32::from(blocks.any(|block| block.slot == slot && block.compresses()))
     }
@@ -146,7 +150,7 @@ fn cost_of(stage: &Stage, work: &Work<Draft>, knows_any: bool) -> Duration {
     match work {
         Work::Queue(_, batches) => cost::PACK.of(batches.iter().map(Batch::bytes).sum()),
         Work::Unpack(slot, blob) => cost::UNPACK.of(blob.len()) + expand(*slot, blob),
-        Work::Pack(..) | Work::Forget(_) => Duration::ZERO,
+        Work::Pack(..) | Work::Forget(_) | Work::Stream(_) => Duration::ZERO,
         Work::Draft(header, recipe) => draft(length(header)) + expand(header.slot, recipe),
         Work::Refill(header, _) => draft(length(header)),
         Work::Mend(header, _, parity) if parity.chunks.is_empty() => {
@@ -166,6 +170,7 @@ fn unwrap(work: Work<Draft>) -> Work<items::Draft> {
         Work::Pack(slot, bytes) => Work::Pack(slot, bytes),
         Work::Unpack(slot, blob) => Work::Unpack(slot, blob),
         Work::Forget(slot) => Work::Forget(slot),
+        Work::Stream(work) => Work::Stream(work),
         Work::Draft(header, recipe) => Work::Draft(header, recipe),
         Work::Refill(header, draft) => Work::Refill(header, own(draft)),
         Work::Mend(header, draft, parity) => Work::Mend(header, own(draft), parity),
@@ -177,6 +182,7 @@ fn wrap(done: Done<items::Draft>) -> Done<Draft> {
         Done::Packed(slot, packed) => Done::Packed(slot, packed),
         Done::Queued(slot, bytes) => Done::Queued(slot, bytes),
         Done::Stored => Done::Stored,
+        Done::Stream(done) => Done::Stream(done),
         Done::Refused => Done::Refused,
         Done::Drafted(id, made) => {
             Done::Drafted(id, made.map(|(draft, need)| (Draft::Own(Box::new(draft)), need)))

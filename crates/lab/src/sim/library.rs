@@ -70,9 +70,15 @@ impl Library {
 
     /// The library's copy of a block that a node has assembled for itself, to save memory.
     pub fn shared_copy(&self, block: Arc<Encoded>) -> Arc<Encoded> {
-        match self.shared_verdict(block.commitment().root()) {
-            Some(Verdict::Available(shared)) if shared.block() == block.block() => shared,
-            _ => block,
+        let shared = self.shared_block(block.commitment().root());
+        shared.filter(|shared| shared.block() == block.block()).unwrap_or(block)
+    }
+
+    /// The block with this root, if it is shared and consistent.
+    pub fn shared_block(&self, root: Root) -> Option<Arc<Encoded>> {
+        match self.shared_verdict(root)? {
+            Verdict::Available(block) => Some(block),
+            Verdict::Invalid(_) => None,
         }
     }
 

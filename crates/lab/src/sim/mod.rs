@@ -32,6 +32,7 @@ mod process;
 mod recipes;
 mod roll;
 mod sketch;
+mod streams;
 mod ticker;
 mod trace;
 mod transport;

@@ -384,7 +384,10 @@ impl Process {
     /// Starts the work that the planner has. Drafts borrow the coder, and the rest has a thread.
     fn start_work(&mut self, now: Duration, stage: &Stage) {
         while let Some(work) = self.items.planner.poll(self.engine.swarm()) {
-            let is_coding = matches!(work, Work::Draft(..) | Work::Refill(..) | Work::Mend(..));
+            let is_coding = matches!(
+                work,
+                Work::Draft(..) | Work::Refill(..) | Work::Mend(..) | Work::Stream(_)
+            );
             let (done, takes) = self.items.work(stage, work);
             if is_coding {
                 self.code(now, takes, Job::Report(done));
@@ -429,6 +432,7 @@ impl Running<'_> {
         if slot != was || is_told {
             self.process.slot = slot;
             turn::handle(self, Input::Slot(slot));
+            self.expire_streams();
         }
         if is_told {
             self.parts.disk.note_told(slot);
@@ -504,6 +508,7 @@ impl Running<'_> {
     /// Hands an encoded block to the engine, if it agrees to publish it.
     pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>, hint: Hint) -> anyhow::Result<()> {
         let (stage, commitment) = (self.parts.stage, encoded.commitment());
+        self.process.items.planner.streams.outbound.admits(slot, Some(commitment.root()))?;
         turn::may_publish(self, slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
         self.process.items.planner.on_publishing(slot);
         self.parts.disk.guard(slot, commitment.root())?;
@@ -517,7 +522,9 @@ impl Running<'_> {
                     proposer: self.process.engine.swarm().key(),
                     root: commitment.root(),
                 };
-                stage.library.recipes.add(stage, id, recipe.blob.block(), &encoded);
+                if swell_recipe::slice::parse_end(&recipe.blob.block()).is_none() {
+                    stage.library.recipes.add(stage, id, recipe.blob.block(), &encoded);
+                }
             }
             turn::handle(self, hint);
         }

@@ -109,6 +109,7 @@ impl Recipes {
     ) -> Done<Draft> {
         match work {
             Work::Queue(..) | Work::Pack(..) => unreachable!("a proposer has a cache of its own"),
+            Work::Stream(_) => unreachable!("a stream needs no cache"),
             Work::Unpack(slot, blob) => {
                 let batches = self.batches.read().expect(UNPOISONED);
                 let batch = batches.get(&(slot, blob.as_ptr().addr()));

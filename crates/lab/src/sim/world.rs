@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use swell_codec::{Encoded, Root};
 use swell_node::items::Hint;
+use swell_protocol::live::Cut;
 use swell_protocol::{BlockId, IndexSet, PublishError, Purpose, RETAINED_SLOTS};
 
 use super::arrivals::Arrivals;
 use super::machine::{Machine, Totals};
 use super::roll::Roll;
+use super::streams::Writer;
 use super::ticker::Ticker;
-use super::wire::{Traffic, tick_at, time_of};
+use super::wire::{TICK, Traffic, tick_at, time_of};
 use super::{Stage, cost};
 use crate::adversary::{self, Checked};
 use crate::chain::Chain;
@@ -34,7 +36,9 @@ enum Task {
     Apply(Step),
     /// Clients tell their nodes of the items that have arrived in one of a block's rounds.
     Round(usize, usize),
-    /// A client begins its publish call.
+    /// A client writes its stream up to this length.
+    Write(usize, usize),
+    /// A client begins its publish call, or finishes its stream.
     Begin(usize),
     /// The node has the bytes, and has encoded them.
     Publish(usize, Vec<(Arc<Encoded>, Digest)>, Hint),
@@ -79,6 +83,8 @@ pub(super) struct World {
     is_open: Vec<bool>,
     /// The root of each supply, once its call has begun.
     supplied: BTreeMap<usize, Root>,
+    /// The clients that are writing a block.
+    writers: BTreeMap<usize, Writer>,
     roll: Roll,
     agenda: BTreeMap<(u64, usize), Task>,
     tasks_added: usize,
@@ -103,6 +109,7 @@ impl World {
             roots: vec![Vec::new(); plan.blocks.len()],
             is_open: vec![false; plan.blocks.len()],
             supplied: BTreeMap::new(),
+            writers: BTreeMap::new(),
             roll: Roll::default(),
             agenda: BTreeMap::new(),
             tasks_added: 0,
@@ -114,6 +121,9 @@ impl World {
         for (index, block) in plan.blocks.iter().enumerate() {
             for (round, at) in block.rounds().into_iter().enumerate() {
                 world.schedule(at, Task::Round(index, round));
+            }
+            for (at, bytes) in block.writes().into_iter().filter(|(at, _)| *at < block.at) {
+                world.schedule(at, Task::Write(index, bytes.end));
             }
             world.schedule(block.at, Task::Begin(index));
         }
@@ -186,6 +196,7 @@ impl World {
         match task {
             Task::Apply(Step { validator, action, .. }) => self.apply(now, validator, action),
             Task::Round(block, round) => self.round(now, block, round),
+            Task::Write(block, end) => self.write(now, block, end, Cut::WhenDue),
             Task::Begin(block) => self.begin(now, block),
             Task::Publish(block, variants, hint) => self.publish(now, block, variants, hint),
             Task::Reach(root) => self.record_reach(now, root, false),
@@ -359,6 +370,20 @@ impl World {
         }
     }
 
+    fn write(&mut self, now: Duration, block: usize, end: usize, cut: Cut) {
+        let planned = &self.stage.plan.blocks[block];
+        let bytes = || planned.decoy().unwrap_or_else(|| planned.bytes(0).into());
+        let writer = self.writers.entry(block).or_insert_with(|| Writer::new(bytes()));
+        let (proposer, was_open) = (&mut self.machines[planned.proposer], writer.is_open());
+        if let Ok(mut node) = proposer.call(&self.stage, now, self.ticker.post()) {
+            writer.write(&mut node, planned.slot, end, cut);
+        }
+        if writer.is_open() && !was_open {
+            proposer.client.record(now, planned.opening(block));
+            self.open(block);
+        }
+    }
+
     fn begin(&mut self, now: Duration, index: usize) {
         let block = self.stage.plan.blocks[index].clone();
         self.end_arrivals(now);
@@ -372,8 +397,16 @@ impl World {
             self.stage.library.add(adversary::encoding(&block, variant).into(), is_consistent)
         };
         let variants: Vec<_> = (0..block.variants()).map(make).collect();
+        if block.stream.is_some() {
+            self.write(now, index, block.size_bytes, Cut::Last);
+            self.writers.retain(|&other, writer| other != index || writer.is_open());
+        }
         let proposer = &mut self.machines[block.proposer];
         proposer.client.record(now, Event::PubStart { block: index });
+        if self.writers.contains_key(&index) {
+            let takes = cost::HAND_OVER.of(0) + cost::ENCODE.of(block.size_bytes);
+            return self.schedule(now + takes, Task::Publish(index, variants, Hint::default()));
+        }
         let node = proposer.call(&self.stage, now, self.ticker.post());
         let given = block.decoy().unwrap_or_else(|| variants[0].0.block());
         let prepared = node.map(|mut node| node.prepare(block.slot, &given));
@@ -396,7 +429,15 @@ impl World {
         let plan = self.stage.plan.clone();
         let planned = &plan.blocks[block];
         let proposer = &mut self.machines[planned.proposer];
-        let published = proposer.call(&self.stage, now, self.ticker.post()).and_then(|mut node| {
+        let node = proposer.call(&self.stage, now, self.ticker.post());
+        if node.as_ref().is_ok_and(|it| it.process.engine.swarm().live().is_cutting(planned.slot)) {
+            return self.schedule(now + TICK, Task::Publish(block, variants, hint));
+        }
+        let mut hint = hint;
+        let published = node.and_then(|mut node| {
+            if let Some(writer) = self.writers.remove(&block) {
+                hint = writer.seal(&mut node, planned.slot, &variants[0].0)?;
+            }
             node.publish(planned.slot, variants[0].0.clone(), hint.clone())?;
             node.process.await_dispersal(now, planned.slot, block, &self.stage);
             Ok(())

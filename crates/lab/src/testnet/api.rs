@@ -1,12 +1,15 @@
 //! A client of one node's HTTP API. It uses only what the API documents, as any client would.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
+use futures_util::{Stream, StreamExt};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::{Frame, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::client::legacy::Client;
@@ -27,10 +30,12 @@ const READ_BYTES: usize = 256 << 10;
 
 const EPOCHS: &str = "/v1/epochs";
 
+type Body = UnsyncBoxBody<Bytes, Infallible>;
+
 /// One node's API.
 #[derive(Debug)]
 pub struct Api {
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<HttpConnector, Body>,
     address: SocketAddr,
     authorization: String,
 }
@@ -57,6 +62,10 @@ impl Api {
     }
 
     async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Response<Incoming>> {
+        self.request(method, path, Full::new(body).boxed_unsync()).await
+    }
+
+    async fn request(&self, method: Method, path: &str, body: Body) -> Result<Response<Incoming>> {
         let content_type = if path == EPOCHS || path.ends_with("/proposer") {
             "application/json"
         } else {
@@ -67,7 +76,7 @@ impl Api {
             .uri(format!("http://{}{path}", self.address))
             .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, content_type)
-            .body(Full::new(body))?;
+            .body(body)?;
         Ok(self.client.request(request).await?)
     }
 
@@ -90,6 +99,19 @@ impl Api {
         let timeout_ms = timeout.as_millis();
         let path = format!("/v1/slots/{slot}/block?wait=dispersed&timeout_ms={timeout_ms}");
         Ok(json::<Published>(self.call(Method::POST, &path, bytes).await?).await?.root)
+    }
+
+    /// The same for a block whose bytes come in these parts.
+    pub async fn stream(
+        &self,
+        slot: u64,
+        parts: impl Stream<Item = Bytes> + Send + 'static,
+        timeout: Duration,
+    ) -> Result<Root> {
+        let timeout_ms = timeout.as_millis();
+        let path = format!("/v1/slots/{slot}/stream?wait=dispersed&timeout_ms={timeout_ms}");
+        let body = StreamBody::new(parts.map(|part| Ok(Frame::data(part)))).boxed_unsync();
+        Ok(json::<Published>(self.request(Method::POST, &path, body).await?).await?.root)
     }
 
     /// Publishes a block, and returns as soon as it is signed.

@@ -35,6 +35,7 @@ mod publisher;
 mod roll;
 mod sequence;
 mod setup;
+mod streaming;
 pub mod validator;
 mod window;
 pub mod wiring;

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use super::harness::{Harness, locked};
 use super::node::Node;
 use super::publication::Variant;
+use super::streaming::Streaming;
 use super::window::window_end;
 use crate::history::Event;
 use crate::plan::{Action, Conduct, Slots};
@@ -22,7 +23,7 @@ use crate::plan::{Action, Conduct, Slots};
 /// How long before its publish a block is made.
 const PREPARE_AHEAD: Duration = Duration::from_millis(1500);
 /// How long a publish call waits for its block to be dispersed.
-const DISPERSE_WITHIN: Duration = Duration::from_secs(12);
+pub const DISPERSE_WITHIN: Duration = Duration::from_secs(12);
 /// How often to look whether a block's line of progress is due.
 const PROGRESS_POLL: Duration = Duration::from_millis(100);
 
@@ -32,7 +33,7 @@ impl Harness {
         let plan = &self.setup.plan;
         let planned = &plan.blocks[block];
         let publication = &self.publications[block];
-        self.clock.until(planned.at.saturating_sub(PREPARE_AHEAD)).await;
+        self.clock.until(planned.begins_at().saturating_sub(PREPARE_AHEAD)).await;
         let mut held = Vec::new();
         for variant in 0..planned.variants() {
             held.push(publication.expected(planned, variant).await);
@@ -40,11 +41,12 @@ impl Harness {
         let root = publication.variants(planned).await[0].commitment.root();
         let (honest, given) = (plan.honest(), planned.decoy().unwrap_or(held[0].bytes.clone()));
 
+        let stream = self.clone().begin_stream(block, given.clone()).await?;
         self.clock.until(planned.at).await;
         self.open_window(block, self.counts_at(block, planned.at)?);
         let publish = async {
             let Some(proposer) = self.node(planned.proposer) else { return Ok(()) };
-            self.publish(proposer, block, given).await
+            self.publish(proposer, block, given, stream).await
         };
         let deliver = async {
             // The publish call goes first.
@@ -66,7 +68,13 @@ impl Harness {
         published.and(counted)
     }
 
-    async fn publish(self: &Arc<Self>, node: &Node, block: usize, bytes: Bytes) -> Result<()> {
+    async fn publish(
+        self: &Arc<Self>,
+        node: &Node,
+        block: usize,
+        bytes: Bytes,
+        stream: Option<Streaming>,
+    ) -> Result<()> {
         let planned = &self.setup.plan.blocks[block];
         let variants = self.publications[block].variants(planned).await;
         self.record(node.index, Event::PubStart { block });
@@ -82,7 +90,12 @@ impl Harness {
             if plan.node.slots != Slots::Clock && !node.condition.borrow().lagging {
                 node.api.begin_slot(plan, plan.slot_at(planned.at)).await?;
             }
-            node.api.publish(planned.slot, bytes, self.clock.real(DISPERSE_WITHIN)).await
+            match stream {
+                Some(stream) => stream.finish().await,
+                None => {
+                    node.api.publish(planned.slot, bytes, self.clock.real(DISPERSE_WITHIN)).await
+                }
+            }
         };
         let done = call.await.and_then(|root| {
             let right = root == variants[0].commitment.root() || !planned.conduct.is_honest();

@@ -1,7 +1,7 @@
 //! The blobs of the live slots whose headers this node has checked.
 //!
-//! A slot has room for one recipe from each proposer, and a sole proposer for one largest block of items. So a
-//! proposer can fill only its own. A proposer that signs more harms only itself: nodes then hold different ones, and fall
+//! A slot has room for one recipe from each proposer, and a sole proposer for one largest block of items and one of
+//! [slices](super::slices). So a proposer can fill only its own. One that signs more harms only itself: nodes then hold different ones, and fall
 //! back on the block's chunks. Only [near](Membership::is_near) slots have any, which bounds the total
 //! however many rounds a height has.
 
@@ -26,7 +26,18 @@ pub(crate) struct BlobRecord {
     pub header: Arc<BlobHeader>,
     /// It shares the blocks' aliases.
     pub alias: Alias,
-    seen_at: Time,
+    pub seen_at: Time,
+}
+
+impl BlobRecord {
+    /// True if it was first seen within a second.
+    pub(super) fn is_recent(&self, now: Time) -> bool {
+        now - self.seen_at < Duration::from_secs(1)
+    }
+
+    pub fn is_slice(&self) -> bool {
+        self.header.content().slice().is_some()
+    }
 }
 
 pub(super) type Blobs = BTreeMap<BlockId, BlobRecord>;
@@ -36,14 +47,14 @@ impl Catalog {
         self.blobs.get(&id)
     }
 
-    fn blobs_of(&self, slot: Slot) -> impl Iterator<Item = &BlobRecord> {
+    pub(super) fn blobs_of(&self, slot: Slot) -> impl Iterator<Item = &BlobRecord> {
         self.blobs.range(BlockId::in_slots(slot..=slot)).map(|(_, record)| record)
     }
 
     /// The recipe that this block's or blob's proposer has sent for its slot.
     pub fn recipe_of(&self, id: BlockId) -> Option<&BlobHeader> {
         let mut headers = self.blobs.range(id.same_turn()).map(|(_, record)| &*record.header);
-        headers.find(|header| *header.content() != Content::Items)
+        headers.find(|header| header.content().block().is_some())
     }
 
     /// The length of the longest blob of items that a slot has room for.
@@ -65,14 +76,17 @@ impl Catalog {
         let bytes = header.commitment().layout().block_bytes();
         let (is_early, has_room) = match header.content() {
             Content::Items => {
-                let recent =
-                    self.blobs_of(slot).filter(|b| now - b.seen_at < Duration::from_secs(1));
+                let recent = self.blobs_of(slot).filter(|it| it.is_recent(now) && !it.is_slice());
                 (
                     (slot > members.slot() && !members.is_open_to_items(slot))
                         || recent.count() >= MAX_BLOBS_PER_S,
                     bytes < self.room_for_items(slot),
                 )
             }
+            Content::Slice(slice) => (
+                slot > *members.live_slots().end() || self.has_had_slices_too_fast(now, header),
+                self.has_room_for_slice(header, *slice),
+            ),
             Content::Recipe { block, .. } => (
                 slot > *members.live_slots().end(),
                 bytes < block.commitment.layout().block_bytes()

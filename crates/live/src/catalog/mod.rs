@@ -13,6 +13,7 @@ mod blobs;
 mod checks;
 mod evidence;
 mod sightings;
+mod slices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;

@@ -24,6 +24,9 @@ const USUAL_COST: f64 = 1.25;
 const AT_ONCE: f64 = CAP_IN_BLOCKS - WORST_COST;
 /// What it brings when it is confirmed. The rest is for the recipe, and for nodes that missed it.
 const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
+/// This share of a stream's bytes counts as confirmed from the start, which pays for their slices at once.
+/// They are sure to be in the block, and a client waits for them.
+const STREAM_TRUST: f64 = 0.66;
 /// The accounts of so many slots are kept, which without rounds is all that are retained. Old ones are only reported.
 const MAX_SLOTS: usize = 1 << 15;
 
@@ -54,6 +57,8 @@ struct Budget {
     allowance: Allowance,
     item_bytes: f64,
     confirmed_bytes: f64,
+    /// The part of `item_bytes` that is of a stream.
+    streamed_bytes: f64,
     /// What the blobs that have begun are expected to cost.
     promised: f64,
     /// What the overhead's bucket had gained when the first item came.
@@ -62,7 +67,8 @@ struct Budget {
 
 impl Budget {
     fn earned(&self) -> f64 {
-        AT_ONCE * self.item_bytes + WHEN_CONFIRMED * self.confirmed_bytes
+        let trusted_bytes = self.confirmed_bytes.max(STREAM_TRUST * self.streamed_bytes);
+        AT_ONCE * self.item_bytes + WHEN_CONFIRMED * trusted_bytes
     }
 
     fn used(&self) -> f64 {
@@ -122,10 +128,18 @@ impl Egress {
             allowance: Allowance::once(),
             item_bytes: 0.0,
             confirmed_bytes: 0.0,
+            streamed_bytes: 0.0,
             promised: 0.0,
             gained_before: self.overhead.gained(now),
         });
         budget.item_bytes += item_bytes as f64;
+        self.review_items(now);
+    }
+
+    /// The same for more bytes of a stream.
+    pub fn on_streamed(&mut self, now: Time, slot: Slot, bytes: u64, ends_at: Time) {
+        self.on_items(now, slot, bytes, ends_at);
+        self.budget(slot).into_iter().for_each(|budget| budget.streamed_bytes += bytes as f64);
         self.review_items(now);
     }
 

@@ -10,6 +10,7 @@
 
 mod finds;
 mod grant;
+mod slices;
 mod uplink;
 mod upstream;
 
@@ -50,6 +51,8 @@ pub(crate) enum Reason {
     /// It was announced in a live slot, and has not been reported late.
     Live,
     Ordered,
+    /// It is a slice, which nobody waits for.
+    Slice,
 }
 
 /// A block that is being gathered or rebuilt.
@@ -82,6 +85,7 @@ pub(crate) struct Follower {
     /// The live blocks that no upstream is asked for any more, and when each is reported late.
     dropped: Vec<(BlockId, Time)>,
     finds: Finds,
+    slices: slices::Slices,
     /// True if a piece has come since the last housekeeping.
     is_busy: bool,
     /// The most that all upstreams together may be granted.
@@ -149,6 +153,7 @@ impl Follower {
             arrivals: Vec::new(),
             dropped: Vec::new(),
             finds: Finds::new(),
+            slices: Default::default(),
             is_busy: false,
             ceiling: config.max_down,
             uplink: Uplink::new(config.max_up),
@@ -308,6 +313,7 @@ impl Follower {
         let (before, at) = std::mem::replace(&mut self.served, (total, now));
         self.review_uplink(now, total - before, now - at);
         self.share_ceiling();
+        self.tend_slices(now);
         self.give_up_stalled(cx, now - at, is_ordered);
         let has_resumed = |id: BlockId| self.arrivals.iter().any(|it| it.id.root == id.root);
         for (id, _) in self.dropped.extract_if(.., |&mut (id, at)| now > at && !has_resumed(id)) {

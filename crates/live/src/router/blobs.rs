@@ -36,13 +36,13 @@ impl Live {
     }
 
     /// Lets waiting items go for the slots that may be signed. Call it after each tick and each
-    /// [`Input::Waiting`](crate::Input::Waiting).
+    /// [`Input::Waiting`](crate::Input::Waiting) or [`Input::Written`](crate::Input::Written).
     ///
     /// Items begin their cap only once their slot may be signed, or it could keep the node from the
     /// links that it needs for that.
     pub fn release_items(&mut self, now: Time, may_sign: impl Fn(&Membership, Slot) -> bool) {
         self.cx.now = now;
-        let slots = self.ahead.slots().chain(self.ahead.held());
+        let slots = self.ahead.slots().chain(self.ahead.held()).chain(self.streams.slots());
         self.signable = slots.filter(|&slot| may_sign(&self.peers.members, slot)).collect();
         let is_free =
             |&slot: &Slot| self.may_send_ahead(slot, 0).is_ok() && self.signable.contains(&slot);
@@ -56,6 +56,7 @@ impl Live {
             self.ask_for_blobs();
             self.wake();
         }
+        self.ask_for_slices();
     }
 
     /// A slot has room for the blob that it can afford, unless another slot's block would suffer.
@@ -71,7 +72,7 @@ impl Live {
     }
 
     pub(super) fn on_ahead(&mut self, slot: Slot, blob: Arc<Encoded>, item_bytes: u64) {
-        let (now, bytes) = (self.cx.now, blob.commitment().layout().block_bytes());
+        let bytes = blob.commitment().layout().block_bytes();
         if self.may_send_ahead(slot, 0).is_err()
             || !self.signable.contains(&slot)
             || bytes >= self.catalog.room_for_items(slot)
@@ -80,10 +81,15 @@ impl Live {
             return self.cx.count_drop(Dropped::ExtraBlob);
         }
         self.wake();
-        let Some(id) = self.seed_blob(slot, blob, None) else {
-            return;
-        };
-        let epoch = self.peers.members.epoch_of(slot).expect("a proposer has an epoch");
+        if let Some(id) = self.seed_blob(slot, blob, None) {
+            self.seek_confirmation(id, bytes, item_bytes);
+        }
+    }
+
+    /// Asks a few validators to say when they have a blob of so many `bytes`, which unpacks to `item_bytes`.
+    pub(super) fn seek_confirmation(&mut self, id: BlockId, bytes: u64, item_bytes: u64) {
+        let now = self.cx.now;
+        let epoch = self.peers.members.epoch_of(id.slot).expect("a proposer has an epoch");
         let contacts = self.overlays.of(epoch).contacts();
         let sample = (0..contacts.lane_count()).flat_map(|lane| contacts.sample(now, lane));
         let sample = sample.filter(|&peer| self.peers.links.is_live(peer));
@@ -91,6 +97,9 @@ impl Live {
         for peer in self.ahead.on_sent(&mut self.cx, id, (item_bytes, take), sample) {
             self.transfers.announce(&mut self.cx, peer, id);
             self.cx.send(peer, Message::Query(id));
+        }
+        if epoch.roster().validators().len() == 1 {
+            self.ahead.confirm(&mut self.cx, id);
         }
     }
 
@@ -160,23 +169,35 @@ impl Live {
         Ok(self.open_blob(&self.catalog.verify_blob(header)?, None))
     }
 
-    fn open_blob(&mut self, header: &Checked<Arc<BlobHeader>>, own: Option<Arc<Encoded>>) -> Alias {
+    pub(super) fn open_blob(
+        &mut self,
+        header: &Checked<Arc<BlobHeader>>,
+        own: Option<Arc<Encoded>>,
+    ) -> Alias {
         let alias = self.catalog.add_blob(&mut self.cx, header);
         let block = match header.content() {
-            Content::Items => None,
+            Content::Items | Content::Slice(_) => None,
             Content::Recipe { block, .. } => self.catalog.get(block.id()).map(|block| block.alias),
         };
         let is_own = header.proposer() == self.peers.members.key();
         self.egress.on_blob(alias, header.id().slot, block, is_own);
         self.cx.records.on_blob(self.cx.now, header);
         let record = self.catalog.blob(header.id()).expect("it has just been added");
-        self.transfers.open_blob(&mut self.cx, record, own, env!(self));
-        self.transfers.tie_to_block(header);
+        if !self.is_follower() {
+            self.transfers.open_blob(&mut self.cx, record, own, env!(self));
+            self.transfers.tie_to_block(header);
+        }
+        if header.content().slice().is_some() {
+            self.announce_slice(header, alias);
+        }
         alias
     }
 
     /// k chunks of a blob have been decoded. An inconsistent blob is simply of no use.
-    pub(super) fn on_blob_rebuilt(&mut self, header: &BlobHeader, verdict: &Verdict) {
+    pub(super) fn on_blob_rebuilt(&mut self, header: &Arc<BlobHeader>, verdict: &Verdict) {
+        if self.is_follower() {
+            self.follower.keep_slice(self.cx.now, header.id(), verdict);
+        }
         let cx = &mut self.cx;
         self.transfers.on_verdict(cx, header.id(), verdict, env!(self));
         let bytes = match verdict {
@@ -185,6 +206,7 @@ impl Live {
         };
         let output = match header.content() {
             Content::Items => bytes.map(|bytes| Output::Items(header.id(), bytes)),
+            Content::Slice(_) => bytes.map(|bytes| Output::Slice(header.clone(), bytes)),
             Content::Recipe { block, .. } => {
                 let is_wanted = self.transfers.on_recipe(cx.now, block.id(), bytes.is_some());
                 bytes.filter(|_| is_wanted).map(|bytes| Output::Recipe(Box::new(*block), bytes))
@@ -201,7 +223,7 @@ impl Live {
         match block.filter(|block| block.commitment().root() == id.root) {
             Some(_)
                 if self.catalog.get(id).is_none_or(|record| record.stage == Stage::HasVerdict) => {}
-            Some(block) => self.on_verdict(id, &Verdict::Available(block)),
+            Some(block) => self.on_rebuilt(id, &Verdict::Available(block)),
             None => self.transfers.on_drafted(&mut self.cx, id, None, env!(self)),
         }
     }

@@ -18,6 +18,7 @@ impl Live {
         }
         self.prune_blobs();
         self.ahead.prune(self.peers.members.live_slots());
+        self.streams.retain(|slot| self.peers.members.is_time_for(slot));
         self.egress.prune_items(self.peers.members.oldest_slot());
         self.transfers.on_slot(now, env!(self));
         self.on_schedule_changed();

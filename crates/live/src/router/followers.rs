@@ -4,6 +4,7 @@
 //! of its connection, since every byte must be paid for.
 
 use super::Live;
+use super::streams::SliceSources;
 use crate::egress::Pace;
 use crate::seam::Report;
 use crate::serving::Source;
@@ -51,6 +52,11 @@ impl Live {
 
     fn on_follower_message(&mut self, id: FollowerId, message: Message) {
         match message {
+            Message::Follow(blob, stripe) if self.catalog.blob(blob).is_some() => {
+                if let Some(slice) = self.catalog.blob(blob).filter(|blob| blob.is_slice()) {
+                    self.serving.on_follow_slice(&mut self.cx, id, slice, stripe);
+                }
+            }
             Message::Follow(block, stripe) => {
                 // The block's record may have gone since it was announced. The root can still be served.
                 let Some(record) = self.catalog.get(block) else { return self.offer_to(id, block) };
@@ -109,7 +115,14 @@ impl Live {
             let twin = twin.and_then(|it| self.catalog.id_of(it)).filter(|it| it.root == id.root);
             self.catalog.get(twin.unwrap_or(id))
         };
+        let (transfers, follower) = (&self.transfers, &self.follower);
+        let slices =
+            SliceSources { transfers, follower, streams: &self.streams, ahead: &self.ahead };
         let source = |seat: FollowerId, id: BlockId| {
+            if let Some(blob) = self.catalog.blob(id) {
+                let is_own = blob.header.proposer() == self.peers.members.key();
+                return slices.of(id, is_own.then(|| egress.room_for_items(id.slot)));
+            }
             let Some(record) = payer(id) else { return Source::Nothing };
             let id = record.id();
             // While a proposer's cap lasts, followers get only what validators have left of it.

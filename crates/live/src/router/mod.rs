@@ -11,6 +11,7 @@
 //! | [`chain`] | slots, proposers and validator sets |
 //! | [`publishing`] | this node's own blocks, and the cap on their upload |
 //! | [`certifying`] | requests for certificates, and their shares |
+//! | [`streams`] | slices, at their proposer and at followers |
 //! | [`verdicts`] | the codec's results |
 //! | [`signals`] | what one part tells another |
 //! | [`timers`] | the timers, and the choice of the next packet |
@@ -41,6 +42,7 @@ use crate::seam::{Report, Standing};
 use crate::serving::Serving;
 use crate::signal::Signal;
 use crate::stock::Stock;
+use crate::streams::Streams;
 use crate::transfers::Transfers;
 use crate::watchers::Watchers;
 use crate::{
@@ -69,7 +71,8 @@ pub struct Live {
     dispersal: Dispersal,
     certificates: Certificates,
     ahead: Ahead,
-    /// The slots with items for which signing has last agreed that blobs may be signed.
+    streams: Streams,
+    /// The slots with items or a stream for which signing has last agreed that blobs may be signed.
     signable: Vec<Slot>,
     hint: Option<blobs::Hint>,
     fetches: Fetches,
@@ -114,6 +117,7 @@ mod report;
 mod requests;
 mod roots;
 mod signals;
+mod streams;
 mod timers;
 mod upstreams;
 mod verdicts;
@@ -153,6 +157,7 @@ impl Live {
             dispersal: Dispersal::default(),
             certificates: Certificates::new(),
             ahead: Ahead::new(config.slot_duration),
+            streams: Streams::new(tuning.streams),
             signable: Vec::new(),
             hint: None,
             fetches: Fetches::new(),
@@ -234,6 +239,8 @@ impl Live {
             }
             Input::Waiting { slot, item_bytes } => self.on_waiting(slot, item_bytes),
             Input::Ahead { slot, blob, item_bytes } => self.on_ahead(slot, blob, item_bytes),
+            Input::Written { slot, bytes, cut } => self.on_written(slot, bytes, cut),
+            Input::Slice(slot, slice, blob) => self.on_cut(slot, slice, blob),
             Input::Kept(blob) => self.transfers.on_kept(cx, blob),
             Input::Drafted(block, need) => self.transfers.on_drafted(cx, block, need, env!(self)),
             Input::Assembled(id, block) => self.on_assembled(id, block),

@@ -59,7 +59,8 @@ impl Live {
         let hint = self.hint.take().filter(|hint| (hint.slot, hint.root) == (slot, id.root));
         let unused_bytes = hint.as_ref().map_or(0, |hint| hint.unused_bytes);
         // Items that never left are either in the block or unused, and have paid for others.
-        let capped_bytes = (block_bytes + unused_bytes).max(self.ahead.taken_bytes(slot));
+        let taken_bytes = self.ahead.taken_bytes(slot) + self.streams.on_publish(slot);
+        let capped_bytes = (block_bytes + unused_bytes).max(taken_bytes);
         self.egress.open_allowance(record.alias, capped_bytes, cx.now);
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         if !is_known {

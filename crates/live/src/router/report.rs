@@ -107,7 +107,7 @@ impl Live {
             Err(AheadError::SeveralProposers(slot))
         } else if !self.peers.members.is_open_to_items(slot) {
             Err(AheadError::WrongTime { slot, current })
-        } else if self.catalog.signed_here(slot).is_some() {
+        } else if self.catalog.signed_here(slot).is_some() || self.streams.has(slot) {
             Err(AheadError::Published(slot))
         } else if self.ahead.taken_bytes(slot).saturating_add(item_bytes) > max {
             Err(AheadError::TooMuch { max })

@@ -98,11 +98,13 @@ impl Live {
         self.retry_announcements();
         self.route();
         self.ask_for_blobs();
+        self.ask_for_slices();
         let is_overdue = |root| self.fetches.is_overdue(now, root);
         self.transfers.review_overdue(&mut self.cx, is_overdue, env!(self));
         let is_busy =
             self.transfers.tick(&mut self.cx, |root| self.fetches.is_requested(root), env!(self))
-                || self.ahead.is_waiting();
+                || self.ahead.is_waiting()
+                || self.streams.is_waiting();
         let is_busy = is_busy || is_flowing || self.announcements.held().next().is_some();
         let is_busy = self.certifying(Certificates::tick) || is_busy;
         self.timers.tick_at = if is_busy { now + TICK } else { Time::NEVER };

@@ -38,6 +38,9 @@ impl Live {
             match message {
                 _ if !self.follower.upstreams[from.index()].is_connected() => return,
                 Message::Announce(alias, header) => self.on_upstream_header(from, alias, *header),
+                Message::AnnounceBlob(alias, header) if header.content().slice().is_some() => {
+                    self.on_upstream_slice(from, alias, header)
+                }
                 Message::AnnounceRoot(alias, root) => {
                     let held =
                         self.follower.held(root).map(|it| Label::of_root(it.commitment(), None));

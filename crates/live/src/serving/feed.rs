@@ -8,6 +8,7 @@ use bytes::Bytes;
 use swell_codec::Commitment;
 
 use crate::catalog::Record;
+use crate::label::Label;
 use crate::signal::Alias;
 use crate::transfers::Verified;
 use crate::wire::{PieceId, Stripe};
@@ -45,14 +46,18 @@ pub(super) struct Feed {
 
 impl Feed {
     pub fn new(record: &Record, is_live: bool, stripe: Stripe) -> Self {
-        let commitment = record.label.commitment();
+        Self::of(record.named(), is_live, stripe)
+    }
+
+    pub fn of((label, alias): (Label, Alias), is_live: bool, stripe: Stripe) -> Self {
+        let commitment = label.commitment();
         let layout = commitment.layout();
         let mut first = IndexSet::EMPTY;
         for group in (0..layout.groups()).filter(|&group| stripe.has(group)) {
             first.insert_run(layout.chunks_of(group));
         }
         let rest = IndexSet::from(0..layout.n()).difference(&first);
-        let (id, alias, proofs) = (record.id(), record.alias, IndexSet::EMPTY);
+        let (id, proofs) = (label.id(), IndexSet::EMPTY);
         Self { id, alias, commitment, is_live, first, rest, proofs, sent: 0, is_resumed: false }
     }
 

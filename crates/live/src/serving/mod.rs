@@ -16,8 +16,9 @@ use self::feed::Feed;
 pub(crate) use self::feed::Source;
 use crate::bucket::Bucket;
 use crate::capacity::Intake;
-use crate::catalog::Record;
+use crate::catalog::{BlobRecord, Record};
 use crate::cx::Cx;
+use crate::label::Label;
 use crate::links::{Link, Requests};
 use crate::seam::Report;
 use crate::signal::{Alias, Shipment};
@@ -263,6 +264,22 @@ impl Serving {
             feed.resume(&earlier);
         }
         feeds.insert(position, feed);
+    }
+
+    pub fn on_follow_slice(
+        &mut self,
+        cx: &mut Cx,
+        id: FollowerId,
+        slice: &BlobRecord,
+        stripe: Stripe,
+    ) {
+        let Some(Seat { feeds, .. }) = self.seat(id) else { return };
+        if feeds.len() >= MAX_FEEDS {
+            cx.count_drop(Dropped::Request);
+        } else if feeds.iter().all(|feed| feed.id != slice.header.id()) {
+            let feed = Feed::of((Label::Blob(slice.header.clone()), slice.alias), true, stripe);
+            feeds.insert(feeds.partition_point(|feed| feed.is_live), feed);
+        }
     }
 
     pub fn on_stop(&mut self, id: FollowerId, root: Root) {

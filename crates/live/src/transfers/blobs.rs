@@ -141,6 +141,11 @@ impl Transfers {
         }
     }
 
+    /// The chunks of a blob that are in memory.
+    pub fn blob(&self, id: BlockId) -> Option<&super::Verified> {
+        self.memory.get(id).map(Transfer::held)
+    }
+
     pub fn on_kept(&mut self, cx: &mut Cx, id: BlockId) {
         if let Some(transfer) = self.memory.get_mut(id) {
             transfer.on_kept(cx);
@@ -179,7 +184,10 @@ impl Transfers {
     pub fn is_other_block_arriving(&self, now: Time, slot: Slot) -> bool {
         self.memory.iter().any(|other| {
             let is_fresh = other.tier() == Tier::Live && other.age(now) < DEADLINE;
-            other.id().slot != slot && is_fresh && other.inflow().rate > 0.0
+            other.id().slot != slot
+                && !other.label().is_slice()
+                && is_fresh
+                && other.inflow().rate > 0.0
         })
     }
 

@@ -136,7 +136,7 @@ impl Transfer {
 
     pub fn tier(&self) -> Tier {
         match &self.live {
-            _ if self.label.is_items() => Tier::Items,
+            _ if self.label.is_items() && !self.label.is_slice() => Tier::Items,
             Some(live) if live.is_contested => Tier::Contested,
             Some(_) => Tier::Live,
             None => Tier::Old,

@@ -8,7 +8,7 @@ use std::sync::{Arc, PoisonError};
 
 use rayon::ThreadPool;
 use swell_protocol::{AheadError, Config, Slot};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, watch};
 
 use super::Driver;
 use super::crew::Crew;
@@ -47,6 +47,10 @@ impl Locked<'_> {
 pub struct Items {
     pub planner: Planner<Draft>,
     pub stock: Arc<SharedStock>,
+    /// Whether this node compresses its slices.
+    pub compresses: bool,
+    /// Wakes the readers and writers of streams. Its value is the planner's count of changes.
+    pub changes: watch::Sender<u64>,
     /// The planner gives it one job at a time.
     crew: Arc<Crew>,
     coding: Arc<ThreadPool>,
@@ -61,9 +65,10 @@ impl Items {
         mailer: Mailer,
     ) -> io::Result<Self> {
         let planner = Planner::new(config).with_room(stock.room_ahead());
+        let (compresses, changes) = (stock.compresses(), watch::Sender::default());
         let stock = SharedStock { usage: stock.usage().into(), stock: stock.into() };
         let crew = Arc::new(Crew::new("items", 1, 5, usize::MAX)?);
-        Ok(Self { planner, stock: Arc::new(stock), crew, coding, mailer })
+        Ok(Self { planner, stock: Arc::new(stock), compresses, changes, crew, coding, mailer })
     }
 
     fn start(&self, work: Work<Draft>) {
@@ -81,6 +86,7 @@ impl Items {
                     }
                 });
             }
+            Work::Stream(work) => self.coding.spawn_fifo(move || report(Done::Stream(work.run()))),
             // A client waits for these, so they get every thread.
             Work::Draft(..) | Work::Refill(..) => {
                 self.crew.spawn(move || {
@@ -110,6 +116,7 @@ impl Driver {
         while let Some(work) = self.items.planner.poll(self.engine.swarm()) {
             self.items.start(work);
         }
+        self.wake_readers();
     }
 
     fn finish_work(&mut self, done: Done<Draft>) {

@@ -14,6 +14,7 @@ mod pipeline;
 mod prepare;
 pub mod sets;
 mod snapshot;
+pub mod streams;
 mod workers;
 
 use std::sync::Arc;
@@ -189,6 +190,7 @@ impl Driver {
             self.follow_clock(slot);
         }
         self.tend_sets();
+        self.expire_streams();
         self.next_chores = self.now.real + pause;
         self.prepare();
     }
@@ -328,7 +330,7 @@ impl Host for Driver {
 
 impl Driver {
     fn obey_live(&mut self, output: live::Output) {
-        use live::Output::{Close, Dial, Items, Mend, Pack, Rebuild, Recipe, Remember};
+        use live::Output::{Close, Cut, Dial, Items, Mend, Pack, Rebuild, Recipe, Remember, Slice};
         match output {
             Dial(peer) => {
                 self.addresses.dial(self.engine.swarm().slot(), peer, &mut self.transport)
@@ -341,7 +343,7 @@ impl Driver {
                 let live = self.engine.swarm().live();
                 self.workers.rebuild(block, commitment, pieces, |id| live.is_rebuilding(id));
             }
-            Pack(..) | Items(..) | Recipe(..) | Mend(..) => self.start_work(),
+            Pack(..) | Items(..) | Recipe(..) | Mend(..) | Cut(..) | Slice(..) => self.start_work(),
             live::Output::Bls(job) => self.workers.run_bls(*job),
             live::Output::Certificate(threshold, certificate) => {
                 self.clients.gathered.answer(&(certificate.header().id(), threshold), &certificate);
@@ -428,6 +430,7 @@ impl Driver {
         if self.lacks_set(slot) {
             return Err(PublishError::CatchingUp);
         }
+        self.items.planner.streams.outbound.admits(slot, root)?;
         turn::may_publish(self, slot, bytes, root)?;
         self.items.planner.on_publishing(slot);
         Ok(())

@@ -66,7 +66,7 @@ impl Driver {
         }
     }
 
-    /// The next block cannot wait for its header if it is this node's own, or may come from items.
+    /// The next block cannot wait for its header if it is this node's own, or may come from items or slices.
     /// It is taken to be like the last, or else the largest that could be on time.
     fn expect_next(&mut self) {
         let next = self.swarm().calendar().after(self.swarm().slot(), 1);
@@ -74,7 +74,9 @@ impl Driver {
             self.swarm().may_publish(self.swarm().now(), next, 0, None).is_ok(),
             self.items.stock.usage(),
         );
-        if self.preparation.turn >= next || !(is_own || cache.known_bytes + cache.ahead_bytes > 0) {
+        let has_parts = cache.known_bytes + cache.ahead_bytes > 0
+            || !self.items.planner.streams.inbound.is_empty();
+        if self.preparation.turn >= next || !(is_own || has_parts) {
             return;
         }
         let status = self.swarm().status();

@@ -76,7 +76,8 @@ impl From<Error> for Failure {
                 (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
             }
             Error::BadItems(BadItems::CutShort(_)) => return Self::bad_request(error),
-            Error::Refused(AlreadySigned(..))
+            Error::Refused(PublishError::LeftOpen(_)) => (StatusCode::REQUEST_TIMEOUT, "timeout"),
+            Error::Refused(AlreadySigned(..) | PublishError::Streamed(_))
             | Error::NotAhead(AheadError::Published(_))
             | Error::Guard(GuardError::AlreadySigned(..) | GuardError::MayHaveSigned(_)) => {
                 (StatusCode::CONFLICT, "already_signed")

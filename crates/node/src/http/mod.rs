@@ -22,6 +22,7 @@ mod range;
 mod routes;
 mod scrapes;
 mod slots;
+mod streams;
 mod tls;
 
 use std::io;
@@ -80,6 +81,7 @@ struct Shared {
 struct Quota {
     downloads: Arc<Budget>,
     event_streams: Arc<Semaphore>,
+    stream_readers: Arc<Semaphore>,
 }
 
 impl Shared {
@@ -98,8 +100,11 @@ impl FromRef<Shared> for Node {
 #[openapi(
     info(title = "Swell", description = "Gets each new block to every validator."),
     security(("token" = [])),
+    components(schemas(crate::StreamEnd, crate::Abandonment)),
     paths(
         routes::publish,
+        streams::write_stream,
+        streams::read_stream,
         routes::known,
         routes::ahead,
         routes::advance_slot,
@@ -249,6 +254,7 @@ impl Server {
         let quota = |_| Quota {
             downloads: Budget::new(&node, Shed::DownloadMemory),
             event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
+            stream_readers: Arc::new(Semaphore::new(streams::MAX_READERS)),
         };
         let shared = Shared {
             uploads: Budget::new(&node, Shed::UploadMemory),
@@ -277,6 +283,7 @@ fn router(tokens: Tokens) -> Router<Shared> {
         .route("/v1/slots/{slot}", post(routes::advance_slot))
         .route("/v1/slots/{slot}/block", post(routes::publish))
         .route("/v1/slots/{slot}/blocks", get(slots::slot_blocks))
+        .route("/v1/slots/{slot}/stream", post(streams::write_stream).get(streams::read_stream))
         .route("/v1/slots/{slot}/ahead", post(routes::ahead))
         .route("/v1/slots/{slot}/proposer", post(routes::set_proposer))
         .route("/v1/blocks", post(routes::supply))

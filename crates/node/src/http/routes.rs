@@ -23,7 +23,7 @@ use super::memory::{Hold, Turn};
 use super::model::{Custody, Problem, Proposer, ProvenChunk, Published, Supplied};
 use super::{Shared, range};
 use crate::items::Batch;
-use crate::{EpochFile, Error, Node, Outcome, Status, ValidatorSet};
+use crate::{EpochFile, Error, Node, Outcome, Publication, Status, ValidatorSet};
 
 /// Two slots.
 const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;
@@ -41,8 +41,8 @@ const LEAST_ITEMS_BYTES: u64 = 8 << 20;
 
 pub type Client = Extension<Arc<Connection>>;
 pub type Reply<T> = Result<T, Failure>;
-type InPath<T> = Result<Path<T>, PathRejection>;
-type InQuery<T> = Result<Query<T>, QueryRejection>;
+pub type InPath<T> = Result<Path<T>, PathRejection>;
+pub type InQuery<T> = Result<Query<T>, QueryRejection>;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -107,6 +107,16 @@ pub async fn publish(
     let (block, hold) = uploads.receive(body, client, max, Turn::First, too_large).await?;
     let publication = node.publish(slot, block).await?;
     drop(hold);
+    published(&node, slot, publication, query).await
+}
+
+/// The reply to a publish, once what it waits for has happened.
+pub async fn published(
+    node: &Node,
+    slot: u64,
+    publication: Publication,
+    query: Wait,
+) -> Reply<Json<Published>> {
     let (root, layout) = (publication.root(), publication.commitment.layout());
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_DISPERSAL_TIMEOUT_MS));
     let mut epoch = publication.epoch.clone();

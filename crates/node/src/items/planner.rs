@@ -7,7 +7,7 @@
 //! 3. others' items, for the nearest slot first.
 //!
 //! Each piece is short, so no proposer's items or recipe hold up another's block for long. Finishing
-//! a draft needs no cache, and waits for nothing.
+//! a draft needs no cache, and waits for nothing. Neither does the work of [`streams`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use swell_protocol::{
 };
 
 use super::Batch;
+use super::streams::{self, Streams, Taken};
 
 /// So many drafts are kept for each proposer of a slot, within the memory of so many of the longest blocks.
 /// The one farthest from the current slot makes way.
@@ -45,8 +46,10 @@ pub enum Work<D> {
     Draft(Box<Header>, Bytes),
     /// Fill a draft's holes with the items that have come since it was made.
     Refill(Box<Header>, D),
-    /// Fill them from these parity chunks, and check the root. This alone needs no cache.
+    /// Fill them from these parity chunks, and check the root. This needs no cache.
     Mend(Box<Header>, D, Pieces),
+    /// Work on a stream, which needs none either.
+    Stream(streams::Work),
 }
 
 /// What came of some [`Work`].
@@ -64,6 +67,8 @@ pub enum Done<D> {
     Drafted(BlockId, Option<(D, u32)>),
     /// The block, if the draft gave its root.
     Mended(BlockId, Option<Arc<Encoded>>),
+    /// What came of work on a stream.
+    Stream(streams::Done),
 }
 
 /// What the planner has counted.
@@ -82,6 +87,13 @@ pub struct Tally {
     pub false_recipes: u64,
     /// Drafts that made way for others.
     pub dropped_drafts: u64,
+}
+
+impl Tally {
+    fn count_draft(&mut self, gave_its_root: bool) {
+        self.assembled_blocks += u64::from(gave_its_root);
+        self.false_recipes += u64::from(!gave_its_root);
+    }
 }
 
 /// This node's items for one of its slots.
@@ -124,6 +136,8 @@ struct Assembly<D> {
 
 /// One node's plans. After each call, [`poll`](Self::poll) it until it gives nothing.
 pub struct Planner<D> {
+    /// The blocks that travel in slices.
+    pub streams: Streams,
     calendar: Calendar,
     max_block_bytes: u64,
     max_ahead_bytes: u64,
@@ -143,6 +157,7 @@ impl<D> Planner<D> {
     /// For a node with these settings.
     pub fn new(config: &Config) -> Self {
         Self {
+            streams: Streams::new(config),
             calendar: config.calendar(),
             max_block_bytes: config.max_block_bytes,
             max_ahead_bytes: config.max_block_bytes,
@@ -203,6 +218,9 @@ impl<D> Planner<D> {
 
     /// Takes note of any output of the engine. It may have an answer for the engine at once.
     pub fn on_output(&mut self, swarm: &Swarm, output: &Output) -> Option<Input> {
+        if let Taken::Yes(answer) = self.streams.on_output(swarm, output) {
+            return answer;
+        }
         match output {
             Output::Live(live::Output::Pack(slot, bytes)) => {
                 self.outgoing.get_mut(slot)?.pack_bytes = Some(*bytes)
@@ -255,8 +273,14 @@ impl<D> Planner<D> {
 
     /// Takes the result of some work, and gives what the engine must be told of it.
     pub fn on_done(&mut self, swarm: &Swarm, done: Done<D>) -> Option<Input> {
-        self.is_cache_in_use &= matches!(done, Done::Mended(..));
+        self.is_cache_in_use &= matches!(done, Done::Mended(..) | Done::Stream(_));
         match done {
+            Done::Stream(done) => {
+                if let streams::Done::Joined(_, block) = &done {
+                    self.tally.count_draft(block.is_some());
+                }
+                self.streams.on_done(swarm, done)
+            }
             Done::Queued(slot, item_bytes) => {
                 let own = self.outgoing.get_mut(&slot)?;
                 own.queued_bytes += item_bytes;
@@ -293,8 +317,7 @@ impl<D> Planner<D> {
             }
             Done::Mended(id, block) => {
                 self.assemblies.remove(&id);
-                self.tally.assembled_blocks += u64::from(block.is_some());
-                self.tally.false_recipes += u64::from(block.is_none());
+                self.tally.count_draft(block.is_some());
                 Some(Input::Live(live::Input::Assembled(id, block)))
             }
         }
@@ -304,6 +327,9 @@ impl<D> Planner<D> {
     pub fn poll(&mut self, swarm: &Swarm) -> Option<Work<D>> {
         let current = swarm.slot();
         self.expire(current);
+        if let Some(work) = self.streams.poll(swarm) {
+            return Some(Work::Stream(work));
+        }
         if let Some(mend) = self.assemblies.values_mut().find_map(Assembly::mend) {
             return Some(mend);
         }

@@ -34,6 +34,10 @@ pub struct Hint {
 }
 
 impl Hint {
+    pub(super) fn of(recipe: swell_protocol::Recipe) -> Self {
+        Self { recipe: Some(recipe), unused_bytes: 0 }
+    }
+
     /// What the engine must be told just before it publishes the block, if anything.
     pub fn into_input(self, slot: Slot, root: Root) -> Option<Input> {
         let Self { recipe, unused_bytes } = self;
@@ -64,6 +68,11 @@ impl Stock {
         let cache_bytes = settings.cache_bytes.try_into().unwrap_or(usize::MAX);
         let cache = Cache::new(Limits::new(cache_bytes, max_block_bytes), seed);
         Self { settings, cache, refused_blobs: 0 }
+    }
+
+    /// Whether this node compresses its blocks.
+    pub fn compresses(&self) -> bool {
+        self.settings.compress
     }
 
     /// The most that it takes for one slot, with the items' lengths.
@@ -103,6 +112,7 @@ impl Stock {
     /// Does what the planner has asked for.
     pub fn work(&mut self, work: Work<Draft>) -> Done<Draft> {
         match work {
+            Work::Stream(work) => Done::Stream(work.run()),
             Work::Queue(slot, batches) => Done::Queued(slot, self.queue(slot, &batches)),
             Work::Pack(slot, bytes) => {
                 let packed = self.cache.pack_ahead(slot, bytes);
@@ -173,7 +183,7 @@ fn drafted(header: &Header, draft: Option<Draft>) -> Done<Draft> {
     Done::Drafted(header.id(), draft.zip(need))
 }
 
-fn encode(blob: Bytes) -> Arc<Encoded> {
+pub(super) fn encode(blob: Bytes) -> Arc<Encoded> {
     Arc::new(swell_codec::encode(blob).expect("a blob is shorter than the longest block"))
 }
 

@@ -20,4 +20,5 @@ mod proposers;
 mod rig;
 mod sequence;
 mod signing;
+mod streams;
 mod unread;

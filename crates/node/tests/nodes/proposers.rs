@@ -63,3 +63,21 @@ async fn only_the_proposers_that_the_chain_has_named_may_publish() {
     let refused = nodes[3].publish(0, block(3, 100)).await;
     assert!(matches!(refused, Err(Error::Refused(PublishError::OutOfTurn(0)))));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streams_of_one_slot_are_read_by_their_proposers() {
+    let cluster = Cluster::new(3);
+    let nodes = start(&cluster, Turns::ByStake, "all").await;
+    let unnamed = nodes[2].read_stream(0, None).next().await;
+    assert!(matches!(unnamed, Err(Error::NotProposer(ProposerError::Several(0)))));
+    for (index, node) in nodes.iter().enumerate() {
+        let bytes = block(index as u8, 600_000);
+        let mut reader = nodes[2].read_stream(0, Some(key(index).public()));
+        let mut writer = node.open_stream(0).await.unwrap();
+        writer.write(&bytes).unwrap();
+        let root = writer.finish().await.unwrap().root();
+        assert_eq!(reader.next().await.unwrap(), StreamPart::Slice(bytes));
+        let end = StreamEnd::Available { root, block_bytes: 600_000 };
+        assert_eq!(reader.next().await.unwrap(), StreamPart::End(end));
+    }
+}

@@ -127,6 +127,17 @@ impl Swarm {
         }
     }
 
+    /// The root that this node is known to have signed for a slot.
+    pub fn signed(&self, slot: Slot) -> Option<Root> {
+        self.signer.signed(slot)
+    }
+
+    /// The accepted headers of a retained slot.
+    pub fn headers_of(&self, slot: Slot) -> impl Iterator<Item = Header> + use<> {
+        let blocks = self.keeper().blocks(None, Some(slot), usize::MAX, self.members());
+        blocks.into_iter().filter_map(|(header, _)| header)
+    }
+
     /// Checks whether this node would take items of this length to send ahead. They wait until it may sign.
     pub fn may_send_ahead(&self, slot: Slot, item_bytes: u64) -> Result<(), AheadError> {
         self.live.may_send_ahead(slot, item_bytes)?;

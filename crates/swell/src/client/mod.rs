@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use swell_node::http::model::Problem;
 use swell_node::{ConfigFile, Status, config};
 use ureq::http::{Response, StatusCode};
-use ureq::{Agent, Body};
+use ureq::{Agent, Body, SendBody};
 
 use self::endpoint::Endpoint;
 
@@ -95,6 +95,31 @@ impl Client {
 
     pub fn post(&self, path: &str, body: &[u8]) -> Result<Reply> {
         self.send(path, body, StatusCode::OK)
+    }
+
+    /// Posts what `body` gives, as it gives it. Nothing is read from it before the node has taken the request.
+    pub fn post_from(&self, path: &str, body: &mut dyn Read) -> Result<Reply> {
+        let patience = self.agent.config().timeouts().global;
+        let request = self.agent.post(self.api.url(path)).config().timeout_global(None);
+        let request =
+            request.timeout_await_100(Some(GRACE)).timeout_recv_response(patience).build();
+        let request =
+            request.header("Authorization", &self.authorization).header("Expect", "100-continue");
+        self.read(request.send(SendBody::from_reader(body)), StatusCode::OK)
+    }
+
+    /// Gets an answer that is read as it comes.
+    pub fn open(&self, path: &str) -> Result<impl Read + use<>> {
+        let request = self.agent.get(self.api.url(path)).config().timeout_global(None);
+        let request = request.timeout_recv_response(Some(GRACE)).build();
+        match request.header("Authorization", &self.authorization).call() {
+            Ok(response) if response.status() == StatusCode::OK => {
+                Ok(response.into_body().into_reader())
+            }
+            failed => {
+                Err(refusal(self.read(failed, StatusCode::OK)?.expect_err("it is no success")))
+            }
+        }
     }
 
     pub fn delete(&self, path: &str) -> Result<Reply> {

@@ -13,6 +13,7 @@ mod operating;
 mod remote;
 mod roster;
 mod sets;
+mod slices;
 #[path = "../../../node/tests/common/slow_motion.rs"]
 mod slow_motion;
 mod streams;

@@ -247,27 +247,32 @@ impl Field for Header {
     }
 }
 
-/// The fields of a block's header, and whether it is a recipe. If so, what the block's own header
-/// does not share with those follows.
+/// The fields of a block's header, and the kind of blob. For a recipe, what the block's own header
+/// does not share with those follows. For a slice, its place does.
 impl Field for BlobHeader {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&self.id().slot).put(&self.commitment());
         sink.put(&self.proposer()).put(&self.signature());
         match self.content() {
-            Content::Items => sink.put(&false),
+            Content::Items => sink.put(&0u8),
             Content::Recipe { block, parity } => {
-                sink.put(&true).put(&block.commitment).put(&block.signature).put(parity)
+                sink.put(&1u8).put(&block.commitment).put(&block.signature).put(parity)
             }
+            Content::Slice(slice) => sink.put(&2u8).put(&slice.offset).put(&slice.bytes),
         };
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Malformed> {
         let Header { slot, commitment, proposer, signature } = get(input)?;
-        let content = if get(input)? {
-            let block = Header { slot, commitment: get(input)?, proposer, signature: get(input)? };
-            Content::Recipe { block, parity: get(input)? }
-        } else {
-            Content::Items
+        let content = match u8::read(input)? {
+            0 => Content::Items,
+            1 => {
+                let (commitment, signature) = get(input)?;
+                let block = Header { slot, commitment, proposer, signature };
+                Content::Recipe { block, parity: get(input)? }
+            }
+            2 => Content::Slice(crate::Slice { offset: get(input)?, bytes: get(input)? }),
+            _ => return Err(Malformed),
         };
         Ok(Self::from_parts(slot, commitment, content, proposer, signature))
     }

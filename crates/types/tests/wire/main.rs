@@ -19,7 +19,7 @@ use swell_types::wire::{
 };
 use swell_types::{
     BlobHeader, BlockId, ChainId, Content, Epoch, Header, IndexSet, PublicKey, Receipt, Roster,
-    Schedule, SecretKey, Signature, StakeWeighted, Validator,
+    Schedule, SecretKey, Signature, Slice, StakeWeighted, Validator,
 };
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/vectors.json");
@@ -122,6 +122,10 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("Unsubscribe", saying(Message::Unsubscribe(u64::MAX))),
         ("Announce", saying(Message::Announce(9, Box::new(header)))),
         ("AnnounceBlob, of items", saying(blob(Content::Items))),
+        (
+            "AnnounceBlob, a slice",
+            saying(blob(Content::Slice(Slice { offset: 70_000, bytes: 9500 }))),
+        ),
         ("AnnounceBlob, a recipe", saying(blob(Content::Recipe { block: header, parity: 600 }))),
         ("Reserve", saying(Message::Reserve(block, true))),
         ("WantShare", saying(wire::Certify::WantShare { block, lane: true }.into())),

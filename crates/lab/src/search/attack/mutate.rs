@@ -167,6 +167,7 @@ impl Mutator<'_> {
             ]);
         }
         Misleads(Misleading {
+            slice: None,
             recipe: self.pick(Forgery::VARIANTS),
             items_to: self.pick(&[None, Some(1)]),
             recipe_to: self.pick(&[None, Some(1)]),

@@ -131,6 +131,7 @@ impl Rig {
                 Work::Draft(header, _) => ("draft", header.slot, drafted(&header)),
                 Work::Refill(header, _) => ("refill", header.slot, drafted(&header)),
                 Work::Mend(header, ..) => ("mend", header.slot, Done::Mended(header.id(), None)),
+                Work::Stream(work) => panic!("nothing is streamed here: {work:?}"),
             };
             assert!(name == "mend" || self.poll().is_none(), "the cache has one user at a time");
             let told = match self.done(done) {

@@ -1,0 +1,150 @@
+//! Where slices go: this node's own to the network, and anybody's to the driver and to followers.
+
+use std::sync::Arc;
+
+use swell_codec::Encoded;
+
+use super::Live;
+use crate::catalog::Refusal;
+use crate::follower::Reason;
+use crate::io::Cut;
+use crate::label::Label;
+use crate::serving::Source;
+use crate::signal::Alias;
+use crate::streams::Room;
+use crate::wire::Message;
+use crate::{BlobHeader, BlockId, Checked, Offence, Output, PeerId, Slice, Slot};
+
+/// A slice is not cut while the slowest downlinks need this long for those that are unconfirmed.
+const WINDOW_S: f64 = 0.6;
+/// While all streams together have had so many slices within a second, only last ones are cut. Each slice
+/// costs a few messages on every subscription, and links take 200 a second.
+const CROWDED: usize = 48;
+/// The pieces of any slice cost as much as a blob of this length is expected to.
+const LEAST_COST_BYTES: u64 = 20_000;
+
+/// This node's own streams.
+impl Live {
+    /// The length of the slices of a slot's stream that have gone.
+    pub fn streamed_bytes(&self, slot: Slot) -> u64 {
+        self.streams.sent_bytes(slot)
+    }
+
+    /// True while it waits for the answer to an [`Output::Cut`] of this slot.
+    pub fn is_cutting(&self, slot: Slot) -> bool {
+        self.streams.is_cutting(slot)
+    }
+
+    pub(super) fn on_written(&mut self, slot: Slot, bytes: u64, cut: Cut) {
+        // A block whose items have gone ahead would go twice. It ends with their recipe instead.
+        let has_items = self.ahead.taken_bytes(slot) > 0 || self.ahead.held().any(|it| it == slot);
+        if self.may_stream(slot) && !has_items && bytes <= self.config.max_block_bytes {
+            self.streams.on_written(self.cx.now, slot, bytes, cut);
+            self.wake();
+        }
+    }
+
+    fn may_stream(&self, slot: Slot) -> bool {
+        let members = &self.peers.members;
+        members.is_my_slot(slot)
+            && !members.has_several_proposers(slot)
+            && members.is_time_for(slot)
+            && self.catalog.signed_here(slot).is_none()
+    }
+
+    /// Pays each stream's account for what has been written, and asks for the slices that are due.
+    pub(super) fn ask_for_slices(&mut self) {
+        let now = self.cx.now;
+        for slot in Vec::from_iter(self.streams.slots()) {
+            let may_go = self.may_stream(slot) && self.signable.contains(&slot);
+            if may_go {
+                let unpaid = self.streams.take_unpaid(now, slot);
+                self.ahead.on_taken(now, slot, 0, now);
+                self.egress.on_streamed(now, slot, unpaid, self.peers.members.end_of(slot));
+            }
+            let room = if may_go { self.room_for_slice(slot) } else { Room::default() };
+            self.streams.review(&mut self.cx, slot, room);
+        }
+    }
+
+    fn room_for_slice(&self, slot: Slot) -> Room {
+        let now = self.cx.now;
+        let pace = self.overlays.of(self.peers.members.current_epoch()).contacts().cost().pace;
+        let affordable = self.egress.room_for_items(slot);
+        Room {
+            affordable: if affordable >= LEAST_COST_BYTES { affordable } else { 0 },
+            window: self.ahead.window(now, slot, (pace * WINDOW_S) as u64),
+            is_crowded: self.catalog.recent_slices(now) >= CROWDED,
+        }
+    }
+
+    pub(super) fn on_cut(&mut self, slot: Slot, slice: Slice, blob: Arc<Encoded>) {
+        let may_go = self.may_stream(slot) && self.signable.contains(&slot);
+        if self.streams.on_cut(self.cx.now, slot, slice, may_go) {
+            let header = Checked::sign_slice(&self.config, slot, blob.commitment(), slice);
+            let bytes = blob.commitment().layout().block_bytes();
+            // A process that has lost its disk may be sent a slice of its predecessor.
+            if self.catalog.blob(header.id()).is_none() {
+                self.egress.begin_items(slot, bytes.max(LEAST_COST_BYTES));
+                self.open_blob(&header, Some(blob.clone()));
+                self.seek_confirmation(header.id(), bytes, slice.bytes.into());
+                self.cx.output(Output::Slice(Arc::clone(&header), blob.block()));
+            }
+            self.wake();
+        }
+        self.ask_for_slices();
+    }
+}
+
+/// Slices between an upstream and its followers.
+impl Live {
+    pub(super) fn announce_slice(&mut self, header: &Arc<BlobHeader>, alias: Alias) {
+        for id in Vec::from_iter(self.serving.ids()) {
+            let message = Message::AnnounceBlob(alias, header.clone());
+            self.egress.credit(self.cx.now, id.connection(), alias, message.wire_bytes());
+            self.serving.send(id, message);
+        }
+    }
+
+    pub(super) fn on_upstream_slice(
+        &mut self,
+        from: PeerId,
+        alias: Alias,
+        header: Arc<BlobHeader>,
+    ) {
+        let id = header.id();
+        let judged = self.at_cost_of(from, id, |live| live.admit_blob(&header));
+        let is_wanted = judged.is_ok() && self.follower.wants_slice(&header);
+        let upstream = &mut self.follower.upstreams[from.index()];
+        upstream.on_alias(alias, id, is_wanted);
+        if judged == Err(Refusal::Forged) {
+            upstream.ban(&mut self.cx, Offence::BadHeader);
+        } else if is_wanted && !upstream.is_asked_for(id.root) {
+            let label = Label::Blob(header);
+            self.follower.ask(&mut self.cx, from, (alias, &label), Reason::Slice, false);
+        }
+    }
+}
+
+/// What the source of a slice's chunks is judged from.
+pub(super) struct SliceSources<'a> {
+    pub transfers: &'a crate::transfers::Transfers,
+    pub follower: &'a crate::follower::Follower,
+    pub streams: &'a crate::streams::Streams,
+    pub ahead: &'a crate::ahead::Ahead,
+}
+
+impl<'a> SliceSources<'a> {
+    /// Followers get this node's own slices only from the `room` that validators have left in its account.
+    pub fn of(&self, id: BlockId, own_room: Option<u64>) -> Source<'a> {
+        let is_reserved = own_room.is_some_and(|room| {
+            !self.ahead.is_confirmed(id)
+                || room < self.streams.waiting_bytes(id.slot) + LEAST_COST_BYTES
+        });
+        match self.transfers.blob(id).or_else(|| self.follower.slice(id)) {
+            Some(held) if !is_reserved && held.has_verdict() => Source::Whole(held),
+            Some(held) if !is_reserved => Source::Arriving(held),
+            _ => Source::Nothing,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Writing a block while it is built, and reading one before it ends.
+
+use std::io;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Path, Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use swell_protocol::{PublicKey, PublishError};
+use utoipa::IntoParams;
+
+use super::Shared;
+use super::failure::Failure;
+use super::model::{Problem, Published};
+use super::routes::{Client, InPath, InQuery, Reply, Wait, published};
+use crate::shed::Shed;
+use crate::{Error, Node, StreamEnd, StreamPart};
+
+/// The most readers with one token. Each asks the network thread whenever a slice comes.
+pub const MAX_READERS: usize = 256;
+
+/// Longer than any slot of 6 s is live.
+const DEFAULT_TIMEOUT_MS: u64 = 60_000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Reading {
+    /// The key of the block's proposer. It may be left out if the slot has only one.
+    #[param(value_type = Option<String>)]
+    proposer: Option<PublicKey>,
+    /// How long to wait for each slice, and for the end. After that the verdict is `timeout`. The default is 60,000.
+    timeout_ms: Option<u64>,
+}
+
+/// Publish a block while it is built
+///
+/// The body is the block, usually chunked. It is sent on in slices as it comes, and its end finishes the block,
+/// which has the root that `/block` would give it. If the body breaks off, the stream is abandoned, and the slot can
+/// have no block. So this request must not be repeated once any of its body has gone.
+#[utoipa::path(
+    post,
+    path = "/v1/slots/{slot}/stream",
+    params(("slot" = u64, Path), Wait),
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses(
+        (status = 200, body = Published),
+        (status = 403, body = Problem, description = "The slot is another validator's"),
+        (status = 408, body = Problem, description = "Nothing was written for 30 s"),
+        (status = 409, body = Problem, description = "The slot has a block or a stream, is not now, or has ended meanwhile"),
+        (status = 413, body = Problem, description = "The block is too large"),
+        (status = 429, body = Problem, description = "Four streams are open"),
+        (status = 503, body = Problem, description = "The node is still catching up; or `standby`: another node runs with this key"),
+        (status = 504, body = Problem, description = "The block was not dispersed in time. Publish the same bytes at `/block` to go on waiting"),
+    )
+)]
+pub async fn write_stream(
+    State(node): State<Node>,
+    slot: InPath<u64>,
+    query: InQuery<Wait>,
+    body: Body,
+) -> Reply<Json<Published>> {
+    let (Path(slot), Query(query)) = (slot?, query?);
+    let (bytes, max) = (body.size_hint().lower(), node.max_block_bytes());
+    if bytes > max {
+        return Err(Error::from(PublishError::TooLarge { bytes, max }).into());
+    }
+    let (mut writer, mut parts) = (node.open_stream(slot).await?, body.into_data_stream());
+    loop {
+        let part = tokio::select! {
+            part = parts.next() => part,
+            error = writer.failed() => return Err(error.into()),
+        };
+        let Some(part) = part else { break };
+        let advice = "the body was cut short, so the stream is abandoned; use a later slot";
+        writer.write(&part.map_err(|_| Failure::bad_request(advice))?)?;
+    }
+    published(&node, slot, writer.finish().await?, query).await
+}
+
+/// Read a block as it arrives
+///
+/// The answer is the block's slices in order, each after its length as a big-endian 4-byte number. Then come a
+/// length of zero, and a `StreamEnd` as one line of JSON. Unless its `verdict` is `available`, undo whatever was
+/// made of the slices. Where they are cut differs between readers. It works for any retained slot, and for a block
+/// that was not streamed.
+#[utoipa::path(
+    get,
+    path = "/v1/slots/{slot}/stream",
+    params(("slot" = u64, Path), Reading),
+    responses(
+        (status = 200, body = [u8], content_type = "application/octet-stream"),
+        (status = 409, body = Problem, description = "The slot may have several proposers, and none is named"),
+        (status = 429, body = Problem, description = "256 readers are open with this token"),
+    )
+)]
+pub async fn read_stream(
+    State(shared): State<Shared>,
+    Extension(client): Client,
+    slot: InPath<u64>,
+    query: InQuery<Reading>,
+) -> Reply<Response> {
+    let (Path(slot), Query(query), quota) = (slot?, query?, shared.quota(&client));
+    let place = quota.stream_readers.clone().try_acquire_owned().map_err(|_| {
+        shared.node.0.shed.count(Shed::StreamReader);
+        Failure::busy()
+    })?;
+    let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS));
+    let proposer = query.proposer;
+    // A refusal can have its status only before the answer begins.
+    shared
+        .node
+        .ask(move |driver| driver.sight_stream(slot, proposer, 0))
+        .await?
+        .map_err(Error::from)?;
+    let reader = shared.node.read_stream(slot, proposer);
+    let open = Some((reader, quota.downloads.clone(), client, place));
+    let frames = stream::try_unfold(open, move |open| async move {
+        let Some((mut reader, downloads, client, place)) = open else { return Ok(None) };
+        let late = Ok(StreamPart::End(StreamEnd::Timeout));
+        let part = tokio::time::timeout(timeout, reader.next()).await.unwrap_or(late);
+        let (length, bytes, open) = match part.map_err(io::Error::other)? {
+            StreamPart::Slice(slice) => {
+                let held =
+                    downloads.send(slice, client.clone()).or(Err(io::ErrorKind::OutOfMemory))?;
+                (held.len() as u32, held, Some((reader, downloads, client, place)))
+            }
+            StreamPart::End(end) => (0, (serde_json::to_string(&end)? + "\n").into(), None),
+        };
+        let frame = [Bytes::copy_from_slice(&length.to_be_bytes()), bytes];
+        Ok::<_, io::Error>(Some((stream::iter(frame.map(Ok::<_, io::Error>)), open)))
+    });
+    let headers =
+        [(CONTENT_TYPE.as_str(), "application/octet-stream"), ("x-accel-buffering", "no")];
+    Ok((headers, Body::from_stream(frames.try_flatten())).into_response())
+}

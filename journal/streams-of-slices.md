@@ -1,0 +1,39 @@
+# Streams of slices
+
+**The problem.** A proposer that builds a block over seconds left its uplink idle and then needed 1.3 s of it, and a validator could execute nothing until the last byte.
+`ahead` fixed the first half for chains that can name their transactions, and not the second: items come in no order, and need not end up in the block.
+
+**Chosen: a stream is a way for a plain block to travel.** Its root is the plain root of its bytes.
+
+- A *slice* is a [blob](blobs.md) whose signed header says which bytes of the slot's block it holds. It is raw or one zstd frame, and is paid for, paced and confirmed by the code that does so for `ahead`.
+- The end is the block's ordinary header, with a recipe of 24 bytes that says how much was streamed. A receiver joins its slices, encodes the whole and compares the root.
+- A slice that a receiver missed, and a tail that never went, are holes in that draft. Parity of the block mends them, as it does for items that a cache lacks. If all else fails the chunks are pulled.
+
+So from the header on, nothing can tell that a block was streamed. Custody, the store, certificates, repair, supply, `explain` and `verify` did not change, and the five promises rest on the arguments that they had.
+Signing gained one function, which reserves a slot without a root.
+
+## What was rejected
+
+**A root over the list of slices,** with each slice coded by itself and kept as it came. A plain block is then the case of one slice, and nobody encodes twice. But:
+
+- "any k chunks" becomes "k of each slice", in every place that counts chunks: placement, receipts, certificates, repair, gets and evidence;
+- a validator's custody of a short slice rounds up to a chunk, so 40 slices multiply what small validators keep;
+- the same bytes have many roots, so `supply` and every verifier need the cuts, and the commitment is no longer of fixed length;
+- what is compressed on the wire would be what is committed to.
+
+**A hash chain through the slices.** It would let a reader hold a proposer to one stream before the end. But a reader must be ready to drop its work anyway, since a stream may never end,
+and the final comparison finds every lie. Slices are signed and cannot overlap in the catalog, which bounds what a liar can make a node keep.
+
+## What it costs
+
+- **A second encoding** at every node, after the last slice: about 20 ms for 16 MB in the simulator, at the proposer and again at the receiver.
+- **Slices are not evidence.** A proposer that streams two things and signs one block has cost its readers work, and no more. They get `contradicted`.
+- **Only a sole proposer sends slices.** Each costs a few messages on every subscription, so several lying proposers could use up what a link takes. With several, a stream leaves whole at its end.
+- **A slow stream may upload more than 2.4 times its block.** A slice of one byte costs some kB, so a stream is paid for as if it had 64 kB and 100 kB more each second.
+
+## Numbers
+
+Simulated, with 100 validators on links of 100 to 500 Mbps and 16 MB blocks. Times are from the last byte. [Performance](../docs/performance.md#streams) has the table.
+
+Built over 6 s, the block is everywhere in 0.28 s. Built over every slot of 2 s in a storm, it is not: the bare bytes take 64% of the slowest links, and a blob's margin for 5% loss (1.23), its proofs and
+resends take the rest. A backlog then grows, lanes move, and the download rises to 1.43. A slice should come by a quota and ask for its deficit, and not carry a margin of three times the loss. That has not been tried.
