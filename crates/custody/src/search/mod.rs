@@ -67,8 +67,12 @@ impl Search {
 
     /// A client waits for a root until then.
     pub fn add_client(&mut self, now: Time, root: Root, until: Time) -> &mut Client {
-        let client =
-            self.entry(now, root).client.get_or_insert(Client { since: now, until, slot: None });
+        let query = self.entry(now, root);
+        if !query.is_own() && query.requests.is_empty() {
+            // An earlier search has ended since the last tick, and its offers and progress with it.
+            *query = Query::new(now);
+        }
+        let client = query.client.get_or_insert(Client { since: now, until, slot: None });
         client.until = client.until.max(until);
         client
     }

@@ -318,6 +318,22 @@ fn a_get_does_not_renew_a_block_that_has_expired_during_its_save() {
 }
 
 #[test]
+fn a_get_just_after_another_does_not_inherit_its_progress() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    let root = published(&mut net, 0..4);
+    net.input(1, crate::Input::Fetch(root, net.now));
+    let progress = swell_types::seam::Progress { checked: 0, offered: 99, is_queued: true };
+    net.report(1, Report::Progress(root, progress));
+    net.publish(root, [1]);
+    net.advance(120);
+    net.input(1, crate::Input::Fetch(root, net.now));
+    net.input(1, crate::Input::Asked(root, Some(1)));
+    let (custody, members) = net.nodes[1].process.as_ref().unwrap();
+    let absence = custody.absence(members, root, Some(1), net.now..net.now);
+    assert_eq!(absence, swell_types::Absence::Expired);
+}
+
+#[test]
 fn a_pin_is_listed_with_a_slot_while_a_full_disk_refuses_its_new_one() {
     let mut net = Net::new(4, 0, by_default);
     let root = supplied(&mut net, [1]);
