@@ -349,10 +349,10 @@ async fn restarts_do_not_keep_what_a_jump_has_passed_for_ever() {
         node.advance_slot(slot).await.unwrap();
         let root = node.publish(slot, slot.to_le_bytes().to_vec()).await.unwrap().root();
         eventually(async || !node.custody(root).unwrap().is_empty()).await;
-        // The files stay for a retention's time and an eighth, and each process sees a tenth.
+        // The files stay for a little over a retention, and each process sees a tenth. Their time ends with the skip in slot 1200.
         clock.skip_ms(600_000);
         node.shutdown().await;
-        assert!(slot == 1220 || has(0) == (slot < 1220), "in slot {slot}");
+        assert!(slot == 1200 || has(0) == (slot < 1200), "in slot {slot}");
         // The first block after the jump dates it, so it stays for up to two retentions more. The second goes in its time.
         assert!(
             (1120..1380).contains(&slot) || has(1) == (1000..1120).contains(&slot),
