@@ -22,7 +22,7 @@ whose builds could not negotiate, and which no network ran.
 
     bench/upgrade/run.py
 
-It builds the tree twice. [A patch](../bench/upgrade/next-version.patch) makes the second build speak versions 2
+It builds the tree twice. A patch (both were removed with mixed releases, and are in `02005d91`) makes the second build speak versions 2
 and 3. In version 3 all but the first byte of a packet is written backwards, so a packet that is read in the wrong
 version is an offence. That build also sends every peer an optional message in every slot.
 

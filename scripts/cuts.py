@@ -26,7 +26,7 @@ from pathlib import Path
 
 from mutants import ROOT, TEST_ENVIRONMENT
 
-SOURCE = Path("crates/protocol/src")
+SOURCE = Path("crates/live/src")
 SWITCH = """
 pub(crate) fn is_cut(number: usize) -> bool {
     use std::sync::atomic::{AtomicBool, Ordering};
@@ -106,9 +106,9 @@ def build(cuts, tree):
         (tree / file).write_text(text)
     with open(tree / SOURCE / "lib.rs", "a") as lib:
         lib.write(SWITCH)
-    command = ["cargo", "test", "-p", "swell-protocol", "--lib", "--profile=mutants", "--no-run"]
+    command = ["cargo", "test", "-p", "swell-live", "--lib", "--profile=mutants", "--no-run"]
     # Each test runs many times, so optimising pays.
-    command += ["--config=profile.mutants.package.swell-protocol.opt-level=1", "--message-format=json"]
+    command += ["--config=profile.mutants.package.swell-live.opt-level=1", "--message-format=json"]
     environment = os.environ | {"CARGO_TARGET_DIR": str(tree / "target")}
     done = subprocess.run(command, cwd=tree, env=environment, capture_output=True, text=True)
     lines = [json.loads(line) for line in done.stdout.splitlines()]
@@ -148,7 +148,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="tests at a time")
     args = parser.parse_args()
 
-    cuts = find_cuts(SOURCE / "swarm")
+    cuts = find_cuts(SOURCE / "router")
     cuts = {number: cut for number, cut in cuts.items() if re.search(args.only, str(cut))}
     if not cuts:
         sys.exit("no cut was chosen; check --only")
@@ -156,7 +156,7 @@ def main():
         return print(*cuts.values(), sep="\n")
     program = build(cuts, ROOT / "target/cuts")
     # The tests of serving and of followers drive a whole engine too.
-    listed = subprocess.check_output([program, "--list", "swarm::", "serving::", "follower::"], text=True)
+    listed = subprocess.check_output([program, "--list", "router::", "serving::", "follower::"], text=True)
     tests = re.findall(r"^(.*): test$", listed, re.MULTILINE)
 
     with concurrent.futures.ThreadPoolExecutor(args.jobs) as pool:

@@ -32,6 +32,7 @@ TEST_ENVIRONMENT = {
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--package", default="swell-live", help="or swell-custody, swell-signing, ...")
     parser.add_argument("--sample", type=int, default=60, help="mutants in all shards together")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--shard", default="0/1", help="K/N: the K-th of N parts, counted from 0")
@@ -48,7 +49,7 @@ def run(args, scratch):
     shutil.copytree(ROOT / "crates", tree / "crates")
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / name, tree)
-    command = ["cargo", "mutants", "--dir", tree, "--package", "swell-protocol", "--colors=never"]
+    command = ["cargo", "mutants", "--dir", tree, "--package", args.package, "--colors=never"]
     environment = os.environ | TEST_ENVIRONMENT | {"TMPDIR": str(scratch)}
     environment.pop("CARGO_TARGET_DIR", None)
 
