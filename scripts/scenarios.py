@@ -11,6 +11,7 @@ A scenario must break no check. One that shows a known issue begins with a line 
 
 and must break exactly those. So mending the issue fails this run, until that line and the issue's entry in docs/known-issues.md are gone.
 A line `# Run with: --exact` gives the simulator more flags. Networks of 1,000 validators or more are left out.
+So is a scenario with a line `# Costly: why`, but for --all.
 """
 import argparse, json, os, pathlib, re, subprocess, sys, tempfile, time, tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -40,6 +41,7 @@ def chosen(names, everything):
         for path in (SCENARIOS / name).glob("*.toml"):
             count, megabytes = size(path)
             is_costly = count > MAX_VALIDATORS or (name in ("attacks", "streams") and megabytes > MAX_ATTACK_MB and not everything)
+            is_costly = is_costly or (noted(path, "Costly") and not everything)
             if not is_costly or noted(path, "Expected to break"):
                 yield path
 
