@@ -74,6 +74,6 @@ Reading alone found that a witness which was killed within 30 s of a header forg
 
 ## The size of custody
 
-We wanted 8,000 lines without tests, and have about 8,970, or 7,130 without comments and blank lines. One context for all parts, one quorum, one budget
+We wanted 8,000 lines without tests, and have about 9,000, or 7,150 without comments and blank lines. One context for all parts, one quorum, one budget
 for requests and one type for a drain took out about 350, and fixes added about 200. What still repeats is the shape of lists of constants. By our estimate, having keepers
 pull records and simplifying the locator and the jobs would save 400 more, and change the wire. Going further would cost relays past NAT, followers or large sets.
