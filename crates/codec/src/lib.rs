@@ -57,7 +57,7 @@ pub use encoded::{Encoded, encode};
 pub use evidence::{BadEvidence, Evidence};
 pub use hashed::Hashed;
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
-pub use rebuild::{TooFew, Verdict, prepare, rebuild};
+pub use rebuild::{TooFew, Verdict, prepare, rebuild, rebuild_from};
 pub use root::{BadRoot, Root};
 
 /// The least data worth handing to another thread. Splitting a 2 MB block any finer saved a

@@ -50,13 +50,19 @@ pub fn prepare(layouts: &[Layout]) {
 ///
 /// Duplicates, and chunks that were checked against another root, are ignored. Each chunk knows the
 /// proof that checked it, so `pieces.proofs` may be left empty.
-pub fn rebuild(commitment: &Commitment, pieces: Pieces) -> Result<Verdict, TooFew> {
+pub fn rebuild(commitment: &Commitment, mut pieces: Pieces) -> Result<Verdict, TooFew> {
+    rebuild_from(commitment, &mut pieces.chunks)
+}
+
+/// [`rebuild()`], which leaves the chunks that it used in `checked`. Freeing those takes a tenth as long
+/// as the rebuild, and the caller can do that once the verdict is on its way.
+pub fn rebuild_from(commitment: &Commitment, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
     let layout = commitment.layout();
-    let checked = choose(commitment, pieces.chunks)?;
-    if let Some(encoded) = Encoded::verify(commitment, decode(layout, &checked), &checked) {
+    *checked = choose(commitment, std::mem::take(checked))?;
+    if let Some(encoded) = Encoded::verify(commitment, decode(layout, checked), checked) {
         return Ok(Verdict::Available(Arc::new(encoded)));
     }
-    Ok(Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.into_iter().collect()))))
+    Ok(Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.drain(..).collect()))))
 }
 
 /// Exactly `k` distinct chunks of this root, in order. Originals are preferred: with all of them,

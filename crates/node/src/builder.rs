@@ -33,8 +33,8 @@ use crate::{BadFollowing, Clock, MAX_SLOT, Node, Socket, UdpSocket, Upstream, Va
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
 
-/// A node has a coding thread for each core up to the first number, and for a quarter of them up to the second.
-const DEFAULT_CODING_THREADS: (usize, usize) = (4, 8);
+/// Coding gains little from more.
+const DEFAULT_CODING_THREADS: usize = 4;
 
 /// Slots are counted in milliseconds, and no chain waits over a day for a block.
 const SLOT_DURATIONS: RangeInclusive<Duration> =
@@ -169,8 +169,7 @@ impl Builder {
             genesis_unix_ms: None,
             store: Options::default(),
             items: items::Settings::default(),
-            coding_threads: cores()
-                .min((cores() / 4).clamp(DEFAULT_CODING_THREADS.0, DEFAULT_CODING_THREADS.1)),
+            coding_threads: cores().min(DEFAULT_CODING_THREADS),
             tick: DEFAULT_TICK,
             clock: Clock::default(),
             socket: None,
@@ -313,8 +312,7 @@ impl Builder {
         self
     }
 
-    /// How many threads encode and rebuild. The default is one for each core up to four, and up to
-    /// eight on a host with over 16 cores.
+    /// How many threads encode and rebuild. The default is one for each core, and four at most.
     pub fn coding_threads(mut self, threads: usize) -> Self {
         self.coding_threads = threads;
         self

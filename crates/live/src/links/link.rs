@@ -38,7 +38,7 @@ const MAX_PROBE_GAP: Duration = Duration::from_secs(1);
 const MAX_IN_FLIGHT: usize = 8192;
 /// Beyond what its grant keeps on the path, a link has this many packets in flight. They may all be waiting in
 /// the receiver's socket, whose buffer holds what a few such links send.
-const QUEUED_PACKETS: usize = 1280;
+const QUEUED_PACKETS: usize = 2048;
 /// One that has changed by this factor, as it does when it begins or ends, is told even to an idle peer.
 const GRANT_LEAP: f64 = 4.0;
 /// A grant, in bytes a second, is never taken to be less, so that the loss of a better one stalls no link

@@ -269,7 +269,7 @@ impl Host for Driver {
     }
 
     fn send_room(&self) -> usize {
-        if self.helpers.exist() { TURN_PACKETS } else { usize::MAX }
+        if self.helpers.count() > 0 { TURN_PACKETS } else { usize::MAX }
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {

@@ -4,8 +4,6 @@
 //! next. Meanwhile this thread gives the protocol the packets that the last turn received. Whatever else either has to
 //! tell the other waits until both are done. journal/data-path.md has the measurements.
 
-use std::iter::once;
-
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Time};
 
@@ -16,7 +14,7 @@ use crate::turn::{self, Host, MAX_BATCH_INPUTS};
 
 /// Where there are helpers, a turn receives about this many packets at most, and sends as many. Each hop of a chunk
 /// takes three turns, so longer ones would cost time, and shorter ones cost more wake-ups.
-pub const TURN_PACKETS: usize = 1024;
+pub const TURN_PACKETS: usize = 1536;
 
 /// The next turn is pipelined if this one has moved so many packets, or has left a quarter as many.
 const HEAVY_PACKETS: usize = 512;
@@ -43,7 +41,7 @@ impl Driver {
         };
         let left = self.outgoing.len() + self.transport.waiting_inputs();
         let moved = (self.datagrams() - before) as usize;
-        self.is_heavy = self.helpers.exist() && moved.max(4 * left) >= HEAVY_PACKETS;
+        self.is_heavy = self.helpers.count() > 0 && moved.max(4 * left) >= HEAVY_PACKETS;
         more || left > 0 || self.is_heavy
     }
 
@@ -75,7 +73,7 @@ impl Driver {
             is_unread = transport.read(*now, TURN_PACKETS);
             transport.flush(*now);
         };
-        self.helpers.run(once(transport_half), || is_unsent = turn::exchange(&mut protocol));
+        self.helpers.beside(transport_half, || is_unsent = turn::exchange(&mut protocol));
 
         let Detached { outgoing, outputs, .. } = protocol;
         self.outgoing = outgoing;

@@ -129,10 +129,13 @@ impl Workers {
 
         let (rebuilds, mailer) = (self.rebuilds.clone(), self.mailer.clone());
         self.coding.spawn_fifo(move || {
-            let Some((block, commitment, pieces)) = rebuilds.take_next() else { return };
-            match swell_codec::rebuild(&commitment, pieces) {
-                Ok(verdict) => mailer
-                    .send_blocking(move |driver| driver.handle(Input::Rebuilt(block, verdict))),
+            let Some((block, commitment, mut pieces)) = rebuilds.take_next() else { return };
+            match swell_codec::rebuild_from(&commitment, &mut pieces.chunks) {
+                Ok(verdict) => mailer.send_blocking(move |driver| {
+                    driver.handle(Input::Rebuilt(block, verdict));
+                    // The protocol has let go of the chunks, so this frees them.
+                    driver.workers.coding.spawn_fifo(move || drop(pieces));
+                }),
                 Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
             }
         });

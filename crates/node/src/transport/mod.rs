@@ -16,6 +16,7 @@
 //! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
 //! | `shards` | which thread does the work for each packet |
+//! | `helpers` | how many such threads there are |
 //! | `window` | how many packets may be unacknowledged |
 //! | `frame` | what a DATAGRAM frame holds |
 //! | `path` | whether a path's MTU is too small for whole packets |
@@ -31,6 +32,7 @@ mod fragments;
 mod frame;
 mod gate;
 mod handshake;
+mod helpers;
 mod inputs;
 mod pass;
 mod path;
@@ -64,13 +66,13 @@ use budget::{Budget, Priority, Rate};
 use endpoint::Endpoint;
 use gate::Gate;
 use handshake::Dial;
+pub use helpers::Helpers;
 pub use inputs::Inputs;
 use pass::Passes;
 pub use probe::{Probed, probe};
 use quic::QuicClock;
 pub use quic::QuicSettings;
 use session::{Session, Stage};
-pub use shards::Helpers;
 use shards::Shard;
 use twins::Twins;
 pub use version::Kind;

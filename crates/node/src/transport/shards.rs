@@ -4,10 +4,7 @@
 //! that work side by side, in one *shard* for each thread: they encrypt and send, decrypt, decode and hash. All
 //! shards have finished before the transport goes on, so the rest of it never sees a second thread.
 
-use std::sync::{Arc, OnceLock};
-
 use quinn_proto::ConnectionHandle;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Transport;
 use super::inputs::Inputs;
@@ -17,49 +14,6 @@ use crate::clock::Now;
 
 /// A shard has at least this many packets. They take some 200 µs, which is several times what waking a thread does.
 const MIN_SHARD_PACKETS: usize = 160;
-
-/// With more shards than this, the protocol's own thread is the limit.
-const MAX_THREADS: usize = 4;
-
-/// The threads that help the network thread. They start when they are first needed.
-#[derive(Clone)]
-pub struct Helpers {
-    threads: usize,
-    pool: Arc<OnceLock<Option<ThreadPool>>>,
-}
-
-impl Helpers {
-    /// The helpers for a host with so many cores. It has none on one core, and leaves half of any more for coding.
-    pub fn for_cores(cores: usize) -> Self {
-        Self { threads: (cores / 2).min(MAX_THREADS), pool: Arc::default() }
-    }
-
-    pub fn exist(&self) -> bool {
-        self.threads > 0
-    }
-
-    /// Runs `here` on this thread, and meanwhile each of `jobs` on a helper. If the system has no threads to give,
-    /// they all run on this one.
-    pub fn run(&self, jobs: impl Iterator<Item = impl FnOnce() + Send>, here: impl FnOnce()) {
-        let start = || {
-            let pool = ThreadPoolBuilder::new().num_threads(self.threads);
-            pool.thread_name(|_| "swell-packets".into()).build().ok()
-        };
-        let Some(pool) = self.exist().then(|| self.pool.get_or_init(start).as_ref()).flatten()
-        else {
-            jobs.for_each(|job| job());
-            return here();
-        };
-        // The network thread's subscriber never blocks, and the global one may.
-        let log = &tracing::dispatcher::get_default(Clone::clone);
-        pool.in_place_scope(|scope| {
-            for job in jobs {
-                scope.spawn(move |_| tracing::dispatcher::with_default(log, job));
-            }
-            here();
-        });
-    }
-}
 
 /// What one thread needs in order to work on sessions.
 pub struct Shard {
@@ -90,7 +44,7 @@ impl Transport {
             Some((handle, self.sessions[handle.0].take_if(|session| session.backlog() > 0)?))
         }));
         let packets: usize = busy.iter().map(|(_, session)| session.backlog()).sum();
-        let count = (packets / MIN_SHARD_PACKETS).min(self.helpers.threads).min(busy.len());
+        let count = (packets / MIN_SHARD_PACKETS).min(self.helpers.count()).min(busy.len());
         while self.shards.len() < count {
             self.shards.push(Shard::new(self.wire.with_own_socket()));
         }
@@ -99,7 +53,7 @@ impl Transport {
             let mut jobs =
                 self.shards.iter_mut().zip(&mut parts).map(|(it, part)| || it.work(now, part));
             let first = jobs.next().expect("there are several shards");
-            self.helpers.run(jobs, first);
+            self.helpers.share(&mut jobs, first);
             busy = parts.into_iter().flatten().collect();
         } else {
             self.shards[0].work(now, &mut busy);
