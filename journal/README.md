@@ -54,6 +54,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [One scheduler](one-scheduler.md), scavenging in place of waiting for a pause, and reserving a downlink.
 - [Catching up beside live blocks](catching-up.md), and [overlapping blocks](overlapping-blocks.md).
 - [Where the CPU goes](cpu.md), and why a block does not [start before it is encoded](starting-early.md).
+- [The data path](data-path.md): threads for packets, a window, a burst to find fast links, and what bounds a node now.
 - [The full size, on 125 machines](full-size.md).
 - [What the fixes cost](what-the-fixes-cost.md), on paired seeds.
 - [Beside commonware, BitTorrent, gossipsub and SEACAST](peers.md), and [the delay on their links](the-delay-line.md).

@@ -58,6 +58,7 @@ impl Driver {
 
     fn exchange_pipelined(&mut self) -> bool {
         turn::limit_handshakes(self);
+        self.transport.set_standby(self.now, false);
         let Self { engine, transport, clock, outgoing, now, .. } = self;
         let mut protocol = Detached {
             engine: &mut **engine,
