@@ -11,6 +11,8 @@ tests:
       - { series: 'swell_ready{instance="spare"}', values: 0+0x40 }
       - { series: 'swell_standby{instance="sick"}', values: 0+0x40 }
       - { series: 'swell_standby{instance="spare"}', values: 1+0x40 }
+      - { series: 'swell_backlog_seconds{instance="well"}', values: 0+0x39 3 }
+      - { series: 'swell_backlog_seconds{instance="sick"}', values: 3+0x40 }
       - { series: 'swell_store_healthy{instance="well"}', values: 1+0x40 }
       - { series: 'swell_store_healthy{instance="sick"}', values: 0+0x40 }
       - { series: 'swell_blocks_total{instance="well",event="missing"}', values: 0+0x35 1+0x4 }
@@ -50,6 +52,7 @@ tests:
           - { labels: '{alertname="SwellBlocksMissing",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellNoBlocks",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellDeliverySlow",instance="sick"}', value: 1 }
+          - { labels: '{alertname="SwellBacklog",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellOwnBlockNotDispersed",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellSocketOverflowing",instance="sick"}', value: 1 }
           - { labels: '{alertname="SwellCustodyDamaged",instance="sick"}', value: 1 }

@@ -60,6 +60,14 @@ groups:
           summary: "{{ $labels.instance }} gets over 1% of blocks later than 2 s"
           description: Check that its link carries what the roster says, and look at loss, drops and CPU.
 
+      - alert: SwellBacklog
+        expr: swell_backlog_seconds > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reports that blocks come faster than links carry them"
+          description: The chain should keep its blocks to swell_advised_block_bytes.
+
       - alert: SwellOwnBlockNotDispersed
         expr: >-
           increase(swell_blocks_total{event="published"}[10m])

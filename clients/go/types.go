@@ -95,6 +95,8 @@ type Published struct {
 	Slot       uint64 `json:"slot"`
 	Root       Root   `json:"root"`
 	BlockBytes uint64 `json:"block_bytes"`
+	// AdvisedBlockBytes is the length of the block that the network could take in a slot at the time.
+	AdvisedBlockBytes uint64 `json:"advised_block_bytes"`
 	// K of the block's N chunks rebuild it.
 	K           uint32      `json:"k"`
 	N           uint32      `json:"n"`
@@ -195,6 +197,10 @@ type Status struct {
 	UpMbps        float64 `json:"up_mbps"`
 	DownMbps      float64 `json:"down_mbps"`
 	Followers     int     `json:"followers"`
+	// AdvisedBlockBytes is the length of the block that the network can take in a slot now.
+	AdvisedBlockBytes uint64 `json:"advised_block_bytes"`
+	// BacklogS is how long over a third of the stake needs for the blocks that are queued for it.
+	BacklogS float64 `json:"backlog_s"`
 	// Blocks are those of the retained slots, oldest first.
 	Blocks []Block `json:"blocks"`
 	// JSON is all that the node said, with its peers and counters.

@@ -19,6 +19,8 @@ import (
 // A carrier gets a block's payload to every validator. A CometBFT block has one transaction, which
 // the carrier makes from the payload and turns back into it.
 type carrier interface {
+	// room gives the length of the next payload, which would be so long if the network could take it.
+	room(ctx context.Context, wanted int) int
 	// propose sends a payload on its way.
 	propose(ctx context.Context, height int64, payload []byte) (tx []byte, err error)
 	// await gives a proposal's payload, if that comes in time for a vote.
@@ -32,6 +34,7 @@ type carrier interface {
 // gossip leaves the payload to CometBFT: it is the transaction.
 type gossip struct{}
 
+func (gossip) room(_ context.Context, wanted int) int                        { return wanted }
 func (gossip) propose(_ context.Context, _ int64, tx []byte) ([]byte, error) { return tx, nil }
 func (gossip) await(_ context.Context, _ int64, tx []byte) ([]byte, error)   { return tx, nil }
 func (gossip) settle(_ context.Context, _ int64, tx []byte) ([]byte, error)  { return tx, nil }
@@ -80,7 +83,7 @@ func (a *application) Info(context.Context, *abci.RequestInfo) (*abci.ResponseIn
 }
 
 func (a *application) PrepareProposal(ctx context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	tx, err := a.carrier.propose(ctx, r.Height, newPayload(r.Height, a.payloadBytes))
+	tx, err := a.carrier.propose(ctx, r.Height, newPayload(r.Height, a.carrier.room(ctx, a.payloadBytes)))
 	if err != nil {
 		log.Printf("height %d: the proposal is empty, and will be rejected: %v", r.Height, err)
 		return &abci.ResponsePrepareProposal{}, nil

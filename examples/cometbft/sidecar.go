@@ -116,6 +116,16 @@ func (s *sidecar) onRound(ctx context.Context, round types.EventDataNewRound) {
 	}
 }
 
+// room keeps to Swell's advice while the network has a backlog.
+func (s *sidecar) room(ctx context.Context, wanted int) int {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if status, err := s.node.Status(ctx); err == nil && status.BacklogS > 0 {
+		return min(wanted, int(status.AdvisedBlockBytes))
+	}
+	return wanted
+}
+
 func (s *sidecar) propose(ctx context.Context, height int64, payload []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -59,6 +59,7 @@ class Published(TypedDict):
     slot: int
     root: str
     block_bytes: int
+    advised_block_bytes: int
     k: int
     n: int
     certificate: NotRequired[Certificate]
@@ -149,6 +150,8 @@ class Status(TypedDict):
     next_turn: int | None
     next_turn_in_ms: int | None
     max_block_bytes: int
+    advised_block_bytes: int
+    backlog_s: float
     up_mbps: float
     down_mbps: float
     followers: int

@@ -87,9 +87,14 @@ impl Scores {
         self.strikes(now, peer) > 0
     }
 
+    /// True if a withholder has been seen lately.
+    pub fn has_withholders(&self, now: Time) -> bool {
+        now < self.wary_until
+    }
+
     /// Whether it may well be another withholder: one has been seen lately, and this peer has yet to deliver.
     pub fn is_doubted(&self, now: Time, peer: PeerId) -> bool {
-        now < self.wary_until && !self.records.get(&peer).is_some_and(|record| record.is_proven)
+        self.has_withholders(now) && !self.records.get(&peer).is_some_and(|record| record.is_proven)
     }
 
     pub fn check_invariants(&self) {

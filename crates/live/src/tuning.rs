@@ -4,7 +4,8 @@ use crate::tunable::{MAX_VALUE, Value};
 use crate::{capacity, egress, overlay, streams, transfers};
 
 /// Earlier names, which scenarios may still use, and the present ones.
-const RENAMED: [(&str, &str); 5] = [
+const RENAMED: [(&str, &str); 6] = [
+    ("scheduler.old_delay_ms", "downlink.old_delay_ms"),
     ("overlay.panel_share", "overlay.sample_share"),
     ("overlay.crowded", "overlay.flooded"),
     ("overlay.crowd_contacts", "overlay.flood_contacts"),
@@ -30,6 +31,8 @@ pub struct Tuning {
     pub(crate) fetcher: transfers::FetcherTuning,
     pub(crate) feeds: transfers::FeedTuning,
     pub(crate) limit: transfers::LimitTuning,
+    pub(crate) quota: transfers::QuotaTuning,
+    pub(crate) downlink: transfers::DownlinkTuning,
     pub(crate) scheduler: transfers::SchedulerTuning,
     pub(crate) egress: egress::Tuning,
     pub(crate) capacity: capacity::Tuning,
@@ -66,6 +69,8 @@ impl Tuning {
             ("fetcher", self.fetcher.values()),
             ("feeds", self.feeds.values()),
             ("limit", self.limit.values()),
+            ("quota", self.quota.values()),
+            ("downlink", self.downlink.values()),
             ("scheduler", self.scheduler.values()),
             ("egress", self.egress.values()),
             ("capacity", self.capacity.values()),

@@ -139,6 +139,8 @@ pub struct Publication {
     /// The validator set of its slot, against which its certificate is checked. A set that is given
     /// later, and begins no later than that slot, takes its place.
     pub epoch: Arc<Epoch>,
+    /// The length of the block that the network could take in a slot when this one was published.
+    pub advised_block_bytes: u64,
     pub(crate) proposer: PublicKey,
     pub(crate) certificate: oneshot::Receiver<Arc<Certificate>>,
 }

@@ -113,6 +113,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn publish_answer(certificate: &AnyCertificate, verified: &Verified) -> Published {
     let layout = certificate.header().commitment.layout();
     Published {
+        advised_block_bytes: 0,
         slot: verified.slot,
         root: verified.root,
         block_bytes: layout.block_bytes(),
@@ -175,13 +176,16 @@ impl<'a> Claims<'a> {
         let claims = self.json.as_object();
         for (key, claim) in claims.with_context(|| format!("{path} is not as Swell wrote it"))? {
             ensure!(
-                answer.get(key) == Some(claim),
+                answer.get(key) == Some(claim) || key == ADVICE,
                 "{path} claims what its proof does not show (see {key:?}); do not trust it"
             );
         }
         Ok(())
     }
 }
+
+/// The one field of an answer that says nothing about the block, and that no proof shows.
+const ADVICE: &str = "advised_block_bytes";
 
 /// By way of text, since a stake may be too large for `to_value`.
 fn as_read(value: &impl Serialize) -> Result<Value> {

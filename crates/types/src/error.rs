@@ -26,6 +26,14 @@ pub enum PublishError {
         /// The configured maximum.
         max: u64,
     },
+    /// The block would wait so long behind earlier ones that it could miss the promised 12 s. Nothing has been signed.
+    #[error(
+        "the network is still carrying earlier blocks; try again later, with {advised} bytes or fewer"
+    )]
+    Backlogged {
+        /// The length of the block that the network is advised to take in a slot.
+        advised: u64,
+    },
     /// Signing it would be equivocation.
     #[error("slot {0} already has the block {1}; use a later slot for other bytes")]
     AlreadySigned(Slot, Root),

@@ -49,6 +49,12 @@ pub struct Status {
     /// What that rests on.
     #[serde(default)]
     pub down_confidence: Confidence,
+    /// The length of the block that the network can take in a slot now. A chain that keeps to it builds no backlog.
+    #[serde(default)]
+    pub advised_block_bytes: u64,
+    /// How long over a third of the stake needs for the blocks that are queued for it, in seconds.
+    #[serde(default)]
+    pub backlog_s: f64,
     /// Where it gets each lane.
     pub lanes: Vec<LaneStatus>,
     /// Its links.

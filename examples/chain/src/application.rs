@@ -34,7 +34,10 @@ impl swell_simplex::Application for Application {
     async fn build(&self, place: Place) -> Result<Bytes, Error> {
         let due = *self.proposed_at.borrow() + self.block_time;
         tokio::time::sleep_until(due).await;
-        let payload = block::join(&self.mempool.take());
+        // While the network has a backlog, a block keeps to Swell's advice.
+        let swarm = self.node.status().await?.swarm;
+        let advised = (swarm.backlog_s > 0.0).then_some(swarm.advised_block_bytes as usize);
+        let payload = block::join(&self.mempool.take(advised));
         self.log.write(&Entry::Proposed { view: place.slot, unix_ms: unix_ms() });
         Ok(payload)
     }

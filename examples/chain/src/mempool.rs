@@ -87,14 +87,17 @@ impl Mempool {
         self.waiting.lock().unwrap().private = transactions;
     }
 
-    /// A full block's transactions, in order of fee, for which their first bytes stand.
-    pub fn take(&self) -> Vec<Bytes> {
+    /// A block's transactions, in order of fee, for which their first bytes stand. It is full, unless fewer bytes are `advised`.
+    pub fn take(&self, advised: Option<usize>) -> Vec<Bytes> {
         let Waiting { public, private } = &mut *self.waiting.lock().unwrap();
         let count = count_within(public.iter(), self.bytes(PUBLIC_SHARE));
         let mut transactions = Vec::from_iter(public.drain(..count).chain(private.drain(..)));
         let bytes: usize = transactions.iter().map(Bytes::len).sum();
         transactions.extend(make_up(self.block_bytes.saturating_sub(bytes)));
         transactions.sort();
+        if let Some(bytes) = advised {
+            transactions.truncate(count_within(transactions.iter(), bytes).max(1));
+        }
         transactions
     }
 

@@ -164,6 +164,10 @@ fn lie(packet: &mut Packet, field: Field, told: impl Fn(f64) -> f64) {
             (Field::Subscribers, Message::Load(load)) => short(&mut load.subscribers),
             (Field::UplinkKbPerS, Message::Load(load)) => long(&mut load.uplink_kb_per_s),
             (Field::LaneKbPerS, Message::Load(load)) => long(&mut load.lane_kb_per_s),
+            (Field::BacklogMs, Message::Load(load)) => short(&mut load.backlog_ms),
+            (Field::ExtraChunks, Message::Extra(_, chunks)) => {
+                *chunks = told(f64::from(*chunks)) as i16
+            }
             (Field::DownlinkKbPerS, Message::Load(load)) => long(&mut load.downlink_kb_per_s),
             (
                 Field::TrainKbPerS,
@@ -200,6 +204,7 @@ fn slot_in(message: &mut Message) -> Option<&mut u64> {
         | Message::Stop(BlockId { slot, .. })
         | Message::More(BlockId { slot, .. })
         | Message::Reserve(BlockId { slot, .. }, _)
+        | Message::Extra(BlockId { slot, .. }, _)
         | Message::Follow(BlockId { slot, .. }, _)
         | Message::Want { block: BlockId { slot, .. }, .. }
         | Message::NeedProof(BlockId { slot, .. }, _)

@@ -509,6 +509,7 @@ fn wrong_slot(near: Slot, role: &Role, rng: &mut impl Rng) -> Vec<Message> {
         Message::Stop(block),
         Message::More(block),
         Message::Reserve(block, true),
+        Message::Extra(block, i16::MAX),
         control::message(Repair::Compare { id: 0, topic: Topic::Blocks, ranges, pages: MAX_PAGES }),
         subscribe(near),
     ];

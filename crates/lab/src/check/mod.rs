@@ -10,6 +10,7 @@ mod custody;
 mod disks;
 mod expiry;
 mod followers;
+mod load;
 mod promises;
 mod repair;
 mod signing;
@@ -75,6 +76,7 @@ pub(crate) fn judge(facts: &Facts) -> Verdicts {
     predicates.extend(disks::empty_in_the_end(facts));
     predicates.extend(few_links(facts));
     predicates.extend(timing::catches_up(facts));
+    predicates.extend(load::within_limits(facts));
     predicates.extend(followers::all(facts));
     Verdicts { complete: facts.complete, predicates }
 }

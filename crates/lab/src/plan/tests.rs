@@ -29,8 +29,19 @@ fn taking(plan: &Plan, action: Action) -> Vec<&Step> {
 
 #[test]
 fn every_shipped_scenario_resolves_with_live_proposers() {
-    let dirs = ["", "attacks", "faults", "few", "followers", "items", "links", "proposers"]
-        .map(|dir| scenarios().join(dir).read_dir().unwrap());
+    let dirs = [
+        "",
+        "attacks",
+        "faults",
+        "few",
+        "followers",
+        "items",
+        "links",
+        "load",
+        "overload",
+        "proposers",
+    ]
+    .map(|dir| scenarios().join(dir).read_dir().unwrap());
     let paths = dirs.into_iter().flatten().map(|entry| entry.unwrap().path());
     let files = paths.filter(|path| path.extension().is_some_and(|ending| ending == "toml"));
     let loaded =

@@ -445,6 +445,9 @@ pub struct Expect {
     /// Catching up on old blocks may take this many times its floor, and one second more.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub catch_up_floors: Option<f64>,
+    /// Limits for a steady load.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load: Option<LoadLimits>,
     /// A validator is timed once it has been live for this long, in place of 6 s.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub live_before_s: Option<f64>,
@@ -457,6 +460,24 @@ pub struct Expect {
     /// At the end, no honest node may store a block, or have more than this on its disk.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub empty_disk_kb: Option<u64>,
+}
+
+/// Limits for a steady load. Unlike deadlines, they make no allowance for slow links.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LoadLimits {
+    /// The p99 of each third of the run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub window_s: Option<f64>,
+    /// The p99 of the blocks from some slot on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub later: Option<Later>,
+    /// The time of the slowest pair.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_s: Option<f64>,
+    /// What a validator receives on average, as a multiple of the blocks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub download: Option<f64>,
 }
 
 /// The deadline of the blocks from some slot on.
@@ -501,6 +522,7 @@ impl Default for Expect {
             max_links: None,
             mean_links: None,
             catch_up_floors: None,
+            load: None,
             live_before_s: None,
             emptied_links: None,
             replace_s: None,

@@ -59,6 +59,10 @@ pub enum Field {
     LaneKbPerS,
     /// In a report of load: the sender's downlink.
     DownlinkKbPerS,
+    /// The backlog that a `Load` reports.
+    BacklogMs,
+    /// The chunks that an `Extra` asks for.
+    ExtraChunks,
     /// The rate of a train that is asked for, or the limit on trains.
     TrainKbPerS,
     /// In a subscription: the load above which it is to be refused.

@@ -17,7 +17,8 @@ use swell_protocol::signing::BEACON_GAP;
 use swell_protocol::wire::Packet;
 use swell_protocol::wire::signing::TwinFrame;
 use swell_protocol::{
-    Answer, BlockId, Certificate, Engine, Event, Input, Output, PeerId, Slot, Time, live,
+    Answer, BlockId, Certificate, Engine, Event, Input, Output, PeerId, PublishError, Slot, Time,
+    live,
 };
 
 use super::client::Client;
@@ -509,7 +510,14 @@ impl Running<'_> {
     pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>, hint: Hint) -> anyhow::Result<()> {
         let (stage, commitment) = (self.parts.stage, encoded.commitment());
         self.process.items.planner.streams.outbound.admits(slot, Some(commitment.root()))?;
-        turn::may_publish(self, slot, commitment.layout().block_bytes(), Some(commitment.root()))?;
+        let block_bytes = commitment.layout().block_bytes();
+        if let Err(refusal @ PublishError::Backlogged { .. }) =
+            turn::may_publish(self, slot, block_bytes, None)
+            && self.process.engine.swarm().live().streamed_bytes(slot) == 0
+        {
+            return Err(refusal.into());
+        }
+        turn::may_publish(self, slot, block_bytes, Some(commitment.root()))?;
         self.process.items.planner.on_publishing(slot);
         self.parts.disk.guard(slot, commitment.root())?;
         if let Some(mut hint) = hint.into_input(slot, commitment.root()) {

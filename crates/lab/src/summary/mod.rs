@@ -51,6 +51,10 @@ pub struct Summary {
     pub p99_s: Option<f64>,
     /// The longest.
     pub max_s: Option<f64>,
+    /// The p99 of each third of the blocks, in order. If they rise, a backlog is growing.
+    pub p99_by_third_s: [Option<f64>; 3],
+    /// The worst of those.
+    pub window_s: Option<f64>,
     /// The time of the slowest block. A block's time is its own p99.
     pub worst_block_s: Option<f64>,
     /// That block's position in `per_block`.
@@ -253,14 +257,8 @@ impl Summary {
         let uses: Sorted = uplink_use(facts).into_iter().flatten().collect();
         let uplink = |block: usize| plan.validators[plan.blocks[block].proposer].link.up_bps;
 
-        let (mut sent, mut received, mut delivered) = (0.0, 0.0, 0.0);
-        for (block, pair) in pairs(facts) {
-            if let Some(charged) = facts.charged(block, pair.validator) {
-                sent += charged.egress_bytes as f64;
-                received += charged.ingress_bytes as f64;
-                delivered += plan.blocks[block].size_bytes as f64;
-            }
-        }
+        let (upload_mean, download_mean) = mean_traffic(facts);
+        let p99_by_third_s = p99_by_third_s(facts);
 
         let mut summary = Self {
             scenario: plan.name.clone(),
@@ -275,6 +273,8 @@ impl Summary {
             p50_s: latencies.percentile(50),
             p99_s: latencies.percentile(99),
             max_s: latencies.percentile(100),
+            p99_by_third_s,
+            window_s: greatest(p99_by_third_s.into_iter().flatten()),
             worst_block_s: worst_block.map(|(_, p99_s)| p99_s),
             worst_block: worst_block.map(|(index, _)| index),
             largest_p99_s: of_largest
@@ -300,8 +300,8 @@ impl Summary {
             proposers: Proposers::of(facts),
             expansion: greatest(facts.published().map(|(_, o, _)| f64::from(o.n) / f64::from(o.k))),
             proposer_upload_max: greatest(per_block.iter().filter_map(|b| b.proposer_upload)),
-            upload_mean: ratio(sent, delivered),
-            download_mean: ratio(received, delivered),
+            upload_mean,
+            download_mean,
             busiest_uplink_to_median: uses
                 .percentile(100)
                 .zip(uses.percentile(50))
@@ -357,6 +357,29 @@ impl Summary {
 pub(crate) fn pairs<'a>(facts: &'a Facts) -> impl Iterator<Item = (usize, &'a Pair)> {
     let deliveries = facts.deliveries.iter().enumerate();
     deliveries.flat_map(|(block, delivery)| delivery.pairs.iter().map(move |pair| (block, pair)))
+}
+
+/// The p99 of the blocks that are `chosen` by their positions.
+pub(crate) fn p99_s(facts: &Facts, chosen: impl Fn(usize) -> bool) -> Option<f64> {
+    let chosen = pairs(facts).filter(|&(block, _)| chosen(block));
+    Sorted::from_iter(chosen.map(|(_, pair)| pair.latency_s)).percentile(99)
+}
+
+pub(crate) fn p99_by_third_s(facts: &Facts) -> [Option<f64>; 3] {
+    [0, 1, 2].map(|third| p99_s(facts, |block| 3 * block / facts.plan.blocks.len() == third))
+}
+
+/// What a receiver sent and received on average, as multiples of the blocks.
+pub(crate) fn mean_traffic(facts: &Facts) -> (Option<f64>, Option<f64>) {
+    let (mut sent, mut received, mut delivered) = (0.0, 0.0, 0.0);
+    for (block, pair) in pairs(facts) {
+        if let Some(charged) = facts.charged(block, pair.validator) {
+            sent += charged.egress_bytes as f64;
+            received += charged.ingress_bytes as f64;
+            delivered += facts.plan.blocks[block].size_bytes as f64;
+        }
+    }
+    (ratio(sent, delivered), ratio(received, delivered))
 }
 
 /// The share of its uplink that a receiver used for a block.

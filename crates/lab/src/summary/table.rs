@@ -101,6 +101,13 @@ impl Summary {
         let mut rows =
             vec![("delivery", format!("p50 {p50}, p99 {p99}, max {max}; floor {floor}"))];
         rows.extend(self.below_floor().map(|why| ("the floor is", why)));
+        if self.p99_by_third_s.iter().all(Option::is_some) {
+            let [first, second, last] = self.p99_by_third_s.map(seconds);
+            rows.push((
+                "p99 over time",
+                format!("{first}, {second} and {last} in the thirds of the run"),
+            ));
+        }
         if let Some(index) = self.worst_block {
             let (p99, proposer) = (seconds(self.worst_block_s), self.per_block[index].proposer);
             let mut figures = format!("p99 {p99}: block {index}, from validator {proposer}");

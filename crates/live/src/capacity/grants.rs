@@ -188,6 +188,11 @@ impl Grants {
         self.debts.entry(peer).and_modify(|debt| *debt = (*debt - REPAID).max(0.0));
     }
 
+    /// When a peer last sent a piece that was of use.
+    pub fn useful_at(&self, peer: PeerId) -> Option<Time> {
+        Some(self.shares.get(&peer)?.flows_until.before(FLOWS_FOR))
+    }
+
     pub fn forgive(&mut self, peer: PeerId) {
         self.debts.remove(&peer);
     }

@@ -323,6 +323,11 @@ impl Capacity {
         self.down().queue > STANDING_QUEUE || self.down().is_dropping
     }
 
+    /// When a peer last sent a piece that was of use.
+    pub fn useful_at(&self, peer: PeerId) -> Option<Time> {
+        self.grants.useful_at(peer)
+    }
+
     pub fn up_confidence(&self) -> Confidence {
         self.up().controller.confidence()
     }

@@ -97,6 +97,11 @@ impl Allowance {
         self.bytes > 0 && self.ends_at != Time::NEVER
     }
 
+    /// What it can lend to overhead, and still have a quarter left for repairs.
+    pub fn lendable(&self) -> usize {
+        (self.bytes - self.bytes / 4).saturating_sub(self.spent)
+    }
+
     /// Whether it was closed while this process ran, and has ended less than a window ago.
     pub fn is_resumed(&self, started_at: Time, now: Time) -> bool {
         let was_closed = self.bytes == 0 && self.ends_at > started_at;

@@ -369,6 +369,21 @@ impl Egress {
         self.draws.forget_fetches(now);
     }
 
+    /// Pays for a `span` of the overhead that later blocks cause, from the allowance of every block that is capped. So
+    /// each cap still holds, and a proposer can receive at full speed.
+    pub fn lend_to_overhead(&mut self, now: Time, span: Duration) {
+        let shortfall = self.overhead.shortfall(now, span);
+        if shortfall == 0 {
+            return;
+        }
+        let allowances = self.accounts.values_mut().filter_map(|it| it.allowance.as_mut());
+        let capped = allowances.filter(|it| it.ends_at() != Time::NEVER && !it.has_ended(now));
+        let capped = Vec::from_iter(capped);
+        let bytes = capped.iter().map(|it| it.lendable().min(shortfall)).min().unwrap_or(0);
+        capped.into_iter().for_each(|it| it.take(bytes));
+        self.overhead.credit(bytes);
+    }
+
     /// Takes in what the uplink is believed to carry, and the queue in front of it.
     pub fn steer_scavenger(&mut self, now: Time, uplink: f64, delay: Duration) {
         self.scavenger.update(now, uplink, delay);

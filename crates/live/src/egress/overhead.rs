@@ -110,6 +110,20 @@ impl Overhead {
         self.cap = Some(Cap { rate, until: now + WINDOW, needs_links: false });
     }
 
+    /// The tokens that the bucket lacks for a modest peer after this long, as far as only a block's cap keeps them back.
+    pub fn shortfall(&self, now: Time, span: Duration) -> usize {
+        if self.restart_cap.is_some() || self.items_cap.is_some() {
+            return 0;
+        }
+        let withheld = (self.uncapped_rate - self.rate()) * span.as_secs_f64();
+        withheld.min(MAX_LEVEL - self.tokens_at(now)) as usize
+    }
+
+    /// Takes in tokens that have been paid for otherwise.
+    pub fn credit(&mut self, bytes: usize) {
+        self.tokens += bytes as f64;
+    }
+
     pub fn on_needs_links(&mut self) {
         self.cap.iter_mut().for_each(|cap| cap.needs_links = true);
     }

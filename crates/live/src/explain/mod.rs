@@ -271,7 +271,7 @@ impl Records {
 
     pub fn on_signal(&mut self, now: Time, signal: &Signal) {
         let (id, step) = match *signal {
-            Signal::Send(_, Message::More(id)) => (id, Step::AskedForMore),
+            Signal::Send(_, Message::More(id) | Message::Extra(id, _)) => (id, Step::AskedForMore),
             Signal::ClaimFailed(id, peer) => (id, Step::HolderLate { peer }),
             // A recipe that has been gathered is only a step towards its block.
             Signal::Gathered(id, _) if self.get(id).is_some() => (id, Step::Gathered),

@@ -53,6 +53,8 @@ pub(crate) struct Contacts {
     me: Option<PeerId>,
     /// Whether this node keeps its uplink for a block of its own, and so carries nothing of its lane.
     pub(super) is_reserved: bool,
+    /// This node's own backlog.
+    pub(super) backlog_ms: u16,
     cost: CostModel,
     by_lane: Vec<Vec<Contact>>,
     /// The last report of each connected member.
@@ -163,6 +165,11 @@ impl Contacts {
         self.seat(peer).is_some_and(|seat| self.of_lane(seat.lane).any(|other| other == peer))
     }
 
+    /// A member's last report, or an empty one.
+    pub(super) fn load_of(&self, peer: PeerId) -> Load {
+        self.loads.get(&peer).copied().unwrap_or_default()
+    }
+
     /// How many subscribers a member says that it has.
     pub fn subscribers(&self, peer: PeerId) -> u16 {
         self.loads.get(&peer).map_or(0, |load| load.subscribers)
@@ -212,6 +219,7 @@ impl Contacts {
             epoch,
             me: view.me,
             is_reserved: false,
+            backlog_ms: 0,
         };
         for lane in 0..count {
             let members = contacts.epoch.lanes().members(lane).iter().copied();

@@ -95,6 +95,11 @@ impl CostModel {
         Self { tuning, max_uplink, mean_uplink, pace, slow_downlink }
     }
 
+    /// The pace, or the mean uplink while too few downlinks are known to say.
+    pub fn likely_pace(&self) -> f64 {
+        if self.slow_downlink.is_some() { self.pace } else { self.mean_uplink }
+    }
+
     /// The blocks that a member uploads as a provider, if it `claims` so many.
     pub fn relayed(&self, claims: f64, uplink: f64) -> f64 {
         claims.max(self.tuning.usual_load * uplink / self.mean_uplink)

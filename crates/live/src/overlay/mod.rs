@@ -4,6 +4,7 @@
 //! never waits for a pause: a block that is under way keeps the routes with which it began. It reads
 //! a [`View`] of other parts, and raises signals to dial, to send and to grant.
 
+mod advice;
 mod contacts;
 mod cost;
 mod providers;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::advice::Advice;
 pub(crate) use self::contacts::Contacts;
 pub(crate) use self::cost::{CostModel, Tuning};
 use self::providers::Providers;
@@ -129,6 +131,12 @@ impl Overlays {
         for overlay in self.overlays.iter().filter(|o| is_active(o.first_slot())) {
             cx.send(peer, Message::Load(overlay.subscribers.load(&overlay.contacts, view)));
         }
+    }
+
+    /// Takes this node's backlog, for its next reports.
+    pub fn set_backlog(&mut self, backlog: Duration) {
+        let backlog_ms = u16::try_from(backlog.as_millis()).unwrap_or(u16::MAX);
+        self.overlays.iter_mut().for_each(|overlay| overlay.contacts.backlog_ms = backlog_ms);
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {

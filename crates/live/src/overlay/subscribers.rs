@@ -16,6 +16,8 @@ const SUBSCRIBERS_STEP: u64 = 4;
 const UPLINK_STEP: u64 = 5;
 const DOWNLINK_STEP: u64 = 25;
 const LANE_STEP: u64 = 7;
+/// A change of the backlog that is worth a report.
+const BACKLOG_STEP_MS: u16 = 250;
 /// Honest subscribers take this long to learn of a flood, and to move to where their priority is high.
 const NOTICE: Duration = Duration::from_secs(3);
 
@@ -77,6 +79,7 @@ impl Subscribers {
             uplink_kb_per_s: (uplink / 1e3) as u32,
             downlink_kb_per_s: (view.rates.down / 1e3) as u32,
             lane_kb_per_s: (lane_uplink / 1e3) as u32,
+            backlog_ms: contacts.backlog_ms,
         }
     }
 
@@ -127,6 +130,8 @@ impl Subscribers {
             || differs(load.uplink_kb_per_s, old.uplink_kb_per_s, UPLINK_STEP)
             || differs(load.downlink_kb_per_s, old.downlink_kb_per_s, DOWNLINK_STEP)
             || differs(load.lane_kb_per_s, old.lane_kb_per_s, LANE_STEP)
+            || load.backlog_ms.abs_diff(old.backlog_ms) > BACKLOG_STEP_MS
+            || (load.backlog_ms == 0 && old.backlog_ms > 0)
         {
             self.reported = load;
             self.reported_at = cx.now;

@@ -81,7 +81,14 @@ impl Rig {
         let uplink_kb_per_s = (self.world.peers.capacity.uplink() / 1e3) as u32;
         let lane_kb_per_s = 4 * uplink_kb_per_s;
         let downlink_kb_per_s = uplink_kb_per_s;
-        Load { epoch: 0, subscribers: 0, uplink_kb_per_s, lane_kb_per_s, downlink_kb_per_s }
+        Load {
+            epoch: 0,
+            subscribers: 0,
+            uplink_kb_per_s,
+            lane_kb_per_s,
+            downlink_kb_per_s,
+            backlog_ms: 0,
+        }
     }
 
     /// A member sends the usual report with a change.

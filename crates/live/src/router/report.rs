@@ -5,10 +5,11 @@ use swell_codec::{Layout, Root};
 use super::{HOUSEKEEPING, Live};
 use crate::explain::Explanation;
 use crate::links::Link;
+use crate::overlay::Advice;
 use crate::transfers::Verified;
 use crate::{
     AheadError, BYTES_PER_MBIT, BlockId, BlockState, BlockStatus, Counters, LaneStatus, Membership,
-    NextEpoch, PeerId, PeerStatus, Slot, Status, seam,
+    NextEpoch, PeerId, PeerStatus, PublishError, Slot, Status, seam,
 };
 
 /// The share of the link that custody's and signing's dials may take, and the share while a block needs the link.
@@ -91,6 +92,27 @@ impl Live {
             .cost()
             .slow_downlink
             .unwrap_or(0.0)
+    }
+
+    fn advice(&self) -> Advice {
+        let contacts = self.overlays.of(self.peers.members.current_epoch()).contacts();
+        contacts.advice(self.cx.now, &self.peers.for_overlay())
+    }
+
+    /// The length of the block that the network can now take from each proposer of a slot.
+    pub fn advised_block_bytes(&self) -> u64 {
+        let members = &self.peers.members;
+        let bytes = self.advice().slot_bytes(members.slot_duration())
+            / members.proposers_per_slot(members.slot()) as u64;
+        bytes.min(self.config.max_block_bytes)
+    }
+
+    /// Checks that the network's backlog leaves time for a block of this length.
+    pub fn may_add_block(&self, block_bytes: u64) -> Result<(), PublishError> {
+        match self.advice().refuses(block_bytes) {
+            true => Err(PublishError::Backlogged { advised: self.advised_block_bytes() }),
+            false => Ok(()),
+        }
     }
 
     /// The layout of the recipe that has been announced for this block.
@@ -216,6 +238,8 @@ impl Live {
             up_confidence: self.peers.capacity.up_confidence(),
             down_mbps: self.peers.capacity.downlink() / BYTES_PER_MBIT,
             down_confidence: self.peers.capacity.down_confidence(),
+            advised_block_bytes: self.advised_block_bytes(),
+            backlog_s: self.advice().backlog.as_secs_f64(),
             lanes: (0..epoch.lanes().count()).map(lane_status).collect(),
             peers: links.linked().iter().filter_map(peer_status).collect(),
             blocks: Vec::new(),

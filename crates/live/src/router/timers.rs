@@ -22,6 +22,9 @@ use crate::{Output, PeerId, Purpose, Time};
 
 /// Trains end this long before this node's slot, so that the queue that they leave has drained.
 const TURN_NOTICE: Duration = Duration::from_millis(1200);
+/// In a shorter slot, and under load, a proposer keeps its subscribers, unless its block takes its uplink half as long. Moving them
+/// there and back would cost more than its seeds delay them.
+const AMPLE_SLOT: Duration = Duration::from_millis(1500);
 /// The tables that have an entry for each stored root are swept this often.
 const SWEEP: Duration = Duration::from_secs(10);
 
@@ -90,6 +93,9 @@ impl Live {
         self.tick_capacity();
         let capacity = &self.peers.capacity;
         self.egress.update(now, capacity.send_rate(), is_flowing);
+        if self.transfers.is_receiving_by_quota() && !self.transfers.is_seeding() {
+            self.egress.lend_to_overhead(now, super::TICK);
+        }
         self.holders.set_overhead(now, self.egress.overhead_rate());
         self.egress.steer_scavenger(now, capacity.scavengers_uplink(), capacity.uplink_delay());
         if !self.is_follower() {
@@ -157,12 +163,17 @@ impl Live {
         let is_seeding = self.transfers.is_flowing(now)
             && self.transfers.is_seeding()
             && !self.peers.members.current_epoch().has_several_proposers();
+        let is_short = self.peers.members.slot_duration() < AMPLE_SLOT
+            && self.transfers.is_loaded(now, env!(self));
+        let takes_s = self.transfers.seeding_bytes() as f64 / self.peers.capacity.uplink();
+        let sheds = !is_short || takes_s > AMPLE_SLOT.as_secs_f64() / 2.0;
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         let members = &self.peers.members;
         let turn = |epoch| {
             let turn = if is_seeding { Turn::Next } else { members.turn(now, epoch, is_used) };
-            members.is_active(epoch).then_some(turn)
+            members.is_active(epoch).then_some(if sheds { turn } else { turn.min(Turn::Near) })
         };
+        self.overlays.set_backlog(self.transfers.backlog(env!(self)));
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.evidence.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);

@@ -86,9 +86,9 @@ impl Transfers {
     /// Has a recipe's block wait for it, and take only the parity that it names.
     pub fn tie_to_block(&mut self, recipe: &BlobHeader) {
         let Content::Recipe { block, parity } = recipe.content() else { return };
-        let wait = self.memory.get(block.id()).and_then(Transfer::wait);
-        if let Some((recipe, wait)) = self.memory.get_mut(recipe.id()).zip(wait) {
-            recipe.set_wait(wait);
+        let ticket = self.memory.get(block.id()).and_then(Transfer::ticket);
+        if let Some((recipe, ticket)) = self.memory.get_mut(recipe.id()).zip(ticket) {
+            recipe.set_ticket(ticket);
         }
         let Some(transfer) = self.memory.get_mut(block.id()) else { return };
         transfer.expect_recipe();
@@ -115,7 +115,7 @@ impl Transfers {
     pub fn on_more(&mut self, now: Time, peer: PeerId, id: BlockId, env: &Env) {
         let Some(transfer) = self.memory.get_mut(id) else { return };
         transfer.on_more(now, peer, env);
-        if transfer.label().is_block() && transfer.seeder_mut().is_some() {
+        if transfer.has_recipe() && transfer.seeder_mut().is_some() {
             let is_recipe = |label: &Label| !label.is_block() && !label.is_items();
             let recipes = self.memory.iter_mut().filter(|t| t.id().slot == id.slot);
             let recipes = recipes.filter(|t| is_recipe(t.label()));

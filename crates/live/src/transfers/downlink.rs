@@ -1,9 +1,10 @@
 //! How the transfers that this node is receiving share its downlink.
 //!
-//! Their senders serve them in the [`scheduler`](super::scheduler)'s order. This module measures what
-//! each brings, and draws two conclusions. A live transfer that is slow because others go first is
-//! nobody's fault. And old blocks may have what the live ones leave: a fast node that waits for a slow
-//! proposer has most of its downlink to spare, and a slow node has none.
+//! Their senders serve them in the [`scheduler`](super::scheduler)'s order. A live transfer that is slow because
+//! others go first is nobody's fault.
+//!
+//! Old blocks get what the live ones leave, by one [`budget`](super::budget). They pause for a live block that needs the
+//! whole link for a while.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,31 +13,107 @@ use swell_codec::Root;
 
 use super::env::Env;
 use super::fetcher::{Fetcher, Window};
+use super::inflow::trickle;
 use super::memory::Memory;
-use super::scheduler::{DEADLINE, Order, Tier};
+use super::quota::WIRE_COST;
+use super::scheduler::{DEADLINE, Order, Tier, pace};
 use super::transfer::Transfer;
-use super::verified::Verified;
 use super::{FLOWING, Transfers};
 use crate::catalog::Meaning;
 use crate::cx::Cx;
 use crate::router::TICK;
 use crate::signal::{Alias, Demand, Signal};
-use crate::tunable::millis;
+use crate::tunable::{millis, tunable};
 use crate::wire::PieceId;
 use crate::{IndexSet, PeerId, Time};
 
+tunable! {
+    /// While live blocks flow, the bucket fills at this share of the downlink.
+    fill = 0.92;
+    /// Live transfers are left this many times what they use, so that they can speed up, and meet no queue.
+    headroom = 1.5;
+    /// Beside short live blocks, old ones are granted this share of the downlink at least. The bucket bounds their rate.
+    least_grant = 0.4;
+    /// Fewer old chunks are asked for if they wait longer in front of the downlink. Grants aim at a
+    /// shorter queue, so this acts only if they have failed.
+    old_delay_ms = 90.0, at least 1.0;
+    /// Overdue blocks have this share of the downlink, whatever live blocks take.
+    least_share = 0.08;
+    /// They have up to this share as far as live blocks that really arrive leave it. So decoys cannot take it.
+    usual_share = 0.25;
+    /// A block is queued while those before it take this share of the slowest link.
+    queued_share = 0.5;
+}
+
 /// A share for what was asked for ends after this long, unless a tick renews it.
 pub(super) const REQUEST_LIFE: Duration = Duration::from_millis(80);
-/// Live transfers are left this many times what they use, so that they can speed up, and meet no queue.
-const HEADROOM: f64 = 1.5;
-/// Their rate is averaged over about this long, which is the time that a grant takes to act.
-const AVERAGING_S: f64 = 0.2;
-/// Traffic of less than this share of what brings a block by its deadline is too thin to matter.
-const TRICKLE: f64 = 0.25;
+/// Under load an earlier block may hold one up for this long however slowly it comes: half of the promised 12 s.
+const LOADED_PATIENCE: Duration = Duration::from_secs(6);
+/// Blocks that have been overdue longest take turns of so many ticks at their least rate.
+const TURN_TICKS: usize = 8;
+/// The most that a backlog adds to timers. Liars' blocks can feign one.
+const MAX_LAG: Duration = Duration::from_secs(3);
 /// If the window has room for this long, no further fetch is waiting for it: one starts in two ticks.
 const WINDOW_IDLE: Duration = Duration::from_millis(75);
 
 impl Transfers {
+    /// Measures the live transfers, and gives those that are held up by the ones before them. Such a transfer
+    /// must seek no other sources, which would not know to wait.
+    fn review_queue(&mut self, now: Time, env: &Env) -> IndexSet {
+        let order = Order { slot: env.peers.members.slot() };
+        let downlink = env.peers.capacity.downlink();
+        let full = self.tuning.downlink.queued_share * downlink.min(pace(env));
+        let lag = self.lag(env).min(MAX_LAG);
+        let live = self.memory.iter_mut().filter(|it| it.is_live());
+        let mut queue = Vec::from_iter(live.filter(|it| it.fetcher().is_some() || it.is_own()));
+        queue.sort_by_key(|transfer| order.standing(transfer));
+        let (mut held_up, mut rate, mut latest_rate) = (IndexSet::EMPTY, 0.0, 0.0);
+        for transfer in queue {
+            transfer.measure_inflow(now);
+            transfer.set_lag(lag);
+            if latest_rate > full {
+                transfer.on_queued(now);
+            }
+            // A liar's block that trickles may hold the next one up for only so long.
+            let patience = if transfer.awaits_quota() { LOADED_PATIENCE } else { DEADLINE / 2 };
+            let least = match transfer.age(now) < patience || transfer.id().slot > order.slot {
+                true => trickle(transfer.held().layout().block_bytes() as f64, downlink),
+                false => full / 2.0,
+            };
+            if rate > least && !transfer.is_own() {
+                held_up.insert(transfer.alias().into());
+            }
+            rate += transfer.inflow().rate;
+            latest_rate += transfer.inflow().latest_rate;
+        }
+        held_up
+    }
+
+    /// Fills the bucket. Gives the share of the downlink that old blocks' holders are granted, or `None` while
+    /// live blocks need it all.
+    pub(super) fn spare_share(&mut self, now: Time, env: &Env) -> Option<f64> {
+        let (capacity, tuning) = (&env.peers.capacity, self.tuning.downlink);
+        let downlink = capacity.downlink();
+        let inflows = self.memory.iter().map(Transfer::inflow).filter(|it| it.is_coming(downlink));
+        let (need, rate) =
+            inflows.fold((0.0, 0.0), |(need, rate), it| (need + it.missing, rate + it.rate));
+        let rates = [tuning.fill * downlink / WIRE_COST, self.least_rate(now, env)];
+        self.budget.refill(now, rates, capacity.received_bytes(), need);
+        match self.is_flowing(now) {
+            true => self.budget.spend_advance(TICK),
+            false if self.is_fetching_old() => {
+                self.budget.earn_advance(TICK.div_f64(tuning.usual_share))
+            }
+            false => {}
+        }
+        let spare = 1.0 - tuning.headroom * rate / downlink;
+        let is_long = need > downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
+        match is_long {
+            true => Some(spare).filter(|&it| it > 0.0),
+            false => Some(spare.max(tuning.least_grant)),
+        }
+    }
+
     /// Runs each transfer's timers, with the part of the downlink that it may ask for. Old blocks for
     /// custody wait for those that clients want.
     pub(super) fn share_downlink(
@@ -46,15 +123,14 @@ impl Transfers {
         env: &Env,
     ) {
         let now = cx.now;
-        self.memory.iter_mut().for_each(|transfer| transfer.measure_inflow(now));
         let downlink = env.peers.capacity.downlink();
-        let order = Order { now, slot: env.peers.members.slot() };
-        let live = self.memory.iter().filter(|t| t.is_live() && t.fetcher().is_some());
-        let is_behind = |t: &&Transfer| is_held_up(t, &self.memory, order, downlink);
-        let mut held_up =
-            self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env);
-        held_up.extend(live.filter(is_behind).map(Transfer::alias));
-        let spare = spare_share(&self.memory, downlink);
+        let mut held_up = self.review_queue(now, env);
+        let order = Order { slot: env.peers.members.slot() };
+        for alias in self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env) {
+            held_up.insert(alias.into());
+        }
+        let spare = self.spare_share(now, env);
+        let (is_paused, spare) = (spare.is_none(), spare.unwrap_or(0.0));
         // A queue that live blocks have made is no reason to be slow after them.
         let is_ours = spare > 0.5 && self.is_fetching_old();
         let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
@@ -65,65 +141,93 @@ impl Transfers {
         let is_awaited = |t: &&Transfer| !t.is_live() && is_asking(t) && is_requested(t.id().root);
         let are_passed = self.memory.iter().filter(is_awaited).any(|t| !last.contains(&t.alias()));
         let passed = if are_passed { &last[..] } else { &[] };
-        self.give_way(now, &is_requested, passed, (downlink, spare));
-        let overdue_rate = self.overdue_rate(spare, env);
+        self.memory.iter_mut().for_each(|it| it.give_way(now, passed.contains(&it.alias())));
+        let overdue_rate = self.overdue_rate(now, spare, env);
         let spare = spare * self.ledbat.share();
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let full = downlink * window_s;
         let mut overdue_bytes = (overdue_rate * window_s) as usize;
-        let aside = self.overdue_aside(now, &last);
-        let aside_part = overdue_bytes / aside.len().max(1);
+        let starved = self.longest_overdue(now, &last);
+        let starved_part = overdue_bytes / starved.len().max(1);
+        let served = starved.get(self.ticks / TURN_TICKS % starved.len().max(1)).copied();
+        // Live blocks that never arrive may be decoys, so the bucket holds overdue blocks back only for real ones.
+        let is_rationed = self.budget.has_advance()
+            || self.delivered_load(now, env) > self.tuning.downlink.usual_share;
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
-        let mut live_window =
-            Window { bytes: full as usize, is_yielding: false, may_hedge: true, slow: &slow };
+        let full_window = Window {
+            bytes: full as usize,
+            is_yielding: false,
+            may_hedge: true,
+            slow: &slow,
+            tokens: f64::INFINITY,
+        };
+        let mut live_window = Window { ..full_window };
         let mut old_window = Window {
             bytes: (spare * full) as usize,
             is_yielding: self.is_flowing(now),
             may_hedge: now - self.window_full_at >= WINDOW_IDLE,
-            slow: &slow,
+            ..full_window
         };
         let items_in_turn = self.items_in_turn(now);
         let clients_wait = self.memory.iter().any(|t| is_awaited(&t));
         let is_yielding = old_window.is_yielding;
-        for is_last_turn in [false, true] {
-            for transfer in self.memory.iter_mut() {
+        let turn_of = |alias| match starved.contains(&alias) {
+            true => WindowTurn::Starved,
+            false if last.contains(&alias) => WindowTurn::Last,
+            false => WindowTurn::Usual,
+        };
+        for turn in [WindowTurn::Starved, WindowTurn::Usual, WindowTurn::Last] {
+            for transfer in self.memory.iter_mut().filter(|it| turn_of(it.alias()) == turn) {
                 let alias = transfer.alias();
-                if last.contains(&alias) != is_last_turn {
-                    continue;
-                }
                 let window = match transfer.tier() {
                     Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,
                     Tier::Old if passed.contains(&alias) && !transfer.has_backstop() => None,
-                    Tier::Old => (spare > 0.0).then_some(&mut old_window),
+                    Tier::Old => (!is_paused).then_some(&mut old_window),
                     Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
-                    _ if held_up.contains(&alias) => {
+                    _ if held_up.contains(alias.into()) => {
                         transfer.on_held_up(now);
                         None
                     }
                     _ => Some(&mut live_window),
                 };
-                if transfer.has_backstop() {
-                    // It has its usual window or the backstop's, whichever is larger, and takes from both.
-                    let mut none = Window { bytes: 0, is_yielding, may_hedge: true, slow: &slow };
-                    let usual = window.unwrap_or(&mut none);
-                    let mut part = aside_part;
-                    let least = if aside.contains(&alias) { &mut part } else { &mut overdue_bytes };
-                    let bytes = usual.bytes.max(*least);
-                    let mut own = Window { bytes, ..*usual };
-                    transfer.tick(cx, Some(&mut own), env);
-                    usual.bytes = usual.bytes.saturating_sub(bytes - own.bytes);
-                    *least = least.saturating_sub(bytes - own.bytes);
+                // An overdue block has its usual window or the least one, whichever is larger, and takes from both.
+                let least = transfer.has_backstop().then_some(match turn {
+                    WindowTurn::Starved => starved_part,
+                    _ => overdue_bytes,
+                });
+                let mut none = Window { bytes: 0, is_yielding, ..full_window };
+                let Some(usual) = window.or(least.map(|_| &mut none)) else {
+                    if transfer.fetcher().is_some() {
+                        cx.records.on_held_up(now, transfer.id());
+                    }
+                    transfer.tick(cx, None, env);
                     continue;
+                };
+                let pays = is_yielding && !transfer.is_live();
+                let is_served = turn != WindowTurn::Starved || served == Some(alias);
+                let tokens = match least {
+                    _ if !pays => f64::INFINITY,
+                    Some(_) if !is_rationed => f64::INFINITY,
+                    _ => self.budget.tokens(least.is_some() && is_served),
+                };
+                let bytes = if tokens > 0.0 { usual.bytes.max(least.unwrap_or(0)) } else { 0 };
+                let mut own = Window { bytes, tokens, ..*usual };
+                transfer.tick(cx, Some(&mut own), env);
+                usual.bytes = usual.bytes.saturating_sub(bytes - own.bytes);
+                if least.is_some() && turn != WindowTurn::Starved {
+                    overdue_bytes = overdue_bytes.saturating_sub(bytes - own.bytes);
                 }
-                if window.is_none() && transfer.fetcher().is_some() {
-                    cx.records.on_held_up(now, transfer.id());
+                if tokens.is_finite() {
+                    self.budget.on_asked(tokens - own.tokens);
                 }
-                transfer.tick(cx, window, env);
             }
-            if !is_last_turn {
-                self.has_spare_window = old_window.bytes as f64 > spare * full / 4.0;
-                self.has_overdue_window = overdue_bytes as f64 > overdue_rate * window_s / 4.0;
+            if turn == WindowTurn::Usual {
+                let has_tokens = |is_overdue| !is_yielding || self.budget.tokens(is_overdue) > 0.0;
+                self.has_spare_window =
+                    has_tokens(false) && old_window.bytes as f64 > spare * full / 4.0;
+                self.has_overdue_window = (!is_rationed || has_tokens(true))
+                    && overdue_bytes as f64 > overdue_rate * window_s / 4.0;
             }
         }
         if !self.has_spare_window {
@@ -133,61 +237,13 @@ impl Transfers {
     }
 }
 
-/// How a live transfer is coming in. It is all zero for any other, and for one that is in.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Inflow {
-    /// Bytes a second, on average and since the measurement before.
-    pub rate: f64,
-    latest_rate: f64,
-    /// The bytes that it still needs.
-    pub missing: f64,
-    measured_at: Time,
-    gained_at: Time,
-    excused_until: Time,
-}
-
-impl Inflow {
-    /// A new transfer is taken to come as fast as it can, until it is seen not to.
-    pub fn new(now: Time, held: &Verified, downlink: f64) -> Self {
-        let rate = downlink.min(held.layout().block_bytes() as f64 / AVERAGING_S);
-        Self { rate, missing: missing(held), measured_at: now, gained_at: now, ..Self::default() }
-    }
-
-    /// It is slow because others go first.
-    pub fn excuse(&mut self, now: Time) {
-        self.excused_until = now + FLOWING;
-    }
-
-    pub fn measure(&mut self, now: Time, held: &Verified) {
-        let elapsed_s = (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f64();
-        let bytes = (std::mem::replace(&mut self.missing, missing(held)) - self.missing).max(0.0);
-        self.rate = (self.rate * AVERAGING_S + bytes) / (AVERAGING_S + elapsed_s);
-        self.latest_rate = bytes / elapsed_s.max(TICK.as_secs_f64());
-        if bytes > 0.0 {
-            self.gained_at = now;
-        } else if now - self.gained_at >= FLOWING {
-            self.rate = 0.0;
-        }
-    }
-
-    /// Whether it brings more than a trickle, or has just been waiting its turn.
-    pub fn is_coming(&self, downlink: f64) -> bool {
-        self.rate > trickle(self.missing, downlink) || self.measured_at < self.excused_until
-    }
-
-    /// Whether it will be in so soon, if it goes on as at this moment.
-    pub fn ends_within(&self, span: Duration) -> bool {
-        self.missing <= self.latest_rate * span.as_secs_f64()
-    }
-}
-
-fn missing(held: &Verified) -> f64 {
-    f64::from(held.layout().k().saturating_sub(held.count())) * held.layout().chunk_bytes() as f64
-}
-
-/// The rate that is too thin to matter to so many bytes, or to the `downlink`.
-fn trickle(bytes: f64, downlink: f64) -> f64 {
-    TRICKLE * downlink.min(bytes / DEADLINE.as_secs_f64())
+/// The order in which fetches take from the window.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WindowTurn {
+    /// Those that have been overdue longest, each with an equal part.
+    Starved,
+    Usual,
+    Last,
 }
 
 /// Who answers for a piece that was of no use.
@@ -200,7 +256,7 @@ impl Transfers {
 
     /// Our alias for some block that is being fetched.
     pub fn any_fetched(&self) -> Option<Alias> {
-        self.memory.iter().find(|transfer| transfer.fetcher().is_some()).map(Transfer::alias)
+        self.memory.iter().rev().find(|transfer| transfer.fetcher().is_some()).map(Transfer::alias)
     }
 }
 
@@ -236,20 +292,6 @@ impl Transfer {
             lanes.lane_of(peer) == Some(lanes.lane_of_group(group)) || self.is_proposer(peer)
         })
     }
-}
-
-/// Whether those that go before a live transfer bring enough to matter, to it or to the `downlink`.
-/// It must then seek no other sources, which would not know to wait.
-fn is_held_up(transfer: &Transfer, memory: &Memory, order: Order, downlink: f64) -> bool {
-    let before = memory.iter().filter(|other| order.standing(other) < order.standing(transfer));
-    let rate: f64 = before.map(|other| other.inflow().rate).sum();
-    rate > trickle(transfer.held().layout().block_bytes() as f64, downlink)
-}
-
-/// The share of a `downlink` of this rate that old blocks may have.
-pub(super) fn spare_share(memory: &Memory, downlink: f64) -> f64 {
-    let used: f64 = memory.iter().map(|transfer| transfer.inflow().rate).sum();
-    (1.0 - HEADROOM * used / downlink).max(0.0)
 }
 
 /// Divides the downlink among the holders that were asked by name, by how much each owes. Those of

@@ -73,6 +73,10 @@ struct Feed {
     /// How many chunks of its log it has been sent, and whether it has said More.
     relayed: u32,
     wants_more: bool,
+    /// How many chunks it has asked for beyond the limit, less those that it has called off.
+    extra: i32,
+    /// Its limit, if its link is so slow that it has a lower one than the others.
+    own_limit: u32,
     /// No longer than the link's packets in flight.
     lost: VecDeque<(PieceId, Hop)>,
     /// Whether it is in a queue to be served, or asleep.
@@ -194,6 +198,14 @@ impl Feeds {
 
     pub fn limit_relays(&mut self, chunks: u32) {
         self.relay_limit = chunks;
+        self.feeds.values_mut().for_each(|feed| feed.own_limit = u32::MAX);
+    }
+
+    /// Gives a lower limit to those subscribers for which `limit_of` has one.
+    pub fn limit_some_relays(&mut self, limit_of: impl Fn(PeerId) -> Option<u32>) {
+        for (&peer, feed) in &mut self.feeds {
+            feed.own_limit = limit_of(peer).unwrap_or(u32::MAX);
+        }
     }
 
     pub fn prefer(&mut self, chunks: IndexSet) {
@@ -204,6 +216,21 @@ impl Feeds {
     pub fn on_more(&mut self, peer: PeerId) {
         self.feeds.entry(peer).and_modify(|feed| feed.wants_more = true);
         self.wake([peer]);
+    }
+
+    /// A subscriber wants so many more chunks than the limit, or fewer.
+    pub fn on_extra(&mut self, peer: PeerId, chunks: i16) {
+        self.feeds.entry(peer).and_modify(|it| it.extra = it.extra.saturating_add(chunks.into()));
+        self.wake([peer]);
+    }
+
+    /// True if a subscriber or a lane-mate has yet to say Stop.
+    pub fn has_standing(&self) -> bool {
+        self.feeds.values().any(|feed| feed.cursor.is_some())
+    }
+
+    pub fn is_stopped(&self, peer: PeerId) -> bool {
+        self.feeds.get(&peer).is_some_and(|feed| feed.is_stopped)
     }
 
     fn feed(&mut self, peer: PeerId) -> &mut Feed {
@@ -217,6 +244,8 @@ impl Feeds {
             drawn: 0,
             relayed: 0,
             wants_more: false,
+            extra: 0,
+            own_limit: u32::MAX,
             lost: VecDeque::new(),
             is_scheduled: false,
             is_stopped: false,
@@ -497,8 +526,14 @@ impl Feeds {
             }
             return pick(id, Hop::Relay, Purpose::Repair);
         }
-        let is_at_limit =
-            feed.relayed >= self.relay_limit && (feed.is_rationed || !feed.wants_more);
+        let is_at_limit = match (feed.is_rationed, feed.wants_more) {
+            (true, _) => feed.relayed >= self.relay_limit,
+            (false, true) => false,
+            (false, false) => {
+                feed.relayed
+                    >= self.relay_limit.min(feed.own_limit).saturating_add_signed(feed.extra)
+            }
+        };
         let may_go_on = |(hop, _): &&mut (Hop, usize)| *hop == Hop::Copy || !is_at_limit;
         if let Some((hop, position)) = feed.cursor.as_mut().filter(may_go_on) {
             let (log, purpose) = match hop {

@@ -8,6 +8,7 @@
 
 mod loans;
 mod places;
+mod table;
 
 use std::cmp::Reverse;
 use std::num::NonZeroU64;
@@ -19,6 +20,7 @@ use tracing::debug;
 
 use self::places::Progress;
 pub(crate) use self::places::{Applicant, Place, Places};
+use self::table::{Others, Table};
 use super::FLOWING;
 use super::env::Env;
 use super::feeds::{self, Quotas};
@@ -32,6 +34,8 @@ use crate::{BlockId, Dropped, PeerId, Slot, Time};
 
 /// The most blocks of each use. Slots of 100 ms have 40 live blocks.
 const MAX_BLOCKS: usize = 128;
+/// Each further proposer of a slot adds room for so many live blocks that are not over.
+const BLOCKS_PER_PROPOSER: usize = 64;
 /// All blocks together may take this many times the largest: three, with their parity.
 const BLOCKS_OF_MEMORY: u64 = 6;
 /// A chain of small blocks still gets this much.
@@ -41,7 +45,7 @@ const CACHE_PART: u64 = 6;
 /// A block stays live for at least this long, which is twice its deadline.
 pub(super) const LIVE_FOR: Duration = Duration::from_secs(4);
 /// A live block that gains nothing is given up after this long: over twice its proposer's cap.
-const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
+pub(super) const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 /// An old block that gains nothing, or that nobody uses, leaves after this long.
 const IDLE: Duration = Duration::from_millis(1500);
 /// An overdue fetch is given this long, in which its rescue has tried every holder.
@@ -70,7 +74,8 @@ fn use_of(transfer: &Transfer) -> Use {
 }
 
 struct Entry {
-    alias: Alias,
+    /// True if the scheduler must look at it.
+    is_busy: bool,
     is_reported_late: bool,
     /// What its last fetch by name was given, and how much it held when that was last looked at.
     place: Option<Place>,
@@ -80,13 +85,7 @@ struct Entry {
 
 impl Entry {
     fn new(transfer: Box<Transfer>) -> Self {
-        Self {
-            alias: transfer.alias(),
-            is_reported_late: false,
-            place: None,
-            counted_bytes: 0,
-            transfer,
-        }
+        Self { is_busy: false, is_reported_late: false, place: None, counted_bytes: 0, transfer }
     }
 
     /// Whether it is a block that has its verdict and is saved, and that nobody is drawing on.
@@ -96,16 +95,7 @@ impl Entry {
             && transfer.label().is_block()
             && transfer.held().has_verdict()
             && !(transfer.is_own() || transfer.is_rationing())
-            && now - transfer.used_at() > FLOWING
-    }
-}
-
-/// All the transfers but one.
-pub(super) struct Others<'a>([&'a [Entry]; 2]);
-
-impl Others<'_> {
-    pub fn iter(&self) -> impl Iterator<Item = &Transfer> {
-        self.0.into_iter().flatten().map(|entry| &*entry.transfer)
+            && now - transfer.used_at() > if transfer.is_owed() { IDLE } else { FLOWING }
     }
 }
 
@@ -115,7 +105,7 @@ pub(super) struct Memory {
     max_block_bytes: u64,
     tuning: feeds::Tuning,
     /// In the order of their coming.
-    entries: Vec<Entry>,
+    entries: Table,
     /// The quotas of the blocks that have lately left. There is one for each block of the catalog at most.
     quotas: FxHashMap<BlockId, Quotas>,
     progress: Progress,
@@ -129,7 +119,7 @@ impl Memory {
             max_count: MAX_BLOCKS,
             max_block_bytes,
             tuning,
-            entries: Vec::new(),
+            entries: Table::default(),
             quotas: FxHashMap::default(),
             progress: Progress::default(),
         }
@@ -142,7 +132,7 @@ impl Memory {
         Self { max_bytes, max_count: max_count as usize, ..self }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Transfer> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer> {
         self.entries.iter().map(|entry| &*entry.transfer)
     }
 
@@ -153,8 +143,31 @@ impl Memory {
     /// Every block, beginning at position `first` and going round.
     pub fn iter_mut_from(&mut self, first: usize) -> impl Iterator<Item = &mut Transfer> {
         let first = first % self.entries.len().max(1);
-        let (early, late) = self.entries.split_at_mut(first);
+        let (early, late) = self.entries.touch_all().split_at_mut(first);
         late.iter_mut().chain(early).map(|entry| &mut *entry.transfer)
+    }
+
+    /// Changes the blocks that are `chosen`.
+    pub fn change_where(
+        &mut self,
+        chosen: impl Fn(&Transfer) -> bool,
+        mut change: impl FnMut(&mut Transfer),
+    ) {
+        for position in 0..self.entries.len() {
+            if chosen(&self.entries[position].transfer) {
+                change(&mut self.entries.touch(position).transfer);
+            }
+        }
+    }
+
+    /// The blocks that may have something to send.
+    pub fn busy(&self) -> impl Iterator<Item = &Transfer> {
+        self.entries.busy()
+    }
+
+    /// Shows `visit` each block that has something to send, and its position.
+    pub fn visit_busy(&mut self, visit: impl FnMut(usize, &mut Transfer)) {
+        self.entries.visit_busy(visit);
     }
 
     pub fn len(&self) -> usize {
@@ -162,34 +175,40 @@ impl Memory {
     }
 
     pub fn position(&self, alias: Alias) -> Option<usize> {
-        self.entries.iter().position(|entry| entry.alias == alias)
+        self.entries.position(alias)
     }
 
     /// The block at this position, and the others.
     pub fn split_at(&mut self, position: usize) -> (&mut Transfer, Others<'_>) {
-        let (earlier, rest) = self.entries.split_at_mut(position);
-        let (entry, later) = rest.split_first_mut().expect("there is a block at that position");
-        (&mut entry.transfer, Others([earlier, later]))
+        self.entries.split_at(position)
+    }
+
+    fn position_of(&self, id: BlockId) -> Option<usize> {
+        self.entries.of_root(id.root).find(|&position| self.entries[position].transfer.id() == id)
     }
 
     pub fn get(&self, id: BlockId) -> Option<&Transfer> {
-        self.iter().find(|transfer| transfer.id() == id)
+        Some(&self.entries[self.position_of(id)?].transfer)
     }
 
     pub fn get_mut(&mut self, id: BlockId) -> Option<&mut Transfer> {
-        self.iter_mut().find(|transfer| transfer.id() == id)
+        Some(&mut self.entries.touch(self.position_of(id)?).transfer)
+    }
+
+    pub fn of_root(&self, root: Root) -> impl Iterator<Item = &Transfer> {
+        self.entries.of_root(root).map(|position| &*self.entries[position].transfer)
     }
 
     pub fn of_root_mut(&mut self, root: Root) -> impl Iterator<Item = &mut Transfer> {
-        self.iter_mut().filter(move |transfer| transfer.id().root == root)
+        self.entries.touch_root(root).map(|entry| &mut *entry.transfer)
     }
 
     pub fn by_alias(&self, alias: Alias) -> Option<&Transfer> {
-        self.entries.iter().find(|entry| entry.alias == alias).map(|entry| &*entry.transfer)
+        Some(&self.entries[self.position(alias)?].transfer)
     }
 
     pub fn by_alias_mut(&mut self, alias: Alias) -> Option<&mut Transfer> {
-        self.entries.iter_mut().find(|entry| entry.alias == alias).map(|entry| &mut *entry.transfer)
+        Some(&mut self.entries.touch(self.position(alias)?).transfer)
     }
 
     /// The block, which is opened for this `purpose`. Others of no greater use make way if need be.
@@ -204,12 +223,13 @@ impl Memory {
             let now = cx.now;
             // Fetches keep their places, so only what nobody needs makes up for those.
             while purpose == Use::Live
-                && self.iter().map(Transfer::bytes).sum::<u64>() >= self.max_bytes
+                && (self.count(purpose) >= self.max_count
+                    || self.iter().map(Transfer::bytes).sum::<u64>() >= self.max_bytes)
                 && let Some(position) = self.entries.iter().position(|it| it.is_spent(now))
             {
                 self.close(cx, position, env);
             }
-            while self.is_full(purpose) {
+            while self.is_full(purpose, env) {
                 let position = self.least_useful(purpose, env)?;
                 self.close(cx, position, env);
             }
@@ -233,9 +253,9 @@ impl Memory {
         if self.by_alias(alias).is_none() {
             let mut transfer = Box::new(Transfer::new(now, label, alias, self.tuning));
             *transfer.quotas() = self.quotas.remove(&transfer.id()).unwrap_or_default();
-            self.entries.push(Entry::new(transfer));
+            return Some(self.entries.push(Entry::new(transfer)));
         }
-        self.entries.iter_mut().find(|entry| entry.alias == alias)
+        Some(self.entries.touch(self.position(alias)?))
     }
 
     /// The blocks that have no place , and so can be made to go, with their positions.
@@ -248,7 +268,12 @@ impl Memory {
         self.movable().filter(|(_, transfer)| use_of(transfer) == purpose).count()
     }
 
-    fn is_full(&self, purpose: Use) -> bool {
+    fn has_too_many(&self, purpose: Use, env: &Env) -> bool {
+        let others = if purpose == Use::Live { super::scheduler::proposers(env) - 1 } else { 0 };
+        self.count(purpose) >= self.max_count + others as usize * BLOCKS_PER_PROPOSER
+    }
+
+    fn is_full(&self, purpose: Use, env: &Env) -> bool {
         // A loan from before the limit was lowered may be larger than all the room, and would go for every live block.
         let is_beside = |it: &Transfer| {
             use_of(it) == Use::Loan && it.held().layout().block_bytes() > self.max_block_bytes
@@ -256,7 +281,7 @@ impl Memory {
         let counts = |it| use_of(it) == purpose || (purpose == Use::Live && !is_beside(it));
         let counted = self.movable().filter(|(_, it)| counts(it));
         let bytes = counted.map(|(_, transfer)| transfer.bytes()).sum::<u64>();
-        self.count(purpose) >= self.max_count
+        self.has_too_many(purpose, env)
             || match purpose {
                 Use::Serve => false,
                 Use::Fetch | Use::Loan => bytes >= self.max_bytes / 2,
@@ -269,7 +294,7 @@ impl Memory {
     /// in use is no excuse, or a leech could keep the room.
     fn least_useful(&self, purpose: Use, env: &Env) -> Option<usize> {
         // Where it is the number of live blocks that is too great, no other's going would help.
-        let are_too_many = self.count(purpose) >= self.max_count;
+        let are_too_many = self.has_too_many(purpose, env);
         // Liars may have had hundreds of the live rounds, and can announce a block for each.
         let is_near = |it: &Transfer| env.peers.members.is_near(it.id().slot, 1);
         let is_stray = |it: &Transfer| it.fetcher().is_some() && !is_near(it);
@@ -290,12 +315,27 @@ impl Memory {
         let items_of = |it: &Transfer| it.label().is_items().then(|| it.id().slot);
         let mut blobs: FxHashMap<Slot, usize> = FxHashMap::default();
         self.iter().filter_map(items_of).for_each(|slot| *blobs.entry(slot).or_default() += 1);
+        let is_awaited =
+            |it: &Transfer| it.fetcher().is_some() || it.is_decoding() || it.is_seeding();
+        // Likewise the proposer that has the most bytes on their way.
+        let mut bytes: FxHashMap<PeerId, u64> = FxHashMap::default();
+        for it in self.iter().filter(|it| is_awaited(it)) {
+            it.proposer().into_iter().for_each(|by| *bytes.entry(by).or_default() += it.bytes());
+        }
         let worth = |transfer: &Transfer| {
-            let is_awaited =
-                transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_seeding();
+            let is_awaited = is_awaited(transfer);
+            let share = transfer.proposer().filter(|_| is_awaited).map(|by| Reverse(bytes[&by]));
             let fellows = Reverse(items_of(transfer).map_or(0, |slot| blobs[&slot]));
             let kind = (use_of(transfer), !(transfer.is_live() && is_stray(transfer)));
-            (kind, fellows, is_awaited, crowd(transfer), transfer.used_at())
+            (
+                kind,
+                fellows,
+                is_awaited,
+                share,
+                transfer.is_owed() && !is_awaited,
+                crowd(transfer),
+                transfer.used_at(),
+            )
         };
         let candidates = self.movable().filter(|(_, transfer)| may_go(transfer));
         candidates.min_by_key(|(_, transfer)| worth(transfer)).map(|(position, _)| position)
@@ -303,7 +343,7 @@ impl Memory {
 
     /// A block leaves, since a fetch needs its room.
     pub fn make_way(&mut self, cx: &mut Cx, id: BlockId, env: &Env) {
-        if let Some(position) = self.entries.iter().position(|it| it.transfer.id() == id) {
+        if let Some(position) = self.position_of(id) {
             self.close(cx, position, env);
         }
     }
@@ -325,11 +365,11 @@ impl Memory {
     /// Closes the blobs that are of no more use, and retires the blocks whose epoch is forgotten.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         let members = &env.peers.members;
-        self.entries.retain(|Entry { transfer, .. }| match transfer.label() {
-            Label::Block(_) | Label::Root(_) => true,
+        self.entries.remove_where(|transfer| match transfer.label() {
+            Label::Block(_) | Label::Root(_) => false,
             Label::Blob(header) => {
-                members.still_wants(header)
-                    && transfer.epoch().is_some_and(|epoch| members.has_epoch(epoch.first_slot()))
+                !members.still_wants(header)
+                    || transfer.epoch().is_none_or(|epoch| !members.has_epoch(epoch.first_slot()))
             }
         });
         for transfer in self.iter_mut() {
@@ -342,9 +382,9 @@ impl Memory {
     /// Ends what has gone on for long enough. Each block is in one of these cases:
     ///
     /// - **Live and incomplete.** It is reported late after a slot's time. It stops being live
-    ///   when newer blocks have left its slot behind, or when it has stalled after [`LIVE_GIVE_UP`].
+    ///   when newer blocks have left its slot behind and it is neither coming nor queued, or after [`LIVE_GIVE_UP`].
     /// - **Live and complete.** After [`LIVE_FOR`] it stops being live as soon as it is idle, and
-    ///   after a slot's time in any case. A block that is still being seeded stays for longer.
+    ///   after a slot's time in any case. A block that is still being seeded, or is queued for a peer, stays for longer.
     /// - **A blob** leaves memory when it has been idle, and never becomes old.
     /// - **Old.** A fetch that has stalled is stopped. The block leaves memory once it is idle,
     ///   unless it is being decoded .
@@ -352,6 +392,7 @@ impl Memory {
         let now = cx.now;
         let members = &env.peers.members;
         let live_for = members.slot_duration().max(LIVE_FOR);
+        let downlink = env.peers.capacity.downlink();
         let newest = self
             .iter()
             .filter(|transfer| transfer.is_live())
@@ -359,18 +400,21 @@ impl Memory {
             .max();
         // A node that lags would otherwise share its downlink among ever more blocks, and finish none.
         let first_live = *members.calendar().live(newest.unwrap_or(0).min(members.slot())).start();
-        self.entries.retain(|Entry { transfer, .. }| {
+        self.entries.remove_where(|transfer| {
             let is_busy =
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_spreading();
             let patience = if is_busy { live_for } else { IDLE };
-            transfer.label().is_block() || now - transfer.used_at() <= patience
+            !transfer.label().is_block() && now - transfer.used_at() > patience
         });
-        let blocks = self.entries.iter_mut().filter(|e| e.transfer.label().is_block());
+        let is_backlogged = self.iter().any(|it| it.is_owed() && now - it.used_at() < FLOWING);
+        let blocks = self.entries.touch_all().iter_mut().filter(|e| e.transfer.label().is_block());
         for Entry { transfer, is_reported_late, .. } in blocks {
             let patience = if transfer.is_overdue() { OVERDUE_IDLE } else { IDLE };
             let is_stalled = now - transfer.gained_at() > patience;
             if transfer.is_live() && transfer.fetcher().is_some() {
-                let is_over = transfer.id().slot < first_live
+                let is_coming =
+                    transfer.awaits_quota() && !is_stalled && transfer.age(now) < LIVE_GIVE_UP;
+                let is_over = (transfer.id().slot < first_live && !is_coming)
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)
                     && !std::mem::replace(is_reported_late, true)
@@ -383,7 +427,11 @@ impl Memory {
             } else if transfer.is_live() {
                 // A proposer that was cut off goes on trying, since nobody else has its block.
                 let stay = if transfer.is_spreading() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
+                // Its feeds may be waiting behind earlier blocks.
+                let is_owed =
+                    transfer.is_owed() && is_backlogged && transfer.age(now) < LIVE_GIVE_UP;
                 if !transfer.is_decoding()
+                    && !is_owed
                     && transfer.age(now) > stay
                     && (now - transfer.used_at() > IDLE || transfer.age(now) > stay.max(live_for))
                 {
@@ -393,7 +441,7 @@ impl Memory {
                 transfer.stop_fetching(cx, env);
             }
         }
-        let idle = self.entries.extract_if(.., |Entry { transfer, .. }| {
+        let idle = self.entries.remove_where(|transfer| {
             let is_needed =
                 transfer.is_live() || transfer.fetcher().is_some() || transfer.is_decoding();
             let patience = if transfer.borrower().is_some() { loans::LOAN_IDLE } else { IDLE };
@@ -404,7 +452,7 @@ impl Memory {
         }
         self.quotas.retain(|_, quotas| quotas.is_in_force(now));
         self.shed_cache();
-        self.measure_progress(now, env.peers.capacity.downlink());
+        self.measure_progress(now, downlink);
         // Live blocks become old without asking for room, and every tick goes through them all.
         while self.count(Use::Fetch) > self.max_count
             && let Some(position) = self.least_useful(Use::Fetch, env)
@@ -428,9 +476,7 @@ impl Memory {
     }
 
     pub fn check_invariants(&self) {
-        let mut aliases: Vec<_> = self.entries.iter().map(|entry| entry.alias).collect();
-        aliases.sort_unstable();
-        assert!(aliases.is_sorted_by(|a, b| a < b), "a block is in memory twice");
+        self.entries.check_invariants();
     }
 }
 

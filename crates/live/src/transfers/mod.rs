@@ -11,17 +11,21 @@
 //! | [`fetcher`] | if it does not come, it gets another source |
 //!
 //! This module also shares out what the blocks compete for: their order on each link, in the [`scheduler`], the
-//! [`downlink`] and its [`reservations`], the [`turns`] of those who ask for old ones, and [`memory`]. Blocks that have the same root are [`twins`].
+//! [`downlink`], the [`quota`] of each, the [`turns`] of those who ask for old ones, and [`memory`]. Blocks that have the same root are [`twins`].
 //! Above all that stands the [`backstop`], for a block that a client has waited too long for.
 
+mod backlog;
 mod backstop;
 mod blobs;
+mod budget;
 mod downlink;
 mod env;
 mod feeds;
 mod fetcher;
+mod inflow;
 mod loans;
 mod memory;
+mod quota;
 mod reservations;
 mod scheduler;
 mod seeder;
@@ -35,15 +39,20 @@ mod waiting;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
-use self::backstop::Advance;
+use self::backlog::Delays;
 pub(crate) use self::backstop::OVERDUE;
+use self::budget::Budget;
+pub(crate) use self::downlink::Tuning as DownlinkTuning;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
 pub(crate) use self::memory::{Applicant, Place, Places};
 use self::memory::{LIVE_FOR, Memory, Use};
+use self::quota::LoadMeter;
+pub(crate) use self::quota::Tuning as QuotaTuning;
 use self::reservations::Reservations;
 use self::scheduler::Candidate;
 pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
@@ -80,7 +89,11 @@ pub(crate) struct Transfers {
     waiting: Waiting,
     /// The pieces of early headers, which may yet be taken.
     deferred: Waiting,
-    reservations: Reservations,
+    load: LoadMeter,
+    /// The virtual clock of each proposer that is ahead of the present.
+    clocks: FxHashMap<Option<PeerId>, Time>,
+    /// The live blocks that take the slowest links long.
+    long: Vec<BlockId>,
     turns: Turns,
     /// The scheduler's scratch list, kept so that a piece costs no allocation.
     candidates: Vec<Candidate>,
@@ -92,7 +105,11 @@ pub(crate) struct Transfers {
     window_full_at: Time,
     /// Whether the overdue blocks left some of their least window unused.
     has_overdue_window: bool,
-    advance: Advance,
+    budget: Budget,
+    reservations: Reservations,
+    delays: Delays,
+    /// The share of this node's downlink that live blocks with a verdict have taken.
+    delivered: LoadMeter,
     /// Counts the ticks. Old blocks take turns by it.
     ticks: usize,
 }
@@ -116,6 +133,17 @@ impl Transfers {
 
     pub fn is_seeding(&self) -> bool {
         self.memory.iter().any(Transfer::is_seeding)
+    }
+
+    /// The length of the blocks that this node is seeding.
+    pub fn seeding_bytes(&self) -> u64 {
+        let seeding = self.memory.iter().filter(|it| it.is_seeding());
+        seeding.map(|it| it.held().layout().block_bytes()).sum()
+    }
+
+    /// True while a live block comes by quotas, which it does under load.
+    pub fn is_receiving_by_quota(&self) -> bool {
+        self.memory.iter().any(Transfer::awaits_quota)
     }
 
     /// The same, leaving out items, which trickle.
@@ -252,14 +280,19 @@ impl Transfers {
             findings: Default::default(),
             waiting: Waiting::default(),
             deferred: Waiting::default(),
-            reservations: Reservations::default(),
+            load: LoadMeter::default(),
+            clocks: FxHashMap::default(),
+            long: Vec::new(),
             turns: Turns::default(),
             candidates: Vec::new(),
-            ledbat: Ledbat::new(millis(tuning.scheduler.old_delay_ms)),
+            ledbat: Ledbat::new(millis(tuning.downlink.old_delay_ms)),
             has_spare_window: true,
             window_full_at: Time::ZERO,
             has_overdue_window: true,
-            advance: Advance::default(),
+            budget: Budget::default(),
+            reservations: Reservations::default(),
+            delays: Delays::default(),
+            delivered: LoadMeter::default(),
             ticks: 0,
         }
     }
@@ -302,7 +335,7 @@ impl Transfers {
             .open(cx, record.named(), Use::Live, env)
             .expect("a live block always has room");
         transfer.go_live(cx, record.label.clone(), overlay, self.tuning.fetcher, env);
-        self.begin_turn(cx.now, id.slot, env);
+        self.enqueue(cx.now, id, env);
         if env.catalog.blocks_of(id).count() > 1 {
             self.contest(id);
         }
@@ -330,7 +363,7 @@ impl Transfers {
                 self.tuning.seeder,
             );
             self.hand_on_findings(record.id());
-            self.begin_turn(cx.now, record.id().slot, env);
+            self.enqueue(cx.now, record.id(), env);
         }
     }
 
@@ -353,11 +386,6 @@ impl Transfers {
     /// Closes the blobs that are of no more use, and retires the blocks whose epoch is forgotten.
     pub fn prune(&mut self, cx: &mut Cx, env: &Env) {
         self.memory.prune(cx, env);
-    }
-
-    /// A slot has begun.
-    pub fn on_slot(&mut self, now: Time, env: &Env) {
-        self.begin_turn(now, env.peers.members.slot(), env);
     }
 }
 
@@ -460,7 +488,9 @@ impl Transfers {
         chunks: &IndexSet,
         env: &Env,
     ) {
-        for transfer in self.memory.iter_mut().filter(|b| b.id() == id || b.asks_for(id.root)) {
+        for transfer in
+            self.memory.of_root_mut(id.root).filter(|b| b.id() == id || b.asks_for(id.root))
+        {
             transfer.on_holding(cx, peer, chunks, env);
         }
     }
@@ -483,9 +513,10 @@ impl Transfers {
         }
     }
 
-    /// A peer has reserved its downlink for a slot's block, or for none.
-    pub fn on_reserve(&mut self, peer: PeerId, slot: Option<Slot>) {
-        self.reservations.on_reserve(peer, slot);
+    pub fn on_extra(&mut self, peer: PeerId, id: BlockId, chunks: i16) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_extra(peer, chunks);
+        }
     }
 
     /// This node had refused a peer's header, and has now been told that it stands.
@@ -517,11 +548,10 @@ impl Transfers {
     }
 
     pub fn on_link_down(&mut self, cx: &mut Cx, peer: PeerId) {
+        self.reservations.on_link_down(peer);
         for transfer in self.memory.iter_mut() {
             transfer.on_link_down(peer);
         }
-
-        self.reservations.on_link_down(peer);
         let dropped = self
             .waiting
             .expire(cx.now, |awaited| matches!(awaited, Awaited::Header(from, _) if from == peer));
@@ -532,6 +562,11 @@ impl Transfers {
         self.memory.iter_mut().for_each(|transfer| transfer.on_window_open(peer));
     }
 
+    /// A peer has reserved its downlink for a block, or for none.
+    pub fn on_reserve(&mut self, peer: PeerId, block: Option<BlockId>) {
+        self.reservations.on_reserve(peer, block);
+    }
+
     pub fn on_lost(&mut self, peer: PeerId, shipment: Shipment) {
         if let Some(transfer) = self.memory.by_alias_mut(shipment.alias) {
             transfer.on_lost(peer, shipment.id, shipment.hop);
@@ -540,6 +575,16 @@ impl Transfers {
 
     pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict, env: &Env) {
         if let Some(transfer) = self.memory.get_mut(id) {
+            if transfer.tier() == scheduler::Tier::Live && transfer.is_decoding() {
+                self.delays.add(transfer.age(cx.now));
+                let takes = scheduler::time_at(transfer, env.peers.capacity.downlink());
+                self.delivered.add(
+                    cx.now,
+                    takes,
+                    env.peers.members.slot_duration(),
+                    self.tuning.quota,
+                );
+            }
             transfer.on_verdict(cx, verdict, env);
             self.waiting.discard(transfer.alias());
         }

@@ -4,7 +4,7 @@
 //! would fill the gap with a later one, and a slow downlink never makes up for that. Only the receiver
 //! sees its whole link. So when a block has no more time to lose, it tells all its senders, and they
 //! keep later blocks back. A reservation delays nobody but the peer that made it, and only until the
-//! later blocks are overdue.
+//! later blocks are overdue. Blocks that come by [quotas](super::quota) need none, since their senders stop by themselves.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::tunable::millis;
 use crate::wire::Message;
-use crate::{BlockId, LinkRates, PeerId, Slot};
+use crate::{BlockId, LinkRates, PeerId, Time};
 
 /// A block that lacks no more than this share goes first, whatever its turn.
 const LAST_PART: f64 = 0.125;
@@ -28,25 +28,25 @@ const SEED_OVERHEAD: f64 = 1.08;
 /// Each map has one entry for each link at most.
 #[derive(Default)]
 pub(super) struct Reservations {
-    /// The slot for which each peer has reserved its downlink.
-    theirs: FxHashMap<PeerId, Slot>,
+    /// The block for which each peer has reserved its downlink.
+    theirs: FxHashMap<PeerId, BlockId>,
     /// The block for which this node has reserved its own, at each peer that it has told.
     ours: BTreeMap<PeerId, BlockId>,
 }
 
 impl Reservations {
-    /// Whether a peer has reserved its downlink for the transfers of this slot and tier.
-    pub fn has(&self, peer: PeerId, slot: Slot, tier: Tier) -> bool {
-        tier == Tier::Live && self.theirs.get(&peer) == Some(&slot)
+    /// The block for which a peer has reserved its downlink.
+    pub fn of(&self, peer: PeerId) -> Option<BlockId> {
+        self.theirs.get(&peer).copied()
     }
 
     pub fn has_made_any(&self) -> bool {
         !self.ours.is_empty()
     }
 
-    pub fn on_reserve(&mut self, peer: PeerId, slot: Option<Slot>) {
-        match slot {
-            Some(slot) => self.theirs.insert(peer, slot),
+    pub fn on_reserve(&mut self, peer: PeerId, block: Option<BlockId>) {
+        match block {
+            Some(block) => self.theirs.insert(peer, block),
             None => self.theirs.remove(&peer),
         };
     }
@@ -67,7 +67,7 @@ impl Reservations {
         tuning: Tuning,
         env: &Env,
     ) -> Vec<Alias> {
-        let queue = queue(memory, order, tuning, env.peers.capacity.rates());
+        let queue = queue(cx.now, memory, order, tuning, env.peers.capacity.rates());
         let mut ours = BTreeMap::new();
         if let Some(&last) = queue.last() {
             for peer in senders(last, memory, env) {
@@ -93,9 +93,15 @@ impl Reservations {
 
 /// The blocks that are coming in, and can still be on time, take most of the downlink or must share it. They are in order,
 /// as far as the last that has no time to lose. There are none unless blocks follow each other closely.
-fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec<&Transfer> {
+fn queue(
+    now: Time,
+    memory: &Memory,
+    order: Order,
+    tuning: Tuning,
+    rates: LinkRates,
+) -> Vec<&Transfer> {
     let downlink = rates.down;
-    let age = |transfer: &Transfer| transfer.age(order.now);
+    let age = |transfer: &Transfer| transfer.age(now);
     let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
     // Overdue old blocks take their share whatever is live. A late block that lost its place for being
     // slow beside them would be passed by every later one, and end up in their backlog.
@@ -122,6 +128,9 @@ fn queue(memory: &Memory, order: Order, tuning: Tuning, rates: LinkRates) -> Vec
     let mut queue: Vec<_> =
         live().filter(|t| is_coming(t) || is_going(t)).filter(has_company).collect();
     queue.sort_by_key(|transfer| (has_far_to_go(transfer), order.standing(transfer)));
+    if queue.first().is_some_and(|first| first.has_quota()) {
+        return Vec::new();
+    }
     if !queue.iter().any(|t| t.is_own()) {
         queue.truncate(queue.iter().rposition(is_pressed).map_or(0, |last| last + 1));
     }

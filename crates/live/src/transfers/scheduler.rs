@@ -6,52 +6,61 @@
 //! |---|---|---|
 //! | 1 | the transfer's [`Tier`] | live, contested, items, old |
 //! | 2 | the receiver's [`Rank`] | entry, lane-mate, subscriber, asker |
-//! | 3 | the transfer's [`Turn`] | overdue, as they began, ahead of its slot |
+//! | 3 | the transfer's [`Turn`] | by its [`Ticket`], and then those that are ahead of their slots |
 //!
 //! A peer of the spare rank waits with the old blocks, whatever the transfer's tier. Those who ask for
 //! old blocks take [turns](super::turns), and have a part of the scavenger's pace whatever else waits for it.
 //!
 //! A peer's downlink is shared by tier and turn alone, which together are a transfer's [`Standing`].
-//! Blocks that shared a slow downlink would all be late, so they take it one after the other. A transfer
-//! waits while one before it has pieces for that peer, or has the peer's
-//! [reservation](super::reservations). So a stalled block holds up nothing.
+//! Blocks that shared a slow downlink would all be late, so they take it one after the other: a transfer
+//! waits while one before it has pieces for that peer. So a stalled block holds up nothing.
+//!
+//! Live blocks form one queue, oldest first, however long it grows. Two rules keep a proposer from delaying the others.
+//! Each has a virtual clock, as in Zhang's algorithm of that name, so one that publishes more than its share
+//! queues behind itself. And a block that alone would make the next one late lets it pass.
 //!
 //! Nothing is chosen before it can leave. `egress` says when that is, for each [`Pace`].
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::memory::LIVE_FOR;
+use super::memory::LIVE_GIVE_UP;
+use super::quota::{ALL_CHUNKS, Conditions, Quota, WIRE_COST};
 use super::transfer::Transfer;
-use super::{Env, Transfers};
+use super::{Env, FLOWING, Transfers};
 use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
 use crate::wire::{Piece, PieceId};
-use crate::{PeerId, Purpose, Slot, Time};
+use crate::{BlockId, PeerId, Purpose, Slot, Time};
 
 tunable! {
-    /// A live block may wait for those of earlier slots, if it can then still be in this long after its header.
-    slack_ms = 1900.0;
-    /// And for this long in any case, which lets a late one finish.
-    least_wait_ms = 1100.0;
+    /// A live block waits for an earlier one, if it can then still be in this long after its header.
+    slack_ms = 1800.0;
+    /// It waits for this long in any case, which lets a late one finish.
+    least_wait_ms = 1050.0;
     /// A block reserves the downlink once it could not be in this long after its header, if it had it alone.
     /// The rest of its time is for the header's way here, the reservation's round trip and decoding.
     pressed_ms = 1400.0;
     /// A reservation moves on when its block will be in after this share of the sender's round trip.
     lead = 0.7;
-    /// Fewer old chunks are asked for if they wait longer in front of the downlink. Grants aim at a
-    /// shorter queue, so this acts only if they have failed.
-    old_delay_ms = 90.0, at least 1.0;
+    /// A block with a quota that takes a peer's downlink this long has it alone, even while this node has no piece of it to send.
+    long_block_ms = 700.0;
+    /// It has the link alone for this share of that time. Its last chunks come by few lanes, and leave room.
+    hold = 0.8;
 }
 
+impl Tuning {
+    /// How long a block that `takes` so long may wait for one that is far longer.
+    fn patience(self, takes: Duration) -> Duration {
+        millis(self.slack_ms).saturating_sub(takes).max(millis(self.least_wait_ms))
+    }
+}
+
+/// A block that is pushed until Stop brings about this many times the chunks that are needed.
+const LOOSE_COST: f64 = 1.2;
 /// A live block is late after this long.
 pub(super) const DEADLINE: Duration = Duration::from_secs(2);
-/// A block takes this many times as long as its bare bytes, with its proofs, framing and hops.
-const OVERHEAD: f64 = 1.2;
-/// A proposer waits this much less than its peers, since its pieces have two more hops to go.
-const FURTHER_HOPS: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Tier {
@@ -100,10 +109,7 @@ impl Priority {
 /// A transfer's position among those of its tier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    /// It has waited as long as it may. The latest slot goes first.
-    Overdue(Reverse<Slot>, Part),
-    /// It has waited since this time.
-    Waiting(Time, Part),
+    Queued(Time, Part),
     /// Its slot has not begun.
     Early(Slot, Part),
     /// Items go as they came. Old blocks take turns, so that the askers of one cannot starve the rest.
@@ -116,11 +122,19 @@ enum Part {
     Block,
 }
 
-/// The time for which a live transfer lets those that began before it go first.
+/// A live transfer's place in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Wait {
-    pub since: Time,
-    pub until: Time,
+pub(super) struct Ticket {
+    /// The lowest goes first.
+    place: Time,
+    /// When the slowest links would have it, if they had nothing else to carry.
+    through_at: Time,
+}
+
+impl Ticket {
+    pub fn at(now: Time) -> Self {
+        Self { place: now, through_at: now }
+    }
 }
 
 /// A transfer goes before those with a higher standing.
@@ -130,7 +144,6 @@ pub(super) struct Standing(Tier, Turn);
 /// The order at one moment.
 #[derive(Clone, Copy)]
 pub(super) struct Order {
-    pub now: Time,
     pub slot: Slot,
 }
 
@@ -138,17 +151,28 @@ impl Order {
     pub fn standing(self, transfer: &Transfer) -> Standing {
         let slot = transfer.id().slot;
         let part = if transfer.label().is_block() { Part::Block } else { Part::Recipe };
-        let turn = match transfer.wait().filter(|_| transfer.tier() != Tier::Items) {
+        let turn = match transfer.ticket().filter(|_| transfer.tier() != Tier::Items) {
             None => Turn::Any,
             Some(_) if slot > self.slot => Turn::Early(slot, part),
-            // An own block's first seed goes at once. Its peers' wait begins only with that.
-            Some(wait) if wait.until <= self.now || transfer.is_unannounced() => {
-                Turn::Overdue(Reverse(slot), part)
-            }
-            Some(wait) => Turn::Waiting(wait.since, part),
+            Some(ticket) => Turn::Queued(ticket.place, part),
         };
         Standing(transfer.tier(), turn)
     }
+}
+
+/// The time that a transfer takes at this rate, in bytes a second.
+pub(super) fn time_at(transfer: &Transfer, rate: f64) -> Duration {
+    Duration::from_secs_f64(WIRE_COST * transfer.held().layout().block_bytes() as f64 / rate)
+}
+
+/// The rate of the slowest links.
+pub(super) fn pace(env: &Env) -> f64 {
+    env.overlays.of(env.peers.members.current_epoch()).contacts().cost().likely_pace().max(1.0)
+}
+
+/// How many proposers share a slot.
+pub(super) fn proposers(env: &Env) -> u32 {
+    env.peers.members.proposers_per_slot(env.peers.members.slot()).max(1) as u32
 }
 
 /// A piece to send now.
@@ -160,31 +184,99 @@ pub(crate) struct Outgoing {
 }
 
 impl Transfers {
-    /// Gives a slot's transfers their turn, when its block has come and again when the slot begins.
-    /// So a block gains nothing by coming ahead of its slot.
-    ///
-    /// It waits only if the earlier blocks should be through the slowest downlinks by the time that its
-    /// wait would end. Otherwise it would be late, and they would be no sooner.
-    pub(super) fn begin_turn(&mut self, now: Time, slot: Slot, env: &Env) {
-        let Tuning { slack_ms, least_wait_ms, .. } = self.tuning.scheduler;
-        let cost = env.overlays.of(env.peers.members.current_epoch()).contacts().cost();
-        let pace = if cost.slow_downlink.is_some() { cost.pace } else { cost.mean_uplink };
-        let takes =
-            |t: &Transfer| millis(1e3 * OVERHEAD * t.held().layout().block_bytes() as f64 / pace);
-        let live = || self.memory.iter().filter(|t| t.tier() == Tier::Live);
-        let own = live().filter(|t| t.id().slot == slot).map(takes).max().unwrap_or_default();
-        let most = millis(slack_ms).saturating_sub(own).max(millis(least_wait_ms));
-        let is_earlier = |t: &&Transfer| t.id().slot < slot && t.age(now) < LIVE_FOR;
-        let is_worth_it = live().filter(is_earlier).all(|t| takes(t) <= t.age(now) + most);
-        let is_own = live().any(|t| t.id().slot == slot && t.is_own());
-        let most = most.saturating_sub(if is_own { FURTHER_HOPS } else { Duration::ZERO });
-        let wait = Wait { since: now, until: if is_worth_it { now + most } else { now } };
-        self.memory.iter_mut().filter(|t| t.id().slot == slot).for_each(|t| t.set_wait(wait));
+    /// Gives a block that has just gone live its quota, and its place unless its slot has yet to begin.
+    pub(super) fn enqueue(&mut self, now: Time, id: BlockId, env: &Env) {
+        let is_backlogged = !self.lag(env).is_zero();
+        let Some(transfer) = self.memory.get_mut(id) else { return };
+        let (takes, slot) = (time_at(transfer, pace(env)), env.peers.members.slot_duration());
+        let is_exception = self.load.is_exception(now, takes, slot, self.tuning.quota);
+        self.load.add(now, takes, slot, self.tuning.quota);
+        let conditions = Conditions {
+            slot_takes: takes * proposers(env),
+            slot,
+            lanes: transfer.epoch().map_or(1, |epoch| epoch.lanes().count()),
+            loss: env.peers.capacity.usual_loss(),
+            has_withholders: env.peers.scores.has_withholders(now),
+            is_backlogged,
+        };
+        let quota = if is_exception {
+            Quota::default()
+        } else {
+            self.load.quota(&conditions, self.tuning.quota)
+        };
+        let cost = quota.relays.map_or(LOOSE_COST, |times| times.min(LOOSE_COST));
+        self.budget.on_live_block(cost * transfer.inflow().missing);
+        transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
+        let pace = pace(env);
+        let quota_of = |rate: f64| {
+            self.load.slow_quota(pace / rate, quota, self.tuning.quota).filter(|_| !is_exception)
+        };
+        transfer.limit_slow_links(quota_of, self.tuning.quota, env);
+        if id.slot <= env.peers.members.slot() {
+            self.issue_ticket(now, id, env);
+        }
+    }
+
+    /// True while live blocks take so much of the slowest links that they have quotas.
+    pub fn is_loaded(&self, now: Time, env: &Env) -> bool {
+        self.load.has_lasted()
+            && self.load.load(now, env.peers.members.slot_duration(), self.tuning.quota)
+                > self.tuning.quota.fill / ALL_CHUNKS
+    }
+
+    /// A slot has begun, and the blocks that came ahead of it join the queue. So they have gained nothing.
+    pub fn on_slot(&mut self, now: Time, env: &Env) {
+        let is_early = |it: &&Transfer| {
+            it.id().slot == env.peers.members.slot() && it.is_live() && it.label().is_block()
+        };
+        for id in Vec::from_iter(self.memory.iter().filter(is_early).map(Transfer::id)) {
+            self.issue_ticket(now, id, env);
+        }
+        self.clocks.retain(|_, clock| *clock > now);
+    }
+
+    fn issue_ticket(&mut self, now: Time, id: BlockId, env: &Env) {
+        let Some(transfer) = self.memory.get(id) else { return };
+        let (takes, proposer) = (time_at(transfer, pace(env)), transfer.proposer());
+        let clock = self.clocks.entry(proposer).or_default();
+        let begins_at = now.max(*clock);
+        *clock = (begins_at + takes * proposers(env)).min(now + LIVE_GIVE_UP);
+        // Among the blocks of one slot, the shortest go first.
+        let ticket =
+            Ticket { place: begins_at + takes * (proposers(env) - 1), through_at: now + takes };
+
+        let patience = self.tuning.scheduler.patience(takes);
+        let is_in_the_way = |it: &Transfer| {
+            it.ticket().is_some_and(|it| it.place <= ticket.place && it.through_at > now + patience)
+        };
+        let is_its_own = |it: &Transfer| it.id().slot == id.slot && it.proposer() == proposer;
+        let behind = ticket.place + Duration::from_nanos(1);
+        self.memory.change_where(
+            |it| is_its_own(it) || is_in_the_way(it),
+            |it| match it.ticket().filter(|_| !is_its_own(it)) {
+                Some(theirs) => it.set_ticket(Ticket { place: behind, ..theirs }),
+                None => it.set_ticket(ticket),
+            },
+        );
+        self.long.retain(|&it| self.memory.get(it).is_some_and(Transfer::is_live) && it != id);
+        // Whatever still comes of an earlier block after its last chunk would hold this one up.
+        let quota = Quota::when_followed(env.peers.capacity.usual_loss(), self.tuning.quota);
+        let is_long = takes >= millis(self.tuning.scheduler.long_block_ms);
+        for &long in self.long.iter().filter(|_| is_long) {
+            if let Some(long) = self.memory.get_mut(long)
+                && long.ticket().is_some_and(|it| it.place < ticket.place && now < it.through_at)
+            {
+                long.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
+            }
+        }
+        if is_long {
+            self.long.push(id);
+        }
     }
 
     /// When a piece may next be sent, if each transfer and priority may send from `open_at` on.
     pub fn deadline(&self, open_at: impl Fn(Alias, Pace) -> Time) -> Time {
-        let deadlines = self.memory.iter().flat_map(|transfer| {
+        let deadlines = self.memory.busy().flat_map(|transfer| {
             let pending = transfer.deadlines().into_iter().filter(|&(due, _)| due < Time::NEVER);
             pending.map(|(due, priority)| due.max(open_at(transfer.alias(), priority.pace())))
         });
@@ -198,11 +290,11 @@ impl Transfers {
         is_open: impl Fn(Alias, Priority) -> bool,
         env: &Env,
     ) -> Option<Outgoing> {
-        let order = Order { now: cx.now, slot: env.peers.members.slot() };
+        let order = Order { slot: env.peers.members.slot() };
         let count = self.memory.len();
         self.candidates.clear();
         let mut has_old = false;
-        for (position, transfer) in self.memory.iter_mut().enumerate() {
+        self.memory.visit_busy(|position, transfer| {
             for rank in transfer.ready_ranks(cx.now) {
                 let Standing(tier, turn) = order.standing(transfer);
                 let priority = Priority::of(tier, rank);
@@ -216,7 +308,7 @@ impl Transfers {
                     self.candidates.push(Candidate { priority, turn, tie, position });
                 }
             }
-        }
+        });
         self.candidates.sort_unstable();
         let chosen = has_old.then(|| self.turns.choose(cx.now, &mut self.memory, env)).flatten();
         if let Some(chosen) = chosen.and_then(|alias| self.memory.position(alias))
@@ -232,22 +324,38 @@ impl Transfers {
         self.candidates.iter().find_map(|&Candidate { priority, turn, position, .. }| {
             let Priority(tier, rank) = priority;
             let (transfer, others) = self.memory.split_at(position);
+            let is_before = |other: &&Transfer| order.standing(other) < Standing(tier, turn);
+            let (now, long) = (cx.now, millis(self.tuning.scheduler.long_block_ms));
             let slot = transfer.id().slot;
+            let (age, bytes) = (transfer.age(now), transfer.held().layout().block_bytes() as f64);
             let must_wait = |peer| {
-                let is_reserved = |slot, tier| self.reservations.has(peer, slot, tier);
                 // A twin that its root's cap has shut would hold this one back for as long.
                 let is_shut = |other: &Transfer| {
                     !is_open(other.alias(), priority)
                         && env.catalog.with_root(other.id().root).nth(1).is_some()
                 };
-                others.iter().filter(|other| !is_shut(other)).any(|other| {
-                    let is_before = order.standing(other) < Standing(tier, turn);
-                    match (is_reserved(slot, tier), is_reserved(other.id().slot, other.tier())) {
-                        (true, false) => false,
-                        (false, true) => is_before || other.has_pieces_for(peer),
-                        _ => is_before && other.has_pieces_for(peer),
+                if let Some(reserved) = self.reservations.of(peer) {
+                    if reserved.slot == slot && tier == Tier::Live {
+                        let mut same_slot = others.busy().filter(|it| it.id().slot == slot);
+                        return same_slot
+                            .any(|it| is_before(&it) && it.has_pieces_for(peer) && !is_shut(it));
                     }
-                })
+                    let takes = Duration::from_secs_f64(WIRE_COST * bytes / pace(env));
+                    let may_wait =
+                        tier != Tier::Live || age < self.tuning.scheduler.patience(takes);
+                    if let Some(other) =
+                        others.get(reserved).filter(|it| it.tier() == Tier::Live && !is_shut(it))
+                        && (other.has_pieces_for(peer) || (may_wait && is_before(&other)))
+                    {
+                        return true;
+                    }
+                }
+                let mut long_blocks =
+                    self.long.iter().filter_map(|&id| others.get(id)).filter(is_before);
+                others.busy().filter(is_before).any(|it| it.has_pieces_for(peer) && !is_shut(it))
+                    || long_blocks.any(|it| {
+                        needs_link(now, it, peer, (long, self.tuning.scheduler.hold), env)
+                    })
             };
             let (pick, piece) = transfer.next(cx, rank, must_wait, env)?;
             if chosen.is_some() && priority.pace() == Pace::Scavenger {
@@ -258,6 +366,26 @@ impl Transfers {
             Some(Outgoing { peer: pick.peer, piece, purpose, pace: priority.pace() })
         })
     }
+}
+
+/// True if a block that is flowing needs all of a peer's downlink for now. It comes in bursts, and later blocks that
+/// filled its gaps here would take the time of its other lanes, which a slow link never makes up.
+fn needs_link(
+    now: Time,
+    block: &Transfer,
+    peer: PeerId,
+    (long, hold): (Duration, f64),
+    env: &Env,
+) -> bool {
+    let Some(epoch) = block.epoch().filter(|_| block.tier() == Tier::Live) else { return false };
+    let claimed = env.overlays.of(epoch).contacts().claimed_downlink(peer);
+    let takes = time_at(block, claimed.unwrap_or(pace(env)));
+    let is_complete = block.fetcher().is_none();
+    takes >= long
+        && block.has_quota()
+        && block.age(now) < takes.mul_f64(hold).min(DEADLINE)
+        && (is_complete || now - block.gained_at() < FLOWING)
+        && !(block.has_recipe() || block.is_proposer(peer) || block.has_been_stopped_by(peer))
 }
 
 /// A transfer that may have a piece for a peer of some rank. The fields are in the order of their weight.

@@ -32,11 +32,12 @@ pub(crate) use self::limit::Tuning as LimitTuning;
 use self::ration::{Lone, Ration};
 use self::reports::Reports;
 use self::stored::{HAND_OVER_AFTER, ReadBack};
-use super::downlink::Inflow;
+use super::FLOWING;
 use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
-use super::scheduler::{Tier, Wait};
+use super::inflow::Inflow;
+use super::scheduler::{Ticket, Tier, pace, time_at};
 use super::seeder::{self, Seeder};
 use super::verified::{Checked, Verified};
 use crate::cx::Cx;
@@ -64,7 +65,7 @@ struct Live {
     my_lane: usize,
     /// The part of the block that a subscriber expects from that lane.
     share: f64,
-    wait: Wait,
+    ticket: Ticket,
     inflow: Inflow,
     proposer: Option<PeerId>,
     /// Whether its proposer has signed another block for the slot.
@@ -96,6 +97,10 @@ pub(super) struct Transfer {
     /// Whether the cache has taken its items. Only then can the proposer count on them.
     is_kept: bool,
     started_at: Time,
+    /// When the slowest links should have it, if it has been queued behind earlier blocks.
+    queued_until: Time,
+    /// How much longer than usual live blocks take at present, if it has a quota.
+    lag: Duration,
     first_chunk_at: Option<Time>,
     /// When a new chunk last came.
     gained_at: Time,
@@ -143,8 +148,27 @@ impl Transfer {
         }
     }
 
-    pub fn wait(&self) -> Option<Wait> {
-        self.live.as_ref().map(|live| live.wait)
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.live.as_ref().map(|live| live.ticket)
+    }
+
+    pub fn proposer(&self) -> Option<PeerId> {
+        self.live.as_ref()?.proposer
+    }
+
+    /// True if it is being fetched, and its lanes send only a quota.
+    pub fn awaits_quota(&self) -> bool {
+        self.fetcher().is_some_and(Fetcher::has_quota)
+    }
+
+    /// True if its recipe may stand in for most of its chunks.
+    pub fn has_recipe(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    /// When earlier blocks last filled the link ahead of it.
+    pub fn inflow_queued_at(&self) -> Time {
+        self.live.as_ref().map_or(Time::ZERO, |live| live.inflow.queued_at)
     }
 
     pub fn inflow(&self) -> Inflow {
@@ -239,6 +263,8 @@ impl Transfer {
             hand_over_at: now + HAND_OVER_AFTER,
             borrower: None,
             started_at: now,
+            queued_until: Time::ZERO,
+            lag: Duration::ZERO,
             first_chunk_at: None,
             gained_at: now,
             used_at: now,
@@ -288,7 +314,7 @@ impl Transfer {
             epoch: contacts.epoch().clone(),
             my_lane,
             share: contacts.share(my_lane),
-            wait: Wait { since: now, until: now },
+            ticket: Ticket::at(now),
             inflow: Inflow::new(now, &self.held, downlink),
             proposer: self.label.proposer().and_then(|key| contacts.epoch().find(&key)),
             is_contested: false,
@@ -384,8 +410,21 @@ impl Transfer {
         self.state = State::Publishing(Box::new(seeder));
     }
 
-    pub fn set_wait(&mut self, wait: Wait) {
-        self.live.iter_mut().for_each(|live| live.wait = wait);
+    pub fn set_ticket(&mut self, ticket: Ticket) {
+        self.live.iter_mut().for_each(|live| live.ticket = ticket);
+    }
+
+    /// Earlier blocks fill the link ahead of it.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.lag = if self.limit.is_some() || self.awaits_quota() { lag } else { Duration::ZERO };
+    }
+
+    pub fn lag(&self) -> Duration {
+        self.lag
+    }
+
+    pub fn on_queued(&mut self, now: Time) {
+        self.live.iter_mut().for_each(|live| live.inflow.queued_at = now);
     }
 
     pub fn on_held_up(&mut self, now: Time) {
@@ -407,12 +446,6 @@ impl Transfer {
         if let State::Fetching(fetcher) = &mut self.state {
             fetcher.give_way(now, is_asked_to);
         }
-    }
-
-    /// The bytes of the new chunks that peers have sent since the last call.
-    pub fn take_gained_bytes(&mut self) -> usize {
-        let State::Fetching(fetcher) = &mut self.state else { return 0 };
-        fetcher.take_gained() * self.held.layout().chunk_bytes()
     }
 
     pub fn measure_inflow(&mut self, now: Time) {
@@ -636,6 +669,14 @@ impl Transfer {
         self.read_back(cx, env);
         self.decode_if_ready(cx, env);
         let is_reading = self.is_reading();
+        let is_queued = self.inflow_queued_at() == cx.now;
+        if let State::Fetching(fetcher) = &mut self.state {
+            fetcher.ask_for_deficit(cx, (is_queued, self.lag), &self.held, env);
+        }
+        if is_queued && self.limit.is_some() {
+            self.queued_until = cx.now + FLOWING + time_at(self, pace(env));
+        }
+        let is_waiting = cx.now < self.queued_until.max(self.started_at + self.lag * 3 / 2);
         let window = window.filter(|_| !self.waits_for_driver(cx.now));
         if window.is_some() {
             self.ask_if_short(cx, env);
@@ -644,14 +685,15 @@ impl Transfer {
         self.tend_ration(cx, env);
         self.report_if_due(cx, env);
         match (&mut self.state, window) {
-            (State::Publishing(seeder), _) => seeder.tick(cx, env),
+            (State::Publishing(seeder), _) => seeder.tick(cx, is_waiting, env),
             (State::Fetching(_), _) if is_reading => {}
             (State::Fetching(fetcher), _) if fetcher.deficit(&self.held) == 0 => {
                 fetcher.finish(cx, &self.held, env);
                 return self.stop_fetching(cx, env);
             }
             (State::Fetching(fetcher), Some(window)) => {
-                let has_window = window.bytes >= self.held.layout().chunk_bytes();
+                let has_window =
+                    window.bytes >= self.held.layout().chunk_bytes() && window.tokens > 0.0;
                 fetcher.tick(cx, &self.held, window, env);
                 // It has not stalled if it is only waiting: at its holders, or for its turn to ask them.
                 let is_asking = fetcher.requests().next().is_some();

@@ -25,7 +25,7 @@ impl Transfer {
 impl Transfers {
     /// The block under which a root is served: the one of which most is in memory.
     pub fn source<'a>(&self, root: Root, catalog: &'a Catalog) -> Option<&'a Record> {
-        let in_memory = self.memory.iter().filter(|transfer| transfer.id().root == root);
+        let in_memory = self.memory.of_root(root);
         let known = in_memory
             .filter_map(|it| Some(((it.held().count(), it.is_own()), catalog.get(it.id())?)));
         let most =
@@ -35,7 +35,7 @@ impl Transfers {
 
     /// The most that is in memory of a root's block.
     pub fn held(&self, root: Root) -> Option<&Verified> {
-        let blocks = self.memory.iter().filter(|it| it.id().root == root && it.label().is_block());
+        let blocks = self.memory.of_root(root).filter(|it| it.label().is_block());
         blocks.map(Transfer::held).max_by_key(|held| (held.has_verdict(), held.count()))
     }
 
@@ -53,7 +53,7 @@ impl Transfers {
 
     /// Our alias for a block that is fetching this root by name.
     pub fn asker_of(&self, root: Root) -> Option<Alias> {
-        self.memory.iter().find(|transfer| transfer.asks_for(root)).map(Transfer::alias)
+        self.memory.of_root(root).find(|transfer| transfer.asks_for(root)).map(Transfer::alias)
     }
 
     /// A header has been admitted, perhaps in the place of another with which its block was opened.
@@ -65,14 +65,14 @@ impl Transfers {
 
     /// The verdict on a root, if memory has it.
     pub fn verdict(&self, root: Root) -> Option<Verdict> {
-        let twins = self.memory.iter().filter(|it| it.id().root == root && it.label().is_block());
+        let twins = self.memory.of_root(root).filter(|it| it.label().is_block());
         twins.filter_map(|it| it.held().verdict()).next()
     }
 
     /// The blocks with this root that are still being fetched.
     pub fn unfinished(&self, root: Root) -> Vec<BlockId> {
-        let fetched = self.memory.iter().filter(|transfer| transfer.fetcher().is_some());
-        fetched.map(Transfer::id).filter(|id| id.root == root).collect()
+        let fetched = self.memory.of_root(root).filter(|transfer| transfer.fetcher().is_some());
+        fetched.map(Transfer::id).collect()
     }
 
     /// Gives a piece to the twins of its block that ask for the root. If it is for them alone, this
@@ -94,7 +94,9 @@ impl Transfers {
                     .and_then(|id| env.catalog.get(id).filter(|_| id.root == root))
                     .is_some_and(|record| record.alias == alias)
         };
-        let twins: Vec<_> = self.memory.iter().filter(is_twin).map(Transfer::alias).collect();
+        let root = env.catalog.id_of(alias)?.root;
+        let twins: Vec<_> =
+            self.memory.of_root(root).filter(is_twin).map(Transfer::alias).collect();
         let mut is_useful = None;
         for twin in twins {
             let has_room = self.can_take(peer, Meaning::Block(twin), piece);

@@ -453,7 +453,13 @@ impl Driver {
         }
         self.handle(live::Input::Publish(slot, encoded));
         self.disk.mend_guard();
-        Ok(Publication { commitment, proposer: self.swarm().key(), epoch, certificate })
+        Ok(Publication {
+            advised_block_bytes: self.swarm().live().advised_block_bytes(),
+            commitment,
+            proposer: self.swarm().key(),
+            epoch,
+            certificate,
+        })
     }
 
     pub fn epoch_of(&self, slot: Slot) -> Option<Arc<Epoch>> {

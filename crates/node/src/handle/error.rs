@@ -138,7 +138,12 @@ impl Error {
         matches!(self, Self::Busy | Self::Unresponsive | Self::Unreadable | Self::ReadFailed(_))
             || matches!(
                 self,
-                Self::CatchingUp | Self::Refused(PublishError::CatchingUp | PublishError::Standby)
+                Self::CatchingUp
+                    | Self::Refused(
+                        PublishError::CatchingUp
+                            | PublishError::Standby
+                            | PublishError::Backlogged { .. }
+                    )
             )
     }
 }

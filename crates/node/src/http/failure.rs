@@ -106,6 +106,9 @@ impl From<Error> for Failure {
             Error::BadEpoch(_) | Error::BadFollowing(_) | Error::SlotTooLarge => {
                 return Self::bad_request(error);
             }
+            Error::Refused(PublishError::Backlogged { .. }) => {
+                (StatusCode::TOO_MANY_REQUESTS, "backlogged")
+            }
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::Unresponsive => (StatusCode::SERVICE_UNAVAILABLE, "unresponsive"),
             Error::Unreadable => (StatusCode::SERVICE_UNAVAILABLE, "unreadable"),

@@ -19,6 +19,9 @@ pub struct Published {
     pub k: u32,
     /// How many chunks it has.
     pub n: u32,
+    /// The length of the block that the network could take in a slot when this one was published.
+    #[serde(default)]
+    pub advised_block_bytes: u64,
     /// With `wait=dispersed`: the header, the receipts and their margin. `swell verify` checks it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

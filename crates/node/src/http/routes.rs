@@ -90,6 +90,7 @@ impl Patience {
         (status = 403, body = Problem, description = "The slot is another validator's"),
         (status = 409, body = Problem, description = "The slot has another block, or is not now"),
         (status = 413, body = Problem, description = "The block is too large"),
+        (status = 429, body = Problem, description = "`backlogged`: the block would wait too long behind earlier ones, and was not signed"),
         (status = 503, body = Problem, description = "The node is still catching up; or `standby`: another node runs with this key"),
         (status = 504, body = Problem, description = "The block was not dispersed in time"),
     )
@@ -119,7 +120,8 @@ pub async fn published(
 ) -> Reply<Json<Published>> {
     let (root, layout) = (publication.root(), publication.commitment.layout());
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_DISPERSAL_TIMEOUT_MS));
-    let mut epoch = publication.epoch.clone();
+    let (mut epoch, advised_block_bytes) =
+        (publication.epoch.clone(), publication.advised_block_bytes);
     let mut certificate = None;
     if let Some(Milestone::Dispersed) = query.wait {
         certificate = Some((*publication.dispersed(timeout).await?).clone());
@@ -132,6 +134,7 @@ pub async fn published(
         block_bytes: layout.block_bytes(),
         k: layout.k(),
         n: layout.n(),
+        advised_block_bytes,
         signed_stake: certificate.as_ref().map(|certificate| certificate.signed_stake(&epoch)),
         total_stake: certificate.is_some().then(|| epoch.total_stake()),
         certificate,

@@ -123,6 +123,10 @@ impl Swarm {
         } else if self.is_draining() {
             Err(PublishError::Draining)
         } else {
+            // Only the first check may refuse a block for the backlog. The later ones follow its signing record.
+            if root.is_none() && signed.is_none() {
+                self.live.may_add_block(bytes)?;
+            }
             self.signer.may_sign(now, members, slot, root)
         }
     }

@@ -159,13 +159,15 @@ impl Field for Message {
                 uplink_kb_per_s,
                 lane_kb_per_s,
                 downlink_kb_per_s,
+                backlog_ms,
             }) => sink
                 .put(&1u8)
                 .put(epoch)
                 .put(subscribers)
                 .put(uplink_kb_per_s)
                 .put(lane_kb_per_s)
-                .put(downlink_kb_per_s),
+                .put(downlink_kb_per_s)
+                .put(backlog_ms),
             Self::Subscribe { epoch, limit } => sink.put(&2u8).put(epoch).put(limit),
             Self::Subscribed { epoch, accepted } => sink.put(&3u8).put(epoch).put(accepted),
             Self::Unsubscribe(epoch) => sink.put(&4u8).put(epoch),
@@ -195,6 +197,7 @@ impl Field for Message {
                 sink.put(&23u8).put(block).put(index).put(count)
             }
             Self::Reserve(block, is_reserved) => sink.put(&24u8).put(block).put(is_reserved),
+            Self::Extra(block, chunks) => sink.put(&27u8).put(block).put(&chunks.cast_unsigned()),
             Self::AnnounceRoot(alias, root) => sink.put(&25u8).put(alias).put(root),
             Self::Relaying(root) => sink.put(&26u8).put(root),
             Self::Certify(message) => sink.put(&40u8).put(message),
@@ -211,6 +214,7 @@ impl Field for Message {
                 uplink_kb_per_s: get(input)?,
                 lane_kb_per_s: get(input)?,
                 downlink_kb_per_s: get(input)?,
+                backlog_ms: get(input)?,
             }),
             2 => Self::Subscribe { epoch: get(input)?, limit: get(input)? },
             3 => Self::Subscribed { epoch: get(input)?, accepted: get(input)? },
@@ -239,6 +243,7 @@ impl Field for Message {
             22 => Self::More(get(input)?),
             23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),
             24 => Self::Reserve(get(input)?, get(input)?),
+            27 => Self::Extra(get(input)?, get::<u16>(input)?.cast_signed()),
             25 => Self::AnnounceRoot(get(input)?, get(input)?),
             26 => Self::Relaying(get(input)?),
             40 => Self::Certify(get(input)?),

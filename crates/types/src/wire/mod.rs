@@ -224,6 +224,8 @@ pub enum Message {
     /// Whether this block needs my whole downlink. While it does, send it first, and nothing that comes
     /// after it in the order of sending. This replaces any earlier reservation.
     Reserve(BlockId, bool),
+    /// Send me so many more chunks of your lane of this block than your quota, or fewer if the number is negative.
+    Extra(BlockId, i16),
     /// A message about the certificate that a client wants.
     Certify(Box<Certify>),
     /// A message for custody or signing. The live path delivers it unread.
@@ -247,6 +249,7 @@ impl Message {
             Self::Stop(block)
             | Self::More(block)
             | Self::Reserve(block, _)
+            | Self::Extra(block, _)
             | Self::Want { block, .. }
             | Self::NeedProof(block, _)
             | Self::Query(block)
@@ -375,6 +378,8 @@ pub struct Load {
     pub lane_kb_per_s: u32,
     /// What it has measured of its own downlink, in kilobytes a second.
     pub downlink_kb_per_s: u32,
+    /// How long its downlink needs for the live blocks that are queued for it.
+    pub backlog_ms: u16,
 }
 
 impl Packet {

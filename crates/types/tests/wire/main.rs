@@ -84,6 +84,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         uplink_kb_per_s: 12_500,
         lane_kb_per_s: 900_000,
         downlink_kb_per_s: 62_500,
+        backlog_ms: 300,
     };
     let Receipt { signer, signature, .. } = *receipt;
     let own = SignedReceipt {
@@ -128,6 +129,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ),
         ("AnnounceBlob, a recipe", saying(blob(Content::Recipe { block: header, parity: 600 }))),
         ("Reserve", saying(Message::Reserve(block, true))),
+        ("Extra", saying(Message::Extra(block, -40))),
         ("WantShare", saying(wire::Certify::WantShare { block, lane: true }.into())),
         (
             "Shares",
@@ -323,6 +325,7 @@ fn message() -> impl Strategy<Value = Message> {
                     uplink_kb_per_s,
                     lane_kb_per_s,
                     downlink_kb_per_s: short.into(),
+                    backlog_ms: !short,
                 }),
                 Message::Subscribe { epoch, limit: short },
                 Message::Subscribed { epoch, accepted: flag },
@@ -361,6 +364,7 @@ fn message() -> impl Strategy<Value = Message> {
                 Message::WantTrain { kb_per_s: lane_kb_per_s, wait_ms: short, span_ms: !short },
                 Message::LimitTrains(lane_kb_per_s),
                 Message::Reserve(block, flag),
+                Message::Extra(block, short.cast_signed()),
                 Message::Relaying(block.root),
             ];
             all[kind].clone()

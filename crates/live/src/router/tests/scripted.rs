@@ -255,6 +255,7 @@ impl Scripted {
             uplink_kb_per_s: kb_per_s,
             lane_kb_per_s: 4 * kb_per_s,
             downlink_kb_per_s: kb_per_s,
+            backlog_ms: 0,
         };
         self.say(peer, Message::Load(load));
     }

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::deficit::Deficit;
+use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::explain::{Step, Trouble};
 use crate::label::Label;
@@ -47,6 +49,8 @@ tunable! {
     all_trials_share = 0.2;
     /// The time over which a whole block is judged to have stalled.
     stall_ms = 600.0;
+    /// The same for a block that comes by quotas.
+    loaded_stall_ms = 1500.0;
     /// The first such time is longer. Liars may have the seeds and the lanes at first, and moving
     /// lanes gets round them much sooner than asking by name does.
     first_stall_ms = 1200.0;
@@ -90,13 +94,14 @@ pub(super) struct View<'a> {
     /// The overlay of the block's epoch.
     pub overlay: &'a Overlay,
     pub peers: overlay::View<'a>,
+    pub capacity: &'a Capacity,
     pub is_downlink_full: bool,
     /// The bytes a second at which all of this transfer should come, or zero if it is not meant to.
     pub pace: f64,
 }
 
 impl View<'_> {
-    fn share(&self, lane: usize) -> f64 {
+    pub fn share(&self, lane: usize) -> f64 {
         self.overlay.contacts().share(lane)
     }
 }
@@ -113,6 +118,15 @@ pub(super) struct LaneMonitor {
     interval_ends_at: Time,
     lanes: Vec<Lane>,
     history: VecDeque<Progress>,
+    racing: Racing,
+}
+
+/// The troubled lanes that may have challengers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Racing {
+    All,
+    WithoutSource,
+    None,
 }
 
 /// How far the block had come at one tick.
@@ -140,6 +154,8 @@ struct Lane {
     /// Oldest first. Each is a contact in the lane. A silent one costs nothing, and may be honest and busy.
     challengers: Vec<Challenger>,
     count: u32,
+    /// If the block has a quota, the chunks that the lane is to bring, and those of them that have not come.
+    owed: Option<(u32, u32)>,
     /// When the present source took over.
     moved: Mark,
     /// At the ends of the last intervals, oldest first.
@@ -206,11 +222,34 @@ impl LaneMonitor {
             interval_ends_at: now + INTERVAL,
             lanes: (0..contacts.lane_count()).map(lane).collect(),
             history: VecDeque::new(),
+            racing: Racing::All,
         }
     }
 
     pub fn epoch(&self) -> &Epoch {
         &self.epoch
+    }
+
+    pub fn proposer(&self) -> Option<PeerId> {
+        self.proposer
+    }
+
+    /// A lane's source, unless the lane has moved to a member that sends only what is named.
+    pub fn provider(&self, lane: usize) -> Option<PeerId> {
+        self.lanes[lane].source.filter(|_| !self.lanes[lane].has_moved)
+    }
+
+    /// Notes how much of its quota each lane has yet to bring. A race takes two round trips and a request for the
+    /// deficit one, so a young block races only a lane that has no source, and only until it can ask.
+    pub fn follow_quota(&mut self, now: Time, deficit: &Deficit, view: &View) {
+        self.racing = match (deficit.shows_rates(now), deficit.can_repair()) {
+            (true, _) => Racing::All,
+            (false, false) => Racing::WithoutSource,
+            (false, true) => Racing::None,
+        };
+        for (at, lane) in self.lanes.iter_mut().enumerate() {
+            lane.owed = Some(deficit.owed(at, view.share(at)));
+        }
     }
 
     pub fn sources(&self) -> impl Iterator<Item = PeerId> {
@@ -290,7 +329,10 @@ impl LaneMonitor {
         self.note_progress(cx.now, held, view);
         for at in (0..self.lanes.len()).filter(|&at| at != my_lane) {
             self.settle(cx, at, view);
-            self.lanes[at].trouble = self.diagnose(cx, at, held, view);
+            self.lanes[at].trouble = self.diagnose(cx, at, held, view).filter(|&trouble| {
+                self.racing == Racing::All
+                    || (self.racing == Racing::WithoutSource && trouble == Trouble::NoSource)
+            });
             self.challenge(cx, at, held, view);
             match self.lanes[at].trouble {
                 Some(trouble) if self.lanes[at].is_open(cx.now) => {
@@ -400,8 +442,10 @@ impl LaneMonitor {
         let then = now.before(self.grace + link.rtt().unwrap_or_default() / 2);
         let (brought, owed) = self.account(at, then, Progress::healthy, view);
         let most = NEARLY_DONE * f64::from(held.layout().n()) / self.lanes.len() as f64;
-        let is_lagging =
-            brought + self.noise < self.tuning.lagging * owed && f64::from(lane.count) < most;
+        let is_nearly_done = lane.owed.map_or(f64::from(lane.count) >= most, |(all, left)| {
+            f64::from(all - left) >= NEARLY_DONE * f64::from(all)
+        });
+        let is_lagging = brought + self.noise < self.tuning.lagging * owed && !is_nearly_done;
         if (is_unheard && now - self.started_at >= millis(self.tuning.probe_after_ms))
             || (is_lagging && now - link.heard_at() > self.grace)
         {
@@ -457,7 +501,17 @@ impl LaneMonitor {
             cx.raise(Signal::Keep(peer, view.peers.links.linger()));
             let demand = Demand::Request(self.tuning.trial_share * share, now + REQUEST_LIFE);
             cx.raise(Signal::Grant(peer, demand));
-            let missing = self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
+            let mut missing =
+                self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
+            if let Some((_, left)) = lane.owed {
+                let (claimed, rest) = (missing.intersection(&theirs), missing.difference(&theirs));
+                let most = left.min(held.layout().k().saturating_sub(held.count()));
+                missing = claimed
+                    .iter()
+                    .chain(rest.iter())
+                    .take(most as usize + NOISE as usize)
+                    .collect();
+            }
             cx.send(peer, held.want(self.block, missing));
         }
     }

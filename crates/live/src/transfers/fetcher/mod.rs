@@ -1,7 +1,8 @@
 //! Where the missing chunks of one block come from.
 //!
 //! Every missing chunk has a source and a deadline. For a live block the sources begin as the
-//! subscriptions, and the deadline is the pace of the other lanes ([`lanes`]). If the whole block
+//! subscriptions, and the deadline is the pace of the other lanes ([`lanes`]). Where those send only
+//! a quota, the providers are asked for the [`deficit`]. If the whole block
 //! stalls, or is old, chunks are asked for by name from peers that claim them: only the deficit,
 //! each chunk of one holder, a short window at a time. So exactly k chunks anywhere are enough.
 //! A slow holder takes up no window, and once the window has no better use others are asked beside it.
@@ -10,6 +11,7 @@
 //! On a slow link that is its only way to the proposer: see [`sparing`].
 
 mod bypass;
+mod deficit;
 mod lanes;
 mod rescue;
 mod sounding;
@@ -23,12 +25,14 @@ use rand::Rng;
 use tracing::debug;
 
 use self::bypass::Bypass;
+use self::deficit::Deficit;
 use self::lanes::LaneMonitor;
 pub(crate) use self::lanes::Tuning;
 use self::rescue::Rescue;
 use self::sparing::Sparing;
 pub(crate) use self::sparing::is_slow_for;
 use super::env::Env;
+use super::quota;
 use super::verified::Verified;
 use crate::cx::Cx;
 use crate::egress::can_refer;
@@ -68,6 +72,8 @@ pub(super) struct Window<'a> {
     pub may_hedge: bool,
     /// The holders that are slow with some block. They are asked for no more until they have sent it.
     pub slow: &'a IndexSet,
+    /// The bytes that may be asked for at this tick. Each request takes from it, and it may end in debt.
+    pub tokens: f64,
 }
 
 /// Chunks that were asked of one holder, and have not come.
@@ -87,6 +93,8 @@ pub(super) struct Fetcher {
     goal: Goal,
     /// Present while the subscriptions are the sources.
     lanes: Option<LaneMonitor>,
+    /// Present if they send only a quota.
+    quota: Option<Deficit>,
     /// When the next check for a stall is due, and the count of chunks at the last.
     check_at: Time,
     checked_count: u32,
@@ -103,8 +111,6 @@ pub(super) struct Fetcher {
     sparing: Sparing,
     /// When others have had their time to answer.
     others_heard_at: Time,
-    /// The new chunks from peers that the backstop has not yet counted.
-    gained: usize,
     /// True if the last tick gave the downlink to other blocks.
     is_paused: bool,
 }
@@ -119,6 +125,7 @@ impl Fetcher {
             label,
             goal,
             lanes: None,
+            quota: None,
             check_at: cx.now + millis(tuning.first_stall_ms),
             checked_count: 0,
             requests: BTreeMap::new(),
@@ -128,7 +135,6 @@ impl Fetcher {
             bypass: None,
             sparing: Sparing::default(),
             others_heard_at: cx.now + PROPOSER_WAIT,
-            gained: 0,
             is_paused: false,
         }
     }
@@ -186,8 +192,36 @@ impl Fetcher {
         self.rescue.iter_mut().for_each(|rescue| rescue.give_way(now, is_asked_to));
     }
 
-    pub fn take_gained(&mut self) -> usize {
-        std::mem::take(&mut self.gained)
+    /// Says how many chunks the lanes send unasked, unless they go on until Stop.
+    pub fn set_quota(&mut self, since: Time, quota: Option<(f64, quota::Tuning)>, held: &Verified) {
+        self.quota = quota.zip(self.lanes.as_ref()).map(|((chunks, tuning), monitor)| {
+            let lanes = monitor.epoch().lanes();
+            let received =
+                |lane| lanes.chunks(lane, held.layout()).intersection(held.chunks()).len();
+            Deficit::new(since, chunks, (0..lanes.count()).map(received), tuning)
+        });
+    }
+
+    pub fn has_quota(&self) -> bool {
+        self.quota.is_some()
+    }
+
+    /// Asks for what the quotas will leave lacking, unless the block `is_queued` behind earlier ones.
+    pub fn ask_for_deficit(
+        &mut self,
+        cx: &mut Cx,
+        (is_queued, lag): (bool, Duration),
+        held: &Verified,
+        env: &Env,
+    ) {
+        let Some((deficit, lanes)) = self.quota.as_mut().zip(self.lanes.as_mut()) else { return };
+        let view = view_for(lanes, env);
+        deficit.set_lag(lag);
+        match is_queued {
+            true => deficit.on_queued(cx.now),
+            false => deficit.tick(cx, lanes, held, &view),
+        }
+        lanes.follow_quota(cx.now, deficit, &view);
     }
 
     pub fn overdue_since(&self) -> Option<Time> {
@@ -259,10 +293,10 @@ impl Fetcher {
     pub fn on_chunk(&mut self, now: Time, peer: PeerId, lane: Option<usize>) {
         if let Some((lanes, lane)) = self.lanes.as_mut().zip(lane) {
             lanes.on_chunk(peer, lane);
+            self.quota.iter_mut().for_each(|deficit| deficit.on_chunk(now, lane));
         } else if let Some(request) = self.requests.get_mut(&peer) {
             request.heard_at = now;
         }
-        self.gained += 1;
         self.rescue.iter_mut().for_each(|rescue| rescue.on_chunk(peer));
         self.bypass.iter_mut().for_each(|bypass| bypass.on_chunk(now, peer));
         self.sparing.on_chunk(peer);
@@ -316,7 +350,9 @@ impl Fetcher {
     /// The goal is reached. Notes how the sources did.
     pub fn finish(&self, cx: &mut Cx, held: &Verified, env: &Env) {
         if let Some(lanes) = &self.lanes {
-            lanes.finish(cx, &view_for(lanes, env));
+            let view = view_for(lanes, env);
+            lanes.finish(cx, &view);
+            self.quota.iter().for_each(|deficit| deficit.finish(cx, lanes, &view));
         }
         for (&peer, _) in self.requests.iter().filter(|(_, r)| r.chunks.is_subset(held.chunks())) {
             cx.raise(Signal::Service(peer, Service::Delivered));
@@ -326,7 +362,7 @@ impl Fetcher {
     /// Calls off all requests and deadlines, since another block goes first.
     pub fn pause(&mut self, cx: &mut Cx) {
         self.is_paused = true;
-        self.check_at = self.check_at.max(cx.now + millis(self.tuning.stall_ms));
+        self.check_at = self.check_at.max(cx.now + self.stall_time());
         if let Some(lanes) = &mut self.lanes {
             lanes.reset();
         }
@@ -376,6 +412,12 @@ impl Fetcher {
         cx.raise(Signal::Seek(self.id(), Seek { is_urgent, is_short }));
     }
 
+    /// Under load, requests by name add to the queues that make a block slow. So it stays on its lanes for longer.
+    fn stall_time(&self) -> Duration {
+        let loaded = |it: &Deficit| millis(self.tuning.loaded_stall_ms) + it.lag();
+        self.quota.as_ref().map_or(millis(self.tuning.stall_ms), loaded)
+    }
+
     /// Whether the subscriptions have nearly stopped bringing chunks.
     fn has_stalled(&mut self, now: Time, held: &Verified) -> bool {
         let least = held.layout().k() / STALL_PART;
@@ -390,7 +432,7 @@ impl Fetcher {
         if now < self.check_at {
             return false;
         }
-        self.check_at = now + millis(self.tuning.stall_ms);
+        self.check_at = now + self.stall_time();
         let gained = held.count() - std::mem::replace(&mut self.checked_count, held.count());
         gained < least
     }
@@ -490,7 +532,7 @@ impl Fetcher {
                 let chunks = self.choose(claim.intersection(&open), &duty, &common, count);
                 open = open.difference(&chunks);
                 in_flight += chunks.len();
-                self.request(cx, peer, chunks, true, held, env);
+                self.request(cx, (peer, true), chunks, held, window, env);
             }
         }
         window.bytes = window.bytes.saturating_sub(in_flight as usize * layout.chunk_bytes());
@@ -504,7 +546,7 @@ impl Fetcher {
                 let count =
                     if peer_is_proposer(peer, &self.label, env) { batch } else { MIN_BATCH };
                 let chunks = self.choose(offer, &IndexSet::EMPTY, &asked, count);
-                self.request(cx, peer, chunks, false, held, env);
+                self.request(cx, (peer, false), chunks, held, window, env);
             }
         }
         is_short
@@ -550,17 +592,23 @@ impl Fetcher {
     fn request(
         &mut self,
         cx: &mut Cx,
-        peer: PeerId,
-        chunks: IndexSet,
-        is_trusted: bool,
+        (peer, is_trusted): (PeerId, bool),
+        mut chunks: IndexSet,
         held: &Verified,
+        window: &mut Window,
         env: &Env,
     ) {
         let is_old = self.label.slot() < *env.peers.members.live_slots().start();
-        let must_wait = is_old && env.peers.links.is_congested(peer);
+        let must_wait = window.tokens <= 0.0 || (is_old && env.peers.links.is_congested(peer));
         if chunks.is_empty() || self.is_drawn_on(peer) || self.sparing.spares(peer) || must_wait {
             return;
         }
+        let chunk_bytes = held.layout().chunk_bytes() as f64;
+        let affordable = ((window.tokens / chunk_bytes) as u32).max(MIN_BATCH);
+        if chunks.len() > affordable {
+            chunks = chunks.iter().take(affordable as usize).collect();
+        }
+        window.tokens -= f64::from(chunks.len()) * chunk_bytes;
         let now = cx.now;
         let new = Request {
             chunks: IndexSet::EMPTY,
@@ -596,6 +644,7 @@ fn view_for<'a>(monitor: &LaneMonitor, env: &Env<'a>) -> lanes::View<'a> {
         overlay,
         pace: if is_paced { pace } else { 0.0 },
         peers: env.peers.for_overlay(),
+        capacity: &env.peers.capacity,
         is_downlink_full: env.peers.capacity.is_downlink_full(),
     }
 }

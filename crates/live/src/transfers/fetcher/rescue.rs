@@ -27,8 +27,8 @@ const TRIALS_GAIN: usize = 4;
 /// What a holder has delivered counts for about this long, and it may owe so many times that.
 const MEMORY_S: f64 = 0.4;
 const GAIN: f64 = 2.0;
-/// Giving way puts off a fetch's checks by one live block's deadline at most, and a check begun anew. It may do
-/// that again after so many checks, which are enough to try every holder.
+/// Giving way to a fetch that can finish puts off this one's checks by a live block's deadline at most, and a check
+/// begun anew. It may do that again after so many checks, which are enough to try every holder.
 const MAX_PUT_OFF: Duration = DEADLINE.saturating_add(CHECK);
 const ROUND_OF_CHECKS: u32 = 4;
 
@@ -47,7 +47,7 @@ pub(super) struct Rescue {
     aged_at: Time,
     /// When each was last tried. This outlasts its link.
     tried: BTreeMap<PeerId, Time>,
-    /// Whether it is giving way to a live block, and how far that has put off this round of checks.
+    /// Whether it is giving way to another fetch, and how far that has put off this round of checks.
     is_giving_way: bool,
     put_off: Duration,
     checks: u32,
@@ -82,7 +82,7 @@ impl Rescue {
         self.is_giving_way
     }
 
-    /// The blocks that have earned the advance may be decoys, so this one waits only so long.
+    /// The fetches that pass it may be decoys, so this one waits only so long.
     pub fn give_way(&mut self, now: Time, is_asked_to: bool) {
         self.is_giving_way = is_asked_to && self.put_off < MAX_PUT_OFF;
         if self.is_giving_way {
@@ -209,7 +209,7 @@ impl Fetcher {
                 trials -= 1;
                 rescue.tried.insert(peer, cx.now);
             }
-            self.request(cx, peer, chunks, credit >= MIN_BATCH, held, env);
+            self.request(cx, (peer, credit >= MIN_BATCH), chunks, held, window, env);
         }
         window.bytes = room as usize * layout.chunk_bytes();
         self.rescue = Some(rescue);

@@ -64,6 +64,7 @@ impl Rig {
 
     fn tick(&mut self) -> Effects {
         let mut window = Window {
+            tokens: f64::INFINITY,
             bytes: self.window * 1408,
             is_yielding: self.is_yielding,
             may_hedge: self.may_hedge,
@@ -419,8 +420,13 @@ fn a_late_fetch_dials_the_proposer_only_if_its_downlink_has_been_far_faster() {
             Fetcher::by_name(&mut world.cx, block.header, Goal::Block, Tuning::default());
         fetcher.set_awaited(&mut world.cx, true, &held);
         world.wait(ms(600));
-        let window =
-            Window { bytes: 0, is_yielding: false, may_hedge: true, slow: &IndexSet::EMPTY };
+        let window = Window {
+            bytes: 0,
+            is_yielding: false,
+            may_hedge: true,
+            slow: &IndexSet::EMPTY,
+            tokens: f64::INFINITY,
+        };
         world.call(|cx, env| fetcher.tend_bypass(cx, &held, &window, env));
         pick!(world.effects().signals, Signal::Scout(peer, _) => *peer)
     };
@@ -438,8 +444,13 @@ fn a_fetch_that_is_asked_to_give_way_is_still_found_starved_whether_that_lasts_o
             rig.world.wait(ms(20));
             let now = rig.world.cx.now;
             rig.fetcher.give_way(now, step % period == 0);
-            let window =
-                Window { bytes: 1 << 20, is_yielding: true, may_hedge: true, slow: &rig.slow };
+            let window = Window {
+                bytes: 1 << 20,
+                is_yielding: true,
+                may_hedge: true,
+                slow: &rig.slow,
+                tokens: f64::INFINITY,
+            };
             rig.fetcher.rescue.as_mut().unwrap().review(now, &rig.held, &window);
             rig.fetcher.is_starved().then_some(now - began_at)
         });

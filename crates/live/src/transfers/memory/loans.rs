@@ -27,10 +27,11 @@ impl Memory {
         env: &Env,
     ) -> Option<&mut Transfer> {
         let asker = askers.iter().copied().min_by_key(|&asker| self.loans_of(asker))?;
-        self.entries.retain(|entry| entry.alias != alias);
-        while self.is_full(Use::Loan) {
+        self.entries.remove_where(|transfer| transfer.alias() == alias);
+        while self.is_full(Use::Loan, env) {
             cx.count_drop(Dropped::Transfer);
-            self.entries.remove(self.loan_to_end(cx.now, asker)?).transfer.stop_fetching(cx, env);
+            let position = self.loan_to_end(cx.now, asker)?;
+            self.entries.remove(position).transfer.stop_fetching(cx, env);
         }
         let mut transfer = Box::new(Transfer::new(cx.now, label, alias, self.tuning));
         transfer.set_borrower(Some(asker));

@@ -221,7 +221,7 @@ impl Memory {
     /// Notes whether the room gains.
     pub(super) fn measure_progress(&mut self, now: Time, downlink: f64) {
         let mut gathered = 0;
-        for entry in &mut self.entries {
+        for entry in self.entries.touch_all() {
             let held = entry.transfer.held().bytes();
             let gained = held.saturating_sub(std::mem::replace(&mut entry.counted_bytes, held));
             entry.place = entry.place();

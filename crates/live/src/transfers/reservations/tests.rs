@@ -1,4 +1,5 @@
 use super::*;
+use crate::Slot;
 use crate::fixture::*;
 use crate::signal::Goal;
 use crate::transfers::tests::{OLD, Rig};

@@ -4,19 +4,26 @@ use super::*;
 use crate::Header;
 use crate::fixture::*;
 use crate::signal::Goal;
-use crate::transfers::downlink::spare_share;
 use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
 
 /// The bytes a second at which the slowest downlinks are taken to bring a block.
 fn pace(rig: &Rig) -> f64 {
     let overlay = rig.world.overlays.of(rig.world.peers.members.current_epoch());
-    overlay.contacts().cost().pace / OVERHEAD
+    overlay.contacts().cost().likely_pace() / WIRE_COST
 }
 
 /// How long a block may wait, less its own time.
 fn max_wait() -> Duration {
     millis(Tuning::default().slack_ms)
+}
+
+fn spare_share(rig: &mut Rig) -> f64 {
+    rig.world.call(|cx, env| rig.transfers.spare_share(cx.now, env)).unwrap_or(0.0)
+}
+
+fn place(rig: &Rig, header: Header) -> Time {
+    rig.get(header).unwrap().ticket().unwrap().place
 }
 
 fn follows_lanes(rig: &Rig, header: Header) -> bool {
@@ -49,52 +56,59 @@ fn live_blocks_go_as_they_began_then_one_ahead_of_its_slot_then_old_ones() {
 }
 
 #[test]
-fn a_block_waits_only_so_long_for_earlier_slots_and_never_for_them_again() {
-    for (waited, expected) in [
-        (max_wait() - ms(60), [SLOT - 1, SLOT, SLOT - 2]),
-        (max_wait() + NANO, [SLOT, SLOT - 1, SLOT - 2]),
-    ] {
-        let mut rig = Rig::new();
-        let blocks = [SLOT - 1, SLOT, SLOT - 2].map(|slot| {
-            rig.world.wait(NANO);
-            rig.complete(slot)
-        });
-        rig.world.wait(waited - NANO);
-        assert_eq!(order(&mut rig, &blocks), expected);
-    }
+fn a_block_keeps_its_place_however_long_it_has_waited() {
+    let mut rig = Rig::new();
+    let blocks = [SLOT - 1, SLOT, SLOT - 2].map(|slot| {
+        rig.world.wait(NANO);
+        rig.complete(slot)
+    });
+    rig.world.wait(max_wait());
+    assert_eq!(order(&mut rig, &blocks), [SLOT - 1, SLOT, SLOT - 2]);
 }
 
 #[test]
-fn a_block_waits_only_for_those_that_should_be_through_before_its_wait_ends() {
-    let Tuning { slack_ms, least_wait_ms, .. } = Tuning::default();
-    for (earlier_ms, ahead_ms, own_ms, wait_ms) in [
-        (1700.0, 0, 100.0, slack_ms - 100.0),
-        (1700.0, 0, 400.0, 0.0),
-        (1500.0, 500, 1500.0, least_wait_ms),
-        (1500.0, 100, 1500.0, 0.0),
+fn a_block_passes_only_one_that_alone_would_make_it_late() {
+    for (earlier_ms, ahead_ms, own_ms, passes) in [
+        (1600.0, 0, 100.0, false),
+        (1700.0, 0, 400.0, true),
+        (1500.0, 500, 1500.0, false),
+        (1500.0, 100, 1500.0, true),
     ] {
         let mut rig = Rig::new();
         let pace = pace(&rig);
-        let of = |slot, takes_ms: f64| header_by(PROPOSER, slot, (pace * takes_ms / 1e3) as u64, 0);
-        rig.announce(of(SLOT - 1, earlier_ms));
-        rig.world.wait(ms(ahead_ms));
-        rig.announce(of(SLOT, own_ms));
-        let Wait { since, until } = rig.get(of(SLOT, own_ms)).unwrap().wait().unwrap();
-        assert!((until - since).abs_diff(millis(wait_ms)) < ms(1), "{earlier_ms} ms, {own_ms} ms");
+        let of = |by, slot, takes_ms: f64| header_by(by, slot, (pace * takes_ms / 1e3) as u64, 0);
+        let (earlier, own) = (of(PROPOSER, SLOT - 1, earlier_ms), of(PROPOSER, SLOT, own_ms));
+        rig.announce(earlier);
+        rig.world.wait(ms(ahead_ms) + NANO);
+        rig.announce(own);
+        assert_eq!(place(&rig, own) < place(&rig, earlier), passes, "{earlier_ms} ms, {own_ms} ms");
     }
 }
 
 #[test]
-fn this_nodes_own_block_sends_one_seed_and_then_waits_for_an_earlier_one() {
+fn a_proposer_that_publishes_more_than_links_carry_queues_behind_itself() {
+    let mut rig = Rig::new();
+    let bytes = (pace(&rig) / 2.0) as u64;
+    rig.world.begin_slot(MY_SLOT + 100);
+    let flood = [MY_SLOT + 98, MY_SLOT + 99].map(|slot| header_by(PROPOSER, slot, bytes, 0));
+    flood.iter().for_each(|&header| _ = rig.announce(header));
+    rig.world.wait(ms(100));
+    let modest = Sample::new(MY_SLOT + 100, 32);
+    rig.publish(&modest);
+    let modest = modest.header;
+    assert!(place(&rig, flood[0]) < place(&rig, modest));
+    assert!(place(&rig, modest) < place(&rig, flood[1]));
+}
+
+#[test]
+fn this_nodes_own_block_waits_for_an_earlier_one() {
     let mut rig = Rig::new();
     rig.world.begin_slot(MY_SLOT + 200);
     for slot in [MY_SLOT + 100, MY_SLOT + 200] {
         rig.world.wait(NANO);
         rig.publish(&Sample::new(slot, 32));
     }
-    assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [2, 1, 1, 1]);
-    rig.world.wait(max_wait() - FURTHER_HOPS);
-    assert_eq!(rig.next().unwrap().piece.alias, 2);
+    assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [1, 1, 1, 1]);
 }
 
 #[test]
@@ -170,40 +184,6 @@ fn a_block_that_waits_for_a_peers_grant_is_not_overtaken_by_a_later_one() {
 }
 
 #[test]
-fn a_reserved_block_goes_first_and_keeps_later_ones_off_the_link_until_they_are_overdue() {
-    let served = |reserved, asked: &[usize], waited| {
-        let mut rig = Rig::new();
-        let blocks = [SLOT - 1, SLOT].map(|slot| {
-            rig.world.wait(NANO);
-            rig.complete(slot)
-        });
-        rig.world.wait(waited);
-        rig.transfers.on_reserve(rig.stranger, reserved);
-        asked.iter().for_each(|&at| _ = rig.want(rig.stranger, blocks[at].header, set(0..1)));
-        rig.next().map(|next| usize::from(next.piece.alias) - 1)
-    };
-    assert_eq!(served(None, &[1], NANO), Some(1));
-    assert_eq!(served(Some(SLOT - 1), &[1], NANO), None);
-    assert_eq!(served(Some(SLOT - 1), &[1], max_wait()), Some(1));
-    assert_eq!(served(Some(SLOT), &[0, 1], NANO), Some(1));
-    assert_eq!(served(Some(SLOT), &[0], NANO), Some(0));
-}
-
-#[test]
-fn a_large_block_is_not_taken_to_have_stalled_while_the_current_slots_overtakes_it() {
-    let mut rig = Rig::new();
-    let large = Sample::new(SLOT - 1, 1024);
-    let current = Sample::new(SLOT, 512);
-    rig.announce(large.header);
-    rig.announce(current.header);
-    for step in 0..20 {
-        rig.give(PROPOSER, &current, set(step * 16..step * 16 + 16), Hop::Seed);
-        rig.tick_after(ms(100));
-    }
-    assert!(rig.get(large.header).unwrap().fetcher().unwrap().follows_lanes());
-}
-
-#[test]
 fn a_live_block_is_not_taken_to_have_stalled_while_an_earlier_one_arrives() {
     let mut rig = Rig::new();
     let first = Sample::new(SLOT, 256);
@@ -245,7 +225,7 @@ fn a_node_that_has_lost_its_providers_does_not_expect_a_live_block_to_fill_its_d
     world.link([PROPOSER]);
     let mut rig = Rig { world, ..Rig::new() };
     rig.announce(Sample::new(SLOT, 2048).header);
-    assert_eq!(spare_share(&rig.transfers.memory, rig.world.peers.capacity.downlink()), 1.0);
+    assert_eq!(spare_share(&mut rig), 1.0);
 }
 
 #[test]
@@ -255,18 +235,38 @@ fn old_blocks_get_what_live_ones_are_seen_to_leave() {
         let block = Sample::new(SLOT, k);
         let downlink = rig.world.peers.capacity.downlink();
         rig.announce(block.header);
-        let first = spare_share(&rig.transfers.memory, downlink);
+        let first = spare_share(&mut rig);
         for tick in 0..40 {
             let chunks = set(tick * chunks_per_tick..(tick + 1) * chunks_per_tick);
             rig.give(PROPOSER, &block, chunks, Hop::Seed);
             rig.tick_after(ms(25));
         }
         let used = f64::from(chunks_per_tick) * 1408.0 * 40.0 / downlink;
-        let last = spare_share(&rig.transfers.memory, downlink);
+        let last = spare_share(&mut rig);
         assert!((last - (1.0 - 1.5 * used).max(0.0)).abs() < 0.02);
         (first, last)
     };
-    assert!(matches!(spare(2048, 2), (0.0, 0.5..)));
-    assert_eq!(spare(2048, 50), (0.0, 0.0));
+    assert!(matches!(spare(2048, 7), (0.0, 0.5..)));
+    assert_eq!(spare(4096, 50), (0.0, 0.0));
     assert!(matches!(spare(32, 0), (0.5.., _)), "a small block is never taken to need it all");
+}
+
+#[test]
+fn a_reserved_block_goes_first_and_keeps_later_ones_off_the_link_until_they_are_overdue() {
+    let served = |reserved: Option<usize>, asked: &[usize], waited| {
+        let mut rig = Rig::new();
+        let blocks = [SLOT - 1, SLOT].map(|slot| {
+            rig.world.wait(NANO);
+            rig.complete(slot)
+        });
+        rig.world.wait(waited);
+        rig.transfers.on_reserve(rig.stranger, reserved.map(|at| blocks[at].id()));
+        asked.iter().for_each(|&at| _ = rig.want(rig.stranger, blocks[at].header, set(0..1)));
+        rig.next().map(|next| usize::from(next.piece.alias) - 1)
+    };
+    assert_eq!(served(None, &[1], NANO), Some(1));
+    assert_eq!(served(Some(0), &[1], NANO), None);
+    assert_eq!(served(Some(0), &[1], max_wait()), Some(1));
+    assert_eq!(served(Some(1), &[0, 1], NANO), Some(1));
+    assert_eq!(served(Some(1), &[0], NANO), Some(0));
 }

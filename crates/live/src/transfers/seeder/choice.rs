@@ -18,6 +18,8 @@ use crate::{PeerId, Time};
 const SPARED_PACE: f64 = 0.5;
 /// An entry reports its first seed at once, which takes a round trip and this long.
 const REPORT_TIME: Duration = Duration::from_millis(8);
+/// Lanes that have had their part wait this long for the entries of the others to be ready.
+const LANE_PATIENCE: Duration = Duration::from_millis(20);
 /// With so many lanes, one that liars fill can claim about half of the block, or more.
 const FEW_LANES: RangeInclusive<usize> = 2..=3;
 /// A slow proposer sends k chunks in this long.
@@ -55,11 +57,22 @@ impl Seeder {
         };
         let mut lanes: Vec<_> =
             (0..self.lanes.len()).filter(|&at| !self.lanes[at].is_empty()).collect();
+        let left = |lane: usize| {
+            let part = (f64::from(self.limit) * self.share(lane, contacts)).ceil() as u32;
+            if self.is_by_lane { part.saturating_sub(self.lanes[lane].sent) } else { u32::MAX }
+        };
+        // A lane takes more than its part only in the place of one that has no entry.
+        let is_served = |lane| contacts.live(lane, &peers.links).next().is_some();
+        if self.is_by_lane && lanes.iter().any(|&lane| left(lane) > 0 && is_served(lane)) {
+            lanes.retain(|&lane| left(lane) > 0 || now - self.last_seed_at >= LANE_PATIENCE);
+        }
         lanes.sort_by(|&a, &b| fed(a).total_cmp(&fed(b)));
         let burst = lanes.iter().find_map(|&lane| {
             let entry = self.best_entry(now, lane, contacts, peers)?;
             // A group's burst has room for lost chunks too, and ends with the group.
             let chunks_left = if self.is_by_group { 2 } else { 1 } * self.burst_chunks;
+            let chunks_left =
+                if left(lane) > 0 { chunks_left.min(left(lane)) } else { chunks_left };
             Some(Burst { lane, entry, chunks_left })
         });
         burst.or_else(|| {

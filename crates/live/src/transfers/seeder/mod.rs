@@ -127,6 +127,8 @@ pub(super) struct Seeder {
     earlier: Findings,
     /// The most chunks to place.
     limit: u32,
+    /// True if each lane stops at its share of that, so that every provider can fill its quota.
+    is_by_lane: bool,
     /// They go out in about so many rounds of the lanes.
     rounds: u32,
     budget: Budget,
@@ -193,6 +195,7 @@ impl Seeder {
             started_at: now,
             rounds: rounds as u32,
             limit: layout.n(),
+            is_by_lane: false,
             burst_chunks: 1,
             copyable,
             lanes: (0..lanes).map(|_| Lane::default()).collect(),
@@ -258,6 +261,13 @@ impl Seeder {
         let burst = burst.min(self.copyable).clamp(1, MAX_BURST);
         self.burst_chunks = if self.is_by_group { layout.group_size() } else { burst };
         self.limit = chunks;
+        self.is_by_lane = false;
+    }
+
+    /// Sets the limit, and holds each lane to its share of it.
+    pub fn limit_lanes_to(&mut self, chunks: u32) {
+        self.limit_to(chunks);
+        self.is_by_lane = chunks < self.layout.n();
     }
 
     fn is_at_limit(&self) -> bool {
@@ -535,7 +545,9 @@ impl Seeder {
     }
 
     /// Takes back the seeds that are overdue, and has each lane that has run out of entries given one more.
-    pub fn tick(&mut self, cx: &mut Cx, env: &Env) {
+    ///
+    /// No seed is overdue while the block `is_queued` behind earlier ones, since monitors are still taking those.
+    pub fn tick(&mut self, cx: &mut Cx, is_queued: bool, env: &Env) {
         if self.is_stopped {
             return;
         }
@@ -550,7 +562,9 @@ impl Seeder {
         self.is_stopped = self.is_ending && self.monitors.have_enough(self.layout.k());
         self.entries.note_silence(&env.peers.links);
         self.entries.review_losses(&env.peers.links);
-        self.review_seeds(cx, contacts);
+        if !is_queued {
+            self.review_seeds(cx, contacts);
+        }
         for lane in (0..self.lanes.len()).filter(|_| self.has_work()) {
             let is_unfit = |&peer: &PeerId| {
                 let (spread, overdue) = self.spread_and_overdue(peer);

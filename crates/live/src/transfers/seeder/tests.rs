@@ -108,7 +108,7 @@ impl Rig {
     }
 
     fn tick(&mut self) -> Effects {
-        self.world.call(|cx, env| self.seeder.tick(cx, env));
+        self.world.call(|cx, env| self.seeder.tick(cx, false, env));
         self.world.effects()
     }
 

@@ -1,12 +1,13 @@
 //! Transfers of which less than everything comes unasked.
 //!
-//! A plain block is pushed until its receiver says Stop. By then a fast link has taken a round trip's
-//! worth too much. That is little beside a block, and more than a whole blob, or than the parity that
-//! a recipe leaves. So these have a *limit*: the proposer seeds a little more than most receivers
-//! need, and each provider relays its lane's share of that.
+//! By the time that its Stop arrives, a fast link has taken a round trip's worth too much. That is more than a whole
+//! blob, or than the parity that a recipe leaves. So these always have a *limit*: the proposer seeds a little more
+//! than most receivers need, and each provider relays its lane's share of that.
 //!
 //! A receiver for which that is too little says More, and its providers go on as for a plain block.
 //! If many say so, the proposer goes on too. So a node with an empty cache needs no mode of its own.
+//!
+//! A plain block's limit is its [`Quota`]. Its receivers ask for their deficits, and say More only to the proposer.
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use super::draft::Draft;
 use super::{State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
+use crate::transfers::quota::{self, Quota};
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
 use crate::{Incident, IndexSet, PeerId, Time};
@@ -66,27 +68,77 @@ pub(super) struct Limit {
     askers: IndexSet,
     /// Since when they have been enough to lift it, if that waits for the slot's blobs.
     short_since: Option<Time>,
+    /// True if it is a quota, which the limit of a recipe replaces.
+    is_quota: bool,
+}
+
+impl Limit {
+    fn new(chunks: u32, tuning: Tuning) -> Self {
+        let askers = IndexSet::EMPTY;
+        Self { tuning, chunks, has_asked: false, askers, short_since: None, is_quota: false }
+    }
 }
 
 impl Transfer {
     /// Limits a live transfer of which most receivers `need` so many chunks.
     pub fn limit_to(&mut self, need: u32, tuning: Tuning) {
-        let Some(live) = self.live.as_ref().filter(|_| self.limit.is_none()) else { return };
+        let is_open = self.limit.as_ref().is_none_or(|limit| limit.is_quota);
+        let Some(live) = self.live.as_ref().filter(|_| is_open) else { return };
         let need = f64::from(need.min(self.held.layout().k()));
         let spare = if self.label.is_items() { 0.0 } else { tuning.spare * need };
         let chunks = (need * (1.0 + tuning.margin) + spare.min(tuning.max_spare)).ceil();
         self.feeds.limit_relays((chunks * live.share).ceil() as u32);
         let chunks = chunks as u32;
-        if let State::Publishing(seeder) = &mut self.state {
-            seeder.limit_to(chunks);
+        match &mut self.state {
+            State::Publishing(seeder) => seeder.limit_to(chunks),
+            State::Fetching(fetcher) => fetcher.set_quota(self.started_at, None, &self.held),
+            _ => {}
         }
-        self.limit = Some(Limit {
-            tuning,
-            chunks,
-            has_asked: false,
-            askers: IndexSet::EMPTY,
-            short_since: None,
+        self.limit = Some(Limit::new(chunks, tuning));
+    }
+
+    pub fn has_quota(&self) -> bool {
+        self.awaits_quota() || self.limit.as_ref().is_some_and(|limit| limit.is_quota)
+    }
+
+    /// Limits a plain live block.
+    pub fn limit_to_quota(&mut self, quota: Quota, tunings: (quota::Tuning, Tuning)) {
+        let Some(live) = self.live.as_ref().filter(|_| self.limit.is_none()) else { return };
+        let Some(relays) = quota.relays else { return };
+        let k = f64::from(self.held.layout().k());
+        self.feeds.limit_relays((relays * k * live.share).ceil() as u32);
+        let seeds = quota.seeds.map_or(self.held.layout().n(), |times| (times * k).ceil() as u32);
+        match &mut self.state {
+            State::Publishing(seeder) => seeder.limit_lanes_to(seeds),
+            State::Fetching(fetcher) => {
+                fetcher.set_quota(self.started_at, Some((relays * k, tunings.0)), &self.held)
+            }
+            _ => {}
+        }
+        self.limit = Some(Limit { is_quota: true, ..Limit::new(seeds, tunings.1) });
+    }
+
+    /// Limits a plain live block on the links that are too slow for its common quota. `quota_of` gives the multiple of k for
+    /// a downlink's rate, if that is less.
+    pub fn limit_slow_links(
+        &mut self,
+        quota_of: impl Fn(f64) -> Option<f64>,
+        tuning: quota::Tuning,
+        env: &Env,
+    ) {
+        let is_open = self.limit.as_ref().is_none_or(|limit| limit.is_quota);
+        let Some(live) = self.live.as_ref().filter(|_| is_open) else { return };
+        let k = f64::from(self.held.layout().k());
+        let contacts = env.overlays.of(&live.epoch).contacts();
+        self.feeds.limit_some_relays(|peer| {
+            let times = quota_of(contacts.claimed_downlink(peer)?)?;
+            Some((times * k * live.share).ceil() as u32)
         });
+        if let State::Fetching(fetcher) = &mut self.state
+            && let Some(times) = quota_of(env.peers.capacity.downlink())
+        {
+            fetcher.set_quota(self.started_at, Some((times * k, tuning)), &self.held);
+        }
     }
 
     /// Limits only relays, and those to what is needed when a third of the lanes fail. A very fast link
@@ -106,6 +158,9 @@ impl Transfer {
         else {
             return;
         };
+        if limit.is_quota {
+            return;
+        }
         let is_short = match self.draft {
             Some(Draft::Needs(need)) => need > limit.chunks,
             draft => draft == Some(Draft::Useless),
@@ -174,8 +229,11 @@ impl Transfer {
 
     /// Seeds some more if those so far have not been enough, whatever the reason.
     pub(super) fn raise_limit_if_overdue(&mut self, cx: &mut Cx) {
+        let waited_until = self.queued_until.max(self.started_at + self.lag);
         if let (Some(limit), State::Publishing(seeder)) = (&mut self.limit, &mut self.state)
-            && seeder.at_limit_since().is_some_and(|since| cx.now - since > PATIENCE)
+            && seeder
+                .at_limit_since()
+                .is_some_and(|since| cx.now - since.max(waited_until) > PATIENCE)
         {
             debug!(block = ?self.label.id(), "a limit is raised");
             limit.chunks += self.held.layout().k() / RAISE_PART;

@@ -74,6 +74,24 @@ impl Transfer {
         }
     }
 
+    pub fn on_extra(&mut self, peer: PeerId, chunks: i16) {
+        self.feeds.on_extra(peer, chunks);
+    }
+
+    /// True if a peer that this node feeds has yet to say that it has the block.
+    pub fn is_owed(&self) -> bool {
+        self.feeds.has_standing()
+    }
+
+    pub fn has_been_stopped_by(&self, peer: PeerId) -> bool {
+        self.feeds.is_stopped(peer)
+    }
+
+    /// True if it has nothing to send until something changes it.
+    pub fn is_idle(&self) -> bool {
+        self.seed_at() == Time::NEVER && self.feeds.deadlines() == [Time::NEVER; 2]
+    }
+
     pub fn quotas(&mut self) -> &mut Quotas {
         &mut self.feeds.quotas
     }
@@ -215,11 +233,6 @@ impl Transfer {
     /// node's own block, which may themselves be waiting for its allowance.
     pub fn has_pieces_for(&self, peer: PeerId) -> bool {
         self.is_live() && !self.is_own() && self.feeds.has_pieces_for(peer)
-    }
-
-    /// Whether it is this node's own, and no peer has been told of it.
-    pub fn is_unannounced(&self) -> bool {
-        self.is_own() && self.announced.is_empty()
     }
 
     /// Its next piece for a peer of this rank, on whose link it need not wait for another transfer.

@@ -82,8 +82,14 @@ fn prefer_the_proven(samples: f64) {
         let mut rig = Rig::prepared(|world, _| {
             let uplink_kb_per_s = if is_scarce { 1000 } else { 5000 };
             let (subscribers, lane_kb_per_s, downlink_kb_per_s) = (0, 4 * uplink_kb_per_s, 1000);
-            let load =
-                Load { epoch: 0, subscribers, uplink_kb_per_s, lane_kb_per_s, downlink_kb_per_s };
+            let load = Load {
+                epoch: 0,
+                subscribers,
+                uplink_kb_per_s,
+                lane_kb_per_s,
+                downlink_kb_per_s,
+                backlog_ms: 0,
+            };
             everybody().into_iter().for_each(|peer| world.overlays.on_load(peer, load));
             world.tend_overlays(Turn::Next);
         });

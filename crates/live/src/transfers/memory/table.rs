@@ -1,0 +1,167 @@
+//! The transfers in memory, in the order of their coming, with indexes.
+//!
+//! The work for a packet must not grow with the number of blocks. So a transfer is found by its alias or its root
+//! without a search, and the scheduler looks only at those that are *busy*: they have something to send, or have
+//! been changed since it last looked.
+
+use std::ops::Deref;
+
+use rustc_hash::FxHashMap;
+use swell_codec::Root;
+
+use super::Entry;
+use crate::BlockId;
+use crate::signal::Alias;
+use crate::transfers::transfer::Transfer;
+
+#[derive(Default)]
+pub(super) struct Table {
+    entries: Vec<Entry>,
+    index: Index,
+}
+
+#[derive(Default)]
+struct Index {
+    /// The serial number of each entry, which rise with their positions.
+    serials: Vec<u64>,
+    next_serial: u64,
+    by_alias: FxHashMap<Alias, u64>,
+    by_root: FxHashMap<Root, Vec<u64>>,
+    /// The positions of the busy entries, in no order.
+    busy: Vec<usize>,
+}
+
+impl Index {
+    fn position(&self, serial: u64) -> usize {
+        self.serials.binary_search(&serial).expect("the indexes have only what is in the table")
+    }
+
+    fn of_root(&self, root: Root) -> impl Iterator<Item = usize> {
+        self.by_root.get(&root).into_iter().flatten().map(|&serial| self.position(serial))
+    }
+}
+
+impl Deref for Table {
+    type Target = [Entry];
+
+    fn deref(&self) -> &[Entry] {
+        &self.entries
+    }
+}
+
+impl Table {
+    pub fn position(&self, alias: Alias) -> Option<usize> {
+        Some(self.index.position(*self.index.by_alias.get(&alias)?))
+    }
+
+    /// The positions of the transfers that have this root, in order.
+    pub fn of_root(&self, root: Root) -> impl Iterator<Item = usize> {
+        self.index.of_root(root)
+    }
+
+    /// The entry at this position, which becomes busy.
+    pub fn touch(&mut self, position: usize) -> &mut Entry {
+        let entry = &mut self.entries[position];
+        if !std::mem::replace(&mut entry.is_busy, true) {
+            self.index.busy.push(position);
+        }
+        entry
+    }
+
+    pub fn touch_all(&mut self) -> &mut [Entry] {
+        (0..self.entries.len()).for_each(|position| _ = self.touch(position));
+        &mut self.entries
+    }
+
+    pub fn touch_root(&mut self, root: Root) -> impl Iterator<Item = &mut Entry> {
+        let positions = Vec::from_iter(self.of_root(root));
+        positions.iter().for_each(|&position| _ = self.touch(position));
+        let (mut entries, mut next) = (self.entries.iter_mut(), 0);
+        positions
+            .into_iter()
+            .filter_map(move |at| entries.nth(at - std::mem::replace(&mut next, at + 1)))
+    }
+
+    pub fn busy(&self) -> impl Iterator<Item = &Transfer> {
+        self.index.busy.iter().map(|&position| &*self.entries[position].transfer)
+    }
+
+    /// Shows `visit` each transfer that has something to send, and its position. The others are busy no longer.
+    pub fn visit_busy(&mut self, mut visit: impl FnMut(usize, &mut Transfer)) {
+        self.index.busy.retain(|&position| {
+            let entry = &mut self.entries[position];
+            entry.is_busy = !entry.transfer.is_idle();
+            if entry.is_busy {
+                visit(position, &mut entry.transfer);
+            }
+            entry.is_busy
+        });
+    }
+
+    /// The transfer at this position, and the others.
+    pub fn split_at(&mut self, position: usize) -> (&mut Transfer, Others<'_>) {
+        self.touch(position);
+        let (earlier, rest) = self.entries.split_at_mut(position);
+        let (entry, later) = rest.split_first_mut().expect("there is a block at that position");
+        (&mut entry.transfer, Others { earlier, later, index: &self.index })
+    }
+
+    /// Adds an entry whose alias is not in the table.
+    pub fn push(&mut self, entry: Entry) -> &mut Entry {
+        let index = &mut self.index;
+        index.next_serial += 1;
+        index.serials.push(index.next_serial);
+        index.by_alias.insert(entry.transfer.alias(), index.next_serial);
+        index.by_root.entry(entry.transfer.id().root).or_default().push(index.next_serial);
+        self.entries.push(entry);
+        self.touch(self.entries.len() - 1)
+    }
+
+    pub fn remove(&mut self, position: usize) -> Entry {
+        let (entry, index) = (self.entries.remove(position), &mut self.index);
+        let (serial, root) = (index.serials.remove(position), entry.transfer.id().root);
+        index.by_alias.remove(&entry.transfer.alias());
+        let mut twins = index.by_root.remove(&root).unwrap_or_default();
+        twins.retain(|&other| other != serial);
+        index.by_root.extend((!twins.is_empty()).then_some((root, twins)));
+        index.busy.retain(|&other| other != position);
+        index.busy.iter_mut().for_each(|other| *other -= usize::from(*other > position));
+        entry
+    }
+
+    pub fn remove_where(&mut self, must_go: impl Fn(&Transfer) -> bool) -> Vec<Entry> {
+        let going = (0..self.entries.len()).rev().filter(|&at| must_go(&self.entries[at].transfer));
+        Vec::from_iter(going).into_iter().map(|position| self.remove(position)).collect()
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.index.by_alias.len(), self.entries.len(), "a block is in memory twice");
+        for (position, entry) in self.entries.iter().enumerate() {
+            assert_eq!(self.position(entry.transfer.alias()), Some(position));
+            assert!(entry.is_busy || entry.transfer.is_idle(), "the scheduler would miss a block");
+        }
+        assert_eq!(self.index.busy.len(), self.entries.iter().filter(|it| it.is_busy).count());
+    }
+}
+
+/// All the transfers but one.
+pub(in crate::transfers) struct Others<'a> {
+    earlier: &'a [Entry],
+    later: &'a [Entry],
+    index: &'a Index,
+}
+
+impl Others<'_> {
+    fn at(&self, position: usize) -> Option<&Transfer> {
+        let later = || self.later.get(position.checked_sub(self.earlier.len() + 1)?);
+        Some(&self.earlier.get(position).or_else(later)?.transfer)
+    }
+
+    pub fn busy(&self) -> impl Iterator<Item = &Transfer> {
+        self.index.busy.iter().filter_map(|&position| self.at(position))
+    }
+
+    pub fn get(&self, id: BlockId) -> Option<&Transfer> {
+        self.index.of_root(id.root).filter_map(|at| self.at(at)).find(|it| it.id() == id)
+    }
+}

@@ -1,0 +1,195 @@
+//! How many chunks of a plain block come unasked.
+//!
+//! Where links have room, every lane is pushed until its receiver says Stop. The fastest lanes then make the block,
+//! and a round trip of data is wasted. Under load no link can afford that. So each provider relays a *quota*: its
+//! lane's share of just over k chunks. The proposer seeds a little more. A receiver that is left short asks for
+//! exactly its [deficit](super::fetcher).
+//!
+//! Each node works out the quota by itself, from the headers that it has seen. The margin over k rises with the room
+//! on the slowest links and with the loss. A wrong margin costs bytes or a round trip, and never a block.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::tunable::{millis, tunable};
+
+tunable! {
+    /// The margin is what fills this share of the slowest links.
+    fill = 0.7;
+    /// The least margin of all that a receiver is sent. Nodes disagree a little about the lanes' shares.
+    margin = 0.05;
+    /// That margin rises by this many times the usual loss, so that few receivers wait for a lost packet.
+    per_loss = 1.0;
+    /// The least margin of seeds. A provider that has more than its quota need not wait for its farthest entry.
+    seed_margin = 0.3;
+    /// That margin rises by this many times the usual loss, since a chunk or its proof may be lost on two hops.
+    seeds_per_loss = 5.0;
+    /// The margin of a long block that began on an idle network, once another has queued behind it.
+    followed_margin = 0.08;
+    /// The load is averaged over this long, or over a slot if that is longer.
+    averaging_ms = 1000.0, at least 1.0;
+    /// A lane that brings nothing for this long is written off, and other providers are asked for the deficit.
+    quiet_ms = 80.0;
+    /// A lane that flows slowly is raced, or has its quota cut, only once the block has flowed for this long. Lanes come
+    /// in bursts and over paths of different lengths, so their rates say nothing sooner.
+    rate_span_ms = 400.0, at least 1.0;
+}
+
+/// The wire bytes for each byte of a block, with its proofs, framing and control.
+pub(crate) const WIRE_COST: f64 = 1.11;
+/// With fewer lanes, seeds have only a part of their margin.
+const MANY_LANES: usize = 4;
+/// A downlink has a quota of its own if it is this many times slower than most slow ones, once so many blocks have come in a row.
+const SLOW_LINK: f64 = 1.1;
+const LASTING_BLOCKS: u32 = 4;
+/// A block is far longer than another by this factor.
+const EXCEPTION: u32 = 4;
+/// A block has this many times k chunks.
+pub(super) const ALL_CHUNKS: f64 = 2.0;
+
+/// A block's quotas, as multiples of k. Each is absent if there is room for all chunks.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Quota {
+    pub relays: Option<f64>,
+    pub seeds: Option<f64>,
+}
+
+impl Quota {
+    /// The quota of a block that was to be pushed until Stop, once another has queued behind it.
+    pub fn when_followed(loss: f64, tuning: Tuning) -> Self {
+        Self { relays: Some(1.0 + tuning.followed_margin + tuning.per_loss * loss), seeds: None }
+    }
+}
+
+/// What a node knows of the network as a block begins.
+pub(super) struct Conditions {
+    /// The time that the block, and others like it in its slot, take on the slowest links.
+    pub slot_takes: Duration,
+    pub slot: Duration,
+    pub lanes: usize,
+    /// The share of packets that are lost.
+    pub loss: f64,
+    /// True if withholders have been seen lately. They may take seeds too.
+    pub has_withholders: bool,
+    pub is_backlogged: bool,
+}
+
+/// The share of the slowest links' time that live blocks have lately taken: an exponential moving average.
+#[derive(Default)]
+pub(super) struct LoadMeter {
+    load: f64,
+    counted_at: Time,
+    /// How many blocks have come with no long pause between them.
+    streak: u32,
+    last_takes: Duration,
+}
+
+impl LoadMeter {
+    /// Counts a block that `takes` so long on the slowest links.
+    pub fn add(&mut self, now: Time, takes: Duration, slot: Duration, tuning: Tuning) {
+        let span = millis(tuning.averaging_ms).max(slot);
+        let elapsed = now - std::mem::replace(&mut self.counted_at, now);
+        let kept = (1.0 - elapsed.div_duration_f64(span)).max(0.0);
+        self.streak = if elapsed < 2 * span { self.streak.saturating_add(1) } else { 1 };
+        self.last_takes = takes;
+        self.load = kept * self.load + takes.div_duration_f64(span);
+    }
+
+    /// True if a block that `takes` so long is the first for a while, or is far longer than the last on links that have room.
+    /// It has no quota, so that the fastest lanes make it.
+    pub fn is_exception(&self, now: Time, takes: Duration, slot: Duration, tuning: Tuning) -> bool {
+        let load = self.load(now, slot, tuning);
+        load == 0.0 || (load < tuning.fill / ALL_CHUNKS && takes > EXCEPTION * self.last_takes)
+    }
+
+    pub fn has_lasted(&self) -> bool {
+        self.streak >= LASTING_BLOCKS
+    }
+
+    /// The load, unless blocks have stopped coming.
+    pub fn load(&self, now: Time, slot: Duration, tuning: Tuning) -> f64 {
+        let span = millis(tuning.averaging_ms).max(slot);
+        if now - self.counted_at < 2 * span { self.load } else { 0.0 }
+    }
+
+    /// The quota of a downlink that is `slower` by this factor than most slow ones, if lasting load makes that less than the `common` one.
+    pub fn slow_quota(&self, slower: f64, common: Quota, tuning: Tuning) -> Option<f64> {
+        let times = (tuning.fill / (self.load * slower)).max(1.0 + tuning.margin);
+        Some(times).filter(|&it| {
+            self.has_lasted() && slower > SLOW_LINK && it < common.relays.unwrap_or(ALL_CHUNKS)
+        })
+    }
+
+    /// The quota of the block that was counted last.
+    ///
+    /// Relays are limited from the second large block on, since a backlog takes long to drain. Seeds are limited only
+    /// once the load has lasted, by which time withholders have shown themselves.
+    pub fn quota(&self, conditions: &Conditions, tuning: Tuning) -> Quota {
+        let expected = conditions.slot_takes.div_duration_f64(conditions.slot);
+        let affordable = |load: f64, margin: f64| {
+            Some((tuning.fill / load).max(1.0 + margin)).filter(|&times| times < ALL_CHUNKS)
+        };
+        // In a backlog nobody waits for one packet, and losses come from full queues, which margins would only fill further.
+        let loss = if conditions.is_backlogged { 0.0 } else { conditions.loss };
+        let relay_margin = tuning.margin + tuning.per_loss * loss;
+        // A receiver gets all the seeds of its own lane, so their margin costs the more the fewer lanes there are.
+        let lanes = if conditions.is_backlogged { 1 } else { conditions.lanes.min(MANY_LANES) };
+        let for_latency = (tuning.seed_margin - tuning.margin) * lanes as f64 / MANY_LANES as f64;
+        let seed_margin = tuning.margin + for_latency + tuning.seeds_per_loss * loss;
+        let seeds = affordable(self.load, relay_margin).map(|it| it + seed_margin - relay_margin);
+        // A receiver's own lane brings all of its seeds, so the other lanes need bring less.
+        let own = (seed_margin - relay_margin) / (conditions.lanes.max(2) - 1) as f64;
+        Quota {
+            relays: affordable(self.load.max(expected), relay_margin).map(|it| (it - own).max(1.0)),
+            seeds: seeds.filter(|&it| it < ALL_CHUNKS && !conditions.has_withholders),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{START, ms};
+
+    /// The quota after so many slots of 250 ms, whose blocks each take this long.
+    fn quota(slots: u64, takes_ms: u64, loss: f64, has_withholders: bool) -> Quota {
+        let (mut meter, tuning) = (LoadMeter::default(), Tuning::default());
+        let (slot, slot_takes) = (ms(250), ms(takes_ms));
+        (0..slots).for_each(|at| meter.add(START + ms(250 * at), slot_takes, slot, tuning));
+        meter.quota(
+            &Conditions { slot_takes, slot, lanes: 8, loss, has_withholders, is_backlogged: false },
+            tuning,
+        )
+    }
+
+    #[test]
+    fn links_with_room_have_no_quota() {
+        assert_eq!(quota(20, 50, 0.0, false), Quota::default());
+    }
+
+    #[test]
+    fn the_margin_falls_with_the_room_and_rises_with_the_loss() {
+        let relays = |takes_ms, loss| quota(20, takes_ms, loss, false).relays.unwrap();
+        assert!(relays(125, 0.0) > relays(180, 0.0) + 0.2);
+        assert!((1.0..1.06).contains(&relays(180, 0.0)));
+        assert!(relays(180, 0.05) > relays(180, 0.0));
+    }
+
+    #[test]
+    fn a_slow_link_has_a_quota_of_its_own_once_the_load_has_lasted() {
+        let (mut meter, tuning) = (LoadMeter::default(), Tuning::default());
+        let quotas = [0, 1, 2, 3].map(|at| {
+            meter.add(START + ms(1000 * at), ms(250), ms(1000), tuning);
+            [1.0, 4.0].map(|slower| meter.slow_quota(slower, Quota::default(), tuning))
+        });
+        assert_eq!(quotas[2..], [[None, None], [None, Some(1.05)]]);
+    }
+
+    #[test]
+    fn seeds_are_limited_only_under_lasting_load_with_no_withholders() {
+        assert!(quota(20, 180, 0.0, false).seeds.is_some());
+        for quota in [quota(1, 180, 0.0, false), quota(20, 180, 0.0, true)] {
+            assert!(quota.relays.is_some() && quota.seeds.is_none());
+        }
+    }
+}
