@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use crate::Event;
 
-/// A reader may fall some 150 blocks behind before it misses anything.
+/// A reader may fall some 150 blocks behind before it misses anything. It grows with the number of proposers.
 const CAPACITY: usize = 1024;
 
 /// A place among a node's events. Its text is the `id` of a server-sent event, and has no meaning for readers.
@@ -63,9 +63,10 @@ impl EventLog {
         Self(watch::Sender::new(Ring { end, events: VecDeque::new() }))
     }
 
-    pub fn push(&self, event: Event) {
+    /// Adds an event, on a chain with this [scale](swell_protocol::Membership::scale).
+    pub fn push(&self, event: Event, scale: usize) {
         self.0.send_modify(|ring| {
-            if ring.events.len() == CAPACITY {
+            while ring.events.len() >= CAPACITY * scale {
                 ring.events.pop_front();
             }
             ring.events.push_back(event);
@@ -128,7 +129,7 @@ mod tests {
     async fn a_reader_goes_on_from_any_place_or_is_told_what_it_has_missed() {
         let log = EventLog::new();
         let (first, total) = (log.reader(), CAPACITY as u64 + 10);
-        (0..total).for_each(|number| log.push(numbered(number)));
+        (0..total).for_each(|number| log.push(numbered(number), 1));
         drop(log);
         let at = |count| EventId { count, ..first.last_id() }.to_string().parse().unwrap();
         let of_another_run = EventLog::new().reader().last_id();

@@ -195,7 +195,7 @@ impl Clients {
             _ => {}
         }
         if let Some(event) = Event::of(news) {
-            self.events.push(event);
+            self.events.push(event, swarm.live().members().scale());
         }
     }
 }

@@ -45,3 +45,12 @@ fn collectors_give_any_validator_two_thirds_within_half_a_second() {
     let waited = gather(|_| ());
     assert!(waited.iter().all(|&tenths| tenths <= 5), "{waited:?}");
 }
+
+#[test]
+fn validators_that_forge_their_shares_or_are_down_only_cost_time() {
+    let waited = gather(|network| {
+        network.forgers = (7..SIZE).step_by(8).collect();
+        network.down = (3..SIZE).step_by(8).collect();
+    });
+    assert!(waited.iter().all(|&tenths| tenths <= 50), "{waited:?}");
+}
