@@ -32,7 +32,7 @@ func lateValidatorGetsTheDecidedPayload(t *testing.T, port int, made int64) erro
 		"--rounds-per-height", "1000", "--retained-slots", "100", "--slot-ms", "200").Run())
 	roster, err := os.ReadFile(filepath.Join(folder, "roster.toml"))
 	must(err)
-	keys := regexp.MustCompile(`\bkey = "(\w+)"`).FindAllStringSubmatch(string(roster), -1)
+	keys := regexp.MustCompile(`key = "(\w+)"`).FindAllStringSubmatch(string(roster), -1)
 	var nodes [4]*swell.Client
 	start := func(v int) {
 		home := filepath.Join(folder, fmt.Sprint("validator-", v))

@@ -80,7 +80,7 @@ class Net:
         if schedule:
             text = re.sub(r'(seed = "\w+")', rf"\1\nschedule = {list(schedule)}", text)
         open(self.roster, "w").write(text)
-        self.schedule, self.keys = list(schedule), re.findall(r'\bkey = "(\w+)"', text)
+        self.schedule, self.keys = list(schedule), re.findall(r'key = "(\w+)"', text)
         homes = [name for name in os.listdir(self.dir) if name.startswith("validator")]
         self.home = [f"{self.dir}/{name}" for name in sorted(homes, key=lambda h: int(h.split("-")[1]))]
         self.data = [f"{home}/data" for home in self.home]
