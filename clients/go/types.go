@@ -44,7 +44,7 @@ type Validator struct {
 	Stake   uint64 `json:"stake"`
 	Region  string `json:"region,omitempty"`
 	// BLSKey is what `swell bls-key` prints. If every validator has one, certificates can be aggregates.
-	BLSKey string `json:"bls_key,omitempty"`
+	BLSKey string `json:"bls,omitempty"`
 }
 
 // ValidatorSet says who validates from FirstSlot on, and in what order they propose.

@@ -10,7 +10,7 @@ class Validator(TypedDict):
     stake: int
     address: NotRequired[str]
     region: NotRequired[str]
-    bls_key: NotRequired[str]
+    bls: NotRequired[str]
 
 
 class ValidatorSet(TypedDict):

@@ -184,6 +184,15 @@ impl ValidatorSet {
         })
     }
 
+    /// A chain that knows nothing of BLS keys may repeat a roster's set without them.
+    pub(crate) fn with_bls_keys_of(self, known: &Self) -> Self {
+        let is_keyless = self.roster.bls_keys().next().is_none();
+        match is_keyless && self.roster.validators() == known.roster.validators() {
+            true => Self { roster: known.roster.clone(), ..self },
+            false => self,
+        }
+    }
+
     /// Whether the two are the same, as far as can be told: code cannot be compared.
     pub(crate) fn matches(&self, other: &Self) -> bool {
         (self.first_slot, self.seed, &self.roster) == (other.first_slot, other.seed, &other.roster)
@@ -276,7 +285,7 @@ pub struct EpochFile {
     #[serde(default, skip_serializing_if = "ProposersPerSlot::is_one")]
     #[cfg_attr(feature = "http", schema(value_type = Value, example = 16))]
     pub proposers_per_slot: ProposersPerSlot,
-    /// Each with `key`, `address` and `stake`, and perhaps `region` and `bls_key`. Link rates are not needed.
+    /// Each with `key`, `address` and `stake`, and perhaps `region` and `bls`. Link rates are not needed.
     #[cfg_attr(feature = "http", schema(value_type = Vec<Object>))]
     pub validators: Entries,
 }

@@ -15,7 +15,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let key = read_key(&ConfigFile::load(&args.config)?.key_file)?;
-    println!("bls_key = \"{}\"", String::from(key.bls().public()));
+    println!("bls = \"{}\"", String::from(key.bls().public()));
     eprintln!(
         "Add this line to the validator's entry.toml, and give that to `swell roster change --add`."
     );

@@ -16,7 +16,7 @@ use crate::Entry;
 #[utoipa::path(
     post,
     path = "/v1/validators/check",
-    request_body(content = Object, description = "`key` and `stake`, and perhaps `address`, `region` and `bls_key`"),
+    request_body(content = Object, description = "`key` and `stake`, and perhaps `address`, `region` and `bls`"),
     responses(
         (status = 204),
         (status = 400, body = Problem, description = "The key cannot sign, the address cannot be dialled, or the BLS key is not proven"),
@@ -31,7 +31,7 @@ pub async fn check_validator(
     validator.check().map_err(Failure::bad_request)?;
     if bls.is_some_and(|bls| !bls.is_proven(validator.key)) {
         return Err(Failure::bad_request(
-            "the bls_key has a false proof; give what `swell bls-key` prints there",
+            "the `bls` field has a false proof; give what `swell bls-key` prints there",
         ));
     }
     Ok(StatusCode::NO_CONTENT)

@@ -74,3 +74,13 @@ async fn only_validators_that_run_sign_and_they_sign_after_a_restart_without_the
     nodes.extend(start(&cluster, &set, 3..4));
     certify(&nodes[0], &nodes[1], root, Threshold::TwoThirds).await;
 }
+
+#[tokio::test]
+async fn a_chain_may_repeat_a_set_without_its_bls_keys_and_cannot_add_them() {
+    for has_bls in [true, false] {
+        let cluster = Cluster::new(2);
+        let nodes = start(&cluster, &set(&cluster, 1, has_bls), 0..1);
+        assert_eq!(nodes[0].set_validators(set(&cluster, 1, !has_bls)).await.is_ok(), has_bls);
+        nodes[0].set_validators(set(&cluster, 1, has_bls)).await.unwrap();
+    }
+}

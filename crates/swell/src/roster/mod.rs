@@ -128,7 +128,7 @@ fn save(roster: &RosterFile, path: &Path) -> Result<()> {
     let keyless = validators.bls_keys().filter(Option::is_none).count();
     if (1..validators.len()).contains(&keyless) {
         eprintln!(
-            "{keyless} of the entries lack a bls_key, so this epoch has no aggregate certificates; see `swell bls-key`."
+            "{keyless} of the entries lack a `bls` field, so this epoch has no aggregate certificates; see `swell bls-key`."
         );
     }
     let (count, fingerprint) = (validators.len(), roster.fingerprint());

@@ -115,7 +115,7 @@ impl TryFrom<String> for BlsKey {
             let (key, proof) = bytes.split_first_chunk()?;
             Some(Self { key: *key, proof: BlsSignature(proof.try_into().ok()?) })
         };
-        parse().ok_or("a bls_key has 288 hex digits, as `swell bls-key` prints them")
+        parse().ok_or("a `bls` field has 288 hex digits, as `swell bls-key` prints them")
     }
 }
 

@@ -32,20 +32,20 @@ struct Written {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     region: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    bls_key: Option<BlsKey>,
+    bls: Option<BlsKey>,
 }
 
 impl From<Entry> for Written {
     fn from(Entry { validator, bls }: Entry) -> Self {
         let Validator { key, address, stake, up_mbps, down_mbps, region } = validator;
-        Self { key, address, stake, up_mbps, down_mbps, region, bls_key: bls }
+        Self { key, address, stake, up_mbps, down_mbps, region, bls }
     }
 }
 
 impl From<Written> for Entry {
-    fn from(Written { key, address, stake, up_mbps, down_mbps, region, bls_key }: Written) -> Self {
+    fn from(Written { key, address, stake, up_mbps, down_mbps, region, bls }: Written) -> Self {
         let validator = Validator { key, address, stake, up_mbps, down_mbps, region };
-        Self { validator, bls: bls_key }
+        Self { validator, bls }
     }
 }
 

@@ -92,7 +92,7 @@ pub enum RosterError {
     BadAddress(usize),
     /// A BLS key is no point of its group, or its proof of possession is not for this validator.
     #[error(
-        "validator {0} has a bls_key with a false proof; give what `swell bls-key` prints there"
+        "validator {0} has a `bls` field with a false proof; give what `swell bls-key` prints there"
     )]
     BadBlsKey(usize),
 }

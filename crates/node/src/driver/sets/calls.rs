@@ -80,14 +80,19 @@ impl Driver {
     ) -> Result<Save, Error> {
         self.sets.terms.check(&set)?;
         self.sets.check_listed()?;
-        let (set, now) = (Arc::new(set), self.swarm().slot());
+        let now = self.swarm().slot();
         let (slot, used) = (set.first_slot, self.addresses.set(set.first_slot).cloned());
         let unsaved = self.sets.unsaved.get(&slot).cloned().flatten();
         let kept = match found {
             Some(Kept::Intact(kept)) => Some(Arc::new(kept)),
             _ => None,
         };
-        match used.clone().or(unsaved).or(kept) {
+        let known = used.clone().or(unsaved).or(kept);
+        let set = Arc::new(match &known {
+            Some(known) if source == Source::Chain => set.with_bls_keys_of(known),
+            _ => set,
+        });
+        match known {
             Some(known) if !known.matches(&set) => return Err(Error::EpochOrder(slot)),
             Some(_) => {}
             // It fills a gap.
