@@ -21,6 +21,10 @@ The price is a request to each signer, which a proposer sends while its block is
 - **Only sums are checked.** A sum that fails is bisected, and the senders of the false parts are banned.
 - **In a large set each aggregate covers one lane.** Aggregates with a signer in common cannot be added. The heaviest of each lane is taken first, so a liar displaces an honest collector only with more stake.
 
+## What we got wrong
+
+The entry's field was first called `bls_key`. Scripts that pick keys out of a roster with the pattern `key = "…"` then found twice as many. It is now `bls`.
+
 ## Figures
 
 At 1,000 validators, with about 700 signers chosen at random, a certificate has 315 bytes with its header. Reading and verifying it takes 3.8 ms:

@@ -21,6 +21,14 @@ because a collector may not have its signer's set, and must not ban an honest pe
 
 Limits on messages grow by one factor, `Membership::scale`, which follows from the roster. Both ends of a link thus agree on them with no negotiation.
 
+## Figures
+
+Simulated, with ten validators that all publish 2 kB every 50 ms: on links of 200 Mbps the p99 is 0.23 s, and 0.30 s at followers. Each block costs a validator 13.9 times its length,
+since it still has 32 chunks, their proofs, and announcements from several peers. On links of 10 to 40 Mbps that is too much, and the p99 is 6 s.
+Sending such a block whole, straight to each validator, would be the next thing to try.
+
+The simulator needs over 19 GB and five minutes of a core for each of the scenarios with 16 proposers, so CI runs only small ones.
+
 ## What we got wrong
 
 - Three tests of repeated roots signed their sample with the wrong validator's key. That had not mattered while the key was no part of the name.

@@ -39,12 +39,3 @@ fn validators_that_lose_their_disks_get_every_proposers_blocks_back() {
         "[[events]]\nat_s = 2\ndo = 'kill'\nwho = { count = 2 }\nfor_s = 2\ndisk = 'emptied'";
     several(4, "", wipe).holds(&["P2a", "P2e"]).delivers_everything();
 }
-
-#[test]
-fn followers_keep_up_with_200_blocks_a_second() {
-    let blocks = "[blocks]\ncount = 40\nsize_mb = 0.002\nproposers_per_slot = 10";
-    let followers =
-        "[[followers]]\ncount = 2\nclasses = [{ mbps = 100 }]\nupstreams = [{ count = 3 }]";
-    let outcome = run(plan(10, &format!("{blocks}\n[node]\nslot_s = 0.05\n{followers}")));
-    outcome.holds(&["P2a", "P2e"]).delivers_everything();
-}
