@@ -28,7 +28,8 @@ class Player(twins.Player):
         self.streams: dict[int, tuple[Record, random.Random]] = {}
 
     async def do_propose(self, turn: Record, rng: random.Random) -> None:
-        if "stream" in turn:
+        # A block that may have been published early can be published again, but not streamed.
+        if "stream" in turn and not turn.get("early"):
             self.streams[turn["slot"]] = turn["stream"], rng
             for node in rng.sample(self.nodes, 2):
                 self.spawn(self.read_stream(node, turn["slot"]))
