@@ -69,8 +69,8 @@ class Roster:
         return {node: place % self.lane_count for place, node in enumerate(order)}
 
     def lane_chunks(self, node, layout):
-        if self.lane_count == 1:
-            return set(range(layout.k + layout.k // 5))
+        if self.lane_count == 1 and len(self.validators) > 1:
+            return set(range(min(layout.n, layout.k + max(192, layout.k // 5))))
         groups = range(self.lane[node], layout.groups, self.lane_count)
         return {index for g in groups for index in layout.group(g)}
 

@@ -68,6 +68,7 @@ In the model of a link it finds 0.4 to 1.0 of 1, 10 and 25 Gbps, and a link that
 On loopback it finds 1 to 5 Gbps, which is what the nodes' threads carry. Declaring 25 Gbps gained 7% more. A policer's own burst will deceive it, until real traffic corrects that.
 
 **Saving.** One lane carries all 2 k chunks, and kept them: 2.12 times the block. It now keeps 1.2 k, which is 1.27.
+The first version kept that at any size, and one zeroed page then lost a lone validator's small block. So at least 192 parity chunks are kept, and a lone validator keeps all.
 With two, three and four lanes a node still saves 1.59, 1.41 and 1.33. Keeping only the first k there was tried. A node then saves less of a block that has no verdict, and refills twice as much, and a dozen tests of those rules failed.
 
 ## What did not help

@@ -73,7 +73,7 @@ async fn expires_and_is_supplied(step: u64) {
     ready(&nodes).await;
     let (bytes, soon) = (block(1, 500_000), Duration::from_millis(50));
     let publication = nodes[0].publish(0, bytes.clone()).await.unwrap();
-    let (root, kept) = (publication.root(), publication.commitment.layout().k() * 6 / 5);
+    let (root, kept) = (publication.root(), publication.commitment.layout().k() + 192);
     assert_everywhere(&nodes, root, &bytes).await;
     // A block whose slot expires before the protocol has heard of its last save is kept for a moment.
     for node in &nodes {

@@ -911,7 +911,7 @@ async fn a_block_that_was_saved_many_times_does_not_fail_the_disk_when_it_is_sup
     let (node, _) = start_counting(&cluster, 10, None);
     node.supply(bytes).await.unwrap();
     let failed = async || node.status().await.unwrap().store.failed_saves;
-    let has_lane = || node.custody(header.id().root).unwrap().len() == layout.k() * 6 / 5;
+    let has_lane = || node.custody(header.id().root).unwrap().len() == layout.n();
     eventually(async || has_lane() || failed().await > 0).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(failed().await, 0);

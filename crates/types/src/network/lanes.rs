@@ -16,6 +16,9 @@ const USUAL_LANES: usize = 16;
 const MAX_LANES: usize = 32;
 /// A lane with fewer members is too easily lost whole.
 const MIN_MEMBERS: usize = 4;
+/// A lone lane keeps at least this many parity chunks, if the block has them: 270 kB, or many pages of a disk.
+const MIN_KEPT_PARITY: u32 = 192;
+
 /// Only this many members of a lane link to all its other members, so that a node's links stop
 /// growing with the network.
 const MAX_CORE: usize = 40;
@@ -108,10 +111,11 @@ impl Lanes {
 
     /// The chunks that a lane keeps: those it carries. Where there are only two lanes, the smaller
     /// keeps a few of the other's too, so that either can rebuild the block alone. A lone lane
-    /// carries all, and keeps the block itself with a fifth of the parity, which mends damage.
+    /// carries all, and keeps the block itself with a fifth of the parity, which mends damage. A lone
+    /// validator has no peer to repair from, and keeps all.
     pub fn custody(&self, lane: usize, layout: Layout) -> IndexSet {
-        if self.count() == 1 {
-            return (0..layout.k() + layout.k() / 5).into();
+        if self.count() == 1 && self.members[0].len() > 1 {
+            return (0..layout.n().min(layout.k() + MIN_KEPT_PARITY.max(layout.k() / 5))).into();
         }
         let mut chunks = self.chunks(lane, layout);
         if self.count() == 2 {

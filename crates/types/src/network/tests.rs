@@ -71,9 +71,11 @@ fn the_lanes_carry_each_chunk_once_and_either_of_two_keeps_enough_to_rebuild_the
 }
 
 #[test]
-fn a_lone_lane_keeps_the_block_and_a_fifth_of_the_parity() {
-    let layout = Layout::of(1000 * 1408).unwrap();
-    assert_eq!(epoch(validators(0..4)).lanes().custody(0, layout), (0..1200).into());
+fn a_lone_lane_keeps_the_block_and_enough_parity_to_mend_damage() {
+    for (size, k, kept) in [(4, 1000, 1200), (4, 500, 692), (2, 32, 64), (1, 1000, 2000)] {
+        let layout = Layout::of(k * 1408).unwrap();
+        assert_eq!(epoch(validators(0..size)).lanes().custody(0, layout), (0..kept).into());
+    }
 }
 
 #[test]
