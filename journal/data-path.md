@@ -84,7 +84,8 @@ The simulator still charges only for checking pieces, and not for each packet or
 
 ## Results
 
-On a quiet EPYC with 40 blocks, one run of each: 02005d91 moved 0.66 Gbit/s, and the new code with a limit on seeds 1.43 at 8.2 CPU-ms a MB.
+On a quiet EPYC with 40 blocks, one run of each: 02005d91 moved 0.66 Gbit/s at 15.9 CPU-ms a MB, and the new code 1.43 at 8.2.
+That build had a fixed limit of 1.1 k on seeds, in place of the quotas that came later. A real disk, other block sizes and one core were not measured.
 
 **What bounds it now.** A block takes about 150 ms on the EPYC: upload 13, encoding 20, travel 80, rebuilding 30, download 9.
 Travel is bound by the protocol's thread, which still decides for each packet, at about 1.5 µs. Its profile is flat, and the scheduler is the largest part.
