@@ -27,7 +27,14 @@ Simulated, with ten validators that all publish 2 kB every 50 ms: on links of 20
 since it still has 32 chunks, their proofs, and announcements from several peers. On links of 10 to 40 Mbps that is too much, and the p99 is 6 s.
 Sending such a block whole, straight to each validator, would be the next thing to try.
 
-The simulator needs over 19 GB and five minutes of a core for each of the scenarios with 16 proposers, so CI runs only small ones.
+| scenario, on one seed and an early build of the single queue | p99 of the worst third | aim |
+|---|--:|--:|
+| `sixteen-at-home` | 1.59 s | 0.62 s |
+| `a-third-floods` | 4.66 s | 1.5 times the next row |
+| the same, with no flood | 0.67 s | |
+
+`sixteen-at-home` took the simulator 30 GB and 13 minutes of a core. The larger ones were stopped for lack of memory, and CI runs only small ones.
+The example DAG certified 18.5 MB a second, in 9.3 rounds, with four validators and their client on two shared cores and a development build.
 
 ## What we got wrong
 
