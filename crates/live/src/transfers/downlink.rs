@@ -68,15 +68,18 @@ impl Transfers {
         let mut queue = Vec::from_iter(live.filter(|it| it.fetcher().is_some() || it.is_own()));
         queue.sort_by_key(|transfer| order.standing(transfer));
         let (mut held_up, mut rate, mut latest_rate) = (IndexSet::EMPTY, 0.0, 0.0);
+        let mut newest = 0;
         for transfer in queue {
             transfer.measure_inflow(now);
             transfer.set_lag(lag);
             if latest_rate > full {
                 transfer.on_queued(now);
             }
+            let is_out_of_turn = !(newest..=order.slot).contains(&transfer.id().slot);
+            newest = newest.max(transfer.id().slot);
             // A liar's block that trickles may hold the next one up for only so long.
             let patience = if transfer.awaits_quota() { LOADED_PATIENCE } else { DEADLINE / 2 };
-            let least = match transfer.age(now) < patience || transfer.id().slot > order.slot {
+            let least = match transfer.age(now) < patience || is_out_of_turn {
                 true => trickle(transfer.held().layout().block_bytes() as f64, downlink),
                 false => full / 2.0,
             };

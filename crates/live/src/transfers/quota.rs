@@ -85,21 +85,23 @@ pub(super) struct LoadMeter {
 }
 
 impl LoadMeter {
-    /// Counts a block that `takes` so long on the slowest links.
+    /// Counts a block that `takes` so long.
     pub fn add(&mut self, now: Time, takes: Duration, slot: Duration, tuning: Tuning) {
         let span = millis(tuning.averaging_ms).max(slot);
         let elapsed = now - std::mem::replace(&mut self.counted_at, now);
         let kept = (1.0 - elapsed.div_duration_f64(span)).max(0.0);
         self.streak = if elapsed < 2 * span { self.streak.saturating_add(1) } else { 1 };
-        self.last_takes = takes;
         self.load = kept * self.load + takes.div_duration_f64(span);
     }
 
-    /// True if a block that `takes` so long is the first for a while, or is far longer than the last on links that have room.
-    /// It has no quota, so that the fastest lanes make it.
-    pub fn is_exception(&self, now: Time, takes: Duration, slot: Duration, tuning: Tuning) -> bool {
-        let load = self.load(now, slot, tuning);
-        load == 0.0 || (load < tuning.fill / ALL_CHUNKS && takes > EXCEPTION * self.last_takes)
+    /// Counts a block that `takes` so long on the slowest links, and says whether it is an *exception*: the first for a while, or
+    /// far longer than the last on links that have room. That has no quota, so that the fastest lanes make it.
+    pub fn count(&mut self, now: Time, takes: Duration, slot: Duration, tuning: Tuning) -> bool {
+        let (load, last) =
+            (self.load(now, slot, tuning), std::mem::replace(&mut self.last_takes, takes));
+        let stands_out = load > 0.0 && load < tuning.fill / ALL_CHUNKS && takes > EXCEPTION * last;
+        self.add(now, if stands_out { last } else { takes }, slot, tuning);
+        load == 0.0 || stands_out
     }
 
     pub fn has_lasted(&self) -> bool {
@@ -183,6 +185,15 @@ mod tests {
             [1.0, 4.0].map(|slower| meter.slow_quota(slower, Quota::default(), tuning))
         });
         assert_eq!(quotas[2..], [[None, None], [None, Some(1.05)]]);
+    }
+
+    #[test]
+    fn the_first_block_is_an_exception_and_so_is_a_long_one_among_short_ones() {
+        let (mut meter, mut times) = (LoadMeter::default(), (0..).map(|at| START + ms(250 * at)));
+        let are_exceptions = [20, 20, 1500, 20, 1500, 1500].map(|takes_ms| {
+            meter.count(times.next().unwrap(), ms(takes_ms), ms(250), Tuning::default())
+        });
+        assert_eq!(are_exceptions, [true, false, true, false, true, false]);
     }
 
     #[test]

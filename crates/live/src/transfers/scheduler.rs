@@ -36,9 +36,9 @@ use crate::{BlockId, PeerId, Purpose, Slot, Time};
 
 tunable! {
     /// A live block waits for an earlier one, if it can then still be in this long after its header.
-    slack_ms = 1800.0;
+    slack_ms = 1900.0;
     /// It waits for this long in any case, which lets a late one finish.
-    least_wait_ms = 1050.0;
+    least_wait_ms = 1100.0;
     /// A block reserves the downlink once it could not be in this long after its header, if it had it alone.
     /// The rest of its time is for the header's way here, the reservation's round trip and decoding.
     pressed_ms = 1400.0;
@@ -154,6 +154,8 @@ impl Order {
         let turn = match transfer.ticket().filter(|_| transfer.tier() != Tier::Items) {
             None => Turn::Any,
             Some(_) if slot > self.slot => Turn::Early(slot, part),
+            // An own block's first seed goes at once, and gives it its place at the peers.
+            Some(_) if transfer.is_unannounced() => Turn::Queued(Time::ZERO, part),
             Some(ticket) => Turn::Queued(ticket.place, part),
         };
         Standing(transfer.tier(), turn)
@@ -189,8 +191,7 @@ impl Transfers {
         let is_backlogged = !self.lag(env).is_zero();
         let Some(transfer) = self.memory.get_mut(id) else { return };
         let (takes, slot) = (time_at(transfer, pace(env)), env.peers.members.slot_duration());
-        let is_exception = self.load.is_exception(now, takes, slot, self.tuning.quota);
-        self.load.add(now, takes, slot, self.tuning.quota);
+        let is_exception = self.load.count(now, takes, slot, self.tuning.quota);
         let conditions = Conditions {
             slot_takes: takes * proposers(env),
             slot,

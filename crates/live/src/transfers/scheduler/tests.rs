@@ -69,7 +69,7 @@ fn a_block_keeps_its_place_however_long_it_has_waited() {
 #[test]
 fn a_block_passes_only_one_that_alone_would_make_it_late() {
     for (earlier_ms, ahead_ms, own_ms, passes) in [
-        (1600.0, 0, 100.0, false),
+        (1700.0, 0, 100.0, false),
         (1700.0, 0, 400.0, true),
         (1500.0, 500, 1500.0, false),
         (1500.0, 100, 1500.0, true),
@@ -101,14 +101,14 @@ fn a_proposer_that_publishes_more_than_links_carry_queues_behind_itself() {
 }
 
 #[test]
-fn this_nodes_own_block_waits_for_an_earlier_one() {
+fn this_nodes_own_block_sends_one_seed_and_then_waits_for_an_earlier_one() {
     let mut rig = Rig::new();
     rig.world.begin_slot(MY_SLOT + 200);
     for slot in [MY_SLOT + 100, MY_SLOT + 200] {
         rig.world.wait(NANO);
         rig.publish(&Sample::new(slot, 32));
     }
-    assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [1, 1, 1, 1]);
+    assert_eq!([(); 4].map(|()| rig.next().unwrap().piece.alias), [1, 2, 1, 1]);
 }
 
 #[test]
@@ -269,4 +269,18 @@ fn a_reserved_block_goes_first_and_keeps_later_ones_off_the_link_until_they_are_
     assert_eq!(served(Some(0), &[1], max_wait()), Some(1));
     assert_eq!(served(Some(1), &[0, 1], NANO), Some(1));
     assert_eq!(served(Some(1), &[0], NANO), Some(0));
+}
+
+#[test]
+fn a_large_block_is_not_taken_to_have_stalled_while_the_current_slots_overtakes_it() {
+    let mut rig = Rig::new();
+    let large = Sample::new(SLOT - 1, 1024);
+    let current = Sample::new(SLOT, 512);
+    rig.announce(large.header);
+    rig.announce(current.header);
+    for step in 0..20 {
+        rig.give(PROPOSER, &current, set(step * 16..step * 16 + 16), Hop::Seed);
+        rig.tick_after(ms(100));
+    }
+    assert!(rig.get(large.header).unwrap().fetcher().unwrap().follows_lanes());
 }

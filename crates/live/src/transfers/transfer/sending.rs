@@ -235,6 +235,11 @@ impl Transfer {
         self.is_live() && !self.is_own() && self.feeds.has_pieces_for(peer)
     }
 
+    /// Whether it is this node's own, and no peer has been told of it.
+    pub fn is_unannounced(&self) -> bool {
+        self.is_own() && self.announced.is_empty()
+    }
+
     /// Its next piece for a peer of this rank, on whose link it need not wait for another transfer.
     /// The header follows at once if the peer lacks it.
     pub fn next(
