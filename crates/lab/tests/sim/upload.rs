@@ -127,8 +127,7 @@ fn nor_do_they_behind_policers() {
 
 /// The allowance is nearly spent when they come back. Their new links have never been without a queue.
 #[test]
-#[should_panic(expected = "the proposer passes its cap")]
-fn known_issue_n_trace5_slow_validators_that_lose_their_disks_pass_the_cap_by_their_bursts() {
+fn slow_validators_that_lose_their_disks_do_not_pass_the_cap_by_their_bursts() {
     let who = format!("who = {{ list = {:?} }}", Vec::from_iter(20..40));
     let rest = format!(
         "seed = 105

@@ -97,9 +97,9 @@ impl Transfers {
     pub(super) fn spare_share(&mut self, now: Time, env: &Env) -> Option<f64> {
         let (capacity, tuning) = (&env.peers.capacity, self.tuning.downlink);
         let downlink = capacity.downlink();
-        let inflows = self.memory.iter().map(Transfer::inflow).filter(|it| it.is_coming(downlink));
-        let (need, rate) =
-            inflows.fold((0.0, 0.0), |(need, rate), it| (need + it.missing, rate + it.rate));
+        let inflows = || self.memory.iter().map(Transfer::inflow);
+        let need: f64 = inflows().filter(|it| it.is_coming(downlink)).map(|it| it.missing).sum();
+        let rate: f64 = inflows().map(|it| it.rate).sum();
         let rates = [tuning.fill * downlink / WIRE_COST, self.least_rate(now, env)];
         self.budget.refill(now, rates, capacity.received_bytes(), need);
         match self.is_flowing(now) {

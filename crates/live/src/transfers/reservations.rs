@@ -128,7 +128,7 @@ fn queue(
     let mut queue: Vec<_> =
         live().filter(|t| is_coming(t) || is_going(t)).filter(has_company).collect();
     queue.sort_by_key(|transfer| (has_far_to_go(transfer), order.standing(transfer)));
-    if queue.first().is_some_and(|first| first.has_quota()) {
+    if queue.first().is_some_and(|first| first.awaits_quota()) {
         return Vec::new();
     }
     if !queue.iter().any(|t| t.is_own()) {

@@ -151,6 +151,8 @@ struct Lane {
     /// Whether any source has sent anything.
     is_delivering: bool,
     has_moved: bool,
+    /// The member that sends it unasked while its source sends nothing: the provider that was left as the block began.
+    stand_in: Option<PeerId>,
     /// Oldest first. Each is a contact in the lane. A silent one costs nothing, and may be honest and busy.
     challengers: Vec<Challenger>,
     count: u32,
@@ -267,6 +269,7 @@ impl LaneMonitor {
                 lane.source.filter(|&it| lane.has_moved || overlay.provider(at) != Some(it));
             let times = if lane.has_moved { catch_up_share } else { 1.0 };
             shares.extend(source.map(|peer| (peer, times * share)));
+            shares.extend(lane.stand_in.filter(|_| !lane.is_delivering).map(|peer| (peer, share)));
             for it in &lane.challengers {
                 if it.lead.is_some() {
                     shares.push((it.peer, catch_up_share * share));
@@ -316,6 +319,8 @@ impl LaneMonitor {
             }
         } else if lane.is_delivering && lane.left.len() < MAX_SOURCES {
             lane.dismiss(cx, self.block, peer, Showing::Blameless);
+        } else if lane.source.is_some() {
+            lane.stand_in.get_or_insert(peer);
         }
     }
 

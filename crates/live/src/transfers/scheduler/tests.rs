@@ -246,7 +246,7 @@ fn old_blocks_get_what_live_ones_are_seen_to_leave() {
         assert!((last - (1.0 - 1.5 * used).max(0.0)).abs() < 0.02);
         (first, last)
     };
-    assert!(matches!(spare(2048, 7), (0.0, 0.5..)));
+    assert!(matches!(spare(2048, 2), (0.0, 0.5..)));
     assert_eq!(spare(4096, 50), (0.0, 0.0));
     assert!(matches!(spare(32, 0), (0.5.., _)), "a small block is never taken to need it all");
 }
