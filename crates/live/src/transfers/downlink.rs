@@ -60,7 +60,7 @@ impl Transfers {
     /// Measures the live transfers, and gives those that are held up by the ones before them. Such a transfer
     /// must seek no other sources, which would not know to wait.
     fn review_queue(&mut self, now: Time, env: &Env) -> IndexSet {
-        let order = Order { slot: env.peers.members.slot() };
+        let order = Order::at(now, env);
         let downlink = env.peers.capacity.downlink();
         let full = self.tuning.downlink.queued_share * downlink.min(pace(env));
         let lag = self.lag(env).min(MAX_LAG);
@@ -128,7 +128,7 @@ impl Transfers {
         let now = cx.now;
         let downlink = env.peers.capacity.downlink();
         let mut held_up = self.review_queue(now, env);
-        let order = Order { slot: env.peers.members.slot() };
+        let order = Order::at(now, env);
         for alias in self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env) {
             held_up.insert(alias.into());
         }

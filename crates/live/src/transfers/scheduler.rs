@@ -21,6 +21,7 @@
 //!
 //! Nothing is chosen before it can leave. `egress` says when that is, for each [`Pace`].
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::memory::LIVE_GIVE_UP;
@@ -110,6 +111,8 @@ impl Priority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
     Queued(Time, Part),
+    /// Its slot is over, though links have room. So it has missed its time, as in an outage, and no queue has made it late.
+    Stale(Reverse<Slot>, Part),
     /// Its slot has not begun.
     Early(Slot, Part),
     /// Items go as they came. Old blocks take turns, so that the askers of one cannot starve the rest.
@@ -145,15 +148,26 @@ pub(super) struct Standing(Tier, Turn);
 #[derive(Clone, Copy)]
 pub(super) struct Order {
     pub slot: Slot,
+    first_live: Slot,
+    now: Time,
 }
 
 impl Order {
+    pub fn at(now: Time, env: &Env) -> Self {
+        let members = &env.peers.members;
+        Self { now, slot: members.slot(), first_live: *members.live_slots().start() }
+    }
+
     pub fn standing(self, transfer: &Transfer) -> Standing {
         let slot = transfer.id().slot;
         let part = if transfer.label().is_block() { Part::Block } else { Part::Recipe };
+        let is_just_published = transfer.is_own() && transfer.age(self.now) < DEADLINE;
         let turn = match transfer.ticket().filter(|_| transfer.tier() != Tier::Items) {
             None => Turn::Any,
             Some(_) if slot > self.slot => Turn::Early(slot, part),
+            Some(_) if slot < self.first_live && !transfer.has_quota() && !is_just_published => {
+                Turn::Stale(Reverse(slot), part)
+            }
             // An own block's first seed goes at once, and gives it its place at the peers.
             Some(_) if transfer.is_unannounced() => Turn::Queued(Time::ZERO, part),
             Some(ticket) => Turn::Queued(ticket.place, part),
@@ -291,7 +305,7 @@ impl Transfers {
         is_open: impl Fn(Alias, Priority) -> bool,
         env: &Env,
     ) -> Option<Outgoing> {
-        let order = Order { slot: env.peers.members.slot() };
+        let order = Order::at(cx.now, env);
         let count = self.memory.len();
         self.candidates.clear();
         let mut has_old = false;
