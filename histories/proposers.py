@@ -70,6 +70,8 @@ class Network:
         self.keys: list[str] = []
         self.blocks: list[Block] = []
         self.outages: list[tuple[int, float, float]] = []
+        self.faults: list[str] = []
+        self.refusals: set[str] = set()
         self.stop = threading.Event()
 
     def start(self, v: int) -> subprocess.Popen[bytes]:
@@ -112,18 +114,36 @@ class Network:
             self.kill(v)
         down_at = time.monotonic()
         time.sleep(rng.uniform(0, 2))
+        wiped = [v for v in victims if rng.random() < 0.6]
         for v in victims:
-            if rng.random() < 0.6:
+            if v in wiped:
                 shutil.rmtree(self.homes[v] / "data")
             self.outages.append((v, down_at, time.monotonic()))
             self.processes[v] = self.start(v)
+        certified = [it for it in self.blocks if it.certified_at < down_at]
+        for v in victims:
+            for block in [it for it in certified if it.proposer == v][-1:]:
+                self.sign_again(block)
         for v in victims:
             self.patient[v].wait_ready(PATIENCE_S)
-            signed = [it for it in self.blocks if it.proposer == v and it.certificate]
-            for block in [it for it in signed if it.sent_at < down_at][-1:]:
-                with suppress(Refused):
-                    root = self.patient[v].publish(block.slot, b"other", dispersed=False)["root"]
-                    self.blocks.append(Block(block.slot, v, "other", time.monotonic(), root))
+            for root in {it.root for it in certified} if v in wiped else ():
+                if not self.patient[v].custody(root)["chunks"]:
+                    self.faults.append(f"node {v} is ready without its share of {root}")
+
+    def sign_again(self, block: Block) -> None:
+        """Asks from the node's first moment, since it soon refuses the slot for being old."""
+        end = time.monotonic() + PATIENCE_S
+        while time.monotonic() < end:
+            try:
+                self.hasty[block.proposer].publish(block.slot, b"other", dispersed=False)
+                return self.faults.append(f"a slot was signed twice: {block}")
+            except Refused as refusal:
+                self.refusals.add(refusal.error)
+                if refusal.error not in ("catching_up", "standby"):
+                    return
+            except NO_ANSWER:
+                pass
+            time.sleep(0.01)
 
 
 def check_certificate(net: Network, block: Block, judge: Swell) -> Iterator[str]:
@@ -185,7 +205,9 @@ def play(net: Network, seed: int, strikes: int) -> list[str]:
         for chain in chains:
             chain.result()
         faults = [it for found in pool.map(check_node, [net] * size, range(size)) for it in found]
-    faults += [f"a slot was signed twice: {it}" for it in net.blocks if it.content == "other"]
+    faults += net.faults
+    if not net.refusals & {"already_signed", "catching_up"}:
+        faults.append(f"no node was asked to sign again in time: {net.refusals}")
     times = sorted(it.certified_at - it.sent_at for it in net.blocks if it.certificate)
     if len(times) < 10 * strikes:
         return [*faults, "too few blocks were certified for the record to show anything"]
