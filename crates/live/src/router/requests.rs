@@ -74,8 +74,11 @@ impl Live {
     pub(super) fn on_watch(&mut self, peer: PeerId, block: BlockId) {
         self.fetches.on_asked(peer, block.root, true);
         let mut offer = self.offer(BlockId::of_root(block.root));
-        let watched = if block == BlockId::of_root(block.root) { offer.id } else { block };
-        if let Some(part) = self.transfers.on_watch(&mut self.cx, peer, watched, env!(self)) {
+        let part = match block == BlockId::of_root(block.root) {
+            true => self.transfers.on_watch_root(&mut self.cx, peer, offer.id, env!(self)),
+            false => self.transfers.on_watch(&mut self.cx, peer, block, env!(self)),
+        };
+        if let Some(part) = part {
             let k = self.transfers.held(block.root).map_or(u32::MAX, |held| held.layout().k());
             (offer.is_enough, offer.chunks) = (part.len() >= k, part);
         }

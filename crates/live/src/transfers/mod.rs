@@ -506,6 +506,17 @@ impl Transfers {
         self.memory.get_mut(id)?.on_watch(cx, peer, env)
     }
 
+    /// The same for a peer that names only the root. It may still refuse the header, and would pass no seeds on.
+    pub fn on_watch_root(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        id: BlockId,
+        env: &Env,
+    ) -> Option<IndexSet> {
+        self.memory.get_mut(id)?.part_for(cx, peer, env)
+    }
+
     /// A live block is stopped only under its own slot, so that no twin can end a subscription.
     pub fn on_stop(&mut self, peer: PeerId, id: BlockId) {
         for transfer in self.memory.of_root_mut(id.root).filter(|b| b.id() == id || !b.is_live()) {
