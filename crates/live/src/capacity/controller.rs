@@ -102,6 +102,8 @@ struct Probe {
     dispute: Option<(f64, f64)>,
     /// Its trains are no slower than this.
     least_train: f64,
+    /// In a startup, its next train is sized as if the link had carried this.
+    head_start: f64,
     tries: u32,
     /// What the last train delivered and lost, if it met no queue. Once a faster train has delivered
     /// more, that loss is known to be random.
@@ -205,7 +207,9 @@ impl Controller {
         let (claim, proven) = probe.dispute.unwrap_or((self.rate, self.rate));
         let (short, long) = (millis(self.tuning.train_ms), millis(self.tuning.confirm_ms));
         Some(match self.state {
-            State::Startup { best } => ((STARTUP_GAIN * best).max(FIRST_TRAIN), short),
+            State::Startup { best } => {
+                ((STARTUP_GAIN * best.max(probe.head_start)).max(FIRST_TRAIN), short)
+            }
             State::Confirm { train } => (train, long),
             _ if claim == proven => ((ROUTINE_GAIN * self.rate).max(probe.least_train), short),
             // A fall that was not believed is real if twice the claim fills the link.
@@ -304,6 +308,13 @@ impl Controller {
         self.unheeded = None;
     }
 
+    /// Has the next train test the guess, or this `rate` if that is lower, in place of doubling its way there.
+    pub fn skip_to(&mut self, rate: f64) {
+        if let Some(probe) = self.probe.as_mut().filter(|_| self.proven.is_none()) {
+            probe.head_start = rate.min(self.rate);
+        }
+    }
+
     /// Has a probe look for more room, and says whether one does.
     pub fn begin_search(&mut self) -> bool {
         let may_have_room = self.rate < self.ceiling;
@@ -331,6 +342,7 @@ impl Controller {
     /// such a train has passed with room to spare.
     pub fn on_train(&mut self, reading: Option<Reading>, is_fastest: bool) -> bool {
         let Some(probe) = &mut self.probe else { return false };
+        probe.head_start = 0.0;
         let Some(reading) = reading else {
             probe.tries += MAX_TRIES / 2;
             if probe.tries >= MAX_TRIES {

@@ -404,7 +404,7 @@ impl Capacity {
             grants: Grants::new(tuning),
             ceiling: DownlinkCeiling::new(config.max_down),
             parts: MAX_HELPERS,
-            prober: Prober::new(cx, tuning),
+            prober: Prober::new(cx, tuning, config.has_run),
             trains: Trains::new(),
             received_bytes: 0,
             is_reserved: false,

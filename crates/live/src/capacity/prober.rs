@@ -87,6 +87,8 @@ struct Trial {
 
 pub(super) struct Prober {
     tuning: Tuning,
+    /// True if this node has run before, and so has blocks to fetch.
+    is_returning: bool,
     /// By direction.
     schedules: [Schedule; 2],
     trial: Option<Trial>,
@@ -101,7 +103,7 @@ pub(super) struct Prober {
 }
 
 impl Prober {
-    pub fn new(cx: &mut Cx, tuning: Tuning) -> Self {
+    pub fn new(cx: &mut Cx, tuning: Tuning, is_returning: bool) -> Self {
         let lot = cx.rng.random::<f64>();
         let paid_at = cx.now + FIRST_WAIT + millis(tuning.start_spread_ms * lot);
         // Nodes that started together would otherwise all ask a slow peer for help in the same minute.
@@ -118,6 +120,7 @@ impl Prober {
         };
         Self {
             tuning,
+            is_returning,
             schedules: [schedule; 2],
             trial: None,
             backlog_at: Time::ZERO,
@@ -198,6 +201,11 @@ impl Prober {
     ) {
         if let Some(trial) = self.trial.take_if(|trial| cx.now >= trial.read_at) {
             self.read(cx, &trial, &mut gauges[trial.direction as usize]);
+        }
+        // Doubling up to a link's rate costs twice the padding. A downlink is seldom slower than its uplink.
+        let [up, down] = gauges.each_mut().map(|gauge| &mut gauge.controller);
+        if self.is_returning && up.confidence() == Confidence::Measured {
+            down.skip_to(up.rate());
         }
         for direction in [Direction::Up, Direction::Down] {
             let gauge = &mut gauges[direction as usize];
