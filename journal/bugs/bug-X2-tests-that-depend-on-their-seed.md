@@ -4,7 +4,7 @@
 
 - The second bounds each of four draws, and held on 12 of 12.
 - The third also checks directly that its two validators asked for more of each block, and were sent it twice.
-- The first still depends on its draw, and **that is open**. Of 32 draws on its own network, 4 passed 1.44 MB (up to 1.53, by chunks that came when it had enough), and 13 passed 625 kB of trains (up to 962).
+- The first depended on its draw. Of 32 draws on its own network, 4 passed 1.44 MB (up to 1.53, by chunks that came when it had enough), and 13 passed 625 kB of trains (up to 962).
   The trains have two sizes, about 330 and 780 kB. In the runs that were traced, a first probe of the downlink took one train if it began at the link's rate, and five or six if it had to double its way up.
 
 **Tried,** on those 32 draws (simulated). None was kept.
@@ -19,4 +19,7 @@
 
 So the surplus is what is asked for beside slow holders. Without that a fetch waits for them, which a liar can use, and `others_are_asked_for_other_chunks_beside_a_slow_holder_…` fails. The trains were worse too.
 
-**Tests.** `known_issue_x2_…` bound every draw, and are expected to fail. `so_does_the_mean_of_sixteen_repairs` stays beside them.
+**The fix.** A node that has run before begins its downlink's probe with one train, at twice the lesser of its measured uplink and its guess. The slower first trains that were tried above probably
+did not fill the link, so more followed. With that, and with quotas under load, none of 150 draws passes either bound. Which change removed the surplus of chunks was not traced.
+
+**Tests.** `so_does_every_one_of_150_repairs` bounds every draw. `so_does_the_mean_of_sixteen_repairs` stays beside it.

@@ -127,24 +127,16 @@ fn so_does_the_mean_of_sixteen_repairs() {
     assert!(train_bytes.iter().sum::<f64>() < 16.0 * MOST_TRAIN_BYTES, "{train_bytes:?}");
 }
 
-/// About one draw in eight fails, by chunks that come when it has enough.
 #[test]
 #[ignore = "long: .ci/run runs it"]
-#[should_panic(expected = "a repair took too much")]
-fn known_issue_x2_every_repair_asks_for_little_more_than_it_lacks() {
-    for (bytes, _) in (0..150).map(received_in_repair) {
-        assert!(bytes < MOST_REPAIR_BYTES, "a repair took too much: {bytes}");
-    }
-}
-
-/// About two draws in five fail.
-#[test]
-#[ignore = "long: .ci/run runs it"]
-#[should_panic(expected = "the trains took too much")]
-fn known_issue_x2_every_node_that_returns_measures_its_link_with_few_trains() {
-    for (_, bytes) in (0..150).map(received_in_repair) {
-        assert!(bytes < MOST_TRAIN_BYTES, "the trains took too much: {bytes}");
-    }
+fn so_does_every_one_of_150_repairs() {
+    let part =
+        |first| Vec::from_iter((first..150).step_by(6).map(|it| (it, received_in_repair(it))));
+    let parts = Vec::from_iter((0..6).map(|first| std::thread::spawn(move || part(first))));
+    let draws = parts.into_iter().flat_map(|part| part.join().unwrap());
+    let is_over =
+        |&(_, (bytes, trains)): &_| bytes >= MOST_REPAIR_BYTES || trains >= MOST_TRAIN_BYTES;
+    assert_eq!(draws.filter(is_over).collect::<Vec<_>>(), []);
 }
 
 /// Loses every piece that is pushed to one validator, until it starts to repair.
