@@ -86,8 +86,9 @@ pub struct Query {
     pub header: Option<Header>,
     /// A verified certificate that a peer has forwarded.
     pub certificate: Option<Arc<Certificate>>,
-    /// There is one exchange for each admitted peer at most.
-    pub exchanges: BTreeMap<PeerId, Exchange>,
+    /// There is one exchange for each admitted peer at most. They are boxed, since the map's nodes are half
+    /// empty, and a flood keeps many searches open.
+    pub exchanges: BTreeMap<PeerId, Box<Exchange>>,
     pub progress: Progress,
     /// When the fetch last gained a chunk, or stopped waiting for this node's own memory, downlink or places.
     pub gained_at: Option<Time>,
