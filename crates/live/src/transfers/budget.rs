@@ -31,6 +31,7 @@ pub(super) struct Budget {
     least: f64,
     /// For how long they have had that in advance.
     advance: Duration,
+    is_drawn_on: bool,
     /// The rate of all arrivals; when that was last counted, and all the bytes that had arrived by then.
     arriving: f64,
     counted: (Time, u64),
@@ -62,6 +63,13 @@ impl Budget {
 
     pub fn spend_advance(&mut self, span: Duration) {
         self.advance = self.advance.saturating_sub(span);
+    }
+
+    /// True if old blocks are to call off their requests, since a live one `is_needy`. That is not worth it for a moment.
+    pub fn draw_on_advance(&mut self, is_needy: bool) -> bool {
+        let least = if self.is_drawn_on { Duration::ZERO } else { DEADLINE * 3 / 4 };
+        self.is_drawn_on = is_needy && self.advance > least;
+        self.is_drawn_on
     }
 
     pub fn has_advance(&self) -> bool {

@@ -105,7 +105,7 @@ impl Transfers {
         match self.is_flowing(now) {
             true => self.budget.spend_advance(TICK),
             false if self.is_fetching_old() => {
-                self.budget.earn_advance(TICK.div_f64(tuning.usual_share))
+                self.budget.earn_advance(TICK.mul_f64(1.0 / tuning.usual_share - 1.0))
             }
             false => {}
         }
@@ -144,7 +144,14 @@ impl Transfers {
         let is_awaited = |t: &&Transfer| !t.is_live() && is_asking(t) && is_requested(t.id().root);
         let are_passed = self.memory.iter().filter(is_awaited).any(|t| !last.contains(&t.alias()));
         let passed = if are_passed { &last[..] } else { &[] };
-        self.memory.iter_mut().for_each(|it| it.give_way(now, passed.contains(&it.alias())));
+        // Old blocks that have had their least rate in advance call off their requests for a live one that needs the link.
+        let is_drawn_on = self.budget.draw_on_advance(is_paused);
+        for transfer in self.memory.iter_mut() {
+            transfer.give_way(
+                now,
+                passed.contains(&transfer.alias()) || (is_drawn_on && !transfer.is_live()),
+            );
+        }
         let overdue_rate = self.overdue_rate(now, spare, env);
         let spare = spare * self.ledbat.share();
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
