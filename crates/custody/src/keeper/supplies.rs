@@ -249,6 +249,8 @@ impl Keeper {
         let Some(owner) = validator_key(cx, peer) else { return };
         let records = Vec::from_iter(records.iter().map(|&record| (owner, record)));
         self.keep_records(cx, &records);
+        // A record's place depends on its slot. Sent from its old place, it would make the owner skip the rest of the list.
+        self.repairing.served.remove(&Some(peer));
         if !records.is_empty() {
             cx.disk(DiskJob::Pins { records, is_all: false });
         }

@@ -19,6 +19,23 @@ fn a_large_set_gives_pins_back_after_an_outage_of_the_owner() {
 }
 
 #[test]
+fn a_supply_during_a_refill_hides_no_other_pin() {
+    let mut net = Net::new(2, 0, by_default);
+    let mut roots = Vec::from_iter((0..200).map(|_| supplied(&mut net, [1, 0])));
+    roots.sort();
+    net.run(10);
+    net.advance(5);
+    net.wipe(0);
+    // The keeper has sent its first page, and the rest of the list is on hold.
+    net.nodes[0].delayed_mail = Some(Vec::new());
+    net.tick();
+    assert_eq!(net.supply(0, roots[20]), Ok(()));
+    net.release(0);
+    net.wait_until_ready(0);
+    assert_eq!(roots.iter().filter(|&&root| net.hold([0], root)).count(), roots.len());
+}
+
+#[test]
 fn pins_whose_holders_were_down_are_reported_and_come_when_those_are_back() {
     for hidden in [0, 1] {
         let mut net = Net::new(140, hidden, by_default);
