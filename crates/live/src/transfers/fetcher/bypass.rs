@@ -29,7 +29,7 @@ use crate::transfers::OVERDUE;
 use crate::transfers::env::Env;
 use crate::transfers::verified::Verified;
 use crate::wire::Message;
-use crate::{Confidence, IndexSet, PeerId, Time};
+use crate::{BlockId, Confidence, IndexSet, PeerId, Time};
 
 /// The pace of the fetch is checked this often.
 const CHECK: Duration = Duration::from_millis(600);
@@ -226,6 +226,16 @@ impl Fetcher {
     /// Whether the estimate is still in doubt, and no burst is left to test it.
     pub(super) fn is_left_in_doubt(&self, capacity: &Capacity) -> bool {
         was_far_faster(capacity) && self.bypass.as_ref().is_some_and(|bypass| bypass.is_spent)
+    }
+
+    /// Keeps the link to the proposer while a root is fetched. The holders may prove slow, and it is
+    /// then [not always dialled](reach_proposer).
+    pub(super) fn keep_proposer(&self, cx: &mut Cx, env: &Env) {
+        if self.id() == BlockId::of_root(self.id().root) {
+            let proposer =
+                env.peers.links.live().find(|&it| peer_is_proposer(it, &self.label, env));
+            proposer.into_iter().for_each(|it| cx.raise(Signal::Keep(it, REMINDER_GAP)));
+        }
     }
 
     /// Ends the draw, if there is one.

@@ -388,6 +388,7 @@ impl Fetcher {
         if self.follows_lanes() && self.label.is_block() && self.has_stalled(cx.now, held) {
             self.leave_lanes(cx);
         }
+        self.keep_proposer(cx, env);
         self.tend_sparing(cx, held, env);
         self.tend_bypass(cx, held, window, env);
         if let Some(lanes) = &mut self.lanes {
