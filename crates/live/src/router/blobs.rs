@@ -185,7 +185,7 @@ impl Live {
         let record = self.catalog.blob(header.id()).expect("it has just been added");
         if !self.is_follower() {
             self.transfers.open_blob(&mut self.cx, record, own, env!(self));
-            self.transfers.tie_to_block(header);
+            self.transfers.tie_to_block(self.cx.now, header);
         }
         if header.content().slice().is_some() {
             self.announce_slice(header, alias);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use swell_codec::Encoded;
 
 use super::memory::Use;
+use super::quota::Quota;
 use super::scheduler::{DEADLINE, Tier};
 use super::seeder::{Findings, Seeder};
 use super::transfer::Transfer;
@@ -16,6 +17,9 @@ use crate::catalog::BlobRecord;
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::{BlobHeader, BlockId, Content, IndexSet, PeerId, Slot, Time};
+
+/// The slices that began within this time before their stream's end may hold up its block.
+const LAST_SLICES: Duration = Duration::from_millis(150);
 
 impl Transfers {
     /// Starts to receive a blob whose header is new, or to seed it if it is this node's `own`.
@@ -44,6 +48,9 @@ impl Transfers {
         // A recipe that needs no parity takes the place of its block, and travels as that would.
         if matches!(header.content(), Content::Recipe { parity: 0, .. }) {
             transfer.limit_loosely(self.tuning.limit);
+        } else if header.content().slice().is_some() {
+            let quota = Quota::of_slice(env.peers.capacity.usual_loss(), self.tuning.quota);
+            transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
         } else {
             let tuning = self.tuning.limit.with_loss(env.peers.capacity.usual_loss());
             transfer.limit_to(header.commitment().layout().k(), tuning);
@@ -84,12 +91,16 @@ impl Transfers {
     }
 
     /// Has a recipe's block wait for it, and take only the parity that it names.
-    pub fn tie_to_block(&mut self, recipe: &BlobHeader) {
+    pub fn tie_to_block(&mut self, now: Time, recipe: &BlobHeader) {
         let Content::Recipe { block, parity } = recipe.content() else { return };
         let ticket = self.memory.get(block.id()).and_then(Transfer::ticket);
         if let Some((recipe, ticket)) = self.memory.get_mut(recipe.id()).zip(ticket) {
             recipe.set_ticket(ticket);
         }
+        let turn = block.id().same_turn();
+        let slices =
+            self.memory.iter_mut().filter(|it| it.label().is_slice() && turn.contains(&it.id()));
+        slices.filter(|it| it.age(now) < LAST_SLICES).for_each(Transfer::hurry);
         let Some(transfer) = self.memory.get_mut(block.id()) else { return };
         transfer.expect_recipe();
         transfer.limit_to(*parity, self.tuning.limit);

@@ -55,6 +55,12 @@ pub(super) struct Quota {
 }
 
 impl Quota {
+    /// The quota of a slice. A stream may fill the links, and its seeds are paid for as they go, so both are least.
+    pub fn of_slice(loss: f64, tuning: Tuning) -> Self {
+        let times = |margin: f64| Some((1.0 + margin + tuning.per_loss * loss).min(ALL_CHUNKS));
+        Self { relays: times(tuning.margin), seeds: times(tuning.seed_margin) }
+    }
+
     /// The quota of a block that was to be pushed until Stop, once another has queued behind it.
     pub fn when_followed(loss: f64, tuning: Tuning) -> Self {
         Self { relays: Some(1.0 + tuning.followed_margin + tuning.per_loss * loss), seeds: None }

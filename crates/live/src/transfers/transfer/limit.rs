@@ -32,6 +32,8 @@ tunable! {
     spare = 0.3;
     /// That is so many chunks at most, which cost a slow link 25 ms.
     max_spare = 200.0;
+    /// The same for the slices that are under way when their stream ends, so that few wait for the farthest lanes.
+    last_spare = 0.4;
     /// A receiver says More when nothing has come for this long.
     dry_ms = 150.0;
     /// The same before the first chunk, whose path is longer than that of the header.
@@ -101,7 +103,18 @@ impl Transfer {
         self.awaits_quota() || self.limit.as_ref().is_some_and(|limit| limit.is_quota)
     }
 
-    /// Limits a plain live block.
+    /// Raises the limit of a slice whose stream has ended. A client now waits for it.
+    pub fn hurry(&mut self) {
+        let (Some(limit), Some(live)) = (&mut self.limit, &self.live) else { return };
+        let spare = limit.tuning.last_spare * f64::from(self.held.layout().k());
+        limit.chunks += spare.min(limit.tuning.max_spare) as u32;
+        self.feeds.limit_relays((f64::from(limit.chunks) * live.share).ceil() as u32);
+        if let State::Publishing(seeder) = &mut self.state {
+            seeder.limit_to(limit.chunks);
+        }
+    }
+
+    /// Limits a plain live block, or a slice.
     pub fn limit_to_quota(&mut self, quota: Quota, tunings: (quota::Tuning, Tuning)) {
         let Some(live) = self.live.as_ref().filter(|_| self.limit.is_none()) else { return };
         let Some(relays) = quota.relays else { return };
