@@ -35,10 +35,10 @@ and the final comparison finds every lie. Slices are signed and cannot overlap i
 
 Simulated, with 100 validators on links of 100 to 500 Mbps and 16 MB blocks. Times are from the last byte. [Performance](../docs/performance.md#streams) has the table.
 
-Built over 6 s, the block is everywhere in 0.27 to 0.31 s, and in 0.36 s from Tokyo. Built over every slot of 2 s in a storm, it was not: the bare bytes take 64% of the slowest links, and a blob's margin
+Slices first had the limit of any blob. Built over 6 s, the block was then everywhere in 0.27 to 0.31 s, and in 0.36 s from Tokyo. Built over every slot of 2 s in a storm, it was not: the bare bytes take 64% of the slowest links, and a blob's margin
 for 5% loss (1.23), its proofs and resends take the rest. A backlog grew, lanes moved, and the download rose to 1.43.
 
-## Measured, and not yet in the code
+## Two mends
 
 These were tried once blocks had quotas, each on one or two seeds. The table has the p99 of the best and the worst block.
 
@@ -50,4 +50,4 @@ These were tried once blocks had quotas, each on one or two seeds. The table has
 | hurried, with a margin of 2.2 times the loss | 0.23 to 0.33 | 1.23 | 0.33 to 0.70 | 1.31 |
 | hurried, by quota | 0.25 to 0.33 | 1.24 | 0.31 to 0.52 | 1.28 |
 
-The second is the one to take. It costs the proposer 0.2 blocks more. Neither spare nor quota moved the 0.33 s from Tokyo to Sydney, so that is probably two hops through far entries and the two encodings.
+The second was taken. On a fresh seed, the storm's worst third then took 0.53 s. It costs the proposer 0.2 blocks more. Neither spare nor quota moved the 0.33 s from Tokyo to Sydney, so that is probably two hops through far entries and the two encodings.
