@@ -11,7 +11,7 @@ Two trials came first, one of quotas and one of overload. The quotas, the single
 
 - **Quotas** of just over k chunks once links are 35% full, and a request for the exact deficit.
 - **One queue, oldest first,** with a virtual clock for each proposer. Newest-first is gone.
-- **One token bucket** for the downlink. It replaces the backstop's rules for giving way.
+- **One token bucket** for the downlink. The backstop's advance is a part of it.
 - **No blame, races or fetching by name** for a block that is queued.
 - **Back-pressure** from reports of which a third cannot move the result.
 
@@ -27,6 +27,8 @@ Simulated, 100 validators, one seed, shortened runs, p99 of the worst third. The
 | a slow link has a quota of its own | 48 blocks of 0.1 MB among 48 | 4.7 s | 0.9 s |
 | a lane keeps its grant when its subscription moves as a block begins | 2 MB among small blocks, worst of 12 seeds | 2.29 s | 2.10 s |
 
+On real processes, with three fresh seeds, 32 validators went from 7.2 to 7.5 s to 0.46 to 0.65 s. That figure includes the work on the data path.
+
 ## What we got wrong
 
 - **Reserve could not go.** One long block among short ones, from a slow proposer, is best made by the fastest lanes, with the downlink to itself.
@@ -37,5 +39,5 @@ Simulated, 100 validators, one seed, shortened runs, p99 of the worst third. The
 
 ## What is left
 
-A burst at 100% of the links does not drain in time. Full links lose a tenth of their packets at the routers, and carry only about 60% of their rate in blocks.
-The bypass, sounding, sparing, rations and the cap's windows are as they were. [Known issues](../docs/known-issues.md#full-links) has the rest.
+A burst at 100% of the links does not drain in time. Full links lose a tenth of their packets at the routers, and carried only about 60% of their rate in blocks in that run.
+The bypass, sounding, sparing, rations, the backstop's windows and the cap's windows are as they were. [Known issues](../docs/known-issues.md#full-links) has the rest.
