@@ -19,7 +19,7 @@ The random histories found none of these as a loss or a second signature. Their 
 | A set ends at `last_slot`, and the next is late | all nodes deleted retained blocks | only answers stopped at the last slot, and deletion did not | holds |
 | A directory is deleted under a running node | `/readyz` said yes for up to a second, so a script went on and lost 8 of 10 supplies. `02005d91` lost 10 | readiness did not look at the files | holds |
 | The active twin loses its network | 10 slots signed twice | only the spare had a lease | holds |
-| The peers and a stopped twin start together | a slot signed twice | the active twin's evidence outlasted all its links | holds |
+| The peers and a stopped twin start together | a slot signed twice | the active twin's evidence outlasted all its links | held, but [not in the second audit](#the-second-audit) |
 | A frozen host resumes after its replacement has died | not run | it has never met its twin, so it does not ask its keepers again | **10 of 10 supplies lost** |
 | A process on standby confirms a supply | 200, and no peer could get the block | it has no link to send the record on | **lost at the second wipe** |
 
@@ -83,3 +83,50 @@ We read the changes since `02005d91` to the lab's checker, the histories, the sc
 
 Liars, power cuts, real disks, delay on links, more than 132 validators, twins in a large set, MTUs under 1,280, and anything that came after the second build, such as several proposers in a slot.
 Unit tests inside the crates were not compared with their predecessors.
+
+## The second audit
+
+Streams, several proposers, aggregates, the threaded data path and back-pressure came next. A model that had written none of them tested them for 40 minutes, on nine cores of the same overloaded machine.
+It had three builds: the first with streams, the second also with aggregates, and the last with back-pressure and the two mends below. Later commits, such as slices by quota, were not audited.
+
+### What it found
+
+| case | what happened | cause | on the last build |
+|---|---|---|---|
+| A chain supplies a pin again while its emptied node reads its keepers' lists | ready without 155 to 228 of 390 pins, which it never sought | a keeper paged by a snapshot of its list, but sent each record's present slot. The owner went on after the highest, and so skipped the rest | holds, 4 runs of 4 |
+| A lone validator loses one page, or 64 kB | blocks of 500 bytes to 100 kB lost. `02005d91` keeps them | one lane kept a fifth of the parity, which is 6 chunks of a small block | holds |
+| The peers and a stopped twin start together | up to four slots signed twice, in 3 runs of 4 | a process has a lease only once it has met its twin. The script's one pass in the first audit was probably luck | not mended, and not run again |
+| A node is stopped and wiped the moment it has confirmed 200 supplies | ready without 37, which the next wipe lost. That was 1 run of 5 on the last build, and none of 4 with a second's wait | not traced. A burst's records wait for the link's budget, and a stop does not wait for them | open, and within the assumption that a keeper has had the record |
+| One proposer publishes 8 MB a second on 20 Mbps | no refusal and a backlog of 0, though the blocks needed 79 s more | not traced | open |
+| A restored node, among seven that all propose | ready without 14 certified blocks, once. None was lost | probably the rule that a kept disk stops waiting after 10 s, which only the protocol's page stated | now in the guarantees |
+
+The first showed in one history of 20, and in one of six replays of its plan. The missing pins were the top third by root, so we suspected a limit of 256, a starved link, and records with no slot.
+Six scripts for those guesses all passed. The keepers' files had every record. What gave it away was that the few pins with no slot were missing *below* some root and present above it, which a cursor that jumps explains.
+
+### What held
+
+- **The first audit's scripts,** but for the twins and the burst of supplies above. That includes the two losses whose mends it could not check. One that only fills a drain's room was not run, and seven were repeated on the last build.
+- **Streams** that were empty, of the largest length, too long, left open, hung up on, or outlived their slot. A proposer that was killed, stopped, drained or lost its directory in the middle. 250 stalled readers.
+  A twin that finished its stream after its spare had signed the slot was refused, and its early reader was told `contradicted`.
+- **Old slots** could be read, listed and certified at a wiped validator and at a new follower. After the retention they were *expired*, and the disks were empty.
+- **Several proposers:** 1,200 empty blocks through a restart and a roll; an equivocator with both roots certified; 32 tries to sign a slot again after wipes and restores.
+- **An upgrade** of keys, roster and disks from `02005d91`, then epochs with BLS keys and 3, all and 1 proposers, and then a roll.
+- **Aggregates:** every flipped bit, cut, other bitmap, and signature of another slot or proposer was refused.
+- **Overload** at three times the links' rate, with a kill, a wipe and a pause. Every block arrived, and no refused one was signed.
+- **Six soaks** of 2 to 8 validators and a follower, with streams, readers and certificates under random faults. The restored node above was the only broken check.
+- **20 histories** with streams. Six broke one check because the harness streamed a block that it had already published, which is mended.
+
+On the first build, one run of the burst of supplies got no block for 10 roots in a get that we had cut to 3 s. The wiped node had them all, so that was probably lateness.
+
+Two scripts about time still failed on the first build, and were not run again: a follower of the proposer alone waits 6 s, and 48 small blocks at once take seconds.
+
+### The tests that had changed
+
+- One test of the scheduler had been deleted with no successor, and is back. Three went with the order "newest first", and one has another workload since the behaviour changed.
+- `histories/proposers.py` asked for a second signature only once the slot was over, and never looked at a wiped node's custody. Both are mended. We stopped its one full run for want of CPU.
+- The costliest custody scenario, `liars-150`, has left CI.
+- The other changes were as strict as before.
+
+### Not exercised
+
+Liars, power cuts, real disks, delay on links, more than eight validators, a whole retention of many proposers, and links fast enough to need the data path's threads.
