@@ -514,7 +514,7 @@ impl Transfers {
         id: BlockId,
         env: &Env,
     ) -> Option<IndexSet> {
-        self.memory.get_mut(id)?.part_for(cx, peer, env)
+        self.memory.get_mut(id)?.on_watch_root(cx, peer, env)
     }
 
     /// A live block is stopped only under its own slot, so that no twin can end a subscription.

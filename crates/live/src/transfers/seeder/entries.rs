@@ -9,6 +9,8 @@ use crate::{IndexSet, PeerId, Time};
 
 #[derive(Default)]
 pub(super) struct Entries {
+    /// True once some peer has reported chunks, and so has taken the header.
+    pub is_header_taken: bool,
     /// One for each contact at most.
     entries: BTreeMap<PeerId, Entry>,
 }

@@ -320,6 +320,13 @@ impl Seeder {
         self.entries.readmit(peer);
     }
 
+    /// A peer that names only the root may refuse the header again. It is worth a try only while no peer has taken that.
+    pub fn on_watch_root(&mut self, peer: PeerId) {
+        if !self.entries.is_header_taken {
+            self.entries.readmit(peer);
+        }
+    }
+
     /// The block has spread, and needs no more seeds.
     pub fn stop(&mut self) {
         self.is_stopped = true;
@@ -529,6 +536,7 @@ impl Seeder {
     /// A peer reports which chunks it holds. If it had refused the header, it has taken it since.
     pub fn on_holding(&mut self, peer: PeerId, held: &IndexSet, env: &Env) {
         if !held.is_empty() {
+            self.entries.is_header_taken = true;
             self.entries.readmit(peer);
         }
         let (lanes, layout) = (self.epoch.lanes(), self.layout);

@@ -211,7 +211,7 @@ impl Transfer {
     }
 
     /// What a peer that looks for the block is offered, unless that is all of it.
-    pub fn part_for(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) -> Option<IndexSet> {
+    pub(super) fn part_for(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) -> Option<IndexSet> {
         if !self.held.has_verdict() {
             self.watchers.insert(peer.0);
         }

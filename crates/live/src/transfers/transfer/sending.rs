@@ -147,6 +147,14 @@ impl Transfer {
         self.part_for(cx, peer, env)
     }
 
+    /// A peer looks for the block by its root alone. Gives the part that it may have.
+    pub fn on_watch_root(&mut self, cx: &mut Cx, peer: PeerId, env: &Env) -> Option<IndexSet> {
+        if let State::Publishing(seeder) = &mut self.state {
+            seeder.on_watch_root(peer);
+        }
+        self.part_for(cx, peer, env)
+    }
+
     pub fn on_stop(&mut self, peer: PeerId) {
         self.feeds.stop(peer);
     }
