@@ -228,13 +228,14 @@ impl Fetcher {
         was_far_faster(capacity) && self.bypass.as_ref().is_some_and(|bypass| bypass.is_spent)
     }
 
-    /// Keeps the link to the proposer while a root is fetched. The holders may prove slow, and it is
-    /// then [not always dialled](reach_proposer).
+    /// Keeps the link to a proposer that offers a root which is being fetched. The other holders may prove slow,
+    /// and it is then [not always dialled](reach_proposer).
     pub(super) fn keep_proposer(&self, cx: &mut Cx, env: &Env) {
-        if self.id() == BlockId::of_root(self.id().root) {
-            let proposer =
-                env.peers.links.live().find(|&it| peer_is_proposer(it, &self.label, env));
-            proposer.into_iter().for_each(|it| cx.raise(Signal::Keep(it, REMINDER_GAP)));
+        let root = self.id().root;
+        let lookup = env.holders.get(root).filter(|_| self.id() == BlockId::of_root(root));
+        let mut holders = lookup.into_iter().flat_map(|lookup| lookup.whole_holders());
+        if let Some(proposer) = holders.find(|&it| peer_is_proposer(it, &self.label, env)) {
+            cx.raise(Signal::Keep(proposer, REMINDER_GAP));
         }
     }
 
