@@ -64,3 +64,8 @@ of it. **This run does not show that the goal is met.** That needs a run on a qu
   nice 15, and half as many scenarios run at once. The table is from before that change.
 - `handle::every_block_of_a_burst_is_kept_whole` failed in one of two runs of the real-node jobs under that outside load.
   `publish` returned `Refused(CatchingUp)`. We have not found the cause, and the test is unchanged.
+
+## With the ledger, streams and several proposers
+
+A run with warm dependencies took 26:57 and 411 minutes of CPU. Other builds and simulations shared the cores, and the host withheld up to a quarter of them.
+The scenarios took 173 minutes of CPU, the long simulations 76, and those of 1,000 validators 40. So 32 free cores need 13 minutes at least. **Fifteen minutes has not been shown.**

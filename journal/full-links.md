@@ -41,3 +41,8 @@ On real processes, with three fresh seeds, 32 validators went from 7.2 to 7.5 s 
 
 A burst at 100% of the links does not drain in time. Full links lose a tenth of their packets at the routers, and carried only about 60% of their rate in blocks in that run.
 The bypass, sounding, sparing, rations, the backstop's windows and the cap's windows are as they were. [Known issues](../docs/known-issues.md#full-links) has the rest.
+
+## Entries that refuse the header
+
+A lagging entry that asked by root was seeded again, and used up the proposer's allowance (3.5 s, for 0.5). Never readmitting such an entry made a block that
+all were told of late wait for the cap to end. It is now readmitted only while no peer has reported a chunk.

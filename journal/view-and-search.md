@@ -56,3 +56,6 @@ within 6 s, on real processes.
   samples. So a node that knows no block now dials four a second, and a new chain of over 128 validators is ready after about 14 s.
 - That was not the whole cause. A search kept every link whose peer had a part, so a block that nobody had whole gathered two links a second for as long as a client asked.
   A part now keeps its link for 1.5 s, unless the fetch draws on it. The scenario has 113 links on average.
+- An emptied node used to dial everybody, and so happened to be linked to a block's proposer when the other holders proved slow. With short links it was not, and
+  one scenario took over 17 s on four seeds of five. Dialling the proposer from every late fetch cured that, but a large set's slow nodes would then all draw on it.
+  Keeping any linked proposer took a fetch behind false claims from 9.75 s to 12.75 s. The link is now kept only if the proposer offers the block.
