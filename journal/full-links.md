@@ -46,3 +46,5 @@ The bypass, sounding, sparing, rations, the backstop's windows and the cap's win
 
 A lagging entry that asked by root was seeded again, and used up the proposer's allowance (3.5 s, for 0.5). Never readmitting such an entry made a block that
 all were told of late wait for the cap to end. It is now readmitted only while no peer has reported a chunk.
+
+The second block after an equivocation was on time on four seeds of one build, and was taken for cured. It is late on all seven seeds of the final one, as it was before quotas, and is a known issue again.
