@@ -18,8 +18,9 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::requests::SILENCE;
 use super::sounding::Sounding;
-use super::{Fetcher, SILENCE, Window, is_slow_for, peer_is_proposer};
+use super::{Fetcher, Window, is_slow_for, peer_is_proposer};
 use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::egress::can_refer;

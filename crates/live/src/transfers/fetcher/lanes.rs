@@ -7,25 +7,24 @@
 //! So a claim can make this node try a member, and cannot make it leave one. Nor can it make the node
 //! wait: once anybody has failed the lane, challengers are tried side by side.
 
+mod race;
+
 use std::cmp::max_by;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tracing::debug;
-
 use super::deficit::Deficit;
 use crate::capacity::Capacity;
 use crate::cx::Cx;
-use crate::explain::{Step, Trouble};
+use crate::explain::Trouble;
 use crate::label::Label;
 use crate::overlay::{self, Overlay};
-use crate::signal::{Demand, Service, Signal};
-use crate::transfers::downlink::REQUEST_LIFE;
+use crate::signal::{Service, Signal};
 use crate::transfers::verified::Verified;
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
-use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Time};
+use crate::{BlockId, Epoch, IndexSet, PeerId, Time};
 
 tunable! {
     /// A provider that has not been heard from this long into a block is probed.
@@ -65,19 +64,6 @@ tunable! {
 /// Differences of fewer chunks than this are noise, or of less than this share of a short lane.
 const NOISE: f64 = 2.0;
 const NOISE_SHARE: f64 = 0.125;
-/// A lagging lane's contacts are asked this often, which is a usual round trip.
-const QUERY_GAP: Duration = Duration::from_millis(150);
-/// So many contacts are asked at once. With a third lying, all three lie once in 27 times.
-const QUERIED_MEMBERS: usize = 3;
-/// A lane that brings nothing while others flow dials this many members if it has fewer to ask. The next may fail too.
-const SPARES: usize = 2;
-/// A challenger that has claimed chunks begins to send them within a round trip and this long.
-const ANSWER_TIME: Duration = Duration::from_millis(50);
-/// A member that was left may be tried once more, since a liar can outrun it for a moment.
-const MAX_TRIES: usize = 2;
-/// A challenger wins when it has brought more new chunks than the source, beyond the noise, and loses when
-/// it has brought so many fewer. Its first chunks may be those that the source sent while it was being asked.
-const LOSING_LEAD: i32 = -8;
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
 const INTERVAL: Duration = Duration::from_millis(200);
 /// The most earlier sources that a lane keeps track of.
@@ -374,46 +360,6 @@ impl LaneMonitor {
         }
     }
 
-    /// Asks other contacts in a troubled lane what they hold: all of them now and then, and a new one
-    /// at once. It looks for more if there are too few.
-    fn query(&mut self, cx: &mut Cx, at: usize, trouble: Trouble, view: &View) {
-        // Unless other lanes flow, the proposer may be dead, and everybody would dial ahead in every lane.
-        let (brought, owed) = self.account(at, cx.now.before(self.grace), |it| it.shown, view);
-        let is_outrun = brought + self.noise < self.tuning.lagging * owed;
-        let lane = &mut self.lanes[at];
-        let is_due = cx.now >= lane.query_at;
-        if is_due {
-            lane.queried.clear();
-        }
-        let provider = view.overlay.provider(at).filter(|&peer| view.peers.links.answers(peer));
-        let alternatives = view.overlay.alternatives(cx.now, at, &view.peers).chain(provider);
-        let (mut untried, tried): (Vec<_>, Vec<_>) = alternatives
-            .filter(|&peer| lane.may_try(peer))
-            .partition(|&peer| lane.tries(peer) == 0);
-        // Liars that send a little would otherwise take turns, and keep all others from being asked.
-        untried.truncate(QUERIED_MEMBERS);
-        for &peer in untried.iter().chain(tried.first()) {
-            if !lane.queried.contains(&peer) {
-                lane.queried.push(peer);
-                cx.send(peer, Message::Query(self.block));
-            }
-        }
-        if !is_due {
-            return;
-        }
-        let is_short = match trouble {
-            Trouble::Withheld if is_outrun => untried.len() < SPARES,
-            Trouble::Withheld | Trouble::Slow => untried.is_empty(),
-            Trouble::NoSource => untried.len() < SPARES || lane.attempts > 0,
-        };
-        let count = lane.left.len() + lane.senders().count() + 1 + QUERIED_MEMBERS;
-        for _ in (0..SPARES).filter(|_| is_short) {
-            cx.raise(Signal::NeedContacts { epoch: self.epoch.first_slot(), lane: at, count });
-        }
-        lane.attempts += 1;
-        lane.query_at = cx.now + QUERY_GAP * lane.attempts.div_ceil(3);
-    }
-
     /// The chunks that a lane has brought, and those that it should have by `time`, by this `measure`. They are counted
     /// over the last intervals or since its source took over, whichever looks worse.
     fn account(
@@ -463,96 +409,6 @@ impl LaneMonitor {
         (is_lagging && could_gain).then_some(trouble)
     }
 
-    /// A member has said what it holds.
-    pub fn on_holding(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        theirs: &IndexSet,
-        held: &Verified,
-        view: &View,
-    ) {
-        let Some(at) = self.epoch.lanes().lane_of(peer) else { return };
-        let lane = &mut self.lanes[at];
-        if lane.trouble.is_some() && lane.queried.contains(&peer) && Some(peer) != self.proposer {
-            let own = self.epoch.lanes().chunks(at, held.layout());
-            lane.claims.retain(|&(other, _)| other != peer);
-            lane.claims.push_back((peer, theirs.intersection(&own)));
-            self.challenge(cx, at, held, view);
-        }
-    }
-
-    /// Asks the members whose claims would help for a troubled lane, as far as it is open to them.
-    fn challenge(&mut self, cx: &mut Cx, at: usize, held: &Verified, view: &View) {
-        let now = cx.now;
-        let share = view.share(at);
-        let healthy = self.progress_at(now).healthy();
-        let in_transit = (healthy - self.progress_at(now.before(self.grace)).healthy()) * share;
-        let lane = &mut self.lanes[at];
-        while let Some(trouble) = lane.trouble.filter(|_| lane.is_open(now))
-            && let Some((peer, theirs)) = lane.claims.pop_front()
-        {
-            let takes_any = trouble == Trouble::NoSource && lane.challengers.is_empty();
-            let least = if takes_any { 0.0 } else { self.noise.max(in_transit) };
-            let ahead = f64::from(theirs.difference(held.chunks()).len());
-            let link = view.peers.links.get(peer).filter(|_| ahead >= least && lane.may_try(peer));
-            let Some(link) = link else { continue };
-            debug!(block = ?self.block, lane = at, ?trouble, source = ?lane.source, ?peer, "a member is tried");
-            let late_at = now + link.recent_rtt().unwrap_or_default() + ANSWER_TIME;
-            let has_claimed = ahead >= self.noise;
-            lane.challengers.push(Challenger { peer, late_at, has_claimed, lead: None });
-            lane.attempts = 0;
-            lane.query_at = now;
-            cx.raise(Signal::Keep(peer, view.peers.links.linger()));
-            let demand = Demand::Request(self.tuning.trial_share * share, now + REQUEST_LIFE);
-            cx.raise(Signal::Grant(peer, demand));
-            let mut missing =
-                self.epoch.lanes().chunks(at, held.layout()).difference(held.chunks());
-            if let Some((_, left)) = lane.owed {
-                let (claimed, rest) = (missing.intersection(&theirs), missing.difference(&theirs));
-                let most = left.min(held.layout().k().saturating_sub(held.count()));
-                missing = claimed
-                    .iter()
-                    .chain(rest.iter())
-                    .take(most as usize + NOISE as usize)
-                    .collect();
-            }
-            cx.send(peer, held.want(self.block, missing));
-        }
-    }
-
-    /// Stops the challengers that a lane's source has outrun, or all but one that has outrun the source.
-    fn settle(&mut self, cx: &mut Cx, at: usize, view: &View) {
-        let progress = self.progress_at(cx.now);
-        let lane = &mut self.lanes[at];
-        let best = lane.challengers.iter().max_by_key(|challenger| challenger.lead);
-        let has_won = |best: &&Challenger| f64::from(best.lead.unwrap_or(0)) >= self.noise;
-        let winner = best.filter(has_won).map(|best| best.peer);
-        let is_over = |it: &mut Challenger| winner.is_some() || it.lead.unwrap_or(0) <= LOSING_LEAD;
-        for over in Vec::from_iter(lane.challengers.extract_if(.., is_over)) {
-            if Some(over.peer) != winner {
-                lane.dismiss(cx, self.block, over.peer, over.showing(cx.now, view));
-            }
-        }
-        let Some(peer) = winner else { return };
-        debug!(block = ?self.block, lane = at, trouble = ?lane.trouble, from = ?lane.source, to = ?peer, "a lane moves");
-        cx.count(Incident::LaneMoved);
-        let trouble = lane.trouble.unwrap_or(Trouble::Slow);
-        cx.note(self.block, Step::LaneMoved { lane: at, trouble, to: peer });
-        if let Some(old) = lane.source.replace(peer) {
-            let showing = match lane.trouble.filter(|_| view.peers.links.answers(old)) {
-                Some(Trouble::Withheld) if lane.is_delivering => Showing::Poor,
-                Some(Trouble::Withheld) => Showing::Silent,
-                _ => Showing::Blameless,
-            };
-            lane.dismiss(cx, self.block, old, showing);
-        }
-        (lane.is_delivering, lane.has_moved) = (true, true);
-        lane.trouble = None;
-        lane.moved = Mark { count: lane.count, progress };
-        lane.marks = [lane.moved; 3];
-    }
-
     /// Once the block is in: says who delivered, and who did not though somebody else could. If no seeds
     /// came to our own lane, the proposer may have sent none, and nobody is blamed.
     pub fn finish(&self, cx: &mut Cx, view: &View) {
@@ -585,26 +441,6 @@ impl Lane {
     /// The members that have been told to send.
     fn senders(&self) -> impl Iterator<Item = PeerId> {
         self.source.into_iter().chain(self.challengers.iter().map(|challenger| challenger.peer))
-    }
-
-    /// Whether another member may be tried now. Two honest ones would send the same chunks, so a lane
-    /// whose source is dead or slow waits for its first challenger. No lane waits for a second.
-    fn is_open(&self, now: Time) -> bool {
-        let is_racing = |c: &Challenger| c.lead.is_some() && now <= c.late_at + QUERY_GAP;
-        let has_waited = self.challengers.first().is_none_or(|first| now > first.late_at);
-        (has_waited || self.trouble == Some(Trouble::Withheld))
-            && !self.challengers.iter().any(is_racing)
-    }
-
-    fn may_try(&self, peer: PeerId) -> bool {
-        !self.senders().any(|sender| sender == peer)
-            && !self.left.contains(&(peer, Showing::Silent))
-            && self.tries(peer) < MAX_TRIES
-    }
-
-    /// How often a member has been told to stop.
-    fn tries(&self, peer: PeerId) -> usize {
-        self.left.iter().filter(|&&(old, _)| old == peer).count()
     }
 
     fn dismiss(&mut self, cx: &mut Cx, block: BlockId, peer: PeerId, showing: Showing) {

@@ -1,3 +1,4 @@
+use super::requests::{BATCH_TIME, MAX_EXCUSE, SILENCE};
 use super::*;
 use crate::fixture::*;
 

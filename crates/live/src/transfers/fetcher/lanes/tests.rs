@@ -1,5 +1,9 @@
+use super::race::{ANSWER_TIME, QUERIED_MEMBERS, QUERY_GAP, SPARES};
 use super::*;
+use crate::Incident;
 use crate::fixture::*;
+use crate::signal::Demand;
+use crate::transfers::downlink::REQUEST_LIFE;
 use crate::transfers::fetcher::view_for;
 
 const TICK: Duration = ms(25);
