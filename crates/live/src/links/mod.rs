@@ -9,7 +9,9 @@ mod inbound;
 mod link;
 #[cfg(test)]
 mod link_tests;
+mod messages;
 mod outbound;
+mod packets;
 mod requests;
 
 use std::cmp::Reverse;
@@ -23,11 +25,10 @@ use tracing::debug;
 pub(crate) use self::link::Link;
 pub(crate) use self::requests::Requests;
 use crate::bucket::Bucket;
-use crate::capacity::{Intake, Sample};
 use crate::cx::Cx;
-use crate::signal::{Alias, Shipment, Signal};
-use crate::wire::{Ack, Message, Packet, Piece, Stamp};
-use crate::{Dropped, Incident, IndexSet, Output, PeerId, Time};
+use crate::signal::{Shipment, Signal};
+use crate::wire::Message;
+use crate::{IndexSet, Output, PeerId, Time};
 
 /// Links are kept for times that follow the slot's length, within these bounds. Shorter times would
 /// cost more in handshakes than they save, and the transport ends a link that is idle for 30 s.
@@ -62,21 +63,9 @@ const REQUEST_BURST: Duration = Duration::from_secs(2);
 const MAX_BACKLOG: usize = 64;
 /// Nor while their sets take so much. The rest of the queue has room for the answers to one window.
 const MAX_BACKLOG_BYTES: usize = control::MAX_QUEUED_BYTES / 2;
-/// Beyond so much for all links, the one with the most is closed. If a third of 1,000 take equal parts,
-/// each has 100 kB.
-const MAX_ALL_QUEUED_BYTES: usize = 32 << 20;
-
 /// A search for holders has only what this node's other messages leave of three quarters of the peer's limit, and
 /// of half its burst. So the peer has room for the next of those, and for what is sent again.
 const SPARE: (f64, Duration) = (0.75 * REQUESTS_PER_S, Duration::from_secs(1));
-/// Its questions for a client may run so far ahead of that, and thus go before those for custody.
-const CLIENT_LEAD: Duration = Duration::from_millis(500);
-/// Its questions for custody, and for a client, stop while so many messages wait: this node must take the peer's.
-const SPARE_BACKLOG: [usize; 2] = [MAX_BACKLOG / 2, MAX_BACKLOG * 3 / 4];
-/// While the upload is capped a link may get only a few kilobytes a second, and live blocks' messages wait behind
-/// all others. Those questions then stop while so many have yet to leave.
-const CAPPED_BACKLOG: [usize; 2] = [4, 8];
-
 /// What is remembered of dialling a validator, whether it is connected or not.
 #[derive(Default)]
 struct Dial {
@@ -399,264 +388,7 @@ impl Links {
     }
 }
 
-/// Packets in and out.
 impl Links {
-    /// Queues a control message, if the peer is connected. A peer that takes none loses its link.
-    pub fn send(&mut self, cx: &mut Cx, peer: PeerId, message: Message) {
-        if let Some(session) = self.sessions.get_mut(&peer) {
-            // Another account may pay for this message, so the upload budget is asked again.
-            session.held_until = Time::ZERO;
-            match message {
-                // It was paid for when it was allowed.
-                Message::Watch(_) | Message::WatchRoot(_) => {}
-                // Peers can cause these, so they run up no debt that would shut out a client's questions.
-                _ => _ = session.spare.try_spend(cx.now, message.price()),
-            }
-        }
-        let alias = match message {
-            Message::Announce(alias, _)
-            | Message::AnnounceBlob(alias, _)
-            | Message::AnnounceRoot(alias, _) => Some(alias.into()),
-            _ => None,
-        };
-        if self.with_link(peer, |link| link.send(message)) == Some(false) {
-            cx.count_drop(Dropped::ClogLink);
-            self.close(cx, peer);
-        } else if let Some((session, alias)) = self.sessions.get_mut(&peer).zip(alias) {
-            session.announced.insert(alias);
-            if session.stale.remove(alias) {
-                session.link.hold_pieces();
-            }
-        }
-        while self.queued_bytes > MAX_ALL_QUEUED_BYTES {
-            let most = self.linked.iter().max_by_key(|&&peer| self.backlog_bytes(peer));
-            cx.count_drop(Dropped::ClogLink);
-            self.close(cx, *most.expect("only links have queues"));
-        }
-    }
-
-    /// Whether so many messages wait that those about old blocks, which can be sent later, must not join them.
-    pub fn is_congested(&self, peer: PeerId) -> bool {
-        self.get(peer).is_some_and(|link| link.live_backlog() >= SPARE_BACKLOG[0])
-    }
-
-    /// How many more messages about old blocks may be queued for a peer, for a client's sake.
-    pub fn room_for_old(&self, peer: PeerId) -> usize {
-        let link = self.get(peer).filter(|_| self.dial_limit.is_some());
-        link.map_or(usize::MAX, |link| CAPPED_BACKLOG[1].saturating_sub(link.unsent()))
-    }
-
-    /// Sends a question that can wait, if the link has room to spare, and says whether it did.
-    pub fn try_ask(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        question: Message,
-        is_urgent: bool,
-    ) -> bool {
-        let Some(session) = self.sessions.get_mut(&peer) else { return false };
-        // Those of this moment may not have reached the queue yet.
-        let allowed = if session.allowed.0 == cx.now { session.allowed.1 } else { 0 };
-        let lead = if is_urgent { CLIENT_LEAD } else { Duration::ZERO };
-        let has_room = session.spare.free_at() <= cx.now + lead
-            && session.link.live_backlog() + allowed
-                < SPARE_BACKLOG[usize::from(is_urgent)] * (1 + self.extra_scale)
-            && (self.dial_limit.is_none()
-                || session.link.unsent() + allowed < CAPPED_BACKLOG[usize::from(is_urgent)]);
-        if has_room {
-            session.spare.spend(cx.now, question.price());
-            session.allowed = (cx.now, allowed + 1);
-            cx.send(peer, question);
-        }
-        has_room
-    }
-
-    /// A peer's messages have been answered, and its queue had taken `before` bytes until then.
-    pub fn on_answered(&mut self, now: Time, peer: PeerId, before: usize) {
-        self.requests.on_answered(now, peer, self.backlog_bytes(peer).saturating_sub(before));
-    }
-
-    /// Peers may still know the old meanings of these aliases. A piece that overtook the news
-    /// of what one means next would be checked against the old block, and get this node banned.
-    pub fn on_aliases_taken(&mut self, aliases: &IndexSet) {
-        for session in self.sessions.values_mut() {
-            session.stale.add_all(&session.announced.intersection(aliases));
-        }
-    }
-
-    /// Whether the peer may take this alias for another block's.
-    pub fn is_stale(&self, peer: PeerId, alias: Alias) -> bool {
-        self.sessions.get(&peer).is_some_and(|session| session.stale.contains(alias.into()))
-    }
-
-    /// Queues a report, if the peer is connected.
-    pub fn report(&mut self, cx: &mut Cx, peer: PeerId, report: Message) {
-        self.sessions.entry(peer).and_modify(|session| session.held_until = Time::ZERO);
-        if self.with_link(peer, |link| link.report(report)) == Some(false) {
-            cx.count_drop(Dropped::Report);
-        }
-    }
-
-    /// Says whether a report that has come is within its sender's rate limit.
-    pub fn admit_report(&mut self, cx: &mut Cx, peer: PeerId, report: &Message) -> bool {
-        let session = self.sessions.get_mut(&peer);
-        let price = report.price();
-        let is_taken =
-            session.is_some_and(|it| self.requests.take(cx.now, peer, &mut it.requests, price));
-        if !is_taken {
-            cx.count_drop(Dropped::FloodMessage);
-        }
-        is_taken
-    }
-
-    pub fn probe(&mut self, now: Time, peer: PeerId) {
-        self.with_link(peer, |link| link.probe(now));
-    }
-
-    /// Takes in an acknowledgement, and says what it shows of the uplink.
-    pub fn on_ack(&mut self, cx: &mut Cx, peer: PeerId, ack: &Ack) -> Option<Sample> {
-        let mut lost = Vec::new();
-        let sample = self.with_link(peer, |link| {
-            let was_full = link.is_window_full();
-            let sample = link.acknowledged(cx.now, ack, &mut lost);
-            if was_full && !link.is_window_full() {
-                cx.raise(Signal::WindowOpen(peer));
-            }
-            sample
-        });
-        cx.counters.incidents.add(Incident::PacketLost, lost.len());
-        report_lost(cx, peer, lost);
-        sample.flatten()
-    }
-
-    /// Takes in a stamped packet. Returns what it shows of the downlink, and the messages whose
-    /// turn has come. `None` means that it is declined: it is not acknowledged, and will come again.
-    pub fn on_stamped(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        stamp: Stamp,
-        wire_bytes: usize,
-        messages: Vec<(u16, Message)>,
-    ) -> Option<(Sample, Vec<Message>)> {
-        let session = self.sessions.get_mut(&peer)?;
-        if stamp.urgent || !messages.is_empty() {
-            let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
-            let price = (price, session.link.price_of(&messages));
-            let is_background = messages.iter().any(|(_, it)| matches!(it, Message::Control(_)));
-            let backlog =
-                if is_background { session.link.backlog() } else { session.link.live_backlog() };
-            // A peer that declines our messages may be waiting for us to take its own.
-            let is_backed_up = !messages.is_empty()
-                && (backlog >= MAX_BACKLOG * (1 + self.extra_scale)
-                    || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
-                && session.link.unanswered_probes() == 0;
-            if is_backed_up
-                || !self.requests.take_with_repeats(cx.now, peer, &mut session.requests, price)
-            {
-                cx.count_drop(Dropped::FloodMessage);
-                return None;
-            }
-        }
-        // The packet may pay for its acknowledgement.
-        session.held_until = Time::ZERO;
-        let taken = session.link.receive(cx.now, stamp, wire_bytes, messages);
-        if taken.is_none() {
-            cx.count_drop(Dropped::EarlyMessage);
-        }
-        arm(&mut self.timers, peer, session);
-        taken
-    }
-
-    /// Tells the peer of its grant at once, if the one that it has is out of date.
-    pub fn review_grant(&mut self, now: Time, peer: PeerId, grant: f64) {
-        self.with_link(peer, |link| link.review_grant(now, grant));
-    }
-
-    /// Puts a piece in a packet for a connected peer. `intake` is for an acknowledgement beside it.
-    pub fn carry(
-        &mut self,
-        cx: &Cx,
-        peer: PeerId,
-        piece: Piece,
-        intake: impl FnOnce() -> Intake,
-    ) -> Packet {
-        let packet = self.with_link(peer, |link| {
-            let packet = link.carry(cx.now, piece, intake);
-            link.set_link_bytes(cx.counters.sent_bytes.total());
-            packet
-        });
-        packet.expect("a piece is chosen only for a connected peer")
-    }
-
-    /// A packet of padding, if the peer is connected and answers.
-    pub fn pad(&mut self, cx: &Cx, peer: PeerId, urgent: bool) -> Option<Packet> {
-        self.with_link(peer, |link| {
-            let packet = link.pad(cx.now, urgent)?;
-            link.set_link_bytes(cx.counters.sent_bytes.total());
-            Some(packet)
-        })?
-    }
-
-    /// The next acknowledgement, probe or packet of messages that is due on any link.
-    ///
-    /// `allowed_at` is given a peer and whether this node has a use for it, and says when the
-    /// upload budget next allows it a packet. The bytes that a block has `paid` for need not wait for
-    /// that. Otherwise attackers could hold up a block's requests, and the cuts of their own grants.
-    pub fn poll_control(
-        &mut self,
-        cx: &mut Cx,
-        intake: impl Fn(PeerId) -> Intake,
-        allowed_at: impl Fn(PeerId, bool) -> Time,
-        paid: impl Fn(PeerId) -> usize,
-    ) -> Option<(PeerId, Packet)> {
-        let now = cx.now;
-        while self.deadline() <= now || self.is_next_timer_stale() {
-            let Reverse((due, peer)) = self.timers.pop()?;
-            let is_needed = self.is_needed(now, peer);
-            let Some(session) = self.sessions.get_mut(&peer).filter(|s| s.armed == due) else {
-                continue;
-            };
-            session.armed = Time::NEVER;
-            session.held_until = allowed_at(peer, is_needed);
-            if session.held_until > now && paid(peer) >= session.link.control_bytes() {
-                session.held_until = Time::ZERO;
-            }
-            let mut packet = None;
-            if session.due() <= now {
-                let was_silent = session.link.silent_since().is_some();
-                let mut lost = Vec::new();
-                packet = session.link.poll(now, intake(peer), &mut lost);
-                if packet.as_ref().is_some_and(|packet| packet.stamp.is_some()) {
-                    session.link.set_link_bytes(cx.counters.sent_bytes.total());
-                }
-                report_lost(cx, peer, lost);
-                if !was_silent && session.link.silent_since().is_some() {
-                    debug!(?peer, "a link fell silent");
-                    cx.count(Incident::PeerSilent);
-                    self.should_probe_all = true;
-                }
-            } else if session.link.due() <= now {
-                cx.count(Incident::ControlHeld);
-                packet = session.link.bare_ack(now, intake(peer), paid(peer));
-            }
-            arm(&mut self.timers, peer, session);
-            if let Some(packet) = packet {
-                return Some((peer, packet));
-            }
-        }
-        None
-    }
-
-    /// Whether the next timer has been overtaken by an answer, and would wake the node for nothing.
-    fn is_next_timer_stale(&self) -> bool {
-        self.timers.peek().is_some_and(|&Reverse((due, peer))| {
-            self.sessions
-                .get(&peer)
-                .is_none_or(|session| session.armed != due || session.due() > due)
-        })
-    }
-
     /// Changes a link, and sets its timer afterwards.
     fn with_link<T>(&mut self, peer: PeerId, change: impl FnOnce(&mut Link) -> T) -> Option<T> {
         let session = self.sessions.get_mut(&peer)?;

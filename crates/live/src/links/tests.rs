@@ -3,7 +3,8 @@ use bytes::Bytes;
 use super::*;
 use crate::fixture::*;
 use crate::peers::Peers;
-use crate::wire::{Hop, PieceId, ticks};
+use crate::wire::{Ack, Hop, Packet, Piece, PieceId, Stamp, ticks};
+use crate::{Dropped, Incident};
 
 const PEER: PeerId = PeerId(2);
 

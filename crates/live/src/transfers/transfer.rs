@@ -8,14 +8,16 @@
 //! A transfer is *live* while it travels the lanes of one epoch, which it keeps hold of. So a later
 //! announcement of another epoch for its slot changes nothing under it.
 //!
-//! It knows nothing of verdicts on record, receipts or clients. This file has the states, and the
-//! pieces that come in. [`sending`] has those that go out, and [`stored`] the exchanges with custody.
+//! It knows nothing of verdicts on record, receipts or clients. This file has the states and the timers.
+//! [`receiving`] has the pieces that come in, [`sending`] those that go out, and [`stored`] the exchanges with custody.
 //! A blob, and a block with a recipe, have a [`limit`], and such a block has a [`draft`].
 //! One that came from its draft has a [`ration`].
 
 mod draft;
 mod limit;
+mod queries;
 mod ration;
+mod receiving;
 mod reports;
 mod sending;
 mod stored;
@@ -37,16 +39,16 @@ use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
 use super::inflow::Inflow;
-use super::scheduler::{Ticket, Tier, pace, time_at};
+use super::scheduler::{Ticket, pace, time_at};
 use super::seeder::{self, Seeder};
-use super::verified::{Checked, Verified};
+use super::verified::Verified;
 use crate::cx::Cx;
 use crate::explain::{self, Origin};
 use crate::label::Label;
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Goal, Signal};
-use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{BlockId, Epoch, IndexSet, Offence, Output, PeerId, Time};
+use crate::wire::{Message, PieceId};
+use crate::{Epoch, IndexSet, Output, PeerId, Time};
 
 enum State {
     /// Chunks are read from disk for others; nothing more is sought.
@@ -111,143 +113,6 @@ pub(super) struct Transfer {
     /// The peers that are sending pieces, and those that were told to stop.
     senders: IndexSet,
     stopped: IndexSet,
-}
-
-/// What the block is doing.
-impl Transfer {
-    pub fn id(&self) -> BlockId {
-        self.label.id()
-    }
-
-    pub fn label(&self) -> &Label {
-        &self.label
-    }
-
-    pub fn alias(&self) -> Alias {
-        self.alias
-    }
-
-    pub fn held(&self) -> &Verified {
-        &self.held
-    }
-
-    pub fn epoch(&self) -> Option<&Arc<Epoch>> {
-        self.live.as_ref().map(|live| &live.epoch)
-    }
-
-    pub fn is_live(&self) -> bool {
-        self.live.is_some()
-    }
-
-    pub fn tier(&self) -> Tier {
-        match &self.live {
-            _ if self.label.is_items() && !self.label.is_slice() => Tier::Items,
-            Some(live) if live.is_contested => Tier::Contested,
-            Some(_) => Tier::Live,
-            None => Tier::Old,
-        }
-    }
-
-    pub fn ticket(&self) -> Option<Ticket> {
-        self.live.as_ref().map(|live| live.ticket)
-    }
-
-    pub fn proposer(&self) -> Option<PeerId> {
-        self.live.as_ref()?.proposer
-    }
-
-    /// True if it is being fetched, and its lanes send only a quota.
-    pub fn awaits_quota(&self) -> bool {
-        self.fetcher().is_some_and(Fetcher::has_quota)
-    }
-
-    /// True if its recipe may stand in for most of its chunks.
-    pub fn has_recipe(&self) -> bool {
-        self.draft.is_some()
-    }
-
-    /// When earlier blocks last filled the link ahead of it.
-    pub fn inflow_queued_at(&self) -> Time {
-        self.live.as_ref().map_or(Time::ZERO, |live| live.inflow.queued_at)
-    }
-
-    pub fn inflow(&self) -> Inflow {
-        let live = self.live.as_ref().filter(|_| self.fetcher().is_some());
-        live.map(|live| live.inflow).unwrap_or_default()
-    }
-
-    pub fn fetcher(&self) -> Option<&Fetcher> {
-        match &self.state {
-            State::Fetching(fetcher) => Some(fetcher),
-            _ => None,
-        }
-    }
-
-    pub fn seeder_mut(&mut self) -> Option<&mut Seeder> {
-        match &mut self.state {
-            State::Publishing(seeder) => Some(seeder),
-            _ => None,
-        }
-    }
-
-    pub fn is_serving(&self) -> bool {
-        matches!(self.state, State::Serving)
-    }
-
-    pub fn is_decoding(&self) -> bool {
-        matches!(self.state, State::Decoding)
-    }
-
-    pub fn is_own(&self) -> bool {
-        matches!(self.state, State::Publishing(_))
-    }
-
-    pub fn is_seeding(&self) -> bool {
-        matches!(&self.state, State::Publishing(seeder) if seeder.has_work())
-    }
-
-    /// Whether its custody has been read back, where that was needed.
-    pub fn has_read(&self) -> bool {
-        self.read_back == ReadBack::Done
-    }
-
-    /// Whether a fetch waits for this node's own disk.
-    pub fn is_reading(&self) -> bool {
-        self.fetcher().is_some() && !self.has_read()
-    }
-
-    pub fn borrower(&self) -> Option<PeerId> {
-        self.borrower
-    }
-
-    pub fn is_asking(&self, peer: PeerId) -> bool {
-        self.feeds.is_asking(peer)
-    }
-
-    /// Whether this node has had chunks of this peer, or waits for some.
-    pub fn has_asked(&self, peer: PeerId) -> bool {
-        self.senders.contains(peer.0)
-            || self.fetcher().is_some_and(|fetcher| fetcher.sources().any(|it| it == peer))
-    }
-
-    pub fn age(&self, now: Time) -> Duration {
-        now - self.started_at
-    }
-
-    pub fn gained_at(&self) -> Time {
-        self.gained_at
-    }
-
-    pub fn used_at(&self) -> Time {
-        self.used_at
-    }
-
-    /// The memory that its chunks take, or soon will.
-    pub fn bytes(&self) -> u64 {
-        let is_carried = self.borrower.is_some() && !self.held.has_verdict();
-        let is_growing = self.is_decoding() || (self.is_reading() && !self.is_live()) || is_carried;
-        if is_growing { 2 * self.held.layout().block_bytes() } else { self.held.bytes() }
-    }
 }
 
 /// Changes of state.
@@ -555,108 +420,6 @@ impl Transfer {
             if (spared.is_none() || lane != spared) && self.stopped.insert(peer.0) {
                 cx.send(peer, Message::Stop(self.label.id()));
             }
-        }
-    }
-}
-
-/// Pieces coming in.
-impl Transfer {
-    /// A piece has crossed the link, and has yet to be checked.
-    pub fn on_arrival(&mut self, now: Time, peer: PeerId, id: PieceId) {
-        if let (PieceId::Chunk(_), State::Fetching(fetcher)) = (id, &mut self.state) {
-            fetcher.on_arrival(now, peer);
-        }
-    }
-
-    /// Checks a piece, and only then offers it to those who are owed it.
-    pub fn accept(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        piece: &Piece,
-        env: &Env,
-    ) -> Result<Checked, Offence> {
-        let live = self.live.as_ref();
-        let is_from_proposer = self.is_proposer(peer);
-        let is_seed = piece.hop == Hop::Seed && is_from_proposer;
-        if self.is_serving() && !is_seed {
-            self.turn_away(cx, peer);
-            return Ok(Checked::Held);
-        }
-        let checked = self.held.check(piece)?;
-        if checked == Checked::Uncheckable {
-            return Ok(checked);
-        }
-        let group = self.held.group_of(piece.id).expect("a checked piece has a group");
-        let lane = live.map(|live| live.epoch.lanes().lane_of_group(group));
-        let is_my_lane = live.is_some_and(|live| Some(live.my_lane) == lane);
-        let is_from_member = live.is_some_and(|live| live.epoch.lanes().lane_of(peer) == lane);
-        match &mut self.state {
-            _ if is_seed => {}
-            State::Fetching(fetcher) => {
-                self.senders.insert(peer.0);
-                if let Some(lane) = lane.filter(|_| piece.hop == Hop::Relay && is_from_member) {
-                    fetcher.on_relayed(cx, peer, lane);
-                }
-            }
-            State::Decoding if is_my_lane => _ = self.senders.insert(peer.0),
-            _ => self.turn_away(cx, peer),
-        }
-        if is_seed && is_my_lane {
-            self.copy_to_mates(cx, piece.id, env);
-        } else if !is_from_proposer {
-            self.end_lone();
-        }
-        if checked == Checked::New {
-            self.used_at = cx.now;
-            self.feeds.on_new_pieces();
-            if is_my_lane {
-                self.feeds.add_to_lane(PieceId::Proof(group as u16));
-                self.feeds.add_to_lane(piece.id);
-            }
-            if let (PieceId::Chunk(_), State::Fetching(fetcher)) = (piece.id, &mut self.state) {
-                self.gained_at = cx.now;
-                self.first_chunk_at.get_or_insert(cx.now);
-                fetcher.on_chunk(cx.now, peer, lane);
-                let is_by_name = !fetcher.follows_lanes() && piece.hop == Hop::Relay;
-                let source = (peer, lane.filter(|_| !is_by_name));
-                cx.records.on_chunk(cx.now, self.id(), source, cx.counters.received_bytes.total());
-                if is_seed {
-                    self.report_first_seed(cx, env);
-                }
-                self.decode_if_ready(cx, env);
-            }
-        }
-        Ok(checked)
-    }
-
-    fn turn_away(&mut self, cx: &mut Cx, peer: PeerId) {
-        if self.stopped.insert(peer.0) {
-            cx.send(peer, Message::Stop(self.id()));
-        }
-    }
-
-    fn copy_to_mates(&mut self, cx: &mut Cx, id: PieceId, env: &Env) {
-        self.used_at = cx.now;
-        if let Some(live) = self.live.as_ref().filter(|_| !self.feeds.has_seeds()) {
-            let mates = env.overlays.of(&live.epoch).contacts().of_lane(live.my_lane);
-            for mate in mates.filter(|&mate| env.peers.links.get(mate).is_some()) {
-                self.open_copy(cx, mate);
-            }
-        }
-        if !self.keeps_seed(id, env) {
-            self.feeds.add_seed(id);
-        }
-    }
-
-    pub fn on_holding(&mut self, cx: &mut Cx, peer: PeerId, chunks: &IndexSet, env: &Env) {
-        match &mut self.state {
-            State::Publishing(seeder) => {
-                seeder.recall_lost(cx.now, peer, chunks);
-                seeder.on_holding(peer, chunks, env)
-            }
-            State::Fetching(fetcher) => fetcher.on_holding(cx, peer, chunks, &self.held, env),
-            _ => self.review_ration(peer, chunks, env),
         }
     }
 }

@@ -1,7 +1,10 @@
 use super::order::FREE_PIECES;
+use super::picking::MAX_SLEEP;
 use super::quotas::QUOTA_PERIOD;
 use super::*;
 use crate::fixture::*;
+use crate::transfers::verified::Verified;
+use crate::tunable::millis;
 use crate::wire::PieceId::{Chunk, Proof};
 
 const A: PeerId = PeerId(2);

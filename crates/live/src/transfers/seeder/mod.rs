@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`budget`] | how many seeds may be at risk, in the uplink and at each entry |
 //! | [`choice`] | which lane and entry get the next burst |
+//! | [`picking`] | which piece of that burst goes next |
 //! | [`entries`] | what each entry was given |
 //! | [`monitors`] | who holds each chunk, by the word of a random sample |
 //! | [`trust`] | how far each entry is doubted, and which seeds are given up |
@@ -19,6 +20,7 @@ mod choice;
 mod entries;
 mod findings;
 mod monitors;
+mod picking;
 mod sums;
 mod trust;
 
@@ -34,7 +36,6 @@ use self::entries::Entries;
 pub(super) use self::findings::Findings;
 use self::monitors::Monitors;
 use super::env::Env;
-use super::feeds::Pick;
 use crate::cx::Cx;
 use crate::egress::WINDOW;
 use crate::label::Label;
@@ -42,8 +43,8 @@ use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::signal::{Service, Signal};
 use crate::tunable::{millis, tunable};
-use crate::wire::{Hop, PieceId};
-use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Purpose, Time};
+use crate::wire::PieceId;
+use crate::{BlockId, Epoch, Incident, IndexSet, PeerId, Time};
 
 tunable! {
     /// Where uplink is scarce, the first k chunks go out in about this many rounds of the lanes.
@@ -110,8 +111,6 @@ const MAX_BURST: u32 = 12;
 const SMALL_GROUP: u32 = 4;
 /// A lane with no entry has the time of a far handshake to find one. Then anybody gets its chunks.
 const ORPHAN_AFTER: Duration = Duration::from_millis(500);
-/// If no entry is ready, the seeder looks again after this long, which is under half of its queue.
-const RETRY: Duration = Duration::from_millis(5);
 
 pub(super) struct Seeder {
     tuning: Tuning,
@@ -348,111 +347,6 @@ impl Seeder {
         self.is_stopped = !may || self.monitors.most_hold(self.layout.k());
         self.limit_to(self.layout.n());
         !self.is_stopped
-    }
-
-    /// When there may next be a piece to send.
-    pub fn deadline(&self) -> Time {
-        if self.has_work() { self.blocked_until } else { Time::NEVER }
-    }
-
-    /// The next piece to send.
-    pub fn next(&mut self, now: Time, env: &Env) -> Option<Pick> {
-        if now < self.deadline() {
-            return None;
-        }
-        let links = &env.peers.links;
-        while let Some((peer, group)) = self.owed_proofs.pop_front() {
-            if links.is_live(peer) {
-                return Some(Pick {
-                    peer,
-                    id: PieceId::Proof(group),
-                    hop: Hop::Seed,
-                    purpose: Purpose::Resend,
-                });
-            }
-        }
-        if self.is_at_limit() {
-            return None;
-        }
-        self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
-        if now < self.blocked_until {
-            return None;
-        }
-        let contacts = env.overlays.of(&self.epoch).contacts();
-        let unfinished = self.burst.take().filter(|burst| {
-            burst.chunks_left > 0
-                && !self.lanes[burst.lane].is_empty()
-                && self.is_usable(burst.entry, env.peers)
-        });
-        let Some(mut burst) = unfinished.or_else(|| self.choose(now, contacts, env.peers)) else {
-            self.blocked_until = now + RETRY;
-            return None;
-        };
-        let pick = self.take(now, &mut burst, contacts, env.peers);
-        self.burst = Some(burst);
-        self.last_seed_at = now;
-        Some(pick)
-    }
-
-    /// The next piece of a burst.
-    fn take(&mut self, now: Time, burst: &mut Burst, contacts: &Contacts, peers: &Peers) -> Pick {
-        let peer = burst.entry;
-        let Self { lanes, entries, layout, .. } = self;
-        // A chunk that the entry has would count towards its k all the same, and leave it short for good.
-        let is_new = |index| !entries.has_had(peer, index);
-        // Beyond the allowance few pieces go, and one that needs its proof costs two.
-        let has_proof = |index: u16| entries.has_proof(peer, layout.group_of(index.into()));
-        let is_cheap = |id| matches!(id, PieceId::Chunk(it) if is_new(it) && has_proof(it));
-        if !(self.budget.is_spent() && lanes[burst.lane].bring_forward(is_cheap)) {
-            lanes[burst.lane].bring_forward(|id| !matches!(id, PieceId::Chunk(it) if !is_new(it)));
-        }
-        let lane = &self.lanes[burst.lane];
-        let purpose = if lane.lost.is_empty() { Purpose::Seed } else { Purpose::Resend };
-        let mut id = *lane.lost.front().or(lane.queue.front()).expect("a burst's lane has pieces");
-        let group = self.group_of(id);
-        if matches!(id, PieceId::Chunk(_))
-            && !self.will_have_proof(now, burst, group, contacts, peers)
-        {
-            id = PieceId::Proof(group as u16);
-        } else {
-            let lane = &mut self.lanes[burst.lane];
-            lane.lost.pop_front().or_else(|| lane.queue.pop_front());
-        }
-        self.budget.spend(now, id);
-        match id {
-            PieceId::Proof(group) => self.entries.give_proof(peer, group),
-            PieceId::Chunk(index) => {
-                self.entries.give_chunk(now, peer, index);
-                let lane = &mut self.lanes[burst.lane];
-                lane.sent += 1;
-                lane.spent += 1;
-                burst.chunks_left -= 1;
-                let ends_group = matches!(lane.queue.front(), Some(PieceId::Proof(_)));
-                if self.is_by_group && ends_group && purpose == Purpose::Seed {
-                    burst.chunks_left = 0;
-                }
-            }
-        }
-        Pick { peer, id, hop: Hop::Seed, purpose }
-    }
-
-    /// Whether an entry has a group's proof, or can count on a lane-mate for it.
-    fn will_have_proof(
-        &self,
-        now: Time,
-        burst: &Burst,
-        group: u32,
-        contacts: &Contacts,
-        peers: &Peers,
-    ) -> bool {
-        let doubt_ms = |peer| self.doubt_ms(now, peer, burst.lane, contacts);
-        let will_copy = |mate| {
-            self.entries.has_proof(mate, group)
-                && doubt_ms(mate) < doubt_ms(burst.entry) + self.tuning.proof_doubt_ms
-        };
-        self.entries.has_proof(burst.entry, group)
-            || self.monitors.holds_any(burst.entry, self.layout.chunks_of(group))
-            || contacts.live(burst.lane, &peers.links).any(will_copy)
     }
 
     fn group_of(&self, id: PieceId) -> u32 {

@@ -3,7 +3,10 @@ use std::collections::BTreeSet;
 mod liars;
 
 use super::*;
+use crate::Purpose;
 use crate::fixture::*;
+use crate::transfers::feeds::Pick;
+use crate::wire::Hop;
 use crate::wire::PieceId::{Chunk, Proof};
 
 /// A proposer among 16. Its block has groups of 16 chunks, unless a test says otherwise.

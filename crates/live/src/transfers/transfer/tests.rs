@@ -2,9 +2,10 @@ use super::stored::{HAND_OVER_AFTER, READ_AHEAD};
 use super::*;
 use crate::Purpose;
 use crate::fixture::*;
-use crate::transfers::scheduler::{Priority, Rank};
+use crate::transfers::scheduler::{Priority, Rank, Tier};
 use crate::transfers::tests::{OLD, Rig, loads, saves};
 use crate::wire::PieceId::{Chunk, Proof};
+use crate::wire::{Hop, PieceId};
 
 const SEED: Priority = Priority(Tier::Live, Rank::Entry);
 const COPY: Priority = Priority(Tier::Live, Rank::Mate);

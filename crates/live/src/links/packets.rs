@@ -1,0 +1,162 @@
+//! Passes packets to and from each link, and keeps its timer set.
+
+use std::cmp::Reverse;
+
+use tracing::debug;
+
+use super::{Links, MAX_BACKLOG, MAX_BACKLOG_BYTES, arm, report_lost};
+use crate::capacity::{Intake, Sample};
+use crate::cx::Cx;
+use crate::signal::Signal;
+use crate::wire::{Ack, Message, Packet, Piece, Stamp};
+use crate::{Dropped, Incident, PeerId, Time};
+
+impl Links {
+    pub fn probe(&mut self, now: Time, peer: PeerId) {
+        self.with_link(peer, |link| link.probe(now));
+    }
+
+    /// Takes in an acknowledgement, and says what it shows of the uplink.
+    pub fn on_ack(&mut self, cx: &mut Cx, peer: PeerId, ack: &Ack) -> Option<Sample> {
+        let mut lost = Vec::new();
+        let sample = self.with_link(peer, |link| {
+            let was_full = link.is_window_full();
+            let sample = link.acknowledged(cx.now, ack, &mut lost);
+            if was_full && !link.is_window_full() {
+                cx.raise(Signal::WindowOpen(peer));
+            }
+            sample
+        });
+        cx.counters.incidents.add(Incident::PacketLost, lost.len());
+        report_lost(cx, peer, lost);
+        sample.flatten()
+    }
+
+    /// Takes in a stamped packet. Returns what it shows of the downlink, and the messages whose
+    /// turn has come. `None` means that it is declined: it is not acknowledged, and will come again.
+    pub fn on_stamped(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        stamp: Stamp,
+        wire_bytes: usize,
+        messages: Vec<(u16, Message)>,
+    ) -> Option<(Sample, Vec<Message>)> {
+        let session = self.sessions.get_mut(&peer)?;
+        if stamp.urgent || !messages.is_empty() {
+            let price: usize = messages.iter().map(|(_, message)| message.price()).sum();
+            let price = (price, session.link.price_of(&messages));
+            let is_background = messages.iter().any(|(_, it)| matches!(it, Message::Control(_)));
+            let backlog =
+                if is_background { session.link.backlog() } else { session.link.live_backlog() };
+            // A peer that declines our messages may be waiting for us to take its own.
+            let is_backed_up = !messages.is_empty()
+                && (backlog >= MAX_BACKLOG * (1 + self.extra_scale)
+                    || session.link.backlog_bytes() >= MAX_BACKLOG_BYTES)
+                && session.link.unanswered_probes() == 0;
+            if is_backed_up
+                || !self.requests.take_with_repeats(cx.now, peer, &mut session.requests, price)
+            {
+                cx.count_drop(Dropped::FloodMessage);
+                return None;
+            }
+        }
+        // The packet may pay for its acknowledgement.
+        session.held_until = Time::ZERO;
+        let taken = session.link.receive(cx.now, stamp, wire_bytes, messages);
+        if taken.is_none() {
+            cx.count_drop(Dropped::EarlyMessage);
+        }
+        arm(&mut self.timers, peer, session);
+        taken
+    }
+
+    /// Tells the peer of its grant at once, if the one that it has is out of date.
+    pub fn review_grant(&mut self, now: Time, peer: PeerId, grant: f64) {
+        self.with_link(peer, |link| link.review_grant(now, grant));
+    }
+
+    /// Puts a piece in a packet for a connected peer. `intake` is for an acknowledgement beside it.
+    pub fn carry(
+        &mut self,
+        cx: &Cx,
+        peer: PeerId,
+        piece: Piece,
+        intake: impl FnOnce() -> Intake,
+    ) -> Packet {
+        let packet = self.with_link(peer, |link| {
+            let packet = link.carry(cx.now, piece, intake);
+            link.set_link_bytes(cx.counters.sent_bytes.total());
+            packet
+        });
+        packet.expect("a piece is chosen only for a connected peer")
+    }
+
+    /// A packet of padding, if the peer is connected and answers.
+    pub fn pad(&mut self, cx: &Cx, peer: PeerId, urgent: bool) -> Option<Packet> {
+        self.with_link(peer, |link| {
+            let packet = link.pad(cx.now, urgent)?;
+            link.set_link_bytes(cx.counters.sent_bytes.total());
+            Some(packet)
+        })?
+    }
+
+    /// The next acknowledgement, probe or packet of messages that is due on any link.
+    ///
+    /// `allowed_at` is given a peer and whether this node has a use for it, and says when the
+    /// upload budget next allows it a packet. The bytes that a block has `paid` for need not wait for
+    /// that. Otherwise attackers could hold up a block's requests, and the cuts of their own grants.
+    pub fn poll_control(
+        &mut self,
+        cx: &mut Cx,
+        intake: impl Fn(PeerId) -> Intake,
+        allowed_at: impl Fn(PeerId, bool) -> Time,
+        paid: impl Fn(PeerId) -> usize,
+    ) -> Option<(PeerId, Packet)> {
+        let now = cx.now;
+        while self.deadline() <= now || self.is_next_timer_stale() {
+            let Reverse((due, peer)) = self.timers.pop()?;
+            let is_needed = self.is_needed(now, peer);
+            let Some(session) = self.sessions.get_mut(&peer).filter(|s| s.armed == due) else {
+                continue;
+            };
+            session.armed = Time::NEVER;
+            session.held_until = allowed_at(peer, is_needed);
+            if session.held_until > now && paid(peer) >= session.link.control_bytes() {
+                session.held_until = Time::ZERO;
+            }
+            let mut packet = None;
+            if session.due() <= now {
+                let was_silent = session.link.silent_since().is_some();
+                let mut lost = Vec::new();
+                packet = session.link.poll(now, intake(peer), &mut lost);
+                if packet.as_ref().is_some_and(|packet| packet.stamp.is_some()) {
+                    session.link.set_link_bytes(cx.counters.sent_bytes.total());
+                }
+                report_lost(cx, peer, lost);
+                if !was_silent && session.link.silent_since().is_some() {
+                    debug!(?peer, "a link fell silent");
+                    cx.count(Incident::PeerSilent);
+                    self.should_probe_all = true;
+                }
+            } else if session.link.due() <= now {
+                cx.count(Incident::ControlHeld);
+                packet = session.link.bare_ack(now, intake(peer), paid(peer));
+            }
+            arm(&mut self.timers, peer, session);
+            if let Some(packet) = packet {
+                return Some((peer, packet));
+            }
+        }
+        None
+    }
+
+    /// Whether the next timer has been overtaken by an answer, and would wake the node for nothing.
+    fn is_next_timer_stale(&self) -> bool {
+        self.timers.peek().is_some_and(|&Reverse((due, peer))| {
+            self.sessions
+                .get(&peer)
+                .is_none_or(|session| session.armed != due || session.due() > due)
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! Picks the next piece of the next feed, and puts to sleep the feeds whose links are not ready.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::quotas::Quota;
+use super::{Feed, Feeds, Pick};
+use crate::links::Links;
+use crate::transfers::scheduler::Rank;
+use crate::transfers::verified::Verified;
+use crate::tunable::millis;
+use crate::wire::{Hop, PieceId};
+use crate::{IndexSet, PeerId, Purpose, Time};
+
+/// A feed sleeps no longer than this, since a silent peer may answer, and a grant may grow.
+pub(super) const MAX_SLEEP: Duration = Duration::from_millis(50);
+/// A feed that waits for another block looks again no sooner than this, however it is tuned.
+const MIN_SLEEP: Duration = Duration::from_millis(1);
+
+impl Feeds {
+    /// When a feed may next have something to send, and when one of the spare rank may.
+    pub fn deadlines(&self) -> [Time; 2] {
+        let woken_at = self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until);
+        let has = |rank| !self.ready[rank as usize].is_empty();
+        [
+            if [Rank::Mate, Rank::Subscriber, Rank::Asker].into_iter().any(has) {
+                Time::ZERO
+            } else {
+                woken_at
+            },
+            if has(Rank::Spare) { Time::ZERO } else { Time::NEVER },
+        ]
+    }
+
+    /// Whether a peer's feed has pieces to send, other than spare ones.
+    pub fn has_pieces_for(&self, peer: PeerId) -> bool {
+        let feed = self.feeds.get(&peer).filter(|feed| feed.is_scheduled && !feed.is_stopped);
+        feed.is_some_and(|feed| self.standing(feed).0 != Rank::Spare)
+    }
+
+    /// Wakes the feeds whose sleep is over, and gives the ranks that may have something to send.
+    pub fn ready_ranks(&mut self, now: Time) -> impl Iterator<Item = Rank> + use<> {
+        while let Some(&Reverse((until, peer))) = self.asleep.peek()
+            && until <= now
+        {
+            self.asleep.pop();
+            self.enqueue(peer);
+        }
+        let ready = |rank| (!self.ready[rank as usize].is_empty()).then_some(rank);
+        [Rank::Mate, Rank::Subscriber, Rank::Asker, Rank::Spare].map(ready).into_iter().flatten()
+    }
+
+    /// The next piece for a feed of this rank, but for those that `must_wait` for another block.
+    pub fn next(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        held: &Verified,
+        links: &Links,
+        must_wait: impl Fn(PeerId) -> bool,
+    ) -> Option<Pick> {
+        if !self.is_live {
+            self.favour_unsent(now, held, links);
+        }
+        loop {
+            let (level, peer) = *self.ready[rank as usize].front()?;
+            let link = links.get(peer).expect("a feed has a link");
+            let pick = match link.ready_at() {
+                Some(at) if at <= now && !must_wait(peer) => self.take(peer, held),
+                not_yet => {
+                    let batching = millis(self.tuning.batching_ms).max(MIN_SLEEP);
+                    let until =
+                        not_yet.unwrap_or(Time::NEVER).clamp(now, now + MAX_SLEEP) + batching;
+                    self.asleep.push(Reverse((until, peer)));
+                    None
+                }
+            };
+            if let Some(pick) = pick {
+                self.feeds.get_mut(&pick.peer).expect("a served feed exists").drawn += 1;
+            }
+            self.sent_in_burst += 1;
+            let standing = pick.map(|_| self.standing(&self.feeds[&peer]));
+            if standing != Some((rank, level)) || self.sent_in_burst >= self.burst {
+                self.sent_in_burst = 0;
+                self.ready[rank as usize].pop_front();
+                if pick.is_some() {
+                    self.enqueue(peer);
+                }
+            }
+            if pick.is_some() {
+                return pick;
+            }
+        }
+    }
+
+    /// A feed's next piece: what was lost, then what was asked for, then its log. If there is none
+    /// the feed goes idle.
+    fn take(&mut self, peer: PeerId, held: &Verified) -> Option<Pick> {
+        let feed = self.feeds.get_mut(&peer).expect("a ready feed exists");
+        let pick = |id, hop, purpose| Some(Pick { peer, id, hop, purpose });
+        while let Some((id, hop)) = feed.lost.pop_front() {
+            // The peer decides when to report a loss, and the piece may have left memory since.
+            if held.get(id).is_some() {
+                return pick(id, hop, Purpose::Resend);
+            }
+        }
+        if let Some(id) = feed.take_wanted(held, &self.preferred, self.quotas.of(peer)) {
+            if let PieceId::Chunk(index) = id {
+                self.sent.insert(index.into());
+            }
+            return pick(id, Hop::Relay, Purpose::Repair);
+        }
+        let is_at_limit = match (feed.is_rationed, feed.wants_more) {
+            (true, _) => feed.relayed >= self.relay_limit,
+            (false, true) => false,
+            (false, false) => {
+                feed.relayed
+                    >= self.relay_limit.min(feed.own_limit).saturating_add_signed(feed.extra)
+            }
+        };
+        let may_go_on = |(hop, _): &&mut (Hop, usize)| *hop == Hop::Copy || !is_at_limit;
+        if let Some((hop, position)) = feed.cursor.as_mut().filter(may_go_on) {
+            let (log, purpose) = match hop {
+                Hop::Copy => (&mut self.seeds, Purpose::Copy),
+                _ => (&mut self.lane, Purpose::Relay),
+            };
+            if let Some(&id) = log.order.get(*position) {
+                *position += 1;
+                feed.relayed += u32::from(matches!(id, PieceId::Chunk(_)));
+                return pick(id, *hop, purpose);
+            }
+            push_once(&mut log.idle, peer);
+        }
+        if !feed.wanted_proofs.is_empty() || !feed.wanted_chunks.is_empty() {
+            push_once(&mut self.starved, peer);
+        }
+        feed.is_scheduled = false;
+        None
+    }
+}
+
+impl Feed {
+    /// The next piece that was asked for and is held. Proofs go first.
+    fn take_wanted(
+        &mut self,
+        held: &Verified,
+        preferred: &IndexSet,
+        quota: Option<&mut Quota>,
+    ) -> Option<PieceId> {
+        let quota = quota.filter(|_| !self.is_rationed)?;
+        if quota.proofs == 0 {
+            self.wanted_proofs = IndexSet::EMPTY;
+        }
+        if quota.chunks == 0 {
+            self.wanted_chunks = IndexSet::EMPTY;
+        }
+        if let Some(group) = self.wanted_proofs.first_common(held.proofs()) {
+            self.wanted_proofs.remove(group);
+            quota.proofs -= 1;
+            Some(PieceId::Proof(group as u16))
+        } else {
+            let any = self.wanted_chunks.first_common(held.chunks())?;
+            let index = preferred
+                .intersection(&self.wanted_chunks)
+                .first_common(held.chunks())
+                .unwrap_or(any);
+            self.wanted_chunks.remove(index);
+            quota.chunks -= 1;
+            Some(PieceId::Chunk(index as u16))
+        }
+    }
+}
+
+fn push_once(peers: &mut Vec<PeerId>, peer: PeerId) {
+    if !peers.contains(&peer) {
+        peers.push(peer);
+    }
+}
