@@ -6,7 +6,7 @@
 
 **The cause.** The store judged a segment by its name, and read it through its old descriptor. It looked only when a slot began.
 
-**The fix.** A file is known by its inode and its length (`store/src/place.rs`, `custody/files.rs`). The store compares those before each save, supply and listing, and four times a second.
+**The fix.** A file is known by its inode and its length (`store/src/store/place.rs`, `custody/files.rs`). The store compares those before each save, supply and listing, and four times a second.
 What has changed is no longer claimed, and whatever is at the path is read as at a start. Nothing is written until that directory has been locked and found to be this node's. It then gets the guard and the headers set aside from memory.
 
 **Tests.** `crates/lab/tests/storage/place.rs`, with four ways to restore; `a_backup_that_is_restored_under_a_running_node_…` on real processes.

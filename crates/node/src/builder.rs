@@ -1,34 +1,25 @@
-//! Putting a node together.
+//! The settings of a node that has yet to start.
 
-use std::collections::BTreeSet;
-use std::io;
+mod checks;
+mod start;
+
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swell_protocol::custody::{self, DiskNews};
-use swell_protocol::{
-    BYTES_PER_MBIT, Calendar, ChainId, Config, Engine, Epoch, Input, LinkRates, PublicKey,
-    SecretKey, Slot, Swarm, Tuning,
-};
-use swell_store::{Disk, OpenError, Options, Store};
-use tokio::sync::watch;
+use swell_protocol::{BYTES_PER_MBIT, ChainId, Config, Engine, PublicKey, SecretKey, Slot, Swarm};
+use swell_store::{Disk, Options};
 
-use crate::clock::Timetable;
-use crate::config::{self, ConfigFile, FileError, RosterFile};
-use crate::driver::sets::{Sets, Source, Terms};
-use crate::driver::{
-    AddressBook, Clients, DiskThreads, Driver, Items, Preparation, Workers, inbox,
-};
-use crate::followers::Following;
-use crate::handle::{BlockingJobs, Shared, StoreRef};
-use crate::items::{self, Stock};
-use crate::prints::Settings;
-use crate::transport::{Helpers, Transport};
-use crate::{BadFollowing, Clock, MAX_SLOT, Node, Socket, UdpSocket, Upstream, ValidatorSet};
+use crate::clock::Clock;
+use crate::config::{self, ConfigFile, RosterFile};
+use crate::driver::sets::{Source, Terms};
+use crate::followers::{Following, Upstream};
+use crate::items;
+use crate::socket::Socket;
+use crate::start_error::StartError;
+use crate::validators::ValidatorSet;
 
 /// A chunk makes three hops, so a tick adds some three times this to a block's time.
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
@@ -36,92 +27,8 @@ const DEFAULT_TICK: Duration = Duration::from_millis(2);
 /// Coding gains little from more.
 const DEFAULT_CODING_THREADS: usize = 4;
 
-/// Slots are counted in milliseconds, and no chain waits over a day for a block.
-const SLOT_DURATIONS: RangeInclusive<Duration> =
-    Duration::from_millis(1)..=Duration::from_hours(24);
-
-/// Far more rounds than any height takes. Slot numbers then last for 2^39 heights.
-const ROUNDS: RangeInclusive<u64> = 1..=1 << 24;
-
-/// With a longer tick, no block could be on time.
-const TICKS: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_secs(1);
-
-/// More coding threads than any host has cores for are a mistake.
-const CODING_THREADS: RangeInclusive<usize> = 0..=1024;
-
-/// Far beyond any useful rehearsal, and far within what the clock's arithmetic can take.
-const STRETCHES: RangeInclusive<f64> = 0.001..=1000.0;
-
-/// Why a node did not start. Nothing was harmed.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// A file is missing or wrong.
-    #[error(transparent)]
-    File(#[from] FileError),
-    /// A setting has a value with which no node could run.
-    #[error("the {setting} is out of range; give a value in {range}")]
-    OutOfRange {
-        /// Which setting.
-        setting: &'static str,
-        /// The values that it may have.
-        range: String,
-    },
-    /// Rounds were asked for where slots follow the clock.
-    #[error("a clock cannot begin rounds; remove the genesis time, or rounds_per_height")]
-    RoundsByClock,
-    /// A socket could not be bound.
-    #[error(
-        "cannot listen on {address} ({cause}); {}, or change `{setting}` in the config",
-        bind_advice(cause)
-    )]
-    Bind {
-        /// The address.
-        address: SocketAddr,
-        /// The config's name for it.
-        setting: &'static str,
-        /// What the system said.
-        cause: io::Error,
-    },
-    /// The API would be open to the network.
-    #[error(
-        "the API at {0} would send its token in the clear; set `api` to a loopback address, and `api_tls` for other hosts"
-    )]
-    ApiNotLoopback(SocketAddr),
-    /// HTTPS has no certificate, or no key.
-    #[error("`api_tls` has no certificate; set both `tls_cert_file` and `tls_key_file`")]
-    NoCertificate,
-    /// The read-only token is the full one.
-    #[error("the read-only token is the same as the full one; write another to `read_token_file`")]
-    SameTokens,
-    /// The data directory cannot be used.
-    #[error("{}: {cause}", path.display())]
-    Store {
-        /// The directory.
-        path: PathBuf,
-        /// What is wrong with it.
-        cause: OpenError,
-    },
-    /// The validator sets are wrong, out of order, or too many.
-    #[error(transparent)]
-    Epochs(#[from] crate::Error),
-    /// The upstreams or the followers are wrong.
-    #[error(transparent)]
-    Following(#[from] BadFollowing),
-    /// The system had no threads or descriptors to give.
-    #[error("the system refused a thread or a descriptor ({0}); raise this process's limits")]
-    System(#[from] io::Error),
-}
-
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-fn bind_advice(cause: &io::Error) -> &'static str {
-    match cause.kind() {
-        io::ErrorKind::AddrInUse => "stop what is using it",
-        io::ErrorKind::PermissionDenied => "allow this user ports below 1024",
-        _ => "give this host that address (behind a router, listen on 0.0.0.0)",
-    }
 }
 
 type Wrapper = Box<dyn FnOnce(Swarm) -> Box<dyn Engine> + Send>;
@@ -216,7 +123,7 @@ impl Builder {
     }
 
     /// Adds the validator set that follows. A node needs all those of the retained slots, and itself
-    /// remembers every set that it has taken, here or through [`Node::set_validators`].
+    /// remembers every set that it has taken, here or through [`Node::set_validators`](crate::Node::set_validators).
     pub fn then(mut self, validators: ValidatorSet) -> Self {
         self.sets.push(validators);
         self
@@ -229,7 +136,7 @@ impl Builder {
     }
 
     /// The slot that is under way, on a chain that advances slots itself. Without it, the node takes
-    /// the slot of the newest block on its disk, until it is [told](Node::advance_slot).
+    /// the slot of the newest block on its disk, until it is [told](crate::Node::advance_slot).
     pub fn slot(mut self, slot: Slot) -> Self {
         self.slot = Some(slot);
         self
@@ -275,7 +182,7 @@ impl Builder {
         self
     }
 
-    /// The most memory for items that are [known](Node::known) or were sent [ahead](Node::ahead).
+    /// The most memory for items that are [known](crate::Node::known) or were sent [ahead](crate::Node::ahead).
     /// The default is 128 MB. A node with none gets every block all the same, but no sooner.
     pub fn cache_bytes(mut self, bytes: u64) -> Self {
         self.items.cache_bytes = bytes;
@@ -352,47 +259,6 @@ impl Builder {
         self
     }
 
-    /// Makes the checks with which [`start`](Self::start) begins. It touches neither disk nor network.
-    pub fn check(&self) -> Result<(), StartError> {
-        let config = &self.config;
-        check_range("slot duration", config.slot_duration, SLOT_DURATIONS)?;
-        check_range("slot", self.given_slot(), 0..=MAX_SLOT)?;
-        check_range("tick", self.tick, TICKS)?;
-        check_range("number of coding threads", self.coding_threads, CODING_THREADS)?;
-        check_range("clock's stretch", self.clock.stretch(), STRETCHES)?;
-        check_ceiling("max_up_mbps", config.max_up)?;
-        check_ceiling("max_down_mbps", config.max_down)?;
-        let retained = config.retained_slots.unwrap_or(config.calendar().retained());
-        check_range("number of retained slots", retained, Config::RETENTIONS)?;
-        check_range("number of rounds in a height", config.rounds_per_height.get(), ROUNDS)?;
-        if config.rounds_per_height.get() > 1 && self.genesis_unix_ms.is_some() {
-            return Err(StartError::RoundsByClock);
-        }
-        self.following.check(config.key.public())?;
-        self.check_sets().map_err(|error| match error {
-            crate::Error::BadFollowing(error) => error.into(),
-            error => error.into(),
-        })
-    }
-
-    /// They go in order, but one may be given again.
-    fn check_sets(&self) -> Result<(), crate::Error> {
-        let mut newest = None;
-        for (place, set) in self.sets.iter().enumerate() {
-            self.terms().check(set)?;
-            if let Some(newest) = newest.filter(|&newest| set.first_slot <= newest)
-                && !self.sets[..place].iter().any(|known| known.matches(set))
-            {
-                return Err(crate::Error::EpochOrder(newest));
-            }
-            self.sets[..place].iter().try_for_each(|it| it.check_successor(set.first_slot))?;
-            newest = newest.max(Some(set.first_slot));
-        }
-        // An earlier set cannot be withdrawn, so a mistake in it must not keep a node from starting.
-        let newest = self.sets.iter().max_by_key(|set| set.first_slot);
-        Ok(newest.map_or(Ok(()), ValidatorSet::check_entries)?)
-    }
-
     fn terms(&self) -> Terms {
         let follower = self.following.upstreams.first().map(|_| self.config.key.public());
         Terms { calendar: self.config.calendar(), follower }
@@ -401,203 +267,4 @@ impl Builder {
     fn given_slot(&self) -> Slot {
         self.slot.unwrap_or(self.sets[0].first_slot)
     }
-
-    /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
-    pub fn start(self) -> Result<Node, StartError> {
-        self.check()?;
-        let (given_slot, terms) = (self.given_slot(), self.terms());
-        let Self { mut config, clock, .. } = self;
-        let calendar = config.calendar();
-        config.slots_follow_clock = self.genesis_unix_ms.is_some();
-        let store = open_store(self.disk, &self.data_dir, &config, self.store)
-            .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
-        config.remembered = store.remembered();
-        config.has_run = store.was_used();
-        config.upstreams = self.following.upstreams.iter().map(|it| it.key).collect();
-        config.last_signed = store.guard().last_slot();
-        let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
-        let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
-        let settings = Settings::of(&config, self.genesis_unix_ms);
-        let clients = Clients::new(calendar);
-
-        let timetable = self
-            .genesis_unix_ms
-            .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
-        let now = clock.now();
-        store.tick(now.time);
-        let restored = store.take_news();
-        let held = signed_slots(&restored);
-        let known = timetable.as_ref().map(Timetable::slot).or(self.slot);
-        let slot = known.unwrap_or_else(|| guess_slot(calendar, given_slot, store.told(), &held));
-        config.earliest_slot = timetable.is_none().then_some(given_slot);
-        if let Some(slot) = self.slot.filter(|_| timetable.is_none()) {
-            store.note_told(slot);
-        }
-
-        let (mailer, inbox) = inbox::channel()?;
-        let mut sets = Sets::new(terms, &self.sets, self.source);
-        let needed = held.into_iter();
-        let in_use = sets.open(&store, self.sets, slot, needed);
-        self.following.check_addresses(&in_use);
-        let mut transport =
-            Transport::new(&config.chain, &config.key, self.following.kind(), socket);
-        let helpers = Helpers::for_cores(cores());
-        transport.helpers = helpers.clone();
-        transport.seats = self.following.seats();
-        let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
-        addresses.upstreams = self.following.upstreams;
-        addresses.brief(&mut transport);
-        let epochs = addresses.epochs();
-
-        let disk = DiskThreads::new(Arc::new(store), mailer.clone())?;
-        let workers = Workers::new(mailer.clone(), self.coding_threads.max(1))?;
-        let stock = Stock::new(self.items, max_block_bytes, config::random_bytes());
-        let preparation = Preparation::new(&config);
-        let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
-
-        if config.upstreams.is_empty() {
-            check_place(&config, epochs);
-        }
-        let swarm = Swarm::new(config, Tuning::default(), epochs[0].clone(), slot, now.time);
-        let mut engine = (self.wrapper)(swarm);
-        let later = epochs[1..].iter().cloned().map(Input::Epoch);
-        for input in later.chain(restored) {
-            engine.handle(now.time, input);
-        }
-        let driver = Driver {
-            engine,
-            transport,
-            helpers,
-            is_heavy: false,
-            outgoing: Vec::new(),
-            addresses,
-            sets,
-            disk,
-            workers,
-            items,
-            clients,
-            tick: clock.real(self.tick),
-            clock,
-            first_slot: timetable.is_some().then_some(slot),
-            timetable,
-            chain_slot: given_slot,
-            failed_drain_marks: 0,
-            now,
-            next_chores: now.real,
-            preparation,
-            refusal: None,
-        };
-        driver.fault_of_sets().inspect(|fault| tracing::warn!("{fault}"));
-        let (alive, running) = watch::channel(());
-        let (refused, refusal) = std::sync::mpsc::channel();
-        let node = Node(Arc::new(Shared {
-            store: StoreRef(Arc::downgrade(driver.disk.store()), mailer.clone()),
-            mailer,
-            coding: driver.workers.coding_pool(),
-            stock: driver.items.stock.clone(),
-            publishes: Arc::default(),
-            is_stopping: false.into(),
-            jobs: BlockingJobs::default(),
-            shed: driver.clients.shed.clone(),
-            events: driver.clients.events.reader(),
-            running,
-            refusal: refusal.into(),
-            local_addr,
-            max_block_bytes,
-            settings,
-        }));
-        std::thread::Builder::new().name("swell-network".into()).spawn(move || {
-            if let Err(cause) = driver.run(inbox) {
-                let error = StartError::Store { path: self.data_dir, cause };
-                tracing::error!("{error}");
-                refused.send(error).ok();
-            }
-            drop(alive);
-        })?;
-        Ok(node)
-    }
-}
-
-/// The slots of the accepted headers among the store's first news.
-fn signed_slots(news: &[Input]) -> BTreeSet<Slot> {
-    let claims = news.iter().flat_map(|input| match input {
-        Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))) => &entry.claims[..],
-        _ => &[],
-    });
-    claims.filter_map(|(claim, _)| claim.header()).map(|header| header.slot).collect()
-}
-
-/// The slot in which to start until the chain tells one: that of the newest block on the disk.
-fn guess_slot(
-    calendar: Calendar,
-    earliest: Slot,
-    told: Option<Slot>,
-    held: &BTreeSet<Slot>,
-) -> Slot {
-    // Blocks beyond the last slot that was told are of false slots, or later than that record.
-    let last = told.map_or(Slot::MAX, |told| *calendar.live(told).end());
-    let newest = held.range(..=last).next_back().copied().unwrap_or(0);
-    // The newest block may have come before its slot, by the leeway at most.
-    let likely = earliest.max(*calendar.live(newest).start());
-    likely.max(newest.min(calendar.last_to_keep(likely)))
-}
-
-fn check_range<T: PartialOrd + std::fmt::Debug>(
-    setting: &'static str,
-    value: T,
-    range: RangeInclusive<T>,
-) -> Result<(), StartError> {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    Err(StartError::OutOfRange { setting, range: format!("{range:?}") })
-}
-
-fn check_ceiling(setting: &'static str, rate: Option<f64>) -> Result<(), StartError> {
-    let range = LinkRates::CEILINGS;
-    let mbps = range.start() / BYTES_PER_MBIT..=range.end() / BYTES_PER_MBIT;
-    rate.map_or(Ok(()), |rate| check_range(setting, rate / BYTES_PER_MBIT, mbps))
-}
-
-fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {
-    let refused = |cause| StartError::Bind { address, setting: "listen", cause };
-    Ok(Box::new(UdpSocket::bind(address).map_err(refused)?))
-}
-
-fn list_epochs(
-    mut sets: Vec<ValidatorSet>,
-    slot: Slot,
-    calendar: Calendar,
-    mailer: inbox::Mailer,
-) -> AddressBook {
-    let mut addresses = AddressBook::new(sets.remove(0), mailer);
-    sets.into_iter().for_each(|set| _ = addresses.insert(Arc::new(set)));
-    addresses.expire(calendar.before(slot, calendar.retained()));
-    addresses
-}
-
-/// Warns if the node has no place among the validators.
-fn check_place(config: &Config, epochs: &[Arc<Epoch>]) {
-    let key = config.key.public();
-    if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
-        tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
-    }
-}
-
-fn open_store(
-    disk: Option<Arc<dyn Disk>>,
-    path: &std::path::Path,
-    config: &Config,
-    mut options: Options,
-) -> Result<Store, OpenError> {
-    // The next slot that is asked for may be as late as a signed one was early.
-    let calendar = config.calendar();
-    options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
-    options.rounds = config.rounds_per_height.get();
-    options.retained_slots = calendar.span(calendar.retained());
-    let disk = match disk {
-        Some(disk) => disk,
-        None => Arc::new(swell_store::Directory::new(path)?),
-    };
-    Store::open(disk, &config.chain, &config.key, options)
 }

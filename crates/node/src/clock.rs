@@ -9,6 +9,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use swell_protocol::{Slot, Time};
 
+/// A longer timeout is cut to these ten years, so that no deadline overflows.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
 /// Where a node gets the time. Clones share their skew.
 #[derive(Clone, Debug)]
 pub struct Clock {

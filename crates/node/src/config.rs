@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use swell_codec::MAX_BLOCK_BYTES;
 use swell_protocol::{Config, Epoch, PublicKey, SecretKey, Slot};
 
-use crate::{EpochFile, Upstream, ValidatorSet, files, permissions};
+use crate::followers::Upstream;
+pub use crate::random::random_bytes;
+use crate::validators::{EpochFile, ValidatorSet};
+use crate::{files, permissions};
 
 /// A shorter token could be guessed.
 const MIN_TOKEN_CHARS: usize = 16;
@@ -167,16 +170,6 @@ impl ConfigFile {
         self.read_token_file.as_deref().map(read_token).transpose()
     }
 
-    /// Reads the certificate and its key, if the API is served over TLS.
-    #[cfg(feature = "http")]
-    pub fn tls(&self) -> Result<Option<(SocketAddr, crate::http::Tls)>, crate::StartError> {
-        match (self.api_tls, &self.tls_cert_file, &self.tls_key_file) {
-            (None, ..) => Ok(None),
-            (Some(at), Some(cert), Some(key)) => Ok(Some((at, crate::http::Tls::load(cert, key)?))),
-            _ => Err(crate::StartError::NoCertificate),
-        }
-    }
-
     /// Writes the config.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         write_toml(path, self)
@@ -226,7 +219,7 @@ impl RosterFile {
 
     /// A few digits by which operators can tell whether they hold the same roster.
     pub fn fingerprint(&self) -> String {
-        crate::prints::fingerprint(self)
+        fingerprint(self)
     }
 
     /// The epoch to which `slot` belongs, for checking what was signed in it.
@@ -282,13 +275,10 @@ pub fn resolve(folder: &Path, path: &Path) -> Result<PathBuf, FileError> {
     }
 }
 
-/// Thirty-two bytes from the operating system, for a key, a token or a seed.
-///
-/// # Panics
-/// If the system has no randomness to give, without which nothing here is safe.
-pub fn random_bytes() -> [u8; 32] {
-    let random = ring::rand::generate(&ring::rand::SystemRandom::new());
-    random.expect("the system gives randomness").expose()
+/// Few enough digits to read aloud. They show mistakes, and are no proof against an enemy.
+pub(crate) fn fingerprint(value: &impl Serialize) -> String {
+    let canonical = serde_json::to_vec(value).expect("a roster is plain data");
+    blake3::hash(&canonical).to_hex()[..12].into()
 }
 
 /// Makes or replaces a file, durably. A failure or a power cut leaves it as it was, or whole.

@@ -17,12 +17,14 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::builder::Builder;
 use crate::config::{self, ConfigFile, FileError, RosterFile};
 use crate::driver::sets::Source;
-use crate::handle::MAX_BLOCKING_JOBS;
+use crate::error::Error;
+use crate::handle::{MAX_BLOCKING_JOBS, Node};
 use crate::http::Server;
+use crate::start_error::StartError;
 use crate::status::{Mismatch, RosterPrints};
-use crate::{Builder, Error, Node, StartError};
 
 /// How long a stop waits for this node's own block, and how often it looks. A block that is not
 /// dispersed within a slot has failed anyway, and `docker stop` kills after 10 s.

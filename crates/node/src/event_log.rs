@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use tokio::sync::watch;
 
-use crate::Event;
+use crate::event::Event;
 
 /// A reader may fall some 150 blocks behind before it misses anything. It grows with the number of proposers.
 const CAPACITY: usize = 1024;
@@ -58,7 +58,7 @@ pub(crate) struct EventLog(watch::Sender<Ring>);
 
 impl EventLog {
     pub fn new() -> Self {
-        let random = *crate::config::random_bytes().first_chunk().expect("there are 32 bytes");
+        let random = *crate::random::random_bytes().first_chunk().expect("there are 32 bytes");
         let end = EventId { run: u64::from_le_bytes(random).max(1), count: 0 };
         Self(watch::Sender::new(Ring { end, events: VecDeque::new() }))
     }

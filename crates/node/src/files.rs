@@ -63,7 +63,7 @@ fn write_beside(
     let mut draft = PathBuf::from(path);
     draft
         .as_mut_os_string()
-        .push(format!(".{}.new", hex::encode(&crate::config::random_bytes()[..4])));
+        .push(format!(".{}.new", hex::encode(&crate::random::random_bytes()[..4])));
     let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
     let named =
         file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| name(&file, &draft));

@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 use swell_protocol::live::Live;
 use swell_protocol::{BadAddress, BadKey, FollowerId, PeerId, PublicKey, check_address};
 
-use crate::ValidatorSet;
-use crate::transport::Kind;
+use crate::validators::ValidatorSet;
 
 /// Every follower is looked at for each packet that any of them is sent. Serve more in tiers.
 const MAX_FOLLOWERS: usize = 256;
@@ -116,10 +115,6 @@ impl Following {
         for lost in self.upstreams.iter().filter(|it| it.address.is_none() && !is_listed(it.key)) {
             tracing::warn!("{}", BadFollowing::NoAddress(lost.key));
         }
-    }
-
-    pub fn kind(&self) -> Kind {
-        if self.upstreams.is_empty() { Kind::Validator } else { Kind::Follower }
     }
 
     pub fn seats(&self) -> Seats {

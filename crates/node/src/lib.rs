@@ -52,6 +52,7 @@ pub mod config;
 #[cfg(feature = "http")]
 pub mod daemon;
 mod driver;
+mod error;
 mod event;
 mod event_log;
 mod files;
@@ -61,13 +62,17 @@ mod handle;
 pub mod http;
 #[doc(hidden)]
 pub mod items;
+mod kept_sets;
 mod log;
 #[cfg(feature = "metrics")]
 mod metrics;
 mod permissions;
 mod prints;
+mod publication;
+mod random;
 mod shed;
 mod socket;
+mod start_error;
 pub mod status;
 mod transport;
 #[doc(hidden)]
@@ -75,19 +80,22 @@ pub mod turn;
 mod unattended;
 mod validators;
 
-pub use builder::{Builder, StartError};
+pub use builder::Builder;
 pub use bytes::{Bytes, BytesMut};
 pub use clock::{Clock, unix_ms};
 pub use config::{ConfigFile, RosterFile};
+pub use error::Error;
 pub use event::Event;
 pub use event_log::{EventId, Events};
 pub use followers::{BadFollowing, Upstream};
 pub use handle::{
-    Abandonment, DrainStatus, Error, Node, Outcome, Publication, SlotBlock, SlotBlocks, StreamEnd,
-    StreamPart, StreamReader, StreamWriter, Verified,
+    Abandonment, DrainStatus, Node, Outcome, SlotBlock, SlotBlocks, StreamEnd, StreamPart,
+    StreamReader, StreamWriter, Verified,
 };
 pub use items::{BadItems, MAX_ITEM_BYTES};
+pub use publication::Publication;
 pub use socket::{Burst, Route, Socket, UdpSocket};
+pub use start_error::StartError;
 pub use status::Status;
 pub use swell_codec::{
     BadEvidence, BadRoot, Chunk, Commitment, Evidence, Layout, Proof, Root, TooLarge,

@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use swell_protocol::{ChainId, Config, SecretKey, Slot};
 use swell_store::{Directory, Kept};
 
-use crate::driver::sets;
-use crate::{EpochFile, RosterFile, ValidatorSet};
+use crate::config::{RosterFile, fingerprint};
+use crate::kept_sets;
+use crate::validators::{EpochFile, MAX_FUTURE_EPOCHS, ValidatorSet};
 
 /// So many sets on either side of a slot are twice what a node takes ahead, and are quickly read.
-const NEAR_SETS: usize = 2 * crate::MAX_FUTURE_EPOCHS;
+const NEAR_SETS: usize = 2 * MAX_FUTURE_EPOCHS;
 
 /// Fingerprints of all that a node must agree on with its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,7 +128,7 @@ impl RosterFile {
         let later = first_slots.range(slot..).take(NEAR_SETS);
         let mut outcome = Ok(());
         for &first_slot in earlier.chain(later) {
-            let Kept::Intact(kept) = sets::read(&epochs, first_slot) else { continue };
+            let Kept::Intact(kept) = kept_sets::read(&epochs, first_slot) else { continue };
             let conflicts = |own: &EpochFile| {
                 ValidatorSet::try_from(own.clone()).is_ok_and(|own| own.conflicts_with(&kept))
             };
@@ -180,10 +181,4 @@ impl Settings {
         let retention_is_set = Some(self.retained_slots.is_some());
         RosterPrints { settings: self.print(), retention_is_set, epochs }
     }
-}
-
-/// Few enough digits to read aloud. They show mistakes, and are no proof against an enemy.
-pub(crate) fn fingerprint(value: &impl Serialize) -> String {
-    let canonical = serde_json::to_vec(value).expect("a roster is plain data");
-    blake3::hash(&canonical).to_hex()[..12].into()
 }

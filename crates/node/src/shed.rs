@@ -3,10 +3,12 @@
 //! The handle and the HTTP servers enforce their limits on their callers' threads, so the counts
 //! are atomic, and clones share them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::status::Counts;
+/// Counts by name.
+pub type Counts = BTreeMap<String, u64>;
 
 macro_rules! reasons {
     ($($(#[$doc:meta])* $variant:ident => $name:literal,)*) => {

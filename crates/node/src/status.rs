@@ -1,7 +1,5 @@
 //! A snapshot of a running node: the protocol's own, and what only the driver knows.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 pub use swell_protocol::{
@@ -9,13 +7,10 @@ pub use swell_protocol::{
     RosterStatus, Status as SwarmStatus, UpstreamStatus,
 };
 
-pub use crate::driver::QueueDrops;
 pub use crate::items::{Tally, Usage};
 pub use crate::prints::{EpochPrint, Mismatch, RosterPrints};
+pub use crate::shed::Counts;
 pub use crate::transport::{TransportCounters, TransportDrops};
-
-/// Counts by name.
-pub type Counts = BTreeMap<String, u64>;
 
 /// What a node knows and is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,4 +111,21 @@ pub struct Counters {
     #[serde(default)]
     #[cfg_attr(feature = "http", schema(value_type = BTreeMap<String, u64>))]
     pub shed: Counts,
+}
+
+/// Work that found its queue full, and clients that were turned away.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
+pub struct QueueDrops {
+    /// Saves, which then count as failed, and other writes.
+    pub custody: u64,
+    /// Reads from the disk.
+    pub load: u64,
+    /// Rebuilds that had not begun when their block had to leave memory.
+    #[serde(default)]
+    pub rebuild: u64,
+    /// Always zero: whole blocks are in custody, and there is no archive.
+    pub archive: u64,
+    /// Clients beyond the number that may wait at once.
+    pub client: u64,
 }

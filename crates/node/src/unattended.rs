@@ -10,7 +10,7 @@ use std::task::Poll;
 
 use tokio::task::JoinSet;
 
-use crate::Error;
+use crate::error::Error;
 
 /// Has a task of the runtime poll `work`. Dropping this future drops the work too.
 pub async fn run<T: Send + 'static>(

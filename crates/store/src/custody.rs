@@ -25,10 +25,12 @@ use self::survey::Survey;
 use crate::ages::Stamp;
 use crate::batch::{Batch, Reading};
 use crate::disk::{Disk, File, is_gone};
+use crate::format::{segment_name, segment_number};
 use crate::frame::Seal;
 use crate::index::{Index, Origin, Part};
 use crate::manifest::Manifest;
-use crate::{Options, locked};
+use crate::mutex::locked;
+use crate::options::Options;
 
 /// A new segment costs a second sync, for its name. This percentage of the retention shares that cost, and
 /// is also about how long data can outstay its retention.
@@ -228,13 +230,4 @@ impl Custody {
         let kept_open = self.index().segments.file(number);
         kept_open.map_or_else(|| self.disk.open(&segment_name(number)).map(Arc::from), Ok)
     }
-}
-
-pub(crate) fn segment_name(number: u64) -> String {
-    format!("{number:012}.custody")
-}
-
-pub(crate) fn segment_number(name: &str) -> Option<u64> {
-    let number = name.strip_suffix(".custody").filter(|digits| digits.len() == 12)?.parse().ok()?;
-    (segment_name(number) == name).then_some(number)
 }

@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use crate::locked;
+use crate::mutex::locked;
 use crate::volume::Volume;
 
 /// The unit in which a disk writes, tears and goes bad.
@@ -298,7 +298,7 @@ mod tests {
     fn a_data_directory_that_was_only_covered_by_that_volume_is_used_again() {
         let folder = tempfile::tempdir().unwrap();
         let disk = Directory::new(folder.path()).unwrap();
-        disk.create(crate::identity::NAME).unwrap();
+        disk.create(crate::format::IDENTITY).unwrap();
         *locked(&disk.volume) = Some(Volume::away_from(folder.path()));
         assert!(disk.lock().is_ok());
     }

@@ -15,7 +15,7 @@ use swell_protocol::Slot;
 
 use crate::disk::{Disk, read_if_there};
 use crate::frame::Seal;
-use crate::locked;
+use crate::mutex::locked;
 
 /// The spare file comes first, since it was written later.
 const SUFFIXES: [&str; 2] = [".spare.epoch", ".epoch"];

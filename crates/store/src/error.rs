@@ -5,7 +5,7 @@ use std::io;
 use rustix::io::Errno;
 use swell_protocol::PublicKey;
 
-use crate::FORMAT_VERSION;
+use crate::format::FORMAT_VERSION;
 
 /// Why a data directory cannot be used. Damage is never a reason.
 #[derive(Debug, thiserror::Error)]

@@ -28,7 +28,9 @@ use swell_protocol::Slot;
 
 use crate::disk::{Disk, File, FileId, PAGE_BYTES};
 use crate::frame::Seal;
-use crate::{Options, locked, rounds};
+use crate::mutex::locked;
+use crate::options::Options;
+use crate::rounds;
 
 pub(crate) const NAME: &str = "guard";
 const PAGE: u64 = PAGE_BYTES as u64;

@@ -10,13 +10,12 @@ use bytes::Buf;
 use swell_protocol::{ChainId, PublicKey};
 
 use crate::disk::{Disk, PAGE_BYTES};
+use crate::error::OpenError;
+use crate::format::FORMAT_VERSION;
+pub(crate) use crate::format::IDENTITY as NAME;
+use crate::format3;
 use crate::frame::Seal;
-use crate::{OpenError, migration};
 
-/// The version of the format that `docs/storage.md` describes.
-pub const FORMAT_VERSION: u32 = 4;
-
-pub(crate) const NAME: &str = "identity";
 const COPIES: [u64; 2] = [0, PAGE_BYTES as u64];
 
 /// The state of a record that names no other owner.
@@ -42,9 +41,9 @@ pub(crate) fn check(
     for payload in copies.iter().flatten().flatten() {
         let mut rest = &payload[..];
         let found = rest.try_get_u32_le().unwrap_or(0);
-        is_outdated |= found == migration::FORMAT_VERSION;
+        is_outdated |= found == format3::FORMAT_VERSION;
         match rest.as_chunks() {
-            _ if ![migration::FORMAT_VERSION, FORMAT_VERSION].contains(&found) => {
+            _ if ![format3::FORMAT_VERSION, FORMAT_VERSION].contains(&found) => {
                 return Err(OpenError::Version { found });
             }
             ([theirs, _], []) if *theirs != chain.0 => return Err(OpenError::OtherChain),

@@ -15,10 +15,10 @@ use self::entry::StoredClaim;
 pub(crate) use self::entry::{Entry, Origin, Part};
 pub(crate) use self::segments::{Known, Segments, State};
 pub(crate) use self::space::Move;
-use crate::Usage;
 use crate::ages::{Ages, Stamp};
 use crate::batch::Reading;
 use crate::disk::File;
+use crate::usage::Usage;
 
 #[derive(Default)]
 pub(crate) struct Index {

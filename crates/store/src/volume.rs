@@ -24,7 +24,7 @@ impl Volume {
         let is_mounted =
             is_mount_point(&self.0).unwrap_or_else(|error| error.kind() != io::ErrorKind::NotFound);
         let is_elsewhere = || fs::canonicalize(directory).is_ok_and(|it| !it.starts_with(&self.0));
-        if is_mounted || is_elsewhere() || directory.join(crate::identity::NAME).exists() {
+        if is_mounted || is_elsewhere() || directory.join(crate::format::IDENTITY).exists() {
             return Ok(());
         }
         let cause = format!("the data directory's volume is not mounted at {}", self.0.display());

@@ -11,8 +11,9 @@ use std::sync::Mutex;
 use swell_protocol::{Header, Input, Span};
 
 use crate::disk::Disk;
+use crate::format3;
 use crate::frame::Seal;
-use crate::{locked, migration};
+use crate::mutex::locked;
 
 const NAMES: [&str; 2] = ["traces.0", "traces.1"];
 /// A frame begins at each multiple of this, and so many spans fit it.
@@ -47,7 +48,7 @@ impl Witness {
         locked(&self.turns).clear();
         let (mut spans, mut readable) = (Vec::new(), Vec::new());
         let mut trouble =
-            migration::read_aside(disk, seal, &mut spans).err().map(|it| it.to_string());
+            format3::read_aside(disk, seal, &mut spans).err().map(|it| it.to_string());
         for name in NAMES {
             let first = spans.len();
             match read(disk, seal, name, &mut spans) {

@@ -11,10 +11,12 @@ use std::time::{Duration, Instant};
 use swell_protocol::{Epoch, PeerId, PublicKey, Slot};
 
 use super::inbox::Mailer;
+use crate::error::Error;
+use crate::followers::Upstream;
 use crate::prints::EpochPrint;
 use crate::socket::has_route;
 use crate::transport::Transport;
-use crate::{Error, MAX_FUTURE_EPOCHS, Upstream, ValidatorSet};
+use crate::validators::{MAX_FUTURE_EPOCHS, ValidatorSet};
 
 /// A validator can make its own name server as slow as it likes. So each lookup has a thread of its
 /// own, and there is room for a third of a large roster. Each also takes a descriptor.
@@ -312,8 +314,8 @@ mod tests {
     use swell_protocol::{ChainId, Roster, SecretKey, Validator};
 
     use super::*;
-    use crate::UdpSocket;
     use crate::driver::inbox;
+    use crate::socket::UdpSocket;
     use crate::transport::Kind;
 
     #[test]

@@ -14,11 +14,12 @@ use swell_protocol::{
 };
 use tokio::sync::oneshot;
 
+use crate::error::Error;
+use crate::event::Event;
 use crate::event_log::EventLog;
 #[cfg(feature = "metrics")]
 use crate::metrics::Metrics;
 use crate::shed::ShedCounts;
-use crate::{Error, Event};
 
 /// Far more than a chain needs, and under a megabyte.
 pub const MAX_WAITING: usize = 4096;

@@ -32,12 +32,13 @@ use swell_protocol::{
 use swell_store::{Fault, OpenError, Store};
 use tokio::sync::oneshot;
 
-use crate::clock::{Now, Timetable};
+use crate::clock::{Clock, Now, Timetable};
+use crate::error::Error;
 use crate::items::Hint;
 use crate::log::Log;
+use crate::publication::Publication;
 use crate::transport::{Helpers, Transport};
 use crate::turn::{self, Host};
-use crate::{Clock, Error, Publication};
 pub use addresses::AddressBook;
 use clients::MAX_WAITING;
 pub use clients::{Clients, FETCH_LEASE, Holding};
@@ -47,7 +48,7 @@ pub use items::{Items, SharedStock};
 use pipeline::TURN_PACKETS;
 pub use prepare::Preparation;
 use sets::Sets;
-pub use workers::{QueueDrops, Workers};
+pub use workers::Workers;
 
 /// On a fast link the tick is cut to the time in which this much can arrive: 128 packets.
 const BATCH_BYTES: f64 = 190_000.0;
@@ -545,7 +546,7 @@ mod tests {
     use swell_protocol::{Roster, SecretKey, Validator};
 
     use super::*;
-    use crate::ValidatorSet;
+    use crate::validators::ValidatorSet;
 
     #[test]
     fn an_errand_that_follows_a_pause_does_not_run_at_the_time_from_before_it() {

@@ -8,7 +8,7 @@ use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, Time};
 
 use super::Driver;
-use crate::Clock;
+use crate::clock::Clock;
 use crate::transport::Inputs;
 use crate::turn::{self, Host, MAX_BATCH_INPUTS};
 

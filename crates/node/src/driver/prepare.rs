@@ -50,7 +50,7 @@ impl Driver {
 
     /// A moment within this part of the coming `span`.
     fn at_random(&self, span: Duration, part: Range<f64>) -> Instant {
-        let draw = f64::from(crate::config::random_bytes()[0]) / 255.0;
+        let draw = f64::from(crate::random::random_bytes()[0]) / 255.0;
         self.now.real + self.clock.real(span.mul_f64(part.start + draw * (part.end - part.start)))
     }
 

@@ -9,7 +9,6 @@
 //! given, or if the slot is after the last that its set names. It then signs nothing in that slot, and calls no block missing.
 
 mod calls;
-mod files;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,10 +16,12 @@ use std::sync::Arc;
 use swell_protocol::{Calendar, PublicKey, Slot};
 use swell_store::{Kept, Marks, Store};
 
-pub use self::files::{Found, Listing, Save, read};
 use super::AddressBook;
+use crate::error::Error;
+use crate::followers::BadFollowing;
+pub use crate::kept_sets::{Found, Listing, Save, read};
 use crate::prints::Mismatch;
-use crate::{BadEpoch, BadFollowing, Error, MAX_FUTURE_EPOCHS, Turns, ValidatorSet};
+use crate::validators::{BadEpoch, MAX_FUTURE_EPOCHS, Turns, ValidatorSet};
 
 /// A set leaves the disk only once so many follow it, which is far more than a running node holds.
 /// Without a limit, a chain with a set in every slot would make the directory slow to list.

@@ -5,7 +5,7 @@ use swell_protocol::live::Cut;
 use swell_protocol::{Header, ProposerError, PublicKey, Slot};
 
 use super::Driver;
-use crate::Error;
+use crate::error::Error;
 use crate::items::streams::{Next, Tape};
 
 /// So many of a node's own streams may be open at once. Each holds up to the largest block.

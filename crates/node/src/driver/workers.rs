@@ -9,35 +9,18 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rayon::ThreadPool;
-use serde::{Deserialize, Serialize};
 use swell_codec::{Commitment, Layout, Pieces};
 use swell_protocol::BlockId;
 use swell_protocol::live::Input;
 
 use super::crew::pool;
 use super::inbox::Mailer;
+use crate::status::QueueDrops;
 
 /// A coding thread works in megabytes of cache, and on a busy host must fill them again after every
 /// turn of another thread. This is long enough for its part of a 16 MB block.
 #[cfg(target_os = "linux")]
 const CODING_SLICE: Duration = Duration::from_millis(30);
-
-/// Work that found its queue full, and clients that were turned away.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[cfg_attr(feature = "http", derive(utoipa::ToSchema))]
-pub struct QueueDrops {
-    /// Saves, which then count as failed, and other writes.
-    pub custody: u64,
-    /// Reads from the disk.
-    pub load: u64,
-    /// Rebuilds that had not begun when their block had to leave memory.
-    #[serde(default)]
-    pub rebuild: u64,
-    /// Always zero: whole blocks are in custody, and there is no archive.
-    pub archive: u64,
-    /// Clients beyond the number that may wait at once.
-    pub client: u64,
-}
 
 /// Asks that this thread, when it has a core, keep it for [`CODING_SLICE`]. Its share of the core is
 /// the same, and a thread with the usual slice may still interrupt it. Linux heeds this from 6.12 on.

@@ -10,8 +10,12 @@ use swell_protocol::{
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Error, MAX_TIMEOUT, Node, RENEWAL, permit, run_blocking};
+use super::Node;
+use super::get::RENEWAL;
+use super::jobs::{permit, run_blocking};
+use crate::clock::MAX_TIMEOUT;
 use crate::driver::Driver;
+use crate::error::Error;
 
 /// How often a call looks whether the block's header has come.
 const HEADER_POLL: Duration = Duration::from_millis(20);

@@ -7,11 +7,13 @@ use swell_codec::Root;
 use swell_protocol::{PublicKey, PublishError, Slot, custody};
 use swell_store::Store;
 
-use super::{Error, Node, permit, run_blocking};
+use super::Node;
+use super::jobs::{permit, run_blocking};
 use crate::driver::Driver;
 use crate::driver::sets::{self, Source};
+use crate::error::Error;
 use crate::followers::check_followers;
-use crate::{MAX_SLOT, Turns, ValidatorSet};
+use crate::validators::{MAX_SLOT, Turns, ValidatorSet};
 
 impl Node {
     /// Announces the next validator set, best a few slots ahead so that its links are up in time.

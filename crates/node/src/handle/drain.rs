@@ -7,8 +7,10 @@ use swell_codec::Root;
 use swell_protocol::custody;
 use tokio::time::{Instant, sleep};
 
-use super::{Error, MAX_TIMEOUT, Node, READ_PATIENCE, READY_POLL};
+use super::{Node, READ_PATIENCE, READY_POLL};
+use crate::clock::MAX_TIMEOUT;
 use crate::driver::Driver;
+use crate::error::Error;
 
 /// How often a call looks whether the drain mark has been synced.
 const SYNC_POLL: Duration = Duration::from_millis(5);

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use swell_protocol::Slot;
 
-use super::{Error, Node, permit, run_blocking};
+use super::Node;
+use super::jobs::{permit, run_blocking};
 use crate::driver::Driver;
+use crate::error::Error;
 use crate::items::{Batch, Stock};
 
 impl Node {

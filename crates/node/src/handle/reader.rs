@@ -10,8 +10,11 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::{PublicKey, Slot};
 
-use super::{Error, Node, Outcome, RETRY_PAUSE, permit, run_blocking};
+use super::Node;
+use super::get::{Outcome, RETRY_PAUSE};
+use super::jobs::{permit, run_blocking};
 use crate::driver::streams::{Age, Sighting};
+use crate::error::Error;
 use crate::items::streams::Next;
 
 /// How often a reader looks whether its slot is over.

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 use swell_protocol::{BlockState, BlockStatus, PublicKey, Slot};
 
-use super::{Error, Node};
+use super::Node;
 use crate::driver::Driver;
+use crate::error::Error;
 
 /// What a node knows of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,9 +7,13 @@ use std::time::Duration;
 use swell_protocol::Slot;
 use swell_protocol::live::Cut;
 
-use super::{Error, Node, Publication, encode_and_reserve, permit, run_blocking};
+use super::Node;
+use super::jobs::{permit, run_blocking};
+use super::publish::encode_and_reserve;
 use crate::driver::Driver;
+use crate::error::Error;
 use crate::items::streams::{self, Tape};
+use crate::publication::Publication;
 
 /// How often a stream that is being finished looks whether its last slice has left.
 const CUT_POLL: Duration = Duration::from_millis(5);

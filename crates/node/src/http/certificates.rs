@@ -18,7 +18,7 @@ use super::connections::Connection;
 use super::failure::Failure;
 use super::memory::Turn;
 use super::model::Problem;
-use crate::{Node, Verified};
+use crate::handle::{Node, Verified};
 
 /// The time in which a new block's certificate is promised.
 const DEFAULT_TIMEOUT_MS: u64 = 5_000;

@@ -42,7 +42,7 @@ use super::access::Access;
 use super::doors::{Door, Stream};
 use super::lobby::{ACCEPT_PAUSE, MAX_GUESTS};
 use super::{SEND_BUFFER_BYTES, locked};
-use crate::Node;
+use crate::handle::Node;
 use crate::shed::{Shed, ShedCounts};
 
 /// The most connections in each of the API's two pools: many times a backlog of 100 blocks.

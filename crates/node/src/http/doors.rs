@@ -17,8 +17,8 @@ use tokio_rustls::TlsAcceptor;
 
 use super::lobby::Lobby;
 use super::{BACKLOG, SEND_BUFFER_BYTES, Tls};
-use crate::StartError;
 use crate::config::FileError;
+use crate::start_error::StartError;
 
 /// Anybody can begin a TLS handshake, and with RSA one takes most of a millisecond of the API's thread.
 /// So one is accepted in each such gap, after a burst of a second's worth.

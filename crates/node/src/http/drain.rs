@@ -5,7 +5,7 @@ use axum::extract::State;
 
 use super::failure::Failure;
 use super::model::Problem;
-use crate::{DrainStatus, Node};
+use crate::handle::{DrainStatus, Node};
 
 type Reply = Result<Json<DrainStatus>, Failure>;
 

@@ -11,7 +11,7 @@ use super::Shared;
 use super::failure::Failure;
 use super::model::Problem;
 use super::routes::Client;
-use crate::Event;
+use crate::event::Event;
 use crate::shed::Shed;
 
 /// Follow what happens, as server-sent events

@@ -8,7 +8,7 @@ use swell_protocol::{AheadError, PublishError};
 use swell_store::GuardError;
 
 use super::model::Problem;
-use crate::Error;
+use crate::error::Error;
 use crate::items::BadItems;
 
 pub struct Failure(StatusCode, Problem);

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use super::connections::{Connection, LAST_LOOK, STALL};
 use super::failure::Failure;
 use super::locked;
-use crate::Node;
+use crate::handle::Node;
 use crate::shed::{Shed, ShedCounts};
 
 /// Each budget has room for this many of the largest blocks: a chain moves one or two at a time.

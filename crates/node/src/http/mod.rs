@@ -41,8 +41,9 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
+use crate::handle::Node;
 use crate::shed::Shed;
-use crate::{Node, StartError};
+use crate::start_error::StartError;
 use access::{Access, Tokens};
 use connections::{Connection, MAX_API_POOL, MAX_MONITOR_POOL};
 use doors::{Door, SocketName};

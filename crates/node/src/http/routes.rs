@@ -22,8 +22,12 @@ use super::failure::Failure;
 use super::memory::{Hold, Turn};
 use super::model::{Custody, Problem, Proposer, ProvenChunk, Published, Supplied};
 use super::{Shared, range};
+use crate::error::Error;
+use crate::handle::{Node, Outcome};
 use crate::items::Batch;
-use crate::{EpochFile, Error, Node, Outcome, Publication, Status, ValidatorSet};
+use crate::publication::Publication;
+use crate::status::Status;
+use crate::validators::{EpochFile, ValidatorSet};
 
 /// Two slots.
 const DEFAULT_DISPERSAL_TIMEOUT_MS: u64 = 12_000;

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Error, Node};
+use crate::error::Error;
+use crate::handle::Node;
 
 /// A status takes up to a millisecond or so, which is then a few percent of the network thread.
 const GAP: Duration = Duration::from_millis(50);

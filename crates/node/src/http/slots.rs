@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 
 use super::failure::Failure;
 use super::model::Problem;
-use crate::{Node, SlotBlocks};
+use crate::handle::{Node, SlotBlocks};
 
 /// List a slot's proposers and blocks
 ///

@@ -18,8 +18,9 @@ use super::Shared;
 use super::failure::Failure;
 use super::model::{Problem, Published};
 use super::routes::{Client, InPath, InQuery, Reply, Wait, published};
+use crate::error::Error;
+use crate::handle::{Node, StreamEnd, StreamPart};
 use crate::shed::Shed;
-use crate::{Error, Node, StreamEnd, StreamPart};
 
 /// The most readers with one token. Each asks the network thread whenever a slice comes.
 pub const MAX_READERS: usize = 256;

@@ -1,5 +1,6 @@
 //! The certificate with which the API meets other hosts.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -9,7 +10,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
 use super::locked;
-use crate::config::{FileError, read_secret, read_text};
+use crate::config::{ConfigFile, FileError, read_secret, read_text};
+use crate::start_error::StartError;
 
 /// A certificate chain and its key, from PEM files. Clones share them.
 #[derive(Clone)]
@@ -17,6 +19,17 @@ pub struct Tls {
     cert_file: PathBuf,
     key_file: PathBuf,
     config: Arc<Mutex<Arc<ServerConfig>>>,
+}
+
+impl ConfigFile {
+    /// Reads the certificate and its key, if the API is served over TLS.
+    pub fn tls(&self) -> Result<Option<(SocketAddr, Tls)>, StartError> {
+        match (self.api_tls, &self.tls_cert_file, &self.tls_key_file) {
+            (None, ..) => Ok(None),
+            (Some(at), Some(cert), Some(key)) => Ok(Some((at, Tls::load(cert, key)?))),
+            _ => Err(StartError::NoCertificate),
+        }
+    }
 }
 
 impl Tls {

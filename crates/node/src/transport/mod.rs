@@ -60,7 +60,7 @@ use swell_protocol::{ChainId, Epoch, PeerId, PublicKey, SecretKey, Time};
 
 use crate::clock::Now;
 use crate::followers::Seats;
-use crate::{Route, Socket};
+use crate::socket::{Route, Socket};
 use allowance::Allowance;
 use budget::{Budget, Priority, Rate};
 use endpoint::Endpoint;

@@ -15,8 +15,8 @@ use swell_protocol::{ChainId, PublicKey, SecretKey};
 use super::DONE;
 use super::handshake::is_mismatch;
 use super::quic::{self, QuicSettings};
-use crate::Route;
-use crate::config::random_bytes;
+use crate::random::random_bytes;
+use crate::socket::Route;
 
 /// As long as a node waits for its own dials.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -16,7 +16,7 @@ use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
 use super::budget::{Cap, Priority};
 use super::path::AccessLink;
 use super::quic;
-use crate::{Burst, Route, Socket};
+use crate::socket::{Burst, Route, Socket};
 
 const ETHERNET_BYTES: usize = 14;
 

@@ -7,7 +7,7 @@ use swell_codec::Pieces;
 use super::{Addition, Custody, Position, segment_name};
 use crate::disk::remove_if_there;
 use crate::index::Move;
-use crate::locked;
+use crate::mutex::locked;
 
 impl Custody {
     /// Deletes the segments that hold nothing live, if `may_delete` agrees. If it `may_copy`, it then copies

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::{Custody, Tail, Writer, segment_name, segment_number};
 use crate::disk::{File, is_away, is_gone};
 use crate::index::Known;
-use crate::locked;
+use crate::mutex::locked;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Change {

@@ -12,9 +12,10 @@ use swell_protocol::wire::Field;
 
 use super::{Custody, segment_name, segment_number};
 use crate::batch::Batch;
+use crate::format3;
 use crate::index::{Origin, Part, State};
 use crate::manifest::Manifest;
-use crate::{locked, migration};
+use crate::mutex::locked;
 
 /// So much of the newest custody is checked at the start, so that the node neither signs for damage
 /// nor waits for a reader to find it. That is seven blocks of 16 MB, in well under a second.
@@ -95,7 +96,7 @@ impl Custody {
             }
         }
         let parse = |payload: &[u8]| {
-            let old = || migration::manifest(payload, &self.owner, number, segment.bytes);
+            let old = || format3::manifest(payload, &self.owner, number, segment.bytes);
             Manifest::decoded(payload).ok().or_else(old)
         };
         let (mut batches, scanned) = Batch::scan(&self.seal, &*file, name, unscanned, parse);

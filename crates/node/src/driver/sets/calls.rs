@@ -7,7 +7,8 @@ use swell_store::Kept;
 
 use super::{AHEAD, Found, Listing, MAX_SPARE_SEATS, Save, Source, State, read, weight};
 use crate::driver::Driver;
-use crate::{Error, ValidatorSet};
+use crate::error::Error;
+use crate::validators::ValidatorSet;
 
 impl Driver {
     /// Whether the set in use for `slot` may not be the one that this node was given for it.

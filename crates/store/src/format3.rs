@@ -1,9 +1,5 @@
-//! Taking over a directory of format 3. No other module knows that format.
-//!
-//! No segment is copied or changed: a batch has the same layout in both formats, so only its manifest is
-//! [translated](manifest) when it is read, and the old segments expire like any others. The sets and the signing
-//! guard stay as they are. The small files are converted one by one, and each is deleted or overwritten only after
-//! what must be kept of it is synced. Every start does what is left, so a power cut only repeats a step.
+//! Reading the files of format 3. A batch has the same layout in both formats, so only its manifest is
+//! [translated](manifest).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,14 +8,13 @@ use std::time::Duration;
 use bytes::Buf;
 use swell_protocol::{ChainId, Claim, Header, IndexSet, PublicKey, Span};
 
-use crate::ages::{self, Stamp};
+use crate::ages::Stamp;
 use crate::batch::Batch;
-use crate::custody::{segment_name, segment_number};
-use crate::disk::{Disk, remove_if_there};
+use crate::disk::Disk;
+use crate::format::{segment_name, segment_number};
 use crate::frame::Seal;
 use crate::manifest::Manifest;
-use crate::slots::{self, Slots};
-use crate::{Store, rounds, witness};
+use crate::{rounds, slots, witness};
 
 /// The format that is migrated.
 pub(crate) const FORMAT_VERSION: u32 = 3;
@@ -27,11 +22,11 @@ pub(crate) const FORMAT_VERSION: u32 = 3;
 /// The signed headers of the blocks that were kept under *stand-ins*: headers that the node made up for blocks
 /// with no slot.
 pub(crate) const ASIDE: &str = "aside";
-const OBSOLETE_NAMES: [&str; 3] = ["aside.partial", "refilled", "stale.slots"];
+pub(crate) const OBSOLETE_NAMES: [&str; 3] = ["aside.partial", "refilled", "stale.slots"];
 /// The name of such an empty file had the first number that no segment had had.
 const NEXT_SUFFIX: &str = ".next";
 /// Each follows a number.
-const OBSOLETE_SUFFIXES: [&str; 3] = [NEXT_SUFFIX, ".merged", ".unmarked"];
+pub(crate) const OBSOLETE_SUFFIXES: [&str; 3] = [NEXT_SUFFIX, ".merged", ".unmarked"];
 
 /// A manifest of format 3 with no claim yet, and its header.
 fn parse(mut payload: &[u8]) -> Option<(Manifest, Header)> {
@@ -69,13 +64,13 @@ pub(crate) fn manifest(
 }
 
 /// Format 3 had an age for each segment, so each gets a clock of its own.
-fn clock(segment: u64, bytes: u64) -> u64 {
+pub(crate) fn clock(segment: u64, bytes: u64) -> u64 {
     let hash = blake3::hash([segment, bytes].map(u64::to_le_bytes).as_flattened());
     u64::from_le_bytes(hash.as_bytes().as_chunks().0[0])
 }
 
 /// The sum over a segment's batches by which its age was tied to its contents, and the segment's length.
-fn checksum(disk: &dyn Disk, seal: &Seal, segment: u64) -> io::Result<(u64, u64)> {
+pub(crate) fn checksum(disk: &dyn Disk, seal: &Seal, segment: u64) -> io::Result<(u64, u64)> {
     let name = segment_name(segment);
     let file = disk.open(&name)?;
     let (bytes, mut slots) = (file.bytes()?, BTreeMap::new());
@@ -101,7 +96,7 @@ fn read_frame(disk: &dyn Disk, seal: &Seal, name: &str) -> io::Result<Option<Vec
     }
 }
 
-fn read_words(disk: &dyn Disk, seal: &Seal, name: &str) -> Vec<u64> {
+pub(crate) fn read_words(disk: &dyn Disk, seal: &Seal, name: &str) -> Vec<u64> {
     let payload = read_frame(disk, seal, name).ok().flatten().unwrap_or_default();
     payload.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
 }
@@ -128,62 +123,4 @@ pub(crate) fn delete_stale_rounds(disk: &dyn Disk, seal: &Seal) -> io::Result<()
         disk.sync_names()?;
     }
     Ok(())
-}
-
-impl Store {
-    /// Converts the small files that are still in format 3. What fails is left for the next start.
-    pub(crate) fn migrate(&self) {
-        let steps =
-            [Self::migrate_slots, Self::migrate_ages, Self::migrate_aside, Self::delete_obsolete];
-        for step in steps.into_iter().filter(|_| self.disk.may_write()) {
-            if let Err(error) = step(self) {
-                tracing::warn!(%error, "cannot convert a file of disk format 3; check the disk");
-            }
-        }
-    }
-
-    fn migrate_slots(&self) -> io::Result<()> {
-        let (disk, seal) = (&*self.disk, &self.seal);
-        let [told, ..] = read_words(disk, seal, slots::NOTE.name)[..] else { return Ok(()) };
-        // The slot may have been false, so it does not count as reached.
-        Slots { told: Some(told), reached: 0 }.write(disk, seal)
-    }
-
-    /// An entry has a segment's number, a [checksum], milliseconds and heights. A segment that cannot be read gets no age.
-    fn migrate_ages(&self) -> io::Result<()> {
-        let (disk, seal) = (&*self.disk, &self.seal);
-        let words = read_words(disk, seal, ages::NOTE.name);
-        let reading = |entries: &[[u64; 4]]| {
-            let (sum, bytes) = checksum(disk, seal, entries[0][0]).ok()?;
-            let &[segment, _, ms, _] = entries.iter().find(|entry| entry[1] == sum)?;
-            Some(Stamp { run: clock(segment, bytes), time: Duration::from_millis(ms) })
-        };
-        let readings = words.as_chunks().0.chunk_by(|a, b| a[0] == b[0]).filter_map(reading);
-        if words.is_empty() { Ok(()) } else { ages::write(disk, seal, readings.collect()) }
-    }
-
-    fn migrate_aside(&self) -> io::Result<()> {
-        let (disk, seal) = (&*self.disk, &self.seal);
-        if !disk.list()?.iter().any(|name| name == ASIDE) {
-            return Ok(());
-        }
-        self.witness.read(disk, seal);
-        self.witness.trouble().map_or(Ok(()), |cause| Err(io::Error::other(cause)))?;
-        self.witness.mark_due();
-        self.witness.flush(disk, seal)?;
-        disk.sync_names()?;
-        disk.remove(ASIDE)
-    }
-
-    fn delete_obsolete(&self) -> io::Result<()> {
-        let is_obsolete = |name: &&String| {
-            let suffix = name.trim_start_matches(|it: char| it.is_ascii_digit());
-            OBSOLETE_NAMES.contains(&name.as_str()) || OBSOLETE_SUFFIXES.contains(&suffix)
-        };
-        self.disk
-            .list()?
-            .iter()
-            .filter(is_obsolete)
-            .try_for_each(|it| remove_if_there(&*self.disk, it))
-    }
 }

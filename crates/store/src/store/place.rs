@@ -6,8 +6,11 @@
 
 use std::io;
 
+use super::Store;
 use crate::disk::{Disk, FileId, Lock, is_away, is_gone};
-use crate::{Fault, OpenError, Store, drain, guard, identity, locked};
+use crate::error::{Fault, OpenError};
+use crate::mutex::locked;
+use crate::{drain, guard, identity};
 
 /// The directory that this process has locked.
 pub(crate) struct Locked {

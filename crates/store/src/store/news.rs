@@ -3,8 +3,9 @@
 use swell_protocol::Input;
 use swell_protocol::custody::DiskNews;
 
+use super::Store;
 use crate::index::Index;
-use crate::{Store, locked};
+use crate::mutex::locked;
 
 #[derive(Default)]
 pub(crate) struct Outbox {

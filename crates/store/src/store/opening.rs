@@ -7,10 +7,13 @@ use std::io;
 
 use swell_protocol::custody::DiskNews;
 
-use crate::custody::segment_number;
+use super::Store;
+use crate::error::{Fault, OpenError};
+use crate::format::{FORMAT_VERSION, segment_number};
 use crate::frame::Mark;
 use crate::identity::Record;
-use crate::{Fault, OpenError, Store, drain, guard, identity, locked, migration};
+use crate::mutex::locked;
+use crate::{drain, format3, guard, identity};
 
 #[derive(Default)]
 pub(crate) struct Opening {
@@ -114,11 +117,8 @@ impl Store {
             let mended = match identity::check(disk, chain, key) {
                 Ok(Record::Intact) => Ok(()),
                 Ok(Record::Outdated) => {
-                    tracing::info!(
-                        "migrating the data directory to format {}",
-                        identity::FORMAT_VERSION
-                    );
-                    migration::delete_stale_rounds(disk, &self.seal)?;
+                    tracing::info!("migrating the data directory to format {}", FORMAT_VERSION);
+                    format3::delete_stale_rounds(disk, &self.seal)?;
                     identity::write(disk, chain, key)
                 }
                 Ok(Record::Damaged) => check_seal().map(|()| identity::write(disk, chain, key))?,

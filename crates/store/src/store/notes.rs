@@ -6,8 +6,10 @@ use swell_codec::Root;
 use swell_protocol::custody::DiskNews;
 use swell_protocol::{LinkRates, Slot, Span};
 
+use super::Store;
+use crate::mutex::locked;
 use crate::slots::Slots;
-use crate::{Store, ages, locked, rates};
+use crate::{ages, rates};
 
 /// What this process would have those files say. Its lock is never held across I/O.
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! The sequence's work on the disk. None of it is done on the network thread.
+//! Reading and writing the validator sets that the disk keeps. None of it is done on the network thread.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use swell_protocol::Slot;
 use swell_store::{Epochs, Kept, Marks, Store};
 
-use crate::{EpochFile, ValidatorSet};
+use crate::validators::{EpochFile, ValidatorSet};
 
 /// Stands on the disk for a set that cannot be written, so that a start knows of the gap.
 const COMPUTED: &[u8] = b"computed";

@@ -1,6 +1,9 @@
 //! The state of the disk: its last fault, what is unread, and reading that again.
 
-use crate::{Fault, OpenError, Store, Usage, locked};
+use super::Store;
+use crate::error::{Fault, OpenError};
+use crate::mutex::locked;
+use crate::usage::Usage;
 
 #[derive(Default)]
 pub(crate) struct Health {

@@ -10,10 +10,13 @@ use swell_codec::Root;
 use swell_protocol::custody::{DiskJob, DiskNews};
 use swell_protocol::{ClaimKey, DiskError, IndexSet, Save, Time};
 
+use super::Store;
 use crate::ages::Stamp;
 use crate::custody::{Addition, Position};
+use crate::error::Fault;
 use crate::index::Part;
-use crate::{Fault, Store, drain, locked, pins};
+use crate::mutex::locked;
+use crate::{drain, pins};
 
 /// The protocol bounds its saves and its reads, so only a disk that has stopped altogether fills a queue.
 const MAX_READS: usize = 512;

@@ -4,7 +4,9 @@ use swell_codec::{Root, TooLarge};
 use swell_protocol::{AheadError, ProposerError, PublishError, Slot};
 use swell_store::GuardError;
 
-use crate::{BadEpoch, BadItems, MAX_FUTURE_EPOCHS};
+use crate::followers::BadFollowing;
+use crate::items::BadItems;
+use crate::validators::{BadEpoch, MAX_FUTURE_EPOCHS};
 
 /// An error's text names so many roots at most.
 const NAMED_ROOTS: usize = 8;
@@ -108,7 +110,7 @@ pub enum Error {
     BadEpoch(#[from] BadEpoch),
     /// A validator set has this follower's key.
     #[error(transparent)]
-    BadFollowing(#[from] crate::BadFollowing),
+    BadFollowing(#[from] BadFollowing),
     /// A validator set is in use, and is not on disk.
     #[error("a restart would lose this validator set ({0}); check the disk, and give it again")]
     EpochNotKept(std::io::Error),

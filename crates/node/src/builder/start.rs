@@ -1,0 +1,209 @@
+//! Putting a node together, and starting its threads.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use swell_protocol::custody::{self, DiskNews};
+use swell_protocol::{Calendar, Config, Epoch, Input, Slot, Swarm, Tuning};
+use swell_store::{Disk, OpenError, Options, Store};
+use tokio::sync::watch;
+
+use super::{Builder, cores};
+use crate::clock::Timetable;
+use crate::driver::sets::Sets;
+use crate::driver::{
+    AddressBook, Clients, DiskThreads, Driver, Items, Preparation, Workers, inbox,
+};
+use crate::handle::{BlockingJobs, Node, Shared, StoreRef};
+use crate::items::Stock;
+use crate::prints::Settings;
+use crate::random::random_bytes;
+use crate::socket::{Socket, UdpSocket};
+use crate::start_error::StartError;
+use crate::transport::{Helpers, Kind, Transport};
+use crate::validators::ValidatorSet;
+
+impl Builder {
+    /// Opens the data directory and the socket, and starts the node's threads. It blocks briefly.
+    pub fn start(self) -> Result<Node, StartError> {
+        self.check()?;
+        let (given_slot, terms) = (self.given_slot(), self.terms());
+        let Self { mut config, clock, .. } = self;
+        let calendar = config.calendar();
+        config.slots_follow_clock = self.genesis_unix_ms.is_some();
+        let store = open_store(self.disk, &self.data_dir, &config, self.store)
+            .map_err(|cause| StartError::Store { path: self.data_dir.clone(), cause })?;
+        config.remembered = store.remembered();
+        config.has_run = store.was_used();
+        config.upstreams = self.following.upstreams.iter().map(|it| it.key).collect();
+        config.last_signed = store.guard().last_slot();
+        let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
+        let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
+        let settings = Settings::of(&config, self.genesis_unix_ms);
+        let clients = Clients::new(calendar);
+
+        let timetable = self
+            .genesis_unix_ms
+            .map(|genesis| Timetable::new(clock.clone(), genesis, config.slot_duration));
+        let now = clock.now();
+        store.tick(now.time);
+        let restored = store.take_news();
+        let held = signed_slots(&restored);
+        let known = timetable.as_ref().map(Timetable::slot).or(self.slot);
+        let slot = known.unwrap_or_else(|| guess_slot(calendar, given_slot, store.told(), &held));
+        config.earliest_slot = timetable.is_none().then_some(given_slot);
+        if let Some(slot) = self.slot.filter(|_| timetable.is_none()) {
+            store.note_told(slot);
+        }
+
+        let (mailer, inbox) = inbox::channel()?;
+        let mut sets = Sets::new(terms, &self.sets, self.source);
+        let needed = held.into_iter();
+        let in_use = sets.open(&store, self.sets, slot, needed);
+        self.following.check_addresses(&in_use);
+        let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
+        let mut transport = Transport::new(&config.chain, &config.key, kind, socket);
+        let helpers = Helpers::for_cores(cores());
+        transport.helpers = helpers.clone();
+        transport.seats = self.following.seats();
+        let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
+        addresses.upstreams = self.following.upstreams;
+        addresses.brief(&mut transport);
+        let epochs = addresses.epochs();
+
+        let disk = DiskThreads::new(Arc::new(store), mailer.clone())?;
+        let workers = Workers::new(mailer.clone(), self.coding_threads.max(1))?;
+        let stock = Stock::new(self.items, max_block_bytes, random_bytes());
+        let preparation = Preparation::new(&config);
+        let items = Items::new(&config, stock, workers.coding_pool(), mailer.clone())?;
+
+        if config.upstreams.is_empty() {
+            check_place(&config, epochs);
+        }
+        let swarm = Swarm::new(config, Tuning::default(), epochs[0].clone(), slot, now.time);
+        let mut engine = (self.wrapper)(swarm);
+        let later = epochs[1..].iter().cloned().map(Input::Epoch);
+        for input in later.chain(restored) {
+            engine.handle(now.time, input);
+        }
+        let driver = Driver {
+            engine,
+            transport,
+            helpers,
+            is_heavy: false,
+            outgoing: Vec::new(),
+            addresses,
+            sets,
+            disk,
+            workers,
+            items,
+            clients,
+            tick: clock.real(self.tick),
+            clock,
+            first_slot: timetable.is_some().then_some(slot),
+            timetable,
+            chain_slot: given_slot,
+            failed_drain_marks: 0,
+            now,
+            next_chores: now.real,
+            preparation,
+            refusal: None,
+        };
+        driver.fault_of_sets().inspect(|fault| tracing::warn!("{fault}"));
+        let (alive, running) = watch::channel(());
+        let (refused, refusal) = std::sync::mpsc::channel();
+        let node = Node(Arc::new(Shared {
+            store: StoreRef(Arc::downgrade(driver.disk.store()), mailer.clone()),
+            mailer,
+            coding: driver.workers.coding_pool(),
+            stock: driver.items.stock.clone(),
+            publishes: Arc::default(),
+            is_stopping: false.into(),
+            jobs: BlockingJobs::default(),
+            shed: driver.clients.shed.clone(),
+            events: driver.clients.events.reader(),
+            running,
+            refusal: refusal.into(),
+            local_addr,
+            max_block_bytes,
+            settings,
+        }));
+        std::thread::Builder::new().name("swell-network".into()).spawn(move || {
+            if let Err(cause) = driver.run(inbox) {
+                let error = StartError::Store { path: self.data_dir, cause };
+                tracing::error!("{error}");
+                refused.send(error).ok();
+            }
+            drop(alive);
+        })?;
+        Ok(node)
+    }
+}
+
+/// The slots of the accepted headers among the store's first news.
+fn signed_slots(news: &[Input]) -> BTreeSet<Slot> {
+    let claims = news.iter().flat_map(|input| match input {
+        Input::Custody(custody::Input::Disk(DiskNews::Restored(entry))) => &entry.claims[..],
+        _ => &[],
+    });
+    claims.filter_map(|(claim, _)| claim.header()).map(|header| header.slot).collect()
+}
+
+/// The slot in which to start until the chain tells one: that of the newest block on the disk.
+fn guess_slot(
+    calendar: Calendar,
+    earliest: Slot,
+    told: Option<Slot>,
+    held: &BTreeSet<Slot>,
+) -> Slot {
+    // Blocks beyond the last slot that was told are of false slots, or later than that record.
+    let last = told.map_or(Slot::MAX, |told| *calendar.live(told).end());
+    let newest = held.range(..=last).next_back().copied().unwrap_or(0);
+    // The newest block may have come before its slot, by the leeway at most.
+    let likely = earliest.max(*calendar.live(newest).start());
+    likely.max(newest.min(calendar.last_to_keep(likely)))
+}
+
+fn bind(address: SocketAddr) -> Result<Box<dyn Socket>, StartError> {
+    let refused = |cause| StartError::Bind { address, setting: "listen", cause };
+    Ok(Box::new(UdpSocket::bind(address).map_err(refused)?))
+}
+
+fn list_epochs(
+    mut sets: Vec<ValidatorSet>,
+    slot: Slot,
+    calendar: Calendar,
+    mailer: inbox::Mailer,
+) -> AddressBook {
+    let mut addresses = AddressBook::new(sets.remove(0), mailer);
+    sets.into_iter().for_each(|set| _ = addresses.insert(Arc::new(set)));
+    addresses.expire(calendar.before(slot, calendar.retained()));
+    addresses
+}
+
+/// Warns if the node has no place among the validators.
+fn check_place(config: &Config, epochs: &[Arc<Epoch>]) {
+    let key = config.key.public();
+    if epochs.iter().all(|epoch| epoch.find(&key).is_none()) {
+        tracing::warn!(%key, "this key is not in the roster; the node will wait until it is");
+    }
+}
+
+fn open_store(
+    disk: Option<Arc<dyn Disk>>,
+    path: &std::path::Path,
+    config: &Config,
+    mut options: Options,
+) -> Result<Store, OpenError> {
+    // The next slot that is asked for may be as late as a signed one was early.
+    let calendar = config.calendar();
+    options.doubted_slots = calendar.span(options.doubted_slots.max(2 * (config.leeway() - 1)));
+    options.rounds = config.rounds_per_height.get();
+    options.retained_slots = calendar.span(calendar.retained());
+    let disk = match disk {
+        Some(disk) => disk,
+        None => Arc::new(swell_store::Directory::new(path)?),
+    };
+    Store::open(disk, &config.chain, &config.key, options)
+}
