@@ -18,7 +18,7 @@ use crate::cx::Cx;
 use crate::label::Label;
 use crate::peers::Peers;
 use crate::signal::Seek;
-use crate::transfers::OVERDUE;
+use crate::timing::OVERDUE;
 use crate::wire::Message;
 use crate::{Dropped, IndexSet, Membership, PeerId, Time};
 

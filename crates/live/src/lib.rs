@@ -52,6 +52,7 @@ mod serving;
 mod signal;
 mod stock;
 mod streams;
+mod timing;
 mod transfers;
 mod tunable;
 mod tuning;

@@ -2,10 +2,12 @@
 //! knows of this file, and neither does the overlay, which gets a narrower view.
 
 use crate::capacity::Capacity;
+use crate::cx::Cx;
+use crate::explain::Origin;
 use crate::links::Links;
 use crate::membership::Membership;
 use crate::scores::Scores;
-use crate::{Epoch, PeerId, Time, overlay};
+use crate::{BlockId, Dropped, Epoch, PeerId, Time, overlay};
 
 /// What this node knows of its peers. Only the router ever has it mutably.
 pub(crate) struct Peers {
@@ -19,6 +21,18 @@ impl Peers {
     pub fn for_overlay(&self) -> overlay::View<'_> {
         let (me, rates) = (self.members.me(), self.capacity.advertised());
         overlay::View { me, rates, links: &self.links, scores: &self.scores }
+    }
+
+    /// Opens a block's record for the operator, or says how a block that was only heard of is now being got.
+    pub fn open_record(&self, cx: &mut Cx, id: BlockId, origin: Origin) {
+        let capacity = &self.capacity;
+        let link = match origin {
+            Origin::Own => (capacity.uplink(), capacity.up_confidence()),
+            _ => (capacity.downlink(), capacity.down_confidence()),
+        };
+        if !cx.records.open(cx.now, id, origin, link, &self.members) {
+            cx.count_drop(Dropped::Explanation);
+        }
     }
 
     /// Whether a search's dial to this member of `epoch` would go out now.

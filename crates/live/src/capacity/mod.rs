@@ -9,6 +9,7 @@
 //! | `meter` | what the link did, from the paths that can be believed |
 //! | `judge` | whether it was full |
 //! | `controller` | its rate, and what it is offered next |
+//! | `gauge` | nothing; it joins those three for one direction |
 //! | `prober` | when trains run, and with whose help |
 //! | `burst` | what a link carries that is faster than any paced train |
 //! | `trains` | the padding that goes out, and what peers may ask for |
@@ -18,6 +19,7 @@
 
 mod burst;
 mod controller;
+mod gauge;
 mod grants;
 mod judge;
 mod meter;
@@ -28,10 +30,9 @@ mod trains;
 
 use std::time::Duration;
 
-use self::burst::BurstMeter;
 use self::controller::{Controller, Flow, State};
+use self::gauge::Gauge;
 use self::grants::Grants;
-use self::meter::{Meter, Reading, median};
 use self::prober::{MAX_HELPERS, Prober};
 pub(crate) use self::trains::PADDED_BYTES;
 use self::trains::Trains;
@@ -40,7 +41,7 @@ use crate::rates::DownlinkCeiling;
 use crate::signal::Demand;
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
-use crate::{Confidence, Config, Dropped, IndexSet, LinkRates, PeerId, Time};
+use crate::{Confidence, Config, Dropped, LinkRates, PeerId, Time};
 
 tunable! {
     /// The rate of a link about which nothing is known. Too high a guess costs less than too low a one.
@@ -85,8 +86,6 @@ const STANDING_QUEUE: Duration = Duration::from_millis(25);
 const DRAINING_TIME: Duration = Duration::from_millis(800);
 /// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
 const MIN_GAIN: f64 = 0.85;
-/// This many of a flow's first pieces say whether a queue was there before them.
-const FIRST_PIECES: usize = 5;
 /// A proposer that competes with other flows yields only to a queue that is longer than this.
 const COMPETING_QUEUE: Duration = Duration::from_millis(90);
 /// If a timer runs this late, the host stalled, and the queues and losses that this caused say
@@ -169,68 +168,6 @@ pub(crate) struct View<'a> {
 impl View<'_> {
     fn is_contact(&self, peer: PeerId) -> bool {
         self.contacts.iter().any(|contact| contact.peer == peer)
-    }
-}
-
-/// One direction of the link.
-struct Gauge {
-    meter: Meter,
-    /// Present while a burst is under way.
-    burst: Option<BurstMeter>,
-    controller: Controller,
-    /// The bytes that have arrived, or been acknowledged, since the period began.
-    delivered_bytes: usize,
-    began_at: Time,
-    /// The peers whose paths have carried pieces since then. Others carry too little to be read, or
-    /// trains that are meant to fill the link at their far end.
-    carriers: IndexSet,
-    /// When the first pieces of a flow passed the link, and the queue that they met. It is `None` from
-    /// the flow's first reading until it ends.
-    first_pieces: Option<Vec<(Time, Duration)>>,
-    /// What the last period showed.
-    queue: Duration,
-    is_dropping: bool,
-}
-
-impl Gauge {
-    fn observe(&mut self, peer: PeerId, sample: Sample) {
-        self.delivered_bytes += sample.bytes;
-        self.meter.observe(peer, sample);
-        if let Some(burst) = &mut self.burst {
-            burst.observe(peer, sample);
-        }
-    }
-
-    fn on_pieces(&mut self, peer: PeerId, sample: Sample) {
-        self.carriers.insert(peer.0);
-        if let Some(first) = self.first_pieces.as_mut().filter(|_| sample.arrived > 0) {
-            first.push((sample.sent_at, sample.queue));
-            first.sort_unstable();
-            first.truncate(FIRST_PIECES);
-        }
-    }
-
-    /// Forgets what has been counted.
-    fn restart(&mut self, now: Time) {
-        self.meter.restart(now..Time::NEVER);
-        self.burst = None;
-        (self.delivered_bytes, self.began_at) = (0, now);
-    }
-
-    fn end_period(&mut self, now: Time, reading: Option<Reading>, flow: Flow, may_compete: bool) {
-        let span = (now - std::mem::replace(&mut self.began_at, now)).max(PERIOD);
-        let delivered = std::mem::take(&mut self.delivered_bytes) as f64 / span.as_secs_f64();
-        let finding = self.controller.on_traffic(reading, delivered, flow);
-        // A queue that even the first pieces met is another flow's.
-        if let Some(first) = self.first_pieces.take_if(|_| reading.is_some())
-            && median(first.iter().map(|(_, queue)| queue.as_secs_f64()))
-                > Some(STANDING_QUEUE.as_secs_f64())
-            && may_compete
-        {
-            self.controller.begin_competing();
-        }
-        self.queue = reading.map_or(Duration::ZERO, |reading| reading.queue);
-        self.is_dropping = finding.is_some_and(|finding| finding.dropped > 0.0);
     }
 }
 
@@ -384,16 +321,8 @@ impl Capacity {
 
 impl Capacity {
     pub fn new(cx: &mut Cx, config: &Config, tuning: Tuning) -> Self {
-        let gauge = |direction, remembered, ceiling| Gauge {
-            meter: Meter::new(),
-            burst: None,
-            controller: Controller::new(tuning, direction, remembered, ceiling),
-            delivered_bytes: 0,
-            began_at: cx.now,
-            carriers: IndexSet::default(),
-            first_pieces: None,
-            queue: Duration::ZERO,
-            is_dropping: false,
+        let gauge = |direction, remembered, ceiling| {
+            Gauge::new(cx.now, Controller::new(tuning, direction, remembered, ceiling))
         };
         Self {
             tuning,

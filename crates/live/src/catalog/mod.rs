@@ -27,7 +27,7 @@ pub(crate) use self::blobs::BlobRecord;
 pub(crate) use self::evidence::Evidence;
 use crate::bucket::Bucket;
 use crate::cx::Cx;
-use crate::explain::{self, Origin};
+use crate::explain::Origin;
 use crate::label::Label;
 use crate::membership::{Membership, NEAR_ROUNDS};
 use crate::peers::Peers;
@@ -305,7 +305,7 @@ impl Catalog {
         } else {
             cx.report(Report::Header(Box::new(header)));
         }
-        explain::open(cx, header.id(), Origin::Own, peers);
+        peers.open_record(cx, header.id(), Origin::Own);
     }
 
     /// Gives a record to a header of an earlier process, whatever its slot, unless its block has one.
@@ -362,7 +362,7 @@ impl Catalog {
         let rival = self.blocks_of(id).find_map(|it| it.label.header().copied());
         let record = self.record(cx, (*header).into());
         (record.is_scheduled, record.is_one_too_many) = (true, is_one_too_many);
-        explain::open(cx, id, Origin::Unasked, peers);
+        peers.open_record(cx, id, Origin::Unasked);
         cx.report(Report::Header(Box::new(header)));
         cx.raise(Signal::Admitted(id));
         if let Some(first) = rival {

@@ -25,7 +25,7 @@ use crate::overlay::Overlays;
 use crate::peers::Peers;
 use crate::seam::Report;
 use crate::signal::Signal;
-use crate::transfers::OVERDUE;
+use crate::timing::OVERDUE;
 use crate::wire::{List, Message, SignedReceipt};
 use crate::{
     Binding, BlockId, ChainId, Config, Epoch, Header, IndexSet, Offence, PeerId, Receipt, Slot,

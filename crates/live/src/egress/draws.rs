@@ -18,7 +18,7 @@ use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::peers::Peers;
 use crate::quorum::{self, Weight};
-use crate::transfers::OVERDUE;
+use crate::timing::OVERDUE;
 use crate::wire::{self, Hop, Message};
 use crate::{Epoch, IndexSet, PeerId, Time};
 

@@ -13,13 +13,10 @@ use serde::{Deserialize, Serialize};
 use swell_codec::Root;
 
 pub use self::report::{Bound, Explanation, LaneFlow, Origin, Phase, PhaseTime, Share, TimedStep};
-use crate::cx::Cx;
-use crate::overlay::Overlay;
-use crate::peers::Peers;
 use crate::seam::Report;
 use crate::signal::Signal;
 use crate::wire::Message;
-use crate::{BlobHeader, BlockId, Confidence, Content, Dropped, Output, PeerId, Slot, Time};
+use crate::{BlobHeader, BlockId, Confidence, Content, Membership, Output, PeerId, Slot, Time};
 
 /// The oldest records make way beyond this number: ten minutes of 100 ms slots with one proposer, and more.
 const MAX_RECORDS: usize = 8192;
@@ -151,13 +148,6 @@ pub(crate) struct Records {
     roots: BTreeSet<(Root, BlockId)>,
 }
 
-/// Opens a block's record, or says how a block that was only heard of is now being got.
-pub(crate) fn open(cx: &mut Cx, id: BlockId, origin: Origin, peers: &Peers) {
-    if !cx.records.open(cx.now, id, origin, peers) {
-        cx.count_drop(Dropped::Explanation);
-    }
-}
-
 impl Records {
     /// The latest block of a root that has a record.
     pub fn latest(&self, root: Root) -> Option<BlockId> {
@@ -182,9 +172,15 @@ impl Records {
         records.find(|record| record.id == id || record.recipe == Some(id))
     }
 
-    /// Says whether all records found room.
-    fn open(&mut self, now: Time, id: BlockId, origin: Origin, peers: &Peers) -> bool {
-        let members = &peers.members;
+    /// Opens the record of a block that travels over this `link`. Says whether all records found room.
+    pub fn open(
+        &mut self,
+        now: Time,
+        id: BlockId,
+        origin: Origin,
+        link: (f64, Confidence),
+        members: &Membership,
+    ) -> bool {
         let id = self.resolve(id).unwrap_or(BlockId { slot: members.slot(), ..id });
         let is_first = !self.blocks.contains_key(&id);
         if is_first && self.blocks.range(id.same_turn()).count() >= MAX_ROOTS {
@@ -196,24 +192,24 @@ impl Records {
         }
         let record = self.get_mut(id).expect("it has just been added");
         if record.origin == Origin::Unasked && origin != Origin::Unasked && !record.has_verdict {
-            let capacity = &peers.capacity;
             (record.origin, record.began_at, record.first) = (origin, now, None);
-            record.link = match origin {
-                Origin::Own => (capacity.uplink(), capacity.up_confidence()),
-                _ => (capacity.downlink(), capacity.down_confidence()),
-            };
+            record.link = link;
         }
         let oldest = (self.blocks.len() > MAX_RECORDS).then(|| self.blocks.pop_first()).flatten();
         oldest.inspect(|&(id, _)| _ = self.roots.remove(&(id.root, id))).is_none()
     }
 
-    /// The block travels the lanes of this overlay.
-    pub fn on_live(&mut self, id: BlockId, overlay: &Overlay) {
+    /// The block travels lanes that have these `providers`.
+    pub fn on_live(
+        &mut self,
+        id: BlockId,
+        providers: impl Iterator<Item = Option<PeerId>>,
+        own_lane: Option<usize>,
+    ) {
         if let Some(record) = self.get_mut(id).filter(|record| record.lanes.is_empty()) {
-            let provider = |lane| overlay.provider(lane).filter(|_| record.origin != Origin::Own);
-            let flow = |lane| Flow { provider: provider(lane), ..Flow::default() };
-            record.lanes = (0..overlay.contacts().lane_count()).map(flow).collect();
-            record.own_lane = overlay.contacts().my_lane();
+            let providers = providers.map(|it| it.filter(|_| record.origin != Origin::Own));
+            record.lanes = providers.map(|provider| Flow { provider, ..Flow::default() }).collect();
+            record.own_lane = own_lane;
         }
     }
 

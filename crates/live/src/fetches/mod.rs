@@ -17,7 +17,8 @@ use swell_codec::Root;
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::seam::{Fetch, Goal, Priority, Progress, Report};
-use crate::transfers::{Env, OVERDUE, Transfers};
+use crate::timing::OVERDUE;
+use crate::transfers::{Env, Transfers};
 use crate::{IndexSet, PeerId, Time};
 
 /// News that could start a fetch is acted on no more often than this, since peers can cause it.

@@ -16,7 +16,8 @@ use super::{Fetches, Order};
 use crate::cx::Cx;
 use crate::seam::{Goal, Priority};
 use crate::signal::{Seek, Signal};
-use crate::transfers::{Applicant, Env, OVERDUE, Place, Places, Transfers};
+use crate::timing::OVERDUE;
+use crate::transfers::{Applicant, Env, Place, Places, Transfers};
 use crate::{BlockId, IndexSet, PeerId, Time};
 
 /// A fetch that failed is tried again after this long, and twice as long each time.

@@ -331,7 +331,7 @@ impl Follower {
         let words =
             self.upstreams.iter_mut().filter_map(|it| it.word_on_uplink(now, sent_bytes > 0));
         self.uplink.review(
-            sent_bytes as f64 / elapsed.max(crate::router::HOUSEKEEPING).as_secs_f64(),
+            sent_bytes as f64 / elapsed.max(crate::timing::HOUSEKEEPING).as_secs_f64(),
             words,
         );
     }

@@ -251,6 +251,12 @@ impl Overlays {
 }
 
 impl Overlay {
+    /// Notes for the operator that a block travels these lanes.
+    pub fn record_lanes(&self, cx: &mut Cx, id: crate::BlockId) {
+        let providers = (0..self.contacts.lane_count()).map(|lane| self.provider(lane));
+        cx.records.on_live(id, providers, self.contacts.my_lane());
+    }
+
     fn first_slot(&self) -> Slot {
         self.contacts.epoch().first_slot()
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swell_codec::{Commitment, Pieces, Root};
 
 use super::Live;
-use crate::explain::{self, Origin, Step};
+use crate::explain::{Origin, Step};
 use crate::seam::Command;
 use crate::signal::Signal;
 use crate::wire::Message;
@@ -112,7 +112,7 @@ impl Live {
         } else if header.slot < members.slot() && members.is_proposer(header.slot, &header.proposer)
         {
             self.catalog.note_slot(&header, members);
-            explain::open(&mut self.cx, header.id(), Origin::Unasked, &self.peers);
+            self.peers.open_record(&mut self.cx, header.id(), Origin::Unasked);
         }
     }
 

@@ -19,7 +19,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tracing::debug;
 
@@ -43,17 +42,13 @@ use crate::serving::Serving;
 use crate::signal::Signal;
 use crate::stock::Stock;
 use crate::streams::Streams;
+use crate::timing::{HOUSEKEEPING, TICK};
 use crate::transfers::Transfers;
 use crate::watchers::Watchers;
 use crate::{
     Config, Dropped, Epoch, Event, FollowerId, Input, LinkRates, Membership, Offence, Output,
     PeerId, Slot, Time, Tuning,
 };
-
-/// The timers of moving blocks run this often, and only while there are any.
-pub(crate) const TICK: Duration = Duration::from_millis(25);
-/// Links, subscriptions and lookups are looked after this often: about once round the world.
-pub(crate) const HOUSEKEEPING: Duration = Duration::from_millis(250);
 
 /// A validator's live path, or a follower's if [`Config::upstreams`] has any.
 ///

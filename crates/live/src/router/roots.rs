@@ -5,7 +5,7 @@ use std::sync::Arc;
 use swell_codec::{Encoded, Root, Verdict};
 
 use super::Live;
-use crate::explain::{self, Origin};
+use crate::explain::Origin;
 use crate::label::Label;
 use crate::seam::{Fetch, Goal, Priority};
 use crate::signal::{Seek, Signal};
@@ -94,7 +94,7 @@ impl Live {
             && self.cx.records.latest(root).is_none()
         {
             let id = BlockId { slot: label.slot().min(self.peers.members.slot()), proposer, root };
-            explain::open(&mut self.cx, id, Origin::Unasked, &self.peers);
+            self.peers.open_record(&mut self.cx, id, Origin::Unasked);
         }
         let id = self.transfers.unfinished(root).pop().unwrap_or_else(|| self.open_root(label));
         let record = self.catalog.get(id).expect("a block that moves has a record");

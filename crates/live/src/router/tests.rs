@@ -31,6 +31,8 @@ mod seam;
 mod seeking;
 mod twins;
 
+use std::time::Duration;
+
 use crate::router::tests::node::{Job, News, Node};
 use crate::{BYTES_PER_MBIT, Purpose};
 use rand::{Rng, SeedableRng};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Live;
 use crate::catalog::{Refusal, Stage};
 use crate::egress::WINDOW;
-use crate::explain::{self, Origin};
+use crate::explain::Origin;
 use crate::follower::Reason;
 use crate::label::Label;
 use crate::seam::Report;
@@ -63,7 +63,7 @@ impl Live {
         let (now, id) = (self.cx.now, header.id());
         let judged = self.at_cost_of(from, id, |live| live.admit(header, false));
         if self.is_new(id) {
-            explain::open(&mut self.cx, id, Origin::Followed, &self.peers);
+            self.peers.open_record(&mut self.cx, id, Origin::Followed);
         }
         self.route();
         // A root binds its commitment, so any header will do for one that is ordered.
@@ -102,7 +102,7 @@ impl Live {
             return upstream.ask_again(id);
         }
         let reason = if is_own || self.is_new(id) { Reason::Live } else { Reason::Ordered };
-        explain::open(&mut self.cx, id, Origin::Followed, &self.peers);
+        self.peers.open_record(&mut self.cx, id, Origin::Followed);
         self.follower.ask(&mut self.cx, from, (alias, label), reason, is_own);
     }
 

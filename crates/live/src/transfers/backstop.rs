@@ -17,10 +17,8 @@ use super::transfer::Transfer;
 use crate::Time;
 use crate::cx::Cx;
 use crate::signal::Alias;
+use crate::timing::OVERDUE;
 
-/// A block is overdue when a client has waited this long for it, and it has been live for no less.
-/// That is past its deadline under attack.
-pub(crate) const OVERDUE: Duration = Duration::from_secs(3);
 /// Overdue blocks are asked for fast enough to be in after this long, if the downlink allows.
 const TIME_LEFT_S: f64 = 3.0;
 /// While nothing queues or is dropped in front of the downlink, they may have this many times what it is

@@ -6,7 +6,7 @@ use super::FLOWING;
 use super::scheduler::DEADLINE;
 use super::verified::Verified;
 use crate::Time;
-use crate::router::TICK;
+use crate::timing::TICK;
 
 /// The rate is averaged over about this long, which is the time that a grant takes to act.
 const AVERAGING_S: f64 = 0.2;

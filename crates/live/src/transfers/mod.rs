@@ -5,7 +5,7 @@
 //! | module | what happens to the chunk |
 //! |---|---|
 //! | [`seeder`] | the proposer picks a lane and an entry for it |
-//! | this one, [`waiting`] | it arrives, and waits if it has overtaken its header or its proof |
+//! | [`pieces`], [`waiting`] | it arrives, and waits if it has overtaken its header or its proof |
 //! | [`transfer`], [`verified`] | it is checked; with the k-th the block is rebuilt, and goes to custody |
 //! | [`feeds`] | it is offered to lane-mates, subscribers and askers |
 //! | [`fetcher`] | if it does not come, it gets another source |
@@ -25,6 +25,8 @@ mod fetcher;
 mod inflow;
 mod loans;
 mod memory;
+mod pieces;
+mod queries;
 mod quota;
 mod reservations;
 mod scheduler;
@@ -43,7 +45,6 @@ use rustc_hash::FxHashMap;
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
 use self::backlog::Delays;
-pub(crate) use self::backstop::OVERDUE;
 use self::budget::Budget;
 pub(crate) use self::downlink::Tuning as DownlinkTuning;
 pub(crate) use self::env::Env;
@@ -51,6 +52,8 @@ pub(crate) use self::feeds::Tuning as FeedTuning;
 pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
 pub(crate) use self::memory::{Applicant, Place, Places};
 use self::memory::{LIVE_FOR, Memory, Use};
+use self::pieces::accept;
+pub(crate) use self::pieces::purpose_of;
 use self::quota::LoadMeter;
 pub(crate) use self::quota::Tuning as QuotaTuning;
 use self::reservations::Reservations;
@@ -62,22 +65,17 @@ use self::transfer::Transfer;
 use self::turns::Turns;
 pub(crate) use self::verified::{Checked, Verified};
 use self::waiting::{Awaited, Waiting};
-use crate::catalog::{Meaning, Record, Stage};
+use crate::catalog::{Record, Stage};
 use crate::cx::Cx;
-use crate::egress::WINDOW;
 use crate::label::Label;
 use crate::ledbat::Ledbat;
 use crate::signal::{Alias, Goal, Shipment, Signal};
 use crate::tunable::millis;
-use crate::wire::{Hop, Piece, PieceId};
-use crate::{BlockId, Config, Content, Dropped, IndexSet, Offence, PeerId, Purpose};
+use crate::{BlockId, Config, Content, Dropped, IndexSet, Offence, PeerId};
 use crate::{Slot, Time, Tuning};
 
 /// A block counts as flowing for this long after a piece of it came or went: once round the world.
 const FLOWING: Duration = Duration::from_millis(300);
-/// Sending alone counts for this long after the last chunk came, which is when the slowest
-/// subscribers finish. Otherwise one peer that kept asking could hold up all background work.
-const STRAGGLERS: Duration = Duration::from_millis(1500);
 /// The most blocks for which one peer may have requests open.
 const MAX_OPEN_REQUESTS: usize = 16;
 
@@ -112,162 +110,6 @@ pub(crate) struct Transfers {
     delivered: LoadMeter,
     /// Counts the ticks. Old blocks take turns by it.
     ticks: usize,
-}
-
-/// Questions that other parts ask.
-impl Transfers {
-    /// Whether a live block is on the wire here.
-    pub fn is_flowing(&self, now: Time) -> bool {
-        self.flowing_bytes(now) > 0
-    }
-
-    /// The length of the largest such block, or zero.
-    pub fn flowing_bytes(&self, now: Time) -> u64 {
-        let flowing = self.memory.iter().filter(|transfer| {
-            let is_recent = transfer.is_seeding() || now - transfer.gained_at() < STRAGGLERS;
-            let is_block = transfer.is_live() && transfer.tier() != scheduler::Tier::Items;
-            is_block && is_recent && now - transfer.used_at() < FLOWING
-        });
-        flowing.map(|transfer| transfer.held().layout().block_bytes().max(1)).max().unwrap_or(0)
-    }
-
-    pub fn is_seeding(&self) -> bool {
-        self.memory.iter().any(Transfer::is_seeding)
-    }
-
-    /// The length of the blocks that this node is seeding.
-    pub fn seeding_bytes(&self) -> u64 {
-        let seeding = self.memory.iter().filter(|it| it.is_seeding());
-        seeding.map(|it| it.held().layout().block_bytes()).sum()
-    }
-
-    /// True while a live block comes by quotas, which it does under load.
-    pub fn is_receiving_by_quota(&self) -> bool {
-        self.memory.iter().any(Transfer::awaits_quota)
-    }
-
-    /// The same, leaving out items, which trickle.
-    pub fn is_seeding_block(&self) -> bool {
-        self.memory.iter().any(|it| it.is_seeding() && it.label().is_block())
-    }
-
-    /// Whether a proposer's cap may yet fall on this node, for a time that has begun.
-    pub fn may_stand_in(&self, now: Time) -> bool {
-        let blocks = self.memory.iter().filter(|it| it.label().is_block());
-        blocks.filter(|it| it.may_stand_in()).any(|it| it.age(now) < WINDOW)
-    }
-
-    pub fn is_proposer(&self, peer: PeerId, of: Meaning) -> bool {
-        matches!(of, Meaning::Block(a) if self.memory.by_alias(a).is_some_and(|t| t.is_proposer(peer)))
-    }
-
-    /// The most peers that draw on one live block here.
-    pub fn takers(&self) -> usize {
-        self.memory.iter().map(Transfer::takers).max().unwrap_or(0)
-    }
-
-    /// Whether this block's seeds are going out, which askers must wait for.
-    pub fn askers_wait(&self, now: Time, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(|transfer| now < transfer.askers_wait_until())
-    }
-
-    /// What is offered of the chunks that are `held`, to a peer that searches for the block or not.
-    pub fn rationed(&self, id: BlockId, held: IndexSet, is_searched: bool) -> IndexSet {
-        match self.memory.get(id) {
-            Some(transfer) => transfer.rationed(held, is_searched),
-            None => held,
-        }
-    }
-
-    /// All that is in memory.
-    pub fn ids(&self) -> impl Iterator<Item = BlockId> {
-        self.memory.iter().map(Transfer::id)
-    }
-
-    /// Our aliases for the same.
-    pub fn aliases(&self) -> impl Iterator<Item = Alias> {
-        self.memory.iter().map(Transfer::alias)
-    }
-
-    /// Our alias for a block, if it is live.
-    pub fn live_alias(&self, id: BlockId) -> Option<Alias> {
-        self.memory.get(id).filter(|transfer| transfer.is_live()).map(Transfer::alias)
-    }
-
-    /// Our alias for a block, if it is live or being fetched, and so pays for its own messages.
-    pub fn paying_alias(&self, id: BlockId) -> Option<Alias> {
-        self.memory.get(id).filter(|t| t.is_live() || t.fetcher().is_some()).map(Transfer::alias)
-    }
-
-    /// The chunks of a block that are in memory.
-    pub fn chunks(&self, id: BlockId) -> Option<&IndexSet> {
-        self.memory.get(id).map(|transfer| transfer.held().chunks())
-    }
-
-    /// Whether the block needs no further fetch: for its verdict if `is_whole`, or else for custody.
-    pub fn is_under_way(&self, id: BlockId, is_whole: bool) -> bool {
-        self.memory.get(id).is_some_and(|transfer| match transfer.fetcher() {
-            Some(fetcher) => !is_whole || *fetcher.goal() == Goal::Block,
-            None => !transfer.is_serving(),
-        })
-    }
-
-    /// True if a fetch of this root waits for other blocks, for custody's read or for the codec.
-    pub fn is_held_up(&self, root: Root) -> bool {
-        let mut transfers = self.memory.iter().filter(|transfer| transfer.id().root == root);
-        transfers.any(|it| {
-            it.is_decoding() || it.is_reading() || it.fetcher().is_some_and(|it| it.is_paused())
-        })
-    }
-
-    /// The roots of the live blocks that have no verdict yet.
-    pub fn arriving(&self) -> impl Iterator<Item = Root> {
-        let live = self.memory.iter().filter(|it| it.is_live() && it.label().is_block());
-        live.filter(|it| it.fetcher().is_some() || it.is_decoding()).map(|it| it.id().root)
-    }
-
-    /// True if the block is in memory only for peers that draw on its stored chunks.
-    pub fn is_serving(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(Transfer::is_serving)
-    }
-
-    /// Whether the block is in memory, and waits for its verdict.
-    pub fn is_decoding(&self, id: BlockId) -> bool {
-        self.memory.get(id).is_some_and(Transfer::is_decoding)
-    }
-
-    /// The room that old blocks share.
-    pub fn places(&self, now: Time, is_requested: impl Fn(Root) -> bool) -> Places {
-        self.memory.places(now, is_requested)
-    }
-
-    /// Whether one more old block could be fetched from peers without slowing those under way.
-    pub fn has_window_to_fetch(&self) -> bool {
-        self.has_spare_window || !self.is_fetching_old()
-    }
-
-    /// How many holders a fetch of a whole block looks for.
-    pub fn holders_sought(&self) -> usize {
-        self.tuning.fetcher.holders as usize
-    }
-
-    fn is_fetching_old(&self) -> bool {
-        self.memory.iter().any(|transfer| !transfer.is_live() && transfer.fetcher().is_some())
-    }
-
-    /// Whether a piece can be checked at once, or has room to wait.
-    pub fn can_take(&self, peer: PeerId, meaning: Meaning, piece: &Piece) -> bool {
-        let must_wait = || match meaning {
-            Meaning::Unknown => true,
-            Meaning::Refused => false,
-            Meaning::Block(alias) => self.memory.by_alias(alias).is_some_and(|transfer| {
-                let group = transfer.held().group_of(piece.id);
-                matches!(piece.id, PieceId::Chunk(_))
-                    && group.is_some_and(|g| !transfer.held().proofs().contains(g))
-            }),
-        };
-        self.waiting.has_room(peer) || !must_wait()
-    }
 }
 
 /// Opening blocks.
@@ -391,62 +233,6 @@ impl Transfers {
 
 /// What peers send.
 impl Transfers {
-    /// Takes in a piece, and returns what its bytes are to be counted as. `None` means that its block
-    /// is known and not in memory.
-    pub fn on_piece(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        meaning: Meaning,
-        piece: Piece,
-        env: &Env,
-    ) -> Option<Purpose> {
-        let purpose = purpose_of(&piece);
-        let is_useful = match meaning {
-            Meaning::Block(alias) => {
-                if let Some(is_useful) = self.give_to_twins(cx, peer, alias, &piece, env) {
-                    return Some(if is_useful { purpose } else { Purpose::Surplus });
-                }
-                let transfer = self.memory.by_alias_mut(alias)?;
-                transfer.on_arrival(cx.now, peer, piece.id);
-                accept(cx, transfer, &mut self.waiting, [peer; 2], piece, env)
-            }
-            Meaning::Unknown => {
-                self.waiting.add(cx.now, Awaited::Header(peer, piece.alias), peer, piece);
-                true
-            }
-            Meaning::Refused => {
-                cx.count_drop(Dropped::UnwantedPiece);
-                false
-            }
-        };
-        Some(if is_useful { purpose } else { Purpose::Surplus })
-    }
-
-    /// A peer's alias has got its meaning, so the pieces that overtook its header can go on.
-    pub fn on_meaning(
-        &mut self,
-        cx: &mut Cx,
-        peer: PeerId,
-        theirs: Alias,
-        meaning: Meaning,
-        env: &Env,
-    ) {
-        if meaning != Meaning::Unknown {
-            let awaited = Awaited::Header(peer, theirs);
-            for (_, piece) in self.deferred.release(awaited) {
-                // It may have to wait for its proof, in a room that is smaller.
-                match self.can_take(peer, meaning, &piece) {
-                    true => _ = self.on_piece(cx, peer, meaning, piece, env),
-                    false => cx.count_drop(Dropped::UncheckablePiece),
-                }
-            }
-            for (_, piece) in self.waiting.release(awaited) {
-                self.on_piece(cx, peer, meaning, piece, env);
-            }
-        }
-    }
-
     pub fn on_want(
         &mut self,
         cx: &mut Cx,
@@ -671,53 +457,6 @@ impl Transfers {
             assert_eq!(env.catalog.id_of(transfer.alias()), Some(transfer.id()));
             transfer.check_invariants(env);
         }
-    }
-}
-
-/// Gives a piece to its block, and says whether it was, or may yet be, of use. The `sender` answers
-/// for its truth, and the `peer` has the credit.
-fn accept(
-    cx: &mut Cx,
-    transfer: &mut Transfer,
-    waiting: &mut Waiting,
-    [sender, peer]: [PeerId; 2],
-    piece: Piece,
-    env: &Env,
-) -> bool {
-    let is_needed = transfer.fetcher().is_some();
-    let checked = transfer.accept(cx, peer, &piece, env);
-    if checked == Ok(Checked::New) && transfer.is_wanted_of(peer, piece.id) {
-        cx.raise(Signal::Useful(peer));
-    }
-    match (checked, piece.id) {
-        (Err(offence), _) => {
-            cx.raise(Signal::Offence(sender, offence));
-            return false;
-        }
-        (Ok(Checked::Held), _) => return false,
-        (Ok(Checked::Uncheckable), id) => {
-            let group = transfer.held().group_of(id).expect("an uncheckable chunk has a group");
-            waiting.add(cx.now, Awaited::Proof(transfer.alias(), group as u16), peer, piece);
-        }
-        (Ok(Checked::New), PieceId::Proof(group)) => {
-            for (sender, chunk) in waiting.release(Awaited::Proof(transfer.alias(), group)) {
-                // A relay owes its own proofs, and must not win a race with those of its challenger.
-                let earner = if transfer.is_relayed(group, env) { peer } else { sender };
-                accept(cx, transfer, waiting, [sender, earner], chunk, env);
-            }
-        }
-        (Ok(Checked::New), PieceId::Chunk(_)) => {}
-    }
-    is_needed
-}
-
-/// What a piece that is of use counts as.
-pub(crate) fn purpose_of(piece: &Piece) -> Purpose {
-    match (piece.id, piece.hop) {
-        (PieceId::Proof(_), _) => Purpose::Proof,
-        (_, Hop::Seed) => Purpose::Seed,
-        (_, Hop::Copy) => Purpose::Copy,
-        (_, Hop::Relay) => Purpose::Relay,
     }
 }
 

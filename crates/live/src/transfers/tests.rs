@@ -1,14 +1,16 @@
 //! The rig for all of a block's life, and the tests of what blocks compete for.
 
+use super::queries::STRAGGLERS;
 use super::turns::MAX_READS;
 use super::waiting::PROOF_PATIENCE;
 use super::*;
+use crate::catalog::Meaning;
 use crate::fixture::*;
 use crate::seam::Report;
 use crate::signal::Demand;
-use crate::wire::Message;
 use crate::wire::PieceId::{Chunk, Proof};
-use crate::{Header, Slot};
+use crate::wire::{Hop, Message, Piece, PieceId};
+use crate::{Header, Purpose, Slot};
 
 pub const OLD: Slot = SLOT - 20;
 

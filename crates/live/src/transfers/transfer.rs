@@ -43,7 +43,7 @@ use super::scheduler::{Ticket, pace, time_at};
 use super::seeder::{self, Seeder};
 use super::verified::Verified;
 use crate::cx::Cx;
-use crate::explain::{self, Origin};
+use crate::explain::Origin;
 use crate::label::Label;
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Goal, Signal};
@@ -201,8 +201,8 @@ impl Transfer {
         let inflow = if overlay.has_most_providers() { env.peers.capacity.downlink() } else { 0.0 };
         self.join(cx.now, label, overlay, inflow);
         if self.label.is_block() {
-            explain::open(cx, self.id(), Origin::Live, env.peers);
-            cx.records.on_live(self.id(), overlay);
+            env.peers.open_record(cx, self.id(), Origin::Live);
+            overlay.record_lanes(cx, self.id());
         }
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
@@ -233,7 +233,7 @@ impl Transfer {
     /// Starts to fetch chunks by name, or raises the goal of a fetch that is under way.
     pub fn fetch(&mut self, cx: &mut Cx, goal: Goal, tuning: fetcher::Tuning, env: &Env) {
         if goal == Goal::Block && self.borrower.is_none() {
-            explain::open(cx, self.id(), Origin::Fetched, env.peers);
+            env.peers.open_record(cx, self.id(), Origin::Fetched);
         }
         match &mut self.state {
             State::Serving => {
@@ -269,7 +269,7 @@ impl Transfer {
         self.limit = None;
         let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
         if self.label.is_block() {
-            cx.records.on_live(self.id(), overlay);
+            overlay.record_lanes(cx, self.id());
             cx.raise(Signal::Seeding(seeder.least_rate()));
         }
         self.state = State::Publishing(Box::new(seeder));

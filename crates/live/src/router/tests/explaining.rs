@@ -194,7 +194,7 @@ fn a_record_ends(takes: std::time::Duration) {
 fn peers_cannot_make_a_record_grow_or_crowd_out_its_verdict() {
     let (node, block) = announced();
     let mut cx = crate::cx::Cx::new(START, [0; 32]);
-    crate::explain::open(&mut cx, block.id(), Origin::Live, &node.swarm().peers);
+    node.swarm().peers.open_record(&mut cx, block.id(), Origin::Live);
     for peer in (0..1000).map(PeerId) {
         cx.note(block.id(), Step::HolderLate { peer });
         cx.note(block.id(), Step::Drafted { parity: peer.0 });

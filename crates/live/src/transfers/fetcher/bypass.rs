@@ -26,7 +26,7 @@ use crate::cx::Cx;
 use crate::egress::can_refer;
 use crate::label::Label;
 use crate::signal::Signal;
-use crate::transfers::OVERDUE;
+use crate::timing::OVERDUE;
 use crate::transfers::env::Env;
 use crate::transfers::verified::Verified;
 use crate::wire::Message;
