@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use swell_codec::{Commitment, Encoded, Layout, Pieces, Root, Verdict};
+use swell_codec::{Encoded, Layout, Pieces, Root, Verdict};
+pub use swell_types::fixture::*;
 
 use crate::capacity::Capacity;
 use crate::catalog::{Catalog, Record};
@@ -23,69 +24,12 @@ use crate::signal::{Seek, Service, Signal};
 use crate::stock::Stock;
 use crate::transfers::Env;
 use crate::wire::{Ack, Hop, Message, Packet, Piece, PieceId, SignedReceipt};
-use crate::{BlockId, ChainId, Config, Dropped, Epoch, Event, Header, Incident, IndexSet, Listed};
-use crate::{Offence, Output, PeerId, Roster, SecretKey, Slot, Time, Tuning, Validator};
+use crate::{BlockId, Config, Dropped, Epoch, Event, Header, Incident, IndexSet};
+use crate::{Offence, Output, PeerId, Slot, Time, Tuning, Validator};
 
-/// Late enough for every bucket to have filled.
-pub const START: Time = Time::from_nanos(1_000_000_000_000);
-/// The least step of time, for testing both sides of a limit.
-pub const NANO: Duration = Duration::from_nanos(1);
-pub const ME: PeerId = PeerId(0);
-pub const PROPOSER: PeerId = PeerId(1);
-/// The slot in which a world begins. It is far from this node's turns.
-pub const SLOT: Slot = 1050;
-pub const MY_SLOT: Slot = 1000;
 /// What [`Links::linger`] is with the usual slots.
 pub const LINK_LINGER: Duration = Duration::from_secs(8);
 pub const PACKET_BYTES: usize = 1440;
-
-pub const fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
-
-pub fn set(range: std::ops::Range<u32>) -> IndexSet {
-    range.into()
-}
-
-pub fn key(peer: PeerId) -> SecretKey {
-    SecretKey::from_bytes(*blake3::hash(&peer.0.to_be_bytes()).as_bytes())
-}
-
-pub fn config(peer: PeerId) -> Config {
-    Config::new(ChainId::named("test"), key(peer), [peer.0 as u8; 32])
-}
-
-pub fn validators(numbers: std::ops::Range<u32>) -> Vec<Validator> {
-    let validator = |number| Validator {
-        key: key(PeerId(number)).public(),
-        address: Some("host:1".into()),
-        stake: 1,
-        up_mbps: None,
-        down_mbps: None,
-        region: None,
-    };
-    numbers.map(validator).collect()
-}
-
-pub fn epoch(validators: Vec<Validator>) -> Arc<Epoch> {
-    let schedule = Listed((0..100).map(|slot| usize::from(slot > 0)).collect());
-    Arc::new(Epoch::first(0, Roster::new(validators).unwrap(), [0; 32], Arc::new(schedule)))
-}
-
-/// The header of a block that has no bytes behind it. Another `tag` gives another root.
-pub fn header_by(signer: PeerId, slot: Slot, block_bytes: u64, tag: u8) -> Header {
-    let commitment = Commitment::new(block_bytes, [tag; 32]).unwrap();
-    Header::sign(&config(signer).chain, &key(signer), slot, commitment)
-}
-
-fn proposer_of(slot: Slot) -> PeerId {
-    if slot.is_multiple_of(100) { ME } else { PROPOSER }
-}
-
-/// Such a header from the slot's proposer, with k = 32 and a root that no other slot has.
-pub fn header(slot: Slot) -> Header {
-    header_by(proposer_of(slot), slot, slot % 2000, 0)
-}
 
 pub fn root(number: usize) -> Root {
     Root::from_bytes(*blake3::hash(&number.to_be_bytes()).as_bytes())
@@ -286,10 +230,7 @@ impl World {
 
     /// Announces an epoch in which the validator at `position` has every slot.
     pub fn add_epoch(&mut self, first: Slot, list: Vec<Validator>, position: usize) -> Arc<Epoch> {
-        let roster = Roster::new(list).unwrap();
-        let newest = self.peers.members.epochs().last().unwrap();
-        let epoch = Arc::new(newest.next(first, roster, [1; 32], Arc::new(Listed(vec![position]))));
-        assert!(self.peers.members.add_epoch(&epoch));
+        let epoch = add_epoch(&mut self.peers.members, first, list, position);
         self.overlays.add(&mut self.cx, epoch.clone(), &self.peers.for_overlay());
         epoch
     }
@@ -501,12 +442,6 @@ impl Effects {
     pub fn events(&self) -> Vec<Event> {
         self.events.clone()
     }
-}
-
-pub fn sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
-    let mut items: Vec<_> = items.into_iter().collect();
-    items.sort();
-    items
 }
 
 #[track_caller]

@@ -1,4 +1,6 @@
-//! What the unit tests share. Every hundredth slot is validator 0's, and validator 1 has all the others.
+//! What the unit tests of this crate and of the live path share. It is no part of the API.
+//!
+//! Every hundredth slot is validator 0's, and validator 1 has all the others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,7 +58,7 @@ pub fn header_by(signer: PeerId, slot: Slot, block_bytes: u64, tag: u8) -> Heade
     Header::sign(&config(signer).chain, &key(signer), slot, commitment)
 }
 
-fn proposer_of(slot: Slot) -> PeerId {
+pub fn proposer_of(slot: Slot) -> PeerId {
     if slot.is_multiple_of(100) { ME } else { PROPOSER }
 }
 
@@ -71,12 +73,27 @@ pub fn sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
     items
 }
 
+/// Announces an epoch in which the validator at `position` has every slot.
+pub fn add_epoch(
+    members: &mut Membership,
+    first: Slot,
+    list: Vec<Validator>,
+    position: usize,
+) -> Arc<Epoch> {
+    let (roster, newest) = (Roster::new(list).unwrap(), members.epochs().last().unwrap());
+    let epoch = Arc::new(newest.next(first, roster, [1; 32], Arc::new(Listed(vec![position]))));
+    assert!(members.add_epoch(&epoch));
+    epoch
+}
+
 /// Validator 0's membership, and its first epoch.
+#[cfg(test)]
 pub struct World {
     pub members: Membership,
     pub epoch: Arc<Epoch>,
 }
 
+#[cfg(test)]
 impl World {
     pub fn new(size: u32) -> Self {
         Self::with(config(ME), epoch(validators(0..size)), SLOT)
@@ -90,11 +107,7 @@ impl World {
         assert!(self.members.begin_slot(START, slot));
     }
 
-    /// Announces an epoch in which the validator at `position` has every slot.
     pub fn add_epoch(&mut self, first: Slot, list: Vec<Validator>, position: usize) -> Arc<Epoch> {
-        let (roster, newest) = (Roster::new(list).unwrap(), self.members.epochs().last().unwrap());
-        let epoch = Arc::new(newest.next(first, roster, [1; 32], Arc::new(Listed(vec![position]))));
-        assert!(self.members.add_epoch(&epoch));
-        epoch
+        add_epoch(&mut self.members, first, list, position)
     }
 }

@@ -13,8 +13,9 @@ mod counters;
 mod disk;
 mod error;
 mod event;
-#[cfg(test)]
-mod fixture;
+// Behind a feature, this would make Cargo build every dependent crate a second time for the tests.
+#[doc(hidden)]
+pub mod fixture;
 mod header;
 pub mod membership;
 pub mod network;
