@@ -37,6 +37,10 @@ The 3 s lease runs from when the loser sent that beacon, so a delay or a replay 
 - **The election alone was not enough.** While a newer connection still replaced an older one, a spare took the active node's links. A key's second connection is now set aside.
 - **A spare could gather a quorum while its twin lived.** After peers had restarted, it linked to them first, and signed slots that the twin had signed.
   An answer now says how long the witness has been running and linked to that key. After standby, the first answer that counts must come from a link that has lasted 7 s.
+- **So could a process that had never stood by.** After a failover, the first node and all its peers were started together while the spare ran on. Both signed for 2 s, in 3 runs of 4.
+  Three mends were weighed. Signing nothing once the last link has gone takes `publish` from every proposer that is cut off, and misses peers that crash and return before their links time out.
+  Always waiting for a peer that has run for 7 s slows every restart of a whole network. We chose to wait only where a restarted peer shows a signature that this disk lacks, since only another process can have made it.
+  A spare that has not yet signed anything leaves no such trace, so it remains a case of twins that a partition keeps apart.
 
 ## What is left
 

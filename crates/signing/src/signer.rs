@@ -35,6 +35,8 @@ pub struct Signer {
     ran_at: Time,
     /// Present once this process has heard of a twin.
     heartbeat: Option<Heartbeat>,
+    /// True until this process has been ready, or has found a signature that its disk does not know.
+    is_new: bool,
     standing: Standing,
     /// The roots that this key is known to have signed.
     own: BTreeMap<Slot, Root>,
@@ -82,6 +84,7 @@ impl Signer {
             inquired_at: now,
             ran_at: now,
             heartbeat: None,
+            is_new: true,
             standing: Standing::default(),
             own: BTreeMap::new(),
             witness: Witness::new(now),
@@ -193,6 +196,7 @@ impl Signer {
     fn review(&mut self, now: Time, members: &Membership) {
         if let State::Inquiring(inquiry) = &mut self.state {
             inquiry.review(cx!(self, now, members), !self.witness.records.is_empty());
+            self.is_new &= !inquiry.is_over();
         }
     }
 
@@ -255,7 +259,15 @@ impl Signer {
                 self.outputs.push_back(Output::Live(command));
             }
         }
+        let newest = said.spans.0.iter().map(|(_, last)| last.slot).max();
         if let State::Inquiring(inquiry) = &mut self.state {
+            // Another process made that signature. If it is still active, it must first dial restarted peers.
+            if said.has_restarted
+                && newest > self.config.last_signed
+                && std::mem::take(&mut self.is_new)
+            {
+                inquiry.require(Continuity::Running);
+            }
             if !inquiry.has_answers() && self.heartbeat.is_some() {
                 self.heartbeat = Some(Heartbeat::new(now));
             }
@@ -325,6 +337,7 @@ impl Signer {
     pub fn on_stored_header(&mut self, now: Time, members: &Membership, header: Header) {
         if !matches!(self.state, State::Follower) {
             self.witness.records.add(now, members, header);
+            self.witness.has_restarted = true;
         }
     }
 
@@ -343,6 +356,7 @@ impl Signer {
     pub fn on_read(&mut self, members: &Membership, spans: &[Span], is_unread: bool) {
         spans.iter().for_each(|&span| self.witness.records.insert(span, members.slot()));
         self.witness.has_unread_records = is_unread;
+        self.witness.has_restarted |= !spans.is_empty();
     }
 
     /// True while custody, which also has headers, is partly unread.

@@ -28,6 +28,8 @@ pub(crate) struct Witness {
     pub records: Records,
     /// When this process started, or last left standby.
     pub running_since: Time,
+    /// True if the disk had records from an earlier process.
+    pub has_restarted: bool,
     /// True while the disk may have more records.
     pub has_unread_records: bool,
     /// True while custody, which has the newest headers, is partly unread.
@@ -79,6 +81,7 @@ impl Witness {
             slot: cx.members.slot(),
             is_complete: !self.has_unread_records && !self.has_unread_custody,
             has_seen_blocks: !self.records.is_empty(),
+            has_restarted: self.has_restarted,
             continuity,
             spans: List(spans.map(|&[first, last]| (first.into(), last.into())).collect()),
         }

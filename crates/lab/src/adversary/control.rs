@@ -262,7 +262,7 @@ fn false_state(role: &Role) -> PeerState {
 /// Hides what the subject has signed, and may pass the liar's own header off as the subject's.
 fn falsify(testimony: &mut Testimony, role: &Role, rng: &mut impl Rng) {
     testimony.slot = false_state(role).slot;
-    (testimony.is_complete, testimony.has_seen_blocks) = rng.random();
+    (testimony.is_complete, testimony.has_seen_blocks, testimony.has_restarted) = rng.random();
     let spans = std::mem::take(&mut testimony.spans.0);
     match rng.random_range(0..4) {
         0 => testimony

@@ -59,6 +59,7 @@ struct Answer {
     slots: [Slot; 2],
     is_complete: bool,
     has_seen_blocks: bool,
+    continuity: Continuity,
     spans: Vec<RangeInclusive<Slot>>,
 }
 
@@ -170,6 +171,15 @@ impl Inquiry {
         self.questions.take(peer, witness, nonce)
     }
 
+    /// Puts off all answers, those so far too, until one witness has this much continuity.
+    pub fn require(&mut self, continuity: Continuity) {
+        if self.answers.values().all(|answer| answer.continuity < continuity) {
+            self.needs = self.needs.max(continuity);
+            self.answers.clear();
+            (self.first_answer_at, self.gives_up_at) = (Time::NEVER, Time::NEVER);
+        }
+    }
+
     /// Takes an answer whose headers have been checked. A [review](Self::review) must follow.
     pub fn on_answer(&mut self, now: Time, peer: PeerId, said: &Testimony) {
         if said.continuity < self.needs {
@@ -184,7 +194,7 @@ impl Inquiry {
             self.gives_up_at = now + PATIENCE;
         }
         self.first_answer_at = self.first_answer_at.min(now);
-        let &Testimony { slot, is_complete, has_seen_blocks, .. } = said;
+        let &Testimony { slot, is_complete, has_seen_blocks, continuity, .. } = said;
         let mut spans = Vec::from_iter(said.spans.0.iter().map(|(a, b)| a.slot..=b.slot));
         let earlier = self.answers.remove(&peer);
         let slots = [earlier.as_ref().map_or(slot, |it| it.slots[0]), slot];
@@ -194,7 +204,8 @@ impl Inquiry {
                 spans.push(span);
             }
         }
-        self.answers.insert(peer, Answer { slots, is_complete, has_seen_blocks, spans });
+        self.answers
+            .insert(peer, Answer { slots, is_complete, has_seen_blocks, continuity, spans });
     }
 
     fn informed(&self) -> usize {

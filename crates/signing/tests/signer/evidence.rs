@@ -84,8 +84,10 @@ fn slots_that_were_signed_under_a_wrong_clock_outlast_the_witnesses_restarts() {
         signer.on_read(members, &disk, false);
     }
     net.link(0, 1..4);
-    net.run(0.25);
-    assert!(future.iter().all(|&slot| !net.signs(slot)));
+    for seconds in [0.25, 8.0] {
+        net.run(seconds);
+        assert!(future.iter().all(|&slot| !net.signs(slot)));
+    }
     assert!((10..5000).all(|slot| net.signs(slot)));
 }
 

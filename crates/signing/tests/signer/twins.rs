@@ -140,3 +140,20 @@ fn a_process_that_knows_of_a_twin_signs_only_while_a_peer_hears_it() {
         assert_eq!(net.signs(10), !has_twin);
     }
 }
+
+#[test]
+fn a_process_that_starts_with_its_peers_waits_for_the_twin_whose_signature_they_show() {
+    for witness in 1..4 {
+        let mut net = Net::new(4);
+        let span = [*net.header(0, 9); 2];
+        let Node { signer, members, .. } = &mut net.nodes[witness];
+        signer.on_read(members, &[span], false);
+        net.link(0, 1..4);
+        for _ in 0..27 {
+            net.run(0.25);
+            assert!(!net.signs(20) && !net.nodes[0].signer.is_ready(net.now));
+        }
+        net.run(3.0);
+        assert!(net.signs(10) && !net.signs(9));
+    }
+}

@@ -99,6 +99,8 @@ wire_struct! {
         pub is_complete: bool,
         /// True if the witness has ever seen a header, of any key.
         pub has_seen_blocks: bool,
+        /// True if the witness has records from before its own start.
+        pub has_restarted: bool,
         /// How likely the witness is to have heard from any other process with the subject's key.
         pub continuity: Continuity,
         /// The first and last header of each span. Together they cover every slot that it has seen signed.

@@ -83,6 +83,7 @@ fn signings(header: Header) -> Vec<(&'static str, Control)> {
         slot: 301,
         is_complete: true,
         has_seen_blocks: true,
+        has_restarted: false,
         continuity: swell_types::wire::signing::Continuity::Linked,
         spans,
     };
