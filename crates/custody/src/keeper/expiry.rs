@@ -193,7 +193,12 @@ impl Keeper {
         let polled = polled.map(|poll| (poll.asked_at, poll.reached.max(known)));
         let by_clock = Self::slot_by_clock(cx).map(|slot| (cx.now, slot));
         let Some((asked_at, slot)) = by_clock.or(polled) else { return };
-        let due = self.ledger.undated().filter(|(_, lease)| lease.since <= asked_at);
+        // The retention of a block that is on its way to the disk counts from its custody event.
+        let is_arriving =
+            |root| self.saving.buffer.get(root).is_some() && !self.saving.writes.has_failed(cx.now);
+        let due = self.ledger.undated().filter(|(entry, lease)| {
+            lease.since <= asked_at && !is_arriving(entry.commitment.root())
+        });
         for (root, key) in Vec::from_iter(due.map(|it| (it.0.commitment.root(), it.1.claim.key())))
         {
             self.ledger.set_slot(cx.now, root, key, Some(slot));

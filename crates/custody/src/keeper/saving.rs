@@ -259,11 +259,12 @@ impl Keeper {
                 cx.command(Command::Receipt(Box::new(receipt)));
             }
         }
-        // An event with no slot promises a retention from now, which only a new claim gives.
+        // An event with no slot promises a retention from now. A save renews a claim's running time, which is
+        // enough by the clock. With told slots, the claim must also have yet to get its slot.
         let fresh = others.iter().find(|it| {
             matches!(it.lease.claim, Claim::Pinned { .. } | Claim::Fetched { .. })
                 && saved.contains(&it.lease.claim)
-                && it.lease.claim.slot().is_none_or(|slot| slot >= *cx.members.live_slots().start())
+                && (cx.config.slots_follow_clock || it.lease.claim.slot().is_none())
         });
         if let Some(synced) = fresh.filter(|_| has_gained && published.is_empty()) {
             let slot = synced.lease.claim.slot().unwrap_or(u64::MAX).min(cx.members.slot());

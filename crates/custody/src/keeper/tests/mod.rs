@@ -1,6 +1,7 @@
 //! What custody promises, tested on whole networks.
 
 mod drains;
+mod events;
 mod faults;
 mod model;
 mod rig;
