@@ -35,7 +35,7 @@ wrote a test of behaviour wherever none was left. [The list](../docs/known-issue
 | N-shelf1 | the same assumption | The node sees what a joiner sees, and a joiner must not wait for every old block. Over two thirds of today's stake owe the block by the set that it knows. With a last slot: `an_emptied_node_keeps_whole_a_block_from_after_a_sets_last_slot` |
 | N-keep10 | assumption: bounded memory | No bounded state can tell a root of long ago from one that never existed |
 | W9 | assumption: no disk anywhere | Memory is bounded, and the node has signed no receipt |
-| N-reach7 | gone for certified blocks | `a_block_over_the_limit_takes_an_honest_holder_or_a_certificate`. With no certificate and under a third holding it, the block is a stranger's input past the node's limit. To take it would let one liar pass the bound on memory |
+| N-reach7 | gone | `a_block_over_the_limit_takes_an_honest_holder_or_a_certificate`. With no certificate and under a third holding it, the block is a stranger's input past the node's limit. To take it would let one liar pass the bound on memory, so the get is refused with the limit. The root proves the length, so no liar can cause that for a block within the limit. The error is transient, or a proposer could end a chain's `verdict(root).await?` |
 
 ## Hangs from refill, leases and old releases
 

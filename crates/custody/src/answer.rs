@@ -51,6 +51,8 @@ pub struct Replies {
     pub is_denied: bool,
     /// True if so many call the block expired that one of them is honest.
     pub is_called_expired: bool,
+    /// The block's length, which its root proves, if that keeps this node from fetching it.
+    pub refused_bytes: Option<u64>,
 }
 
 impl Evidence {
@@ -81,7 +83,7 @@ impl Evidence {
         } else if is_old || !network.is_current {
             Absence::CatchingUp
         } else {
-            Absence::Missing
+            replies.refused_bytes.map_or(Absence::Missing, Absence::TooLarge)
         }
     }
 }

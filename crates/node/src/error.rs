@@ -120,6 +120,18 @@ pub enum Error {
          `swell doctor` if this lasts"
     )]
     CatchingUp,
+    /// A get has named the root of a block that is over this node's limit, and too few validators vouch for it.
+    /// Any proposer can make such a root. It is no verdict, and is transient, since more may vouch for it later.
+    #[error(
+        "the block has {bytes} bytes, over this node's max_block_bytes of {max}, and neither a \
+         certificate nor over a third of the validators vouch for it; raise the limit to fetch it"
+    )]
+    OverLimit {
+        /// The block's length, which its root proves.
+        bytes: u64,
+        /// This node's `max_block_bytes`.
+        max: u64,
+    },
     /// Too many calls are waiting.
     #[error("the node has too many requests waiting; try again in a moment")]
     Busy,
@@ -135,12 +147,13 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the node was only overloaded, slow or behind, so that the same call may succeed in a moment.
+    /// True if the same call may succeed later, as when the node was only overloaded, slow or behind.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Busy | Self::Unresponsive | Self::Unreadable | Self::ReadFailed(_))
             || matches!(
                 self,
                 Self::CatchingUp
+                    | Self::OverLimit { .. }
                     | Self::Refused(
                         PublishError::CatchingUp
                             | PublishError::Standby

@@ -80,4 +80,6 @@ pub enum Absence {
     Held,
     /// It has not caught up with its peers, or lacks the evidence for another answer. Ask again.
     CatchingUp,
+    /// The root is of a block with so many bytes, which is over this node's limit, and too few vouch for it.
+    TooLarge(u64),
 }

@@ -23,6 +23,7 @@ fn all() -> impl Iterator<Item = Evidence> {
                 latest_slot: slot(7),
                 is_denied: flag(9),
                 is_called_expired: flag(10),
+                refused_bytes: None,
             },
             named_slot: slot(11),
         }
@@ -59,5 +60,17 @@ fn a_current_node_calls_a_retained_block_missing_whatever_peers_say() {
         .filter(|it| it.named_slot.max(it.ledger.latest_slot) == Some(RETAINED))
     {
         assert_eq!(it.absence(), Absence::Missing, "{it:?}");
+    }
+}
+
+#[test]
+fn a_refusal_for_length_replaces_only_missing() {
+    for it in all() {
+        let refused = Evidence { replies: Replies { refused_bytes: Some(9), ..it.replies }, ..it };
+        let expected = match it.absence() {
+            Absence::Missing => Absence::TooLarge(9),
+            other => other,
+        };
+        assert_eq!(refused.absence(), expected, "{it:?}");
     }
 }

@@ -124,7 +124,9 @@ impl Parts {
                 let evidence = self.evidence(cx, root, None, request.since);
                 match evidence.absence() {
                     Absence::Expired => Reply::Expired,
-                    Absence::Missing if evidence.replies.is_denied => Reply::NotFound,
+                    Absence::Missing | Absence::TooLarge(_) if evidence.replies.is_denied => {
+                        Reply::NotFound
+                    }
                     _ => Reply::Unsure,
                 }
             } else {

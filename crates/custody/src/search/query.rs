@@ -228,7 +228,9 @@ impl Query {
             (!lacking.is_empty(), !expired.is_empty() && is_unanimous)
         };
         let is_denied = is_denied && !epochs.is_empty() && !may_object;
+        let refused = self.commitment.filter(|(_, is_allowed)| !is_allowed);
         Replies {
+            refused_bytes: refused.map(|(commitment, _)| commitment.layout().block_bytes()),
             is_coming: self.is_coming(cx),
             latest_slot: self.header.map(|header| header.slot),
             is_denied,

@@ -203,13 +203,15 @@ fn known_issue_n_keep10_a_root_that_was_deleted_long_ago_is_not_missing() {
 }
 
 #[test]
-#[should_panic(expected = "its one link is not believed")]
-fn known_issue_n_reach7_a_block_over_the_limit_needs_no_certificate() {
-    let mut net = Network::new(validators(4, 1), &[], |node, config| {
-        config.max_block_bytes = if node == 3 { 100 } else { config.max_block_bytes };
-    });
-    (0..3).for_each(|holder| _ = net.supply(holder, &block(0)));
-    assert!(net.get(3, root(0), None, 12.0).is_ok(), "its one link is not believed");
+fn a_block_over_the_limit_that_too_few_vouch_for_is_refused_and_not_called_missing() {
+    // All have lowered the limit. Node 3's one link is to node 0, which holds the block or only relays the search.
+    for holders in [0..3, 0..1, 1..2] {
+        let mut net = Network::new(validators(4, 1), &[], |_, config| config.max_block_bytes = 100);
+        holders.for_each(|holder| _ = net.supply(holder, &block(0)));
+        let bytes = block(0).commitment().layout().block_bytes();
+        assert_eq!(net.get(3, root(0), None, 12.0), Err(Absence::TooLarge(bytes)));
+        assert_eq!(net.get(3, root(1), None, 2.0), Err(Absence::Missing));
+    }
 }
 
 #[test]

@@ -84,7 +84,9 @@ impl Client {
                 let wait = clock.read(until - timeout)..clock.read(now);
                 let ending = match swarm.absence(root, wish.slot, wait) {
                     Absence::Expired => Event::GetExpired { root: root.into() },
-                    Absence::Missing | Absence::Held if was_caught_up && is_caught_up => {
+                    Absence::Missing | Absence::Held | Absence::TooLarge(_)
+                        if was_caught_up && is_caught_up =>
+                    {
                         Event::GetEnd { root: root.into(), answer: Answer::Missing }
                     }
                     _ => Event::GetRefused { root: root.into(), is_catching_up: true },

@@ -121,6 +121,9 @@ impl Node {
                 Absence::CatchingUp => Err(Error::CatchingUp),
                 // It may have caught up a moment ago, and had no time to look.
                 _ if !was_caught_up => Err(Error::CatchingUp),
+                Absence::TooLarge(bytes) => {
+                    Err(Error::OverLimit { bytes, max: self.max_block_bytes() })
+                }
                 _ if was_sought => Ok(Outcome::Missing),
                 _ => Err(self.shed(Shed::Search, Error::Busy)),
             }

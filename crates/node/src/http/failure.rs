@@ -58,7 +58,9 @@ impl From<Error> for Failure {
         let (status, word) = match &error {
             Error::Refused(OutOfTurn(_)) => (StatusCode::FORBIDDEN, "out_of_turn"),
             Error::Refused(WrongTime { .. }) => (StatusCode::CONFLICT, "wrong_time"),
-            Error::Refused(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Error::Refused(TooLarge { .. }) | Error::OverLimit { .. } => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "too_large")
+            }
             Error::Refused(CatchingUp)
             | Error::CatchingUp
             | Error::NotAhead(AheadError::LacksSet(_)) => {

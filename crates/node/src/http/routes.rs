@@ -342,6 +342,7 @@ pub async fn receive_json<T: DeserializeOwned>(
         (status = 206, body = [u8], content_type = "application/octet-stream", description = "The range that `Content-Range` names"),
         (status = 416, body = Problem, description = "The range begins after the block's end"),
         (status = 404, body = Problem, description = "`missing`: no verdict in time; or `expired`: past retention"),
+        (status = 413, body = Problem, description = "`too_large`: the block is over this node's `max_block_bytes`, and too few validators vouch for it"),
         (status = 422, body = Problem, description = "Invalid: no block has this root"),
         (status = 429, body = Problem, description = "Too many requests are waiting"),
         (status = 503, body = Problem, description = "The node or its disk did not answer in time; or `catching_up`: it cannot say yet"),
