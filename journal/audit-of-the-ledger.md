@@ -28,7 +28,7 @@ roles in another script, which lost 9 of 10 supplies. The audit ended before the
 
 One drain never ended. Seven nodes with 395 sole copies each were drained and wiped in turn, and the last still had 26 roots after 100 s, since its peers' rooms were full. Nothing was lost.
 
-Among 132 validators, one of 18 replaced disks was ready without five pins whose holder was up. Its status named them, and they came later. The nodes were starved of CPU, and we did not trace it.
+Among 132 validators, one of 18 replaced disks was ready without five pins whose holder was up. Its status named them, and they came later. The nodes were starved of CPU, and we [traced it later](ledger-and-repair.md#a-supply-waits-for-its-record).
 
 ## What held
 

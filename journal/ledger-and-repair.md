@@ -60,3 +60,24 @@ A chain that supplies each block before it votes would send 32 records in each s
 
 A pin's other holder is not recorded anywhere. A node that has lost a pin which no link holds dials validators until it finds one: all of them, if nobody has it.
 A node that has lost no such pin dials only its keepers and its sample.
+
+## A supply waits for its record
+
+Four real nodes, two of them supplied with the same 200 blocks. One was stopped and emptied at once, and in one run of five it came back ready without 37.
+Each record left in a message of its own, and a link allows 24 messages in a tick. From the 49th supply of a tick on, the call returned while its record waited for the next tick.
+
+| option | covers | costs |
+|---|---|---|
+| send the records on SIGTERM | a planned stop | nothing |
+| not ready while a record is unsent | an operator who looks before the first wipe | readiness flaps with every supply |
+| **answer once over a third of the keepers have the record** | a failed disk too | a round trip; calls that follow each other make about 100 a second |
+
+We took the first and the third, and the second only at the end of a round, for pins from an outage. A block of a live slot does not wait, since a vote may follow the call and every validator has the block.
+The reader has the matching rule: it keeps its short patience only once it has read two thirds of the keepers. Before, one empty list was enough.
+
+Among 132 nodes that were starved of CPU, one emptied node had also called five pins unobtainable while their holder was up. No log was kept, so we read the code for every way to that state, and
+reproduced three in the unit network:
+
+- A linked validator that had not answered Locate for 15 s counted as gone.
+- A holder that had named the pin was given 12 s to offer it, and not a slow holder's 60 s.
+- The time in which a lister had no link counted against the 12 s for an offer. So the node gave up in the very tick in which the link came back.

@@ -38,8 +38,10 @@ pub enum Output {
         /// The sets from this slot on still admit their validators, though their slots have expired.
         outrun: Option<Slot>,
     },
-    /// The outcome of [`Input::Supply`].
+    /// The outcome of [`Input::Supply`] on this disk. [`Recorded`](Self::Recorded) follows a success.
     Supplied(Root, Result<(), SupplyError>),
+    /// The root's supplies may be answered: keepers have the record of its pin, or are not worth waiting for.
+    Recorded(Root),
     /// The verdict on a root, for whichever clients wait. It also comes unasked.
     Answer(Root, Answer),
     /// News for the chain.

@@ -1,8 +1,9 @@
 //! A node as a process of its own: the handle, the HTTP API on it, and signals.
 //!
 //! SIGTERM and SIGINT stop the node, but first let it finish with a block that nobody else could
-//! rebuild yet. A second signal stops it at once. A thread of its own sees to both limits, whatever the
-//! disk and the clients do. SIGHUP reads the roster, the list of followers and the certificate again.
+//! rebuild yet, and have its pins recorded. A second signal stops it at once.
+//! A thread of its own sees to both limits, whatever the disk and the clients do.
+//! SIGHUP reads the roster, the list of followers and the certificate again.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -192,25 +193,32 @@ fn raise_descriptor_limit() {
     }
 }
 
-/// Takes no more blocks to publish, and waits until none of those that it has needs it.
+/// Takes no more blocks to publish, and waits until none of those that it has published or pinned needs it.
 async fn finish_publishing(node: &Node) {
     node.0.is_stopping.store(true, Ordering::SeqCst);
     let is_needed = async || {
         // The protocol knows of a block by the time that its call ends.
         let is_publishing = Arc::strong_count(&node.0.publishes) > 1;
-        node.ask(move |driver| is_publishing || driver.swarm().is_needed()).await.unwrap_or(false)
+        let is_needed = node.ask(move |driver| {
+            is_publishing || driver.swarm().is_needed() || driver.swarm().has_unrecorded_pins()
+        });
+        is_needed.await.unwrap_or(false)
     };
     if !is_needed().await {
         return;
     }
-    tracing::info!("stopping once this node's block is dispersed; signal again to stop now");
+    tracing::info!(
+        "stopping once this node's block is dispersed and its pins are recorded; signal again to stop now"
+    );
     let dispersed = async {
         while is_needed().await {
             sleep(DRAIN.1).await;
         }
     };
     if timeout(DRAIN.0, dispersed).await.is_err() {
-        tracing::warn!("this node's block was not dispersed in time, and may be lost");
+        tracing::warn!(
+            "this node's block was not dispersed in time, or a pin was not recorded: keep this disk"
+        );
     }
 }
 

@@ -97,6 +97,8 @@ pub enum Output {
     Beacon(PeerId, Box<Beacon>),
     /// The outcome of [`Supply`](custody::Input::Supply).
     Supplied(Root, Result<(), custody::SupplyError>),
+    /// The supplies of this root that have succeeded may be answered.
+    Recorded(Root),
     /// Let in no validators of the epochs that end before this slot, but keep their sets: if the clock
     /// is put right, an earlier slot follows.
     Expire(Slot),

@@ -118,6 +118,7 @@ impl Swarm {
                 Output::Prune(held.min(admitted))
             }
             custody::Output::Supplied(root, result) => Output::Supplied(root, result),
+            custody::Output::Recorded(root) => Output::Recorded(root),
             custody::Output::Answer(root, answer) => Output::Answer(root, answer),
             custody::Output::Event(event) => Output::Event(event),
         };

@@ -204,7 +204,7 @@ impl Keeper {
             self.ledger.set_slot(cx.now, root, key, Some(slot));
             if self.ledger.get(root).is_some_and(|entry| entry.held().is_empty()) {
                 // No save will follow, and a record with no slot would come back as a new pin.
-                self.record_pin(root);
+                self.record_pin(cx, root);
             }
 
             self.review(cx, root);

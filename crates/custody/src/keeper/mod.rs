@@ -162,6 +162,7 @@ impl Keeper {
             }
             Repair::PinsKept { session, upto } => {
                 self.outbox.on_kept(cx.now, peer, *session, *upto);
+                self.outbox.settle(cx);
                 if self.outbox.is_catching_up(peer) {
                     self.send_records(cx, peer);
                 }

@@ -184,6 +184,13 @@ impl Keeper {
         }
     }
 
+    /// True if an emptied node would not learn of some pin that this one has confirmed.
+    pub fn has_unrecorded_pins(&self) -> bool {
+        self.outbox.current_keepers().next().is_some()
+            && self.outbox.has_unrecorded()
+            && !self.is_safe_to_wipe()
+    }
+
     /// The roots that a drain still waits for.
     pub fn to_hand_over(&self) -> Vec<Root> {
         self.drain.open().collect()

@@ -41,7 +41,7 @@ const ROUND_LINGER: Duration = Duration::from_millis(300);
 /// Readiness waits this long for a dialled peer to link: briefly if a quorum has answered and nothing is in doubt.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(750);
 const DIAL_PATIENCE: Duration = Duration::from_secs(3);
-/// A node that has lost pins outlasts a dial's longest back-off, since its last records may have few keepers.
+/// A node that may have lost pins outlasts a dial's longest back-off, since its last records may have few keepers.
 const DIAL_PATIENCE_AFTER_LOSS: Duration = Duration::from_secs(7);
 /// Readiness waits this long for a linked peer's list, or twice as long as the quorum took. With no quorum
 /// it waits longer, and longer still for each item, up to a limit.
@@ -178,7 +178,9 @@ impl Repairing {
 
 impl Keeper {
     pub(super) fn is_refilling(&self) -> bool {
-        self.repairing.round == Round::Listing || self.jobs.awaited().next().is_some()
+        self.repairing.round == Round::Listing
+            || self.jobs.awaited().next().is_some()
+            || self.outbox.is_awaited()
     }
 
     /// True if repair has compared its headers with its peers' since the start, and since the last pause,
@@ -232,13 +234,14 @@ impl Keeper {
 
         let begun = || epochs.iter().rev().filter(|it| it.first_slot() <= current.first_slot());
         let next = epochs.iter().find(|epoch| epoch.first_slot() > current.first_slot());
-        state.keepers.clear();
-        for epoch in begun().take(SETS_WITH_KEEPERS).chain(next) {
+        state.keepers = pins::keepers(current, cx.members.key());
+        let of_current = state.keepers.len();
+        for epoch in begun().take(SETS_WITH_KEEPERS).skip(1).chain(next) {
             let mut drawn = pins::keepers(epoch, cx.members.key());
             drawn.retain(|peer| !state.keepers.contains(peer));
             state.keepers.extend(drawn);
         }
-        self.outbox.set_keepers(&state.keepers);
+        self.outbox.set_keepers(&state.keepers, of_current);
         let small = begun().filter(|epoch| !quorum::is_large(epoch));
         let mut seen = BTreeSet::from_iter(state.keepers.iter().copied().chain(cx.members.me()));
         let others =
@@ -426,18 +429,27 @@ impl Keeper {
                 self.ledger.retention.is_owed(cx.now, Some(it.header.slot), it.owed_until);
             is_owed && !it.listers.is_empty() && self.ledger.get(it.header.id().root).is_none()
         });
+        // Two thirds of the keepers include one that has each recorded pin.
+        let (read, mut unread): (Vec<_>, Vec<_>) =
+            self.outbox.current_keepers().partition(|it| state.pins.completed().contains_key(it));
+        unread.retain(|&peer| cx.is_live(peer) || !cx.members.is_hidden(peer));
+        let knows_pins = read.len() >= 2 * unread.len();
         let for_dial = match () {
-            _ if state.pins.has_learnt() => DIAL_PATIENCE_AFTER_LOSS,
+            _ if state.pins.learnt_at().is_some() || (has_quorum && !knows_pins) => {
+                DIAL_PATIENCE_AFTER_LOSS
+            }
             _ if has_quorum && !state.is_in_doubt => BRIEF_DIAL_PATIENCE,
             _ => DIAL_PATIENCE,
         };
-        state.quorum_at = has_quorum.then(|| state.quorum_at.unwrap_or(cx.now));
+        state.quorum_at = (has_quorum && knows_pins).then(|| state.quorum_at.unwrap_or(cx.now));
         let is_coming = |(began_at, items): (Time, u32)| {
             let patience = match state.quorum_at {
                 Some(at) => LIST_PATIENCE.max(2 * (at - began_at)),
                 None => MAX_LIST_PATIENCE.min(LONG_LIST_PATIENCE + PATIENCE_PER_ITEM * items),
             };
-            cx.now - state.quorum_at.map_or(began_at, |at| began_at.min(at + for_dial)) < patience
+            // Only this key's own records count as news, so no liar can keep that up.
+            let since = state.quorum_at.map_or(began_at, |at| began_at.min(at + for_dial));
+            cx.now - since.max(state.pins.learnt_at().unwrap_or(since)) < patience
         };
         let is_awaited =
             |&peer: &PeerId| match [&state.blocks, &state.pins].map(|it| it.progress(peer)) {

@@ -424,7 +424,7 @@ impl Keeper {
         let latest = headers.iter().map(|(header, _)| header.id()).max();
         entry.unreported.extend(latest);
         self.expiry.on_restored();
-        self.on_pin_restored(root);
+        self.on_pin_restored(cx, root);
         self.drain.add(cx.now, root);
         self.repairing.on_ledger_changed();
         self.review(cx, root);
@@ -458,7 +458,7 @@ impl Keeper {
         }
         let is_gone = self.ledger.get(root).is_some_and(|entry| entry.held().is_empty());
         if (is_gone || !keys.is_empty()) && !cx.is_follower() {
-            self.jobs.wait_for(root);
+            self.jobs.on_lost(root);
         }
     }
 }

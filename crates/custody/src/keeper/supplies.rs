@@ -1,5 +1,6 @@
 //! Pins the blocks that the chain supplies, has keepers record the pins, and takes lost pins back.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -19,7 +20,7 @@ use crate::{DiskJob, Output};
 /// The room for supplied blocks: so many for each retained slot, and so many at most.
 const SUPPLIED_PER_SLOT: u64 = 4;
 const MAX_SUPPLIED: u64 = 4096;
-/// So many keepers stay linked at all times, so that a new pin is recorded before its supply returns.
+/// So many keepers stay linked at all times, so that a new pin's record leaves at once.
 const STANDING_KEEPERS: usize = 3;
 const KEEPER_DIALS_PER_TICK: usize = 4;
 /// A keeper that lags gets so many messages in a tick.
@@ -110,12 +111,14 @@ impl Keeper {
 
         let result = if self.drain.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
         cx.outputs.push_back(Output::Supplied(root, result));
+        self.outbox.hold_supply(root);
+        self.outbox.settle(cx);
     }
 
-    /// A pin's record leaves as soon as it is synced, and so before the answer to its supply.
+    /// A pin's record leaves as soon as the pin is synced.
     pub(super) fn record_saved_pins(&mut self, cx: &mut Cx, root: Root, saved: &[Claim]) {
         if saved.iter().any(|claim| PINS.contains(&claim.key())) {
-            self.record_pin(root);
+            self.record_pin(cx, root);
             self.follow_sets(cx);
             self.send_new_records(cx);
         }
@@ -131,17 +134,18 @@ impl Keeper {
     }
 
     /// Has the keepers told of a root's pin, if it has one. A block that was only offered has none yet.
-    pub(super) fn record_pin(&mut self, root: Root) {
+    pub(super) fn record_pin(&mut self, cx: &Cx, root: Root) {
         let Some(entry) = self.ledger.get(root).filter(|entry| !entry.is_bare()) else { return };
-        match PINS.map(|key| entry.lease(key).is_some()) {
-            [false, false, false] => {}
-            [false, false, true] => self.outbox.push(root, Reach::Few),
-            [true, false, _] if self.is_pinned_live(entry) => self.outbox.push(root, Reach::Few),
-            _ => self.outbox.push(root, Reach::All),
-        }
+        let reach = match PINS.map(|key| entry.lease(key).is_some()) {
+            [false, false, false] => return,
+            [false, false, true] => Reach::Few,
+            [true, false, _] if self.is_pinned_live(entry) => Reach::Few,
+            _ => Reach::All,
+        };
+        self.outbox.push(cx.now, root, reach);
     }
 
-    pub(super) fn on_pin_restored(&mut self, root: Root) {
+    pub(super) fn on_pin_restored(&mut self, cx: &Cx, root: Root) {
         let entry = self.ledger.get(root).filter(|entry| !self.is_pinned_live(entry));
         if let Some(pin) = entry.and_then(|entry| entry.lease(ClaimKey::Pinned)) {
             self.supplied.entry(root).or_insert(pin.claim.slot().unwrap_or(self.expiry.reached));
@@ -152,7 +156,7 @@ impl Keeper {
             }
         }
         if self.repairing.round != Round::Listing {
-            self.record_pin(root);
+            self.record_pin(cx, root);
         }
     }
 
@@ -160,9 +164,11 @@ impl Keeper {
     pub(super) fn record_restored_pins(&mut self, cx: &mut Cx) {
         let roots = self.ledger.entries().map(|entry| entry.commitment.root());
         for root in Vec::from_iter(roots.filter(|&root| !self.outbox.contains(root))) {
-            self.record_pin(root);
+            self.record_pin(cx, root);
         }
         self.send_new_records(cx);
+        self.outbox.hold_readiness(cx.now);
+        self.outbox.settle(cx);
     }
 
     /// Gives back the room of a root's claims that have gone.
@@ -192,10 +198,12 @@ impl Keeper {
 
     /// Sends records without waiting for the tick. In a burst of supplies the keepers take turns.
     fn send_new_records(&mut self, cx: &mut Cx) {
-        let linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| cx.is_live(peer)));
-        let freest = linked.iter().copied().max_by_key(|&peer| cx.budget(peer));
-        for peer in linked {
-            if Some(peer) == freest || cx.budget(peer) > PRICE_PER_TICK / 2 {
+        let mut linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| cx.is_live(peer)));
+        linked.sort_by_key(|&peer| Reverse(cx.budget(peer)));
+        let enough = self.outbox.current_keepers().count() / 3 + 1;
+        let at_once = if linked.len() >= enough { enough } else { 1 };
+        for (nth, peer) in linked.into_iter().enumerate() {
+            if nth < at_once || cx.budget(peer) > PRICE_PER_TICK / 2 {
                 self.send_records(cx, peer);
             }
         }
@@ -217,6 +225,7 @@ impl Keeper {
         }
         cx.outputs.extend(self.records.compact(cx.now, &self.ledger.retention).map(Output::Disk));
         self.outbox.audit(cx.now);
+        self.outbox.settle(cx);
         let linked = self.outbox.keepers().filter(|&peer| cx.is_live(peer));
         let standing = Vec::from_iter(linked.take(STANDING_KEEPERS));
         standing.iter().for_each(|&peer| cx.command(Command::Keep(peer, LINGER)));

@@ -2,20 +2,26 @@
 //!
 //! Each change to a pin gets the next number. A keeper acknowledges the number up to which it has all
 //! records. One that has restarted acknowledges 0, and so gets them all again.
+//!
+//! A pin is *recorded* once over a third of the current set's keepers have acknowledged it, since an emptied node
+//! reads two thirds of them. A small set links to every keeper that is up, so there all live keepers are enough too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swell_codec::Root;
 use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair};
-use swell_types::{PeerId, PinRecord, Time};
+use swell_types::{PeerId, PinRecord, Time, quorum};
 
+use crate::Output;
 use crate::cx::Cx;
 
 const SEND_AGAIN: Duration = Duration::from_secs(2);
 const REWIND_EVERY: Duration = Duration::from_secs(30);
 const AUDIT_EVERY: Duration = Duration::from_secs(5);
+/// Supplies and readiness stop waiting for keepers that have recorded nothing for this long.
+const PATIENCE: Duration = Duration::from_secs(5);
 /// The number of keepers that get a record whose reach is [`Reach::Few`].
 const FEW_KEEPERS: usize = 4;
 
@@ -49,6 +55,16 @@ pub struct Outbox {
     numbers: BTreeMap<Root, u64>,
     /// In the order of the draw.
     keepers: Vec<Cursor>,
+    /// The first so many are the current set's.
+    current: usize,
+    /// The pins up to this number are recorded.
+    recorded: u64,
+    /// When the wait for the next pin to be recorded began.
+    waiting_since: Time,
+    /// The roots whose supplies wait for their answers.
+    supplies: BTreeSet<Root>,
+    /// True while readiness waits for the keepers.
+    is_awaited: bool,
     audit_at: Time,
     audits: usize,
 }
@@ -59,7 +75,7 @@ impl Outbox {
         Self { session, ..Self::default() }
     }
 
-    pub fn set_keepers(&mut self, keepers: &[PeerId]) {
+    pub fn set_keepers(&mut self, keepers: &[PeerId], current: usize) {
         let cursor = |&peer: &PeerId| {
             let known = self.keepers.iter().find(|cursor| cursor.peer == peer).cloned();
             known.unwrap_or(Cursor {
@@ -71,11 +87,15 @@ impl Outbox {
                 rewind_at: Time::ZERO,
             })
         };
-        self.keepers = keepers.iter().map(cursor).collect();
+        (self.keepers, self.current) = (keepers.iter().map(cursor).collect(), current);
     }
 
     pub fn keepers(&self) -> impl Iterator<Item = PeerId> {
         self.keepers.iter().map(|cursor| cursor.peer)
+    }
+
+    pub fn current_keepers(&self) -> impl Iterator<Item = PeerId> {
+        self.keepers().take(self.current)
     }
 
     /// The keepers that may lack a record.
@@ -89,11 +109,62 @@ impl Outbox {
     }
 
     /// A root's pin is new, or has changed.
-    pub fn push(&mut self, root: Root, reach: Reach) {
+    pub fn push(&mut self, now: Time, root: Root, reach: Reach) {
+        if self.unrecorded().next().is_none() {
+            self.waiting_since = now;
+        }
         self.remove(root);
         self.last += 1;
         self.numbers.insert(root, self.last);
         self.log.insert(self.last, (root, reach));
+    }
+
+    /// The pins that would be forgotten with this disk.
+    fn unrecorded(&self) -> impl Iterator<Item = Root> {
+        let later = self.log.range(self.recorded + 1..);
+        later.filter_map(|(_, &(root, reach))| (reach == Reach::All).then_some(root))
+    }
+
+    /// True if a pin that has been confirmed to somebody is not recorded.
+    pub fn has_unrecorded(&self) -> bool {
+        self.unrecorded().any(|root| !self.supplies.contains(&root))
+    }
+
+    /// Has [`settle`](Self::settle) answer a supply.
+    pub fn hold_supply(&mut self, root: Root) {
+        self.supplies.insert(root);
+    }
+
+    /// Has readiness wait until the pins are recorded.
+    pub fn hold_readiness(&mut self, now: Time) {
+        (self.is_awaited, self.waiting_since) = (true, now);
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
+    }
+
+    /// Ends the waits for pins that are recorded, and all waits if the keepers are gone or silent.
+    pub fn settle(&mut self, cx: &mut Cx) {
+        let current = &self.keepers[..self.current];
+        let mut numbers = Vec::from_iter(current.iter().map(|it| it.acknowledged));
+        numbers.sort_unstable();
+        let by_third = numbers.iter().rev().nth(current.len() / 3).copied();
+        let by_live =
+            current.iter().filter(|it| cx.is_live(it.peer)).map(|it| it.acknowledged).min();
+        let recorded = by_third.max(by_live.filter(|_| !quorum::is_large(cx.quorum.epoch())));
+        if let Some(recorded) = recorded.filter(|&it| it > self.recorded) {
+            (self.recorded, self.waiting_since) = (recorded, cx.now);
+        }
+        let has_hope = by_live.is_some() && cx.now - self.waiting_since < PATIENCE;
+        let is_over = |root: &Root| {
+            let number = self.numbers.get(root).filter(|&&it| has_hope && it > self.recorded);
+            number.is_none_or(|number| self.log[number].1 == Reach::Few)
+        };
+        let (over, waiting) = self.supplies.iter().partition(|root| is_over(root));
+        self.supplies = waiting;
+        cx.outputs.extend(over.into_iter().map(Output::Recorded));
+        self.is_awaited = self.is_awaited && has_hope && self.has_unrecorded();
     }
 
     pub fn contains(&self, root: Root) -> bool {

@@ -28,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(12);
 const PATIENCE_PER_VALIDATOR: Duration = Duration::from_millis(100);
 /// Readiness waits this long for a holder that is slow or out of reach. It is also each lister's budget:
 /// the time for which none of the blocks that it has listed may gain a chunk.
-const LONG_PATIENCE: Duration = Duration::from_secs(60);
+pub const LONG_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What is missing of one root.
 #[derive(Clone, Debug)]
@@ -137,6 +137,12 @@ impl Jobs {
         }
     }
 
+    /// The disk has lost a root. What listers did after an earlier loss does not count against them.
+    pub fn on_lost(&mut self, root: Root) {
+        self.wasted.clear();
+        self.wait_for(root);
+    }
+
     /// A peer has listed a root. With `is_awaited`, readiness waits for it within that peer's budget.
     pub fn on_listed(&mut self, now: Time, root: Root, peer: PeerId, is_awaited: bool) {
         let has_budget = |peer: &PeerId| self.wasted.get(peer).is_none_or(|&it| it < LONG_PATIENCE);
@@ -198,10 +204,18 @@ impl Jobs {
 
     /// A peer is back, so the jobs that have waited for it rest no longer.
     pub fn on_link_up(&mut self, now: Time, peer: PeerId) {
-        for job in self.all.values_mut().filter(|job| job.turns > 0) {
-            let may_hold = job.need.header.is_none() || job.listers.contains(&peer);
-            if may_hold && matches!(job.phase, Phase::Resting { .. }) {
-                job.phase = Phase::Resting { until: now };
+        for job in self.all.values_mut() {
+            let is_lister = job.listers.contains(&peer);
+            match &mut job.phase {
+                Phase::Fetching { idle } if is_lister && job.wait == Wait::Awaited => {
+                    *idle = Duration::ZERO
+                }
+                Phase::Resting { until }
+                    if job.turns > 0 && (is_lister || job.need.header.is_none()) =>
+                {
+                    *until = now
+                }
+                _ => {}
             }
         }
     }
@@ -264,9 +278,10 @@ impl Jobs {
             job.phase = Phase::Fetching { idle };
             job.stalled += elapsed;
             let is_offered = job.progress.offered >= job.need.commitment.layout().k();
+            let is_held = is_offered || job.need.header.is_none();
             let (turn, patience) = match job.need.header {
                 // A slow holder may be busy with this node's other blocks, so only its budget counts.
-                _ if is_offered && job.wait == Wait::Awaited && !job.listers.is_empty() => {
+                _ if is_held && job.wait == Wait::Awaited && !job.listers.is_empty() => {
                     (TURN, Duration::MAX)
                 }
                 _ if is_offered => (TURN, LONG_PATIENCE),
@@ -274,7 +289,8 @@ impl Jobs {
                 None if job.listers.is_empty() => {
                     [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into()
                 }
-                _ if job.listers.iter().all(is_live) => (TURN, PATIENCE),
+                // Offers come afresh in each turn and on each link.
+                _ if idle >= PATIENCE && job.listers.iter().all(is_live) => (TURN, PATIENCE),
                 _ => (TURN, LONG_PATIENCE),
             };
             if job.wait == Wait::Awaited && self.idle >= PATIENCE / 4 {

@@ -13,6 +13,7 @@ use swell_types::wire::List;
 use swell_types::wire::repair::{PREFIXES_PER_MESSAGE, Repair, prefix};
 use swell_types::{IndexSet, PeerId, quorum};
 
+use super::jobs::LONG_PATIENCE;
 use crate::cx::{Cx, LINGER};
 
 /// The links have this long to answer before anybody is dialled.
@@ -20,13 +21,15 @@ const LINKS_FIRST: Duration = Duration::from_millis(750);
 const DIALS_PER_TICK: usize = 8;
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
-/// A validator is dialled and asked for this long, which outlasts a short outage and the back-off after it.
+/// A validator is dialled for this long, which outlasts a short outage and the back-off after it.
 const PATIENCE: Duration = Duration::from_secs(15);
 
 /// The questions to one validator. Times are on the locator's own clock.
 #[derive(Clone, Debug)]
 struct Visit {
     began_at: Duration,
+    /// A validator that has had a link is up, and gets the time of a slow holder.
+    has_linked: bool,
     /// The number of roots that it has answered for.
     answered: usize,
     /// The open question's id and time, and the number of roots in it.
@@ -48,7 +51,12 @@ impl Locator {
         if sought.is_empty() || self.roots.len() > 4 * sought.len().max(PREFIXES_PER_MESSAGE) {
             *self = Self::default();
         }
-        self.roots.extend(sought.iter().filter(|&&root| self.known.insert(root)));
+        let (known, count) = (std::mem::take(&mut self.known), self.roots.len());
+        self.known.extend(sought);
+        self.roots.extend(self.known.difference(&known));
+        if self.roots.len() > count {
+            self.visits.values_mut().for_each(|visit| visit.began_at = self.clock);
+        }
     }
 
     /// A peer that was away may have come back with other blocks, so it is asked again.
@@ -77,13 +85,14 @@ impl Locator {
                 let Some(left) = dials.checked_sub(1) else { continue };
                 dials = left;
             }
-            let new = Visit { began_at: clock, answered: 0, question: None };
+            let new = Visit { began_at: clock, has_linked: false, answered: 0, question: None };
             let visit = self.visits.entry(peer).or_insert(new);
             if visit.answered == self.roots.len() {
-                visit.began_at = clock;
+                (visit.began_at, visit.has_linked) = (clock, false);
                 continue;
             }
-            if clock - visit.began_at < PATIENCE {
+            visit.has_linked |= is_live;
+            if clock - visit.began_at < if visit.has_linked { LONG_PATIENCE } else { PATIENCE } {
                 is_complete = false;
                 cx.command(Command::Dial(peer, LINGER));
             }

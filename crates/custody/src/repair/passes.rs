@@ -81,8 +81,9 @@ impl Passes {
         self.learnt_at = Some(now);
     }
 
-    pub fn has_learnt(&self) -> bool {
-        self.learnt_at.is_some()
+    /// When a list last brought such an item.
+    pub fn learnt_at(&self) -> Option<Time> {
+        self.learnt_at
     }
 
     pub fn on_signature_checked(&mut self) {

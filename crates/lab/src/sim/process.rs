@@ -207,6 +207,8 @@ impl Process {
                     parts.client.record(now, history::Event::Supplied { supply, error });
                 }
             }
+            // The checks hold a node to its supply from the sync on, which is earlier.
+            Output::Recorded(_) => {}
             Output::Answer(root, answer) => self.answer(now, root, answer, parts),
             Output::Event(event) => self.note(now, event, parts),
         }

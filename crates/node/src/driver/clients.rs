@@ -12,7 +12,7 @@ use swell_codec::Root;
 use swell_protocol::{
     Answer, AnyCertificate, BlockId, Calendar, Certificate, Event as News, Swarm, Threshold,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::error::Error;
 use crate::event::Event;
@@ -112,7 +112,7 @@ impl<K: Hash + Eq, V: Clone> Waiting<K, V> {
     }
 }
 
-pub type Supplier = Box<dyn FnOnce(Result<Root, Error>) + Send>;
+pub type Supplier = oneshot::Sender<Result<Root, Error>>;
 
 pub struct Clients {
     pub verdicts: Waiting<Root, Answer>,
@@ -123,8 +123,10 @@ pub struct Clients {
     #[cfg(feature = "metrics")]
     pub metrics: Metrics,
     pub shed: ShedCounts,
-    /// Takes the outcome of the one supply that is under way.
-    pub supplier: Option<Supplier>,
+    /// Takes the outcome of the one supply that is being saved, and keeps the next one waiting.
+    pub supplier: Option<(Supplier, Arc<OwnedSemaphorePermit>)>,
+    /// The supplies that are saved, and wait for their pins to be recorded.
+    pub unrecorded: HashMap<Root, Vec<Supplier>>,
     /// The unannounced roots that the protocol is looking for, and when each lease ends.
     searches: HashMap<Root, Instant>,
 }
@@ -141,6 +143,7 @@ impl Clients {
             metrics: Metrics::new(calendar),
             shed: ShedCounts::default(),
             supplier: None,
+            unrecorded: HashMap::new(),
             searches: HashMap::new(),
         }
     }

@@ -304,6 +304,11 @@ impl Host for Driver {
             }
             Output::Beacon(peer, beacon) => self.transport.send_beacon(self.now, peer, *beacon),
             Output::Supplied(root, outcome) => self.on_supplied(root, outcome),
+            Output::Recorded(root) => {
+                for supplier in self.clients.unrecorded.remove(&root).into_iter().flatten() {
+                    supplier.send(Ok(root)).ok();
+                }
+            }
             Output::Expire(before) => {
                 if self.addresses.expire(before) {
                     self.addresses.brief(&mut self.transport);
@@ -357,14 +362,16 @@ impl Driver {
     }
 
     fn on_supplied(&mut self, root: Root, outcome: Result<(), SupplyError>) {
-        let outcome = outcome.map(|()| root).map_err(|error| match error {
+        let outcome = outcome.map_err(|error| match error {
             SupplyError::NoRoom => Error::TooManySupplied,
             SupplyError::NotSaved => Error::NotSaved(self.disk_fault()),
             SupplyError::Draining => Error::Draining,
             SupplyError::Standby => PublishError::Standby.into(),
         });
-        if let Some(supplier) = self.clients.supplier.take() {
-            supplier(outcome);
+        let Some((supplier, _permit)) = self.clients.supplier.take() else { return };
+        match outcome {
+            Ok(()) => self.clients.unrecorded.entry(root).or_default().push(supplier),
+            Err(error) => _ = supplier.send(Err(error)),
         }
     }
 }

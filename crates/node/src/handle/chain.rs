@@ -116,7 +116,8 @@ impl Node {
     /// Takes an old block from the chain's own store, so that peers can fetch it, and gives its root.
     ///
     /// Nothing is sent unasked, and peers check it as they check any block. When this returns it is
-    /// on disk, and is retained as if it had been published now. Call it on [`Event::Wanted`].
+    /// on disk, and is retained as if it had been published now. Peers that are up have recorded that
+    /// this node owes it, which takes a round trip. Call it on [`Event::Wanted`].
     /// If it gives [`Error::TooManySupplied`] or [`Error::NotSaved`], the block is not kept, but the peers
     /// that wanted it are served from memory all the same. So go on supplying.
     ///
@@ -140,9 +141,8 @@ impl Node {
         let encoded = Arc::new(run_blocking(&permit, encode).await??);
         let (reply, outcome) = tokio::sync::oneshot::channel();
         // The permit lasts until the save is over, even if this call is cancelled.
-        let supplier = Box::new(move |outcome| drop((reply.send(outcome), permit)));
         self.ask(|driver| {
-            driver.clients.supplier = Some(supplier);
+            driver.clients.supplier = Some((reply, permit));
             driver.handle(custody::Input::Supply(encoded));
         })
         .await?;

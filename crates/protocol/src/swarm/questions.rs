@@ -196,6 +196,11 @@ impl Swarm {
         self.keeper().status().refilling
     }
 
+    /// True if peers lack the record of a pin that this node has confirmed.
+    pub fn has_unrecorded_pins(&self) -> bool {
+        self.keeper().has_unrecorded_pins()
+    }
+
     /// True from the start of a drain until it is cancelled.
     pub fn is_draining(&self) -> bool {
         self.keeper().status().draining

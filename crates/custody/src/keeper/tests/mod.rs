@@ -4,6 +4,7 @@ mod drains;
 mod events;
 mod faults;
 mod model;
+mod pins;
 mod rig;
 
 use std::sync::Arc;

@@ -60,6 +60,8 @@ pub struct Node {
     /// The roots that it has confirmed to a node that drains.
     pub taken_over: Vec<(usize, Root)>,
     pub supplied: Vec<(Root, Result<(), SupplyError>)>,
+    /// The roots whose supplies may be answered.
+    pub recorded: Vec<Root>,
 }
 
 #[derive(Clone, Debug)]
@@ -454,6 +456,7 @@ impl Net {
                 Output::Live(command) => self.obey(node, command),
                 Output::Disk(job) => self.write(node, job),
                 Output::Supplied(root, result) => self.nodes[node].supplied.push((root, result)),
+                Output::Recorded(root) => self.nodes[node].recorded.push(root),
                 Output::Event(event) => self.nodes[node].events.push(event),
                 _ => {}
             }

@@ -1,0 +1,149 @@
+//! A node that is ready after a wipe has every pin that it had confirmed, if another holder is up.
+
+use super::*;
+
+/// Supplies a block at a holder and at node 0, and waits for node 0's answer as a client does.
+fn confirmed(net: &mut Net, holder: usize) -> Root {
+    let root = supplied(net, [holder, 0]);
+    assert!(net.run_until(6, |net| net.nodes[0].recorded.contains(&root)));
+    root
+}
+
+fn assert_ready_with(net: &mut Net, roots: &[Root]) {
+    net.wait_until_ready(0);
+    assert_eq!(roots.iter().filter(|&&root| net.hold([0], root)).count(), roots.len());
+}
+
+#[test]
+fn a_disk_may_fail_right_after_a_burst_of_supplies() {
+    for count in [2, 4, 16, 140] {
+        let mut net = Net::new(count, 0, by_default);
+        let roots = Vec::from_iter((0..200).map(|_| confirmed(&mut net, count / 2)));
+        net.wipe(0);
+        assert_ready_with(&mut net, &roots);
+    }
+}
+
+#[test]
+fn a_pin_outlives_a_third_of_its_keepers() {
+    let mut net = Net::new(140, 0, by_default);
+    let root = confirmed(&mut net, 70);
+    let owner = net.config(0).key.public();
+    let has_record = |&it: &usize| net.nodes[it].disk.pins.iter().any(|pin| pin.0 == owner);
+    let keepers = Vec::from_iter((1..140).filter(|&it| it != 70).filter(has_record).take(10));
+    net.stop(0);
+    keepers.into_iter().for_each(|keeper| net.stop(keeper));
+    net.wipe(0);
+    assert_ready_with(&mut net, &[root]);
+}
+
+#[test]
+fn supplies_wait_once_for_silent_keepers_and_not_for_one_of_them_or_for_a_live_block() {
+    let mut net = Net::new(4, 0, by_default);
+    let began_at = net.now;
+    net.nodes[3].delayed_mail = Some(Vec::new());
+    confirmed(&mut net, 1);
+    net.nodes[2].delayed_mail = Some(Vec::new());
+    let live = published(&mut net, 0..4);
+    assert!(net.supply(0, live).is_ok() && net.nodes[0].recorded.contains(&live));
+    assert_eq!(net.now, began_at);
+    (0..3).for_each(|_| _ = confirmed(&mut net, 1));
+    assert_eq!((net.now - began_at).as_secs(), 5);
+    assert!(net.keeper(0).has_unrecorded_pins());
+}
+
+#[test]
+fn pins_from_an_outage_are_recorded_before_the_node_is_ready() {
+    for does_restart in [false, true] {
+        let mut net = Net::new(4, 0, by_default);
+        net.nodes[0].is_cut_off = true;
+        net.run(8);
+        let roots = Vec::from_iter((0..400).map(|_| confirmed(&mut net, 1)));
+        assert!(net.keeper(0).has_unrecorded_pins());
+        net.nodes[0].is_cut_off = false;
+        if does_restart {
+            net.restart(0);
+        }
+        net.wait_until_ready(0);
+        net.wipe(0);
+        assert_ready_with(&mut net, &roots);
+    }
+}
+
+#[test]
+fn readiness_waits_for_a_long_list_of_pins_though_other_keepers_have_none() {
+    let mut net = Net::new(4, 0, by_default);
+    let roots = Vec::from_iter((0..390).map(|_| confirmed(&mut net, 3)));
+    net.run(10);
+    net.stop(0);
+    for keeper in [1, 3] {
+        net.nodes[keeper].disk.pins.clear();
+        net.restart(keeper);
+    }
+    net.run(10);
+    net.wipe(0);
+    // The one keeper that still has the records gets its messages once a second.
+    while net.keeper(0).status().refilling {
+        net.release(2);
+        net.nodes[2].delayed_mail = Some(Vec::new());
+        net.run(1);
+    }
+    assert_ready_with(&mut net, &roots);
+}
+
+#[test]
+fn readiness_waits_for_a_linked_holder_that_is_slow_to_say_so() {
+    let mut net = Net::new(16, 0, by_default);
+    let root = confirmed(&mut net, 8);
+    net.wipe(0);
+    net.nodes[8].delayed_mail = Some(Vec::new());
+    (net.nodes[8].withholds, net.nodes[8].is_busy) = (true, true);
+    assert!(!net.run_until(40, |net| !net.keeper(0).status().refilling));
+    net.nodes[8].serves.insert(root);
+    net.release(8);
+    assert_ready_with(&mut net, &[root]);
+}
+
+#[test]
+fn readiness_waits_for_a_holder_that_has_named_a_pin_and_is_slow_to_offer_it() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = confirmed(&mut net, 1);
+    net.wipe(0);
+    (net.nodes[1].withholds, net.nodes[1].is_busy) = (true, true);
+    assert!(!net.run_until(40, |net| !net.keeper(0).status().refilling));
+    net.nodes[1].serves.insert(root);
+    assert_ready_with(&mut net, &[root]);
+}
+
+#[test]
+fn a_lister_whose_link_comes_back_has_time_to_offer_its_block() {
+    let mut net = Net::new(4, 0, by_default);
+    (0..2).for_each(|it| (net.nodes[it].withholds, net.nodes[it].is_busy) = (true, true));
+    let root = published(&mut net, [0, 1]);
+    net.advance(10);
+    net.wipe(0);
+    net.run(2);
+    net.nodes[1].is_cut_off = true;
+    net.run(20);
+    net.nodes[1].is_cut_off = false;
+    net.run(2);
+    net.nodes[1].serves.insert(root);
+    assert_ready_with(&mut net, &[root]);
+}
+
+#[test]
+fn a_second_loss_is_not_judged_by_the_search_after_the_first() {
+    let mut net = Net::new(40, 0, by_default);
+    let roots = [10, 20, 30].map(|holder| confirmed(&mut net, holder));
+    confirmed(&mut net, 0);
+    net.stop(20);
+    net.nodes[30].withholds = true;
+    net.wipe(0);
+    net.wait_until_ready(0);
+    net.start(20);
+    net.nodes[30].withholds = false;
+    assert!(net.run_until(200, |net| roots.iter().all(|&root| net.hold([0], root))));
+    net.run(30);
+    net.delete_directory(0);
+    assert_ready_with(&mut net, &roots);
+}
