@@ -1,0 +1,201 @@
+//! One turn of a simulated process, and the calls of its client.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use swell_codec::Encoded;
+use swell_node::items::Hint;
+use swell_node::turn::{self, Host};
+use swell_protocol::custody::{self};
+use swell_protocol::wire::Packet;
+use swell_protocol::{BlockId, Engine, Input, Output, PeerId, PublishError, Slot, Time, live};
+
+use super::{CHECK_TURNS, Parts, Process};
+use crate::chain::Chain;
+use crate::plan::Slots;
+use crate::sim::cost;
+use crate::sim::items::{self};
+
+/// A process at one instant, with its machine.
+pub(in crate::sim) struct Running<'a> {
+    pub process: &'a mut Process,
+    pub parts: Parts<'a>,
+    pub now: Duration,
+}
+
+impl Running<'_> {
+    /// One turn of the network loop.
+    pub fn turn(&mut self) {
+        let now = self.now;
+        let stage = self.parts.stage;
+        let slot = stage.slot_at(self.process.me, now);
+        let was = self.process.slot;
+        let is_told =
+            stage.plan.node.slots != Slots::Clock && self.process.told.replace(slot) != Some(slot);
+        if slot != was || is_told {
+            self.process.slot = slot;
+            turn::handle(self, Input::Slot(slot));
+            self.expire_streams();
+        }
+        if is_told {
+            self.parts.disk.note_told(slot);
+            for key in Chain::told_proposers(&stage.plan, slot) {
+                turn::handle(self, Input::Proposer(slot, key));
+            }
+        }
+        while let Some(job) = self.process.jobs.first_entry().filter(|job| job.key().0 <= now) {
+            let job = job.remove();
+            for input in self.process.finish(now, job, &mut self.parts) {
+                turn::handle(self, input);
+            }
+        }
+        let timeout = stage.plan.get_timeout();
+        let until = self.process.clock.read(now + timeout);
+        let (swarm, clock) = (self.process.engine.swarm(), self.process.clock);
+        for (root, slot) in self.parts.client.ask(now, timeout, swarm, clock) {
+            turn::handle(self, custody::Input::Fetch(root, until).into());
+            turn::handle(self, custody::Input::Asked(root, slot).into());
+        }
+        turn::exchange(self);
+        if !self.process.transport.twin_frames.is_empty() {
+            self.process.take_twin_frames(now, stage);
+            turn::exchange(self);
+        }
+
+        let process = &mut *self.process;
+        process.start_work(now, stage);
+        process.start_writes(now, stage);
+        process.record_state(now, &mut self.parts);
+        process.network_free = now + cost::CHECK.of(std::mem::take(&mut process.checked_bytes));
+        process.turns += 1;
+        if process.turns.is_multiple_of(if stage.is_exact { CHECK_TURNS } else { 16 * CHECK_TURNS })
+        {
+            process.engine.swarm().check_invariants();
+        }
+    }
+
+    /// Says goodbye to every peer.
+    pub fn stop(&mut self) {
+        self.process.transport.close_all();
+        self.flush();
+        while let Some(overhead) = self.poll_overhead() {
+            self.process.tell(self.now, overhead);
+        }
+    }
+
+    /// Takes a client's call for one of the plan's supplies.
+    pub fn supply(&mut self, supply: usize, block: Arc<Encoded>) {
+        self.process.supplying.insert(block.commitment().root(), supply);
+        turn::handle(self, custody::Input::Supply(block).into());
+    }
+
+    /// Takes a client's call of `ahead`.
+    pub fn send_ahead(&mut self, slot: Slot, items: &[Bytes]) -> anyhow::Result<()> {
+        let Process { items: own, engine, .. } = &mut *self.process;
+        if let Some(input) = own.planner.ahead(engine.swarm(), slot, items::batches(items))? {
+            turn::handle(self, input);
+        }
+        Ok(())
+    }
+
+    /// Takes a client's publish call as far as the encoding, and says how long its recipe takes. A
+    /// refusal is left until the node is asked again, with the encoded block.
+    pub fn prepare(&mut self, slot: Slot, block: &[u8]) -> (Hint, Duration) {
+        if turn::may_publish(self, slot, block.len() as u64, None).is_ok() {
+            self.process.items.planner.on_publishing(slot);
+        }
+        let rate = self.process.engine.swarm().live().slow_downlink();
+        self.process.items.hint(self.parts.stage, slot, block, rate)
+    }
+
+    /// Hands an encoded block to the engine, if it agrees to publish it.
+    pub fn publish(&mut self, slot: Slot, encoded: Arc<Encoded>, hint: Hint) -> anyhow::Result<()> {
+        let (stage, commitment) = (self.parts.stage, encoded.commitment());
+        self.process.items.planner.streams.outbound.admits(slot, Some(commitment.root()))?;
+        let block_bytes = commitment.layout().block_bytes();
+        if let Err(refusal @ PublishError::Backlogged { .. }) =
+            turn::may_publish(self, slot, block_bytes, None)
+            && self.process.engine.swarm().live().streamed_bytes(slot) == 0
+        {
+            return Err(refusal.into());
+        }
+        turn::may_publish(self, slot, block_bytes, Some(commitment.root()))?;
+        self.process.items.planner.on_publishing(slot);
+        self.parts.disk.guard(slot, commitment.root())?;
+        if let Some(mut hint) = hint.into_input(slot, commitment.root()) {
+            if let Input::Live(live::Input::Hint { recipe: Some(recipe), .. }) = &mut hint
+                && !stage.is_exact
+            {
+                recipe.blob = stage.library.add_blob(recipe.blob.clone());
+                let id = BlockId {
+                    slot,
+                    proposer: self.process.engine.swarm().key(),
+                    root: commitment.root(),
+                };
+                if swell_recipe::slice::parse_end(&recipe.blob.block()).is_none() {
+                    stage.library.recipes.add(stage, id, recipe.blob.block(), &encoded);
+                }
+            }
+            turn::handle(self, hint);
+        }
+        turn::handle(self, live::Input::Publish(slot, encoded).into());
+        Ok(())
+    }
+}
+
+impl Host for Running<'_> {
+    fn engine(&mut self) -> (&mut dyn Engine, Time) {
+        (&mut *self.process.engine, self.process.clock.read(self.now))
+    }
+
+    /// Virtual time stands still during a turn.
+    fn read_clock(&mut self) {}
+
+    fn limit_handshakes(&mut self, affordable: Option<usize>) {
+        self.process.transport.affordable_handshakes = affordable;
+    }
+
+    /// Datagrams are taken from the socket only as their inputs are needed, which saves copying them.
+    fn receive(&mut self) -> bool {
+        self.process.transport.run_timers(self.now);
+        false
+    }
+
+    fn poll_input(&mut self) -> Option<Input> {
+        let transport = &mut self.process.transport;
+        while transport.inputs.is_empty() {
+            let flight = self.parts.wire.receive(self.now)?;
+            transport.receive(self.now, flight.from.into(), flight.frame);
+        }
+        let input = transport.inputs.pop_front();
+        if let Some(live::Input::Packet(from, Packet { piece: Some(piece), .. })) = &input {
+            if let Some(arrivals) = &mut self.parts.client.arrivals {
+                arrivals.note(self.now, *from, piece.hop);
+            }
+            self.process.checked_bytes += piece.bytes.len();
+        }
+        input.map(Input::Live)
+    }
+
+    fn send(&mut self, peer: PeerId, packet: Packet) {
+        self.process.transport.send(peer, packet);
+    }
+
+    fn flush(&mut self) {
+        for datagram in self.process.transport.outgoing.drain(..) {
+            self.parts.wire.send(self.parts.stage, self.now, datagram, self.parts.post);
+        }
+    }
+
+    fn poll_overhead(&mut self) -> Option<Input> {
+        let (peer, wire_bytes) = self.process.transport.overhead_bytes.pop_first()?;
+        Some(live::Input::Overhead { peer, wire_bytes }.into())
+    }
+
+    fn obey(&mut self, output: Output) -> Option<Input> {
+        let answer = self.process.items.planner.on_output(self.process.engine.swarm(), &output);
+        self.process.obey(self.now, output, &mut self.parts);
+        answer
+    }
+}
