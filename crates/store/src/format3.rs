@@ -12,9 +12,9 @@ use crate::ages::Stamp;
 use crate::batch::Batch;
 use crate::disk::Disk;
 use crate::format::{segment_name, segment_number};
-use crate::frame::Seal;
+use crate::frame::{Seal, items};
 use crate::manifest::Manifest;
-use crate::{rounds, slots, witness};
+use crate::{rounds, slots};
 
 /// The format that is migrated.
 pub(crate) const FORMAT_VERSION: u32 = 3;
@@ -104,7 +104,7 @@ pub(crate) fn read_words(disk: &dyn Disk, seal: &Seal, name: &str) -> Vec<u64> {
 /// Adds a span for each header in `aside`. Until it is deleted, that file is a part of the witness record.
 pub(crate) fn read_aside(disk: &dyn Disk, seal: &Seal, spans: &mut Vec<Span>) -> io::Result<()> {
     let payload = read_frame(disk, seal, ASIDE)?.unwrap_or_default();
-    let headers = witness::items(&payload).filter_map(|item| Header::from_bytes(item).ok());
+    let headers = items(&payload).filter_map(|item| Header::from_bytes(item).ok());
     spans.extend(headers.map(|header| [header; 2]));
     Ok(())
 }

@@ -146,3 +146,11 @@ impl Note {
         disk.create(self.name)?.write_at(0, &pages)
     }
 }
+
+/// The items of a payload in which each follows its length, as one byte.
+pub(crate) fn items(mut payload: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let bytes = *payload.split_off_first()?;
+        payload.split_off(..usize::from(bytes))
+    })
+}

@@ -12,7 +12,7 @@ use swell_protocol::{Header, Input, Span};
 
 use crate::disk::Disk;
 use crate::format3;
-use crate::frame::Seal;
+use crate::frame::{Seal, items};
 use crate::mutex::locked;
 
 const NAMES: [&str; 2] = ["traces.0", "traces.1"];
@@ -110,14 +110,6 @@ impl Witness {
             .inspect(|()| turns.rotate_left(1))
             .inspect_err(|_| self.mark_due())
     }
-}
-
-/// The items of a payload in which each follows its length, as one byte.
-pub(crate) fn items(mut payload: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let bytes = *payload.split_off_first()?;
-        payload.split_off(..usize::from(bytes))
-    })
 }
 
 fn read(disk: &dyn Disk, seal: &Seal, name: &str, spans: &mut Vec<Span>) -> io::Result<()> {
