@@ -16,7 +16,7 @@ use swell_codec::Layout;
 
 pub use self::calendar::Calendar;
 use self::proposers::Names;
-use crate::{Config, Content, Epoch, IndexSet, PeerId, PublicKey};
+use crate::{Config, Content, Epoch, IndexSet, Lanes, PeerId, PublicKey};
 use crate::{Slot, Time, Validator};
 
 /// Epochs that a chain has outrun stay only while there are at most so many in all. A driver takes
@@ -383,9 +383,19 @@ impl Membership {
 
     /// The chunks of a block of `slot` that this node's lane keeps. Outside the roster it has none.
     pub fn duty(&self, slot: Slot, layout: Layout) -> IndexSet {
-        let lanes = self.epoch_of(slot).map(|epoch| epoch.lanes());
-        let duty = lanes.and_then(|lanes| Some(lanes.custody(lanes.lane_of(self.me?)?, layout)));
-        duty.unwrap_or_default()
+        self.own_lane(slot).map(|(lanes, lane)| lanes.custody(lane, layout)).unwrap_or_default()
+    }
+
+    /// The chunks that take the place of its [duty](Self::duty) once this node has the whole block.
+    pub fn whole_duty(&self, slot: Slot, layout: Layout) -> IndexSet {
+        self.own_lane(slot)
+            .map(|(lanes, lane)| lanes.whole_custody(lane, layout))
+            .unwrap_or_default()
+    }
+
+    fn own_lane(&self, slot: Slot) -> Option<(&Lanes, usize)> {
+        let lanes = self.epoch_of(slot)?.lanes();
+        Some((lanes, lanes.lane_of(self.me?)?))
     }
 
     /// When a slot that is not over is expected to end.

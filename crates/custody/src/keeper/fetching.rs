@@ -50,7 +50,8 @@ impl Keeper {
         if entry.is_verdict_due || (is_short && (entry.is_owed_whole() || cx.is_follower())) {
             return Some(Goal::Block);
         }
-        let chunks = entry.owed_chunks(cx.config, cx.members).difference(servable);
+        let has_block = entry.is_block_among(servable);
+        let chunks = entry.owed_chunks(cx.config, cx.members, has_block).difference(servable);
         // The other lanes of an earlier set may have left, so its blocks are kept whole.
         let is_past = entry.latest_slot() < Some(cx.members.current_epoch().first_slot());
         match () {

@@ -68,7 +68,9 @@ impl Saving {
 
 /// The chunks of a source that are owed and not held.
 fn unsaved(cx: &Cx, entry: &Entry, source: &Source) -> IndexSet {
-    let mut owed = entry.owed_chunks(cx.config, cx.members);
+    let has_block = matches!(source, Source::Verdict(Verdict::Available(_)))
+        || entry.is_block_among(entry.held());
+    let mut owed = entry.owed_chunks(cx.config, cx.members, has_block);
     match source {
         Source::Verdict(Verdict::Invalid(_)) if entry.held().len() >= entry.k() => {}
         Source::Verdict(Verdict::Invalid(_)) => owed = source.indexes(),
@@ -85,7 +87,8 @@ impl Keeper {
         let Some(entry) = self.ledger.get(commitment.root()) else { return };
         let source = Source::Pieces(pieces.clone());
         let new = unsaved(cx, entry, &source);
-        let missing = entry.owed_chunks(cx.config, cx.members).difference(entry.held());
+        let has_block = entry.is_block_among(entry.held());
+        let missing = entry.owed_chunks(cx.config, cx.members, has_block).difference(entry.held());
         let is_last = !missing.is_empty() && missing.is_subset(&new);
         if !new.is_empty() && (is_last || entry.saves() < MAX_PARTIAL_SAVES) {
             self.saving.buffer.add_pieces(commitment, source.take(&new));
@@ -280,7 +283,7 @@ impl Keeper {
     pub(super) fn on_receipt_wanted(&mut self, cx: &mut Cx, block: BlockId, is_overdue: bool) {
         let may_confirm = self.may_confirm(cx);
         let Some(entry) = self.ledger.get_mut(block.root).filter(|_| may_confirm) else { return };
-        if IndexSet::from(0..entry.k()).is_subset(entry.held()) {
+        if entry.is_block_among(entry.held()) {
             self.after_look(cx, AfterLook::Receipt(block));
         } else if is_overdue
             && entry.lease(ClaimKey::Published(block.slot, block.proposer)).is_some()

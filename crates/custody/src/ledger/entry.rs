@@ -263,12 +263,19 @@ impl Entry {
         self.is_valid.is_some() || self.latest().any(is_whole)
     }
 
-    /// The particular chunks that are owed: this node's lane, and what it has lost.
-    pub fn owed_chunks(&self, config: &Config, members: &Membership) -> IndexSet {
+    /// True if these chunks include the block's own bytes, which are the first k.
+    pub fn is_block_among(&self, chunks: &IndexSet) -> bool {
+        IndexSet::from(0..self.k()).is_subset(chunks)
+    }
+
+    /// The particular chunks that are owed: this node's lane, and what it has lost. A node that
+    /// `has_block`, as its first k chunks, owes only a part of the lane's parity.
+    pub fn owed_chunks(&self, config: &Config, members: &Membership, has_block: bool) -> IndexSet {
         let mut chunks = self.lost.clone();
         let slot = self.header(members).map(|header| header.slot).or(self.latest_slot());
         if let Some(slot) = slot.filter(|_| config.upstreams.is_empty()) {
-            chunks.add_all(&members.duty(slot, self.commitment.layout()));
+            let duty = if has_block { Membership::whole_duty } else { Membership::duty };
+            chunks.add_all(&duty(members, slot, self.commitment.layout()));
         }
         chunks
     }

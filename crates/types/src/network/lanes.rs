@@ -16,8 +16,13 @@ const USUAL_LANES: usize = 16;
 const MAX_LANES: usize = 32;
 /// A lane with fewer members is too easily lost whole.
 const MIN_MEMBERS: usize = 4;
-/// A lone lane keeps at least this many parity chunks, if the block has them: 270 kB, or many pages of a disk.
+/// Beside a whole block, a node keeps at most one parity chunk for so many originals. With the
+/// proofs, that is under 1.3 times the block.
+const ORIGINALS_PER_KEPT_PARITY: u32 = 5;
+/// That limit is never below this many chunks: 270 kB, or many pages of a disk.
 const MIN_KEPT_PARITY: u32 = 192;
+/// A lone validator has no peer to repair from, so its limit is never below 2 MB.
+const MIN_LONE_PARITY: u32 = 1536;
 
 /// Only this many members of a lane link to all its other members, so that a node's links stop
 /// growing with the network.
@@ -109,13 +114,24 @@ impl Lanes {
         chunks
     }
 
-    /// The chunks that a lane keeps: those it carries. Where there are only two lanes, the smaller
-    /// keeps a few of the other's too, so that either can rebuild the block alone. A lone lane
-    /// carries all, and keeps the block itself with a fifth of the parity, which mends damage. A lone
-    /// validator has no peer to repair from, and keeps all.
+    /// The chunks that a member of a lane keeps once it has the whole block: the block itself, and
+    /// the first of the lane's parity, which mends damage.
+    pub fn whole_custody(&self, lane: usize, layout: Layout) -> IndexSet {
+        let is_lone = self.count() == 1 && self.members[0].len() == 1;
+        let least = if is_lone { MIN_LONE_PARITY } else { MIN_KEPT_PARITY };
+        let limit = least.max(layout.k() / ORIGINALS_PER_KEPT_PARITY) as usize;
+        let mut chunks = IndexSet::from(0..layout.k());
+        let parity = self.chunks(lane, layout).difference(&chunks);
+        chunks.add_all(&parity.iter().take(limit).collect());
+        chunks
+    }
+
+    /// The chunks that a lane keeps of a block with no verdict: those it carries. Where there are only
+    /// two lanes, the smaller keeps a few of the other's too, so that either can rebuild the block
+    /// alone. A lone lane carries all, and keeps its [whole custody](Self::whole_custody).
     pub fn custody(&self, lane: usize, layout: Layout) -> IndexSet {
-        if self.count() == 1 && self.members[0].len() > 1 {
-            return (0..layout.n().min(layout.k() + MIN_KEPT_PARITY.max(layout.k() / 5))).into();
+        if self.count() == 1 {
+            return self.whole_custody(lane, layout);
         }
         let mut chunks = self.chunks(lane, layout);
         if self.count() == 2 {

@@ -79,6 +79,22 @@ fn a_lone_lane_keeps_the_block_and_enough_parity_to_mend_damage() {
 }
 
 #[test]
+fn a_whole_block_is_kept_with_a_fifth_more_at_most_among_any_number_of_validators() {
+    let layout = Layout::of(16_000_000).unwrap();
+    let originals = crate::IndexSet::from(0..layout.k());
+    for size in 1..=30 {
+        let epoch = epoch(validators(0..size));
+        for lane in 0..epoch.lanes().count() {
+            let kept = epoch.lanes().whole_custody(lane, layout);
+            let carried = epoch.lanes().chunks(lane, layout).difference(&originals);
+            let parity = kept.difference(&originals);
+            assert!(originals.is_subset(&kept) && parity.is_subset(&carried));
+            assert_eq!(parity.len(), carried.len().min(layout.k() / 5), "{size} validators");
+        }
+    }
+}
+
+#[test]
 fn each_subscriber_has_its_own_order_of_a_lane_and_every_member_is_first_for_its_share() {
     let epoch = epoch(validators(0..256));
     let lanes = epoch.lanes();
