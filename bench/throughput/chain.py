@@ -9,7 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from cluster import Cluster
+from cluster import Api, Cluster
 
 # Slot S's block is the same noise from byte SHIFT * S on, so no two blocks share a chunk.
 SHIFT = 61
@@ -84,6 +84,14 @@ class Chain:
                 seen.setdefault(event["type"], time.perf_counter())
                 seen.update({name: ms for name, ms in event.items() if name.endswith("_ms")})
 
+    def publish(self, api: Api, slot: int) -> str:
+        reply = api.call("POST", f"/v1/slots/{slot}/block", self.block(slot))
+        return str(json.loads(reply)["root"])
+
+    def fetch(self, api: Api, slot: int, root: str, buffer: bytearray) -> bytearray:
+        """Gives `buffer` with the block in it, unless the block has another length."""
+        return api.call("GET", f"/v1/blocks/{root}?slot={slot}&timeout_ms=30000", into=buffer)
+
     def follow(self, node: int) -> None:
         api, first_unnamed = self.cluster.api(node), 1
         while slot := self.turns[node].get():
@@ -94,17 +102,17 @@ class Chain:
             first_unnamed = slot + 2
             if node == self.proposer(slot):
                 start = time.perf_counter()
-                reply = json.loads(api.call("POST", f"/v1/slots/{slot}/block", self.block(slot)))
+                root = self.publish(api, slot)
                 published = time.perf_counter()
                 self.seen[slot, node].update(start=start, sent=api.sent_at, published=published)
                 for receiver in self.receivers(slot):
-                    self.wanted[receiver].put((slot, reply["root"]))
+                    self.wanted[receiver].put((slot, root))
 
     def get(self, node: int) -> None:
         api, buffer = self.cluster.api(node), bytearray(b"\1") * self.block_bytes
         while True:
             slot, root = self.wanted[node].get()
-            body = api.call("GET", f"/v1/blocks/{root}?timeout_ms=30000", into=buffer)
+            body = self.fetch(api, slot, root, buffer)
             self.seen[slot, node]["got"] = time.perf_counter()
             if body is not buffer or memcmp(address(body), address(self.block(slot)), len(body)):
                 raise OSError(f"slot {slot} at validator {node}: wrong bytes")

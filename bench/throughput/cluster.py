@@ -72,14 +72,15 @@ class Api:
 class Cluster:
     """Validators whose slots and proposers are told."""
 
-    def __init__(self, folder: Path, count: int) -> None:
+    def __init__(self, swell: str, folder: Path, count: int) -> None:
+        self.swell = swell
         self.folders = [folder / f"validator-{node}" for node in range(count)]
         self.processes: list[subprocess.Popen[bytes]] = []
 
-    def start(self, swell: str, options: list[str]) -> None:
+    def start(self, options: list[str]) -> None:
         environment = {"SWELL_LOG": "error", **os.environ}
         for folder in self.folders:
-            command = [swell, "run", "--config", str(folder / "config.toml"), *options]
+            command = [self.swell, "run", "--config", str(folder / "config.toml"), *options]
             self.processes.append(subprocess.Popen(command, env=environment))
 
     def stop(self) -> None:

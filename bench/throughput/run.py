@@ -24,6 +24,7 @@ from pathlib import Path
 
 from chain import Chain
 from cluster import Cluster
+from commands import CommandChain
 
 
 def parse() -> argparse.Namespace:
@@ -40,6 +41,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--init", default="", help="more options for `swell init`")
     parser.add_argument("--run", default="", help="more options for `swell run`")
     parser.add_argument("--data", help="where the nodes' folders go")
+    parser.add_argument("--cli", action="store_true", help="use `swell publish` and `swell get`")
     return parser.parse_args()
 
 
@@ -71,7 +73,8 @@ def wait_for_saves(chain: Chain, slots: range) -> None:
 
 def measure(cluster: Cluster, args: argparse.Namespace) -> None:
     cluster.wait_until_ready(30)
-    chain = Chain(cluster, int(args.mb * 1e6), args.warm_up + args.blocks, args.window)
+    kind = CommandChain if args.cli else Chain
+    chain = kind(cluster, int(args.mb * 1e6), args.warm_up + args.blocks, args.window)
     time.sleep(args.settle_s)
     rates = " ".join(f"{it['up_mbps']:.0f}/{it['down_mbps']:.0f}" for it in cluster.statuses()[:6])
     warm_up = range(1, args.warm_up + 1)
@@ -122,9 +125,9 @@ def main() -> None:
         init += ["--told-slots", "--told-proposers", "--slot-ms", "1000"]
         init += ["--max-block-bytes", str(max(int(args.mb * 1e6), 32_000_000)), *args.init.split()]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
-        cluster = Cluster(Path(folder), args.validators)
+        cluster = Cluster(swell, Path(folder), args.validators)
         try:
-            cluster.start(swell, args.run.split())
+            cluster.start(args.run.split())
             measure(cluster, args)
         except OSError as error:
             sys.exit(f"FAILED: {error}")
