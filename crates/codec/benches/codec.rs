@@ -56,6 +56,10 @@ fn bench(len: usize) {
         false => 1,
     });
     let most = Vec::from_iter(groups.iter().flat_map(|&group| layout.chunks_of(group)));
+    // Seeds go in order, so the first parity usually overtakes some of the last originals.
+    let overtaking = layout.groups() / 8;
+    groups.sort_by_cached_key(|&group| group + rng.random_range(0..overtaking));
+    let live = Vec::from_iter(groups.iter().flat_map(|&group| layout.chunks_of(group)));
     let mut scattered = Vec::from_iter(0..layout.n());
     scattered.shuffle(&mut rng);
 
@@ -64,6 +68,7 @@ fn bench(len: usize) {
 
     for (name, indexes) in [
         ("rebuild: all originals", originals),
+        ("rebuild: nearly in order", live),
         ("rebuild: 95% of originals", most),
         ("rebuild: random groups", half),
         ("rebuild: random chunks", scattered),
