@@ -52,6 +52,11 @@ pub enum Input {
         /// How many more bytes, with Ethernet, IP and UDP headers.
         wire_bytes: usize,
     },
+    /// The socket's receive buffer has been over half full.
+    BufferFilling {
+        /// How many full packets it holds.
+        room_packets: usize,
+    },
     /// A client has begun to publish a block, which is yet to be encoded. The cap on this node's
     /// upload counts from now.
     Publishing {

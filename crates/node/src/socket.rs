@@ -70,6 +70,15 @@ pub struct Burst<'a> {
     pub segment_bytes: usize,
 }
 
+/// The state of a socket's receive buffer. Bytes include the kernel's bookkeeping.
+#[derive(Clone, Copy, Debug)]
+pub struct BufferUse {
+    /// What the unread datagrams take.
+    pub used_bytes: usize,
+    /// What they may take.
+    pub limit_bytes: usize,
+}
+
 /// A UDP socket, or something wrapped around one. Instants are real, whatever the node's clock.
 pub trait Socket: Send {
     /// Readable when [`receive`](Self::receive) has work.
@@ -92,6 +101,11 @@ pub trait Socket: Send {
     /// Another handle, through which a second thread can [`send`](Self::send) at the same time. If there is none,
     /// threads take turns with this one.
     fn try_clone(&self) -> Option<Box<dyn Socket>> {
+        None
+    }
+
+    /// How full the receive buffer is, if that can be known.
+    fn buffer_use(&self) -> Option<BufferUse> {
         None
     }
 
@@ -232,6 +246,19 @@ impl Socket for UdpSocket {
         let outcome = self.send_burst(burst);
         self.enforce_route_mtu(true);
         outcome
+    }
+
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "socket2 lacks this option")]
+    fn buffer_use(&self) -> Option<BufferUse> {
+        use std::os::fd::AsRawFd;
+        let mut counts = [0u32; 2];
+        let (fd, mut length) = (self.socket.as_raw_fd(), size_of_val(&counts) as libc::socklen_t);
+        let (level, name, value) = (libc::SOL_SOCKET, libc::SO_MEMINFO, counts.as_mut_ptr().cast());
+        // SAFETY: the descriptor is open, and the kernel writes only the `length` bytes of `counts`.
+        let status = unsafe { libc::getsockopt(fd, level, name, value, &raw mut length) };
+        let [used_bytes, limit_bytes] = counts.map(|bytes| bytes as usize);
+        (status == 0).then_some(BufferUse { used_bytes, limit_bytes })
     }
 
     fn try_clone(&self) -> Option<Box<dyn Socket>> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::windows::ReceiveWindow;
 use crate::Time;
 use crate::capacity::{Intake, Sample};
 use crate::wire::{Ack, Stamp, TICK, ticks};
@@ -14,6 +15,8 @@ pub(super) const ACK_DELAY: Duration = Duration::from_millis(250);
 pub(super) const REORDERING: Duration = Duration::from_millis(8);
 /// Acknowledge at least this often, so that the bitmap spans several acknowledgements.
 const ACK_EVERY: u32 = 48;
+/// A message reaches its peer within this long, even if it is lost several times.
+const WINDOW_LAG: Duration = Duration::from_secs(5);
 /// Each packet is reported this many times, so that a lost acknowledgement causes no resending.
 const REPORTS: usize = 3;
 /// The best one-way delay is forgotten after one or two of these: clocks drift and routes change.
@@ -40,6 +43,10 @@ pub(super) struct Inbound {
     gaps: Option<[u16; 2]>,
     baseline: Option<Baseline>,
     queue: Duration,
+    /// The window that the sender has been given.
+    pub window: ReceiveWindow,
+    /// When the number of packets last made an acknowledgement due.
+    pub burst_at: Option<Time>,
 }
 
 /// The least difference between the two clocks that any packet has shown: an empty path's.
@@ -72,7 +79,13 @@ impl Inbound {
 
         self.unreported += 1;
         self.unreported_bytes += wire_bytes;
-        let at_once = stamp.urgent || self.unreported >= ACK_EVERY;
+        // The sender's window began a little later than ours, and so ends later.
+        let window = self.window.packets(now.before(WINDOW_LAG)) as u32;
+        let is_burst = self.unreported >= ACK_EVERY.min(window / 2);
+        if is_burst {
+            self.burst_at = Some(now);
+        }
+        let at_once = stamp.urgent || is_burst;
         let due = if at_once { now } else { now + ACK_DELAY };
         self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
         self.queue = self.queueing(now, ticks(now).wrapping_sub(stamp.ticks));

@@ -16,6 +16,7 @@ use swell_codec::PACKET_CHUNK_BYTES;
 use super::control::Control;
 use super::inbound::{ACK_DELAY, Inbound};
 use super::outbound::{Cargo, Outbound, Sent};
+use super::windows::{DEFAULT_PACKETS, ReceiveWindow};
 use crate::Time;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, PADDED_BYTES, Sample};
@@ -36,9 +37,6 @@ const SILENT_AFTER: Duration = Duration::from_millis(400);
 const MAX_PROBE_GAP: Duration = Duration::from_secs(1);
 /// Packet numbers are 16 bits on the wire, and must not be ambiguous.
 const MAX_IN_FLIGHT: usize = 8192;
-/// Beyond what its grant keeps on the path, a link has this many packets in flight. They may all be waiting in
-/// the receiver's socket, whose buffer holds what a few such links send.
-const QUEUED_PACKETS: usize = 2048;
 /// One that has changed by this factor, as it does when it begins or ends, is told even to an idle peer.
 const GRANT_LEAP: f64 = 4.0;
 /// A grant, in bytes a second, is never taken to be less, so that the loss of a better one stalls no link
@@ -58,8 +56,9 @@ pub(crate) struct Link {
     control: Control,
     reports: VecDeque<Message>,
     grant: Bucket,
-    /// No piece goes while this many packets are in flight.
+    /// No piece goes while this many packets are in flight: those that the grant keeps on the path, and `queued`.
     window: usize,
+    queued: ReceiveWindow,
     heard_at: Time,
     probe_at: Time,
     /// When a seed may next ask for a prompt acknowledgement.
@@ -79,7 +78,8 @@ impl Link {
             control: Control::new(),
             reports: VecDeque::new(),
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
-            window: QUEUED_PACKETS,
+            window: DEFAULT_PACKETS,
+            queued: ReceiveWindow::default(),
             heard_at: now,
             probe_at: Time::NEVER,
             prompt_at: now,
@@ -248,6 +248,21 @@ impl Link {
         self.outbound.in_flight() >= self.window
     }
 
+    /// Takes the peer's receive window. It applies from the next acknowledgement on.
+    pub(super) fn set_window(&mut self, window: ReceiveWindow) {
+        self.queued = window;
+    }
+
+    /// The receive window that this node has given the peer.
+    pub(super) fn given_window(&mut self) -> &mut ReceiveWindow {
+        &mut self.inbound.window
+    }
+
+    /// When the peer last sent so many packets in a row that they were acknowledged at once.
+    pub(super) fn burst_at(&self) -> Option<Time> {
+        self.inbound.burst_at
+    }
+
     fn is_open(&self) -> bool {
         !self.silent
             && self.control.ahead_of_pieces == 0
@@ -333,8 +348,8 @@ impl Link {
             }
         });
         let on_path_bytes = grant * self.rtt().unwrap_or_default().as_secs_f64();
-        self.window =
-            MAX_IN_FLIGHT.min(QUEUED_PACKETS + on_path_bytes as usize / PACKET_CHUNK_BYTES);
+        self.window = MAX_IN_FLIGHT
+            .min(self.queued.packets(now) + on_path_bytes as usize / PACKET_CHUNK_BYTES);
         if progress {
             self.unanswered = 0;
             self.silent = false;

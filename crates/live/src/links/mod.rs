@@ -13,6 +13,7 @@ mod messages;
 mod outbound;
 mod packets;
 mod requests;
+mod windows;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

@@ -439,3 +439,37 @@ fn a_capped_node_keeps_a_dial_for_its_clients() {
     peers.links.scout(cx, PeerId(10), LINK_LINGER);
     assert!(peers.links.is_dialling(PeerId(10)), "the search has no dial");
 }
+
+#[test]
+fn a_filling_buffer_is_divided_once_among_the_fast_senders_which_are_then_acknowledged_sooner() {
+    let mut world = World::new(4);
+    world.link([PeerId(1), PEER]);
+    (0..48).for_each(|nth| assert!(receive(&mut world, nth, false, None)));
+    for expected in [vec![Message::Window(40)], vec![]] {
+        world.peers.links.share_buffer(&mut world.cx, 40);
+        assert_eq!(said(world.poll_links()), expected);
+    }
+    let acknowledged_at = (48..96).find(|&nth| {
+        receive(&mut world, nth, false, None);
+        !world.poll_links().is_empty()
+    });
+    assert_eq!(acknowledged_at, Some(48 + 19));
+}
+
+#[test]
+fn a_peers_window_has_a_floor_and_a_ceiling_and_expires() {
+    for (named, wait_s, expected) in [(40, 0, 40), (0, 0, 16), (u16::MAX, 0, 2048), (40, 61, 2048)]
+    {
+        let mut world = one_link();
+        world.peers.links.on_window(world.cx.now, PEER, named);
+        world.wait(Duration::from_secs(wait_s));
+        let first = carry(&mut world, 0);
+        let ack = Ack { newest: first.stamp.unwrap().number, ..Ack::default() };
+        world.peers.links.on_ack(&mut world.cx, PEER, &ack);
+        let sent = (1..).find(|&index| {
+            carry(&mut world, index);
+            world.peers.links.get(PEER).unwrap().is_window_full()
+        });
+        assert_eq!(sent, Some(expected));
+    }
+}

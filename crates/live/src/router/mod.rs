@@ -222,6 +222,9 @@ impl Live {
             Input::Overhead { peer, wire_bytes } => {
                 self.egress.charge_transport(cx, peer, wire_bytes)
             }
+            Input::BufferFilling { room_packets } => {
+                self.peers.links.share_buffer(cx, room_packets)
+            }
             Input::Publishing { block_bytes } => self.on_publishing(block_bytes),
             Input::Publish(slot, block) => self.on_publish(slot, block),
             Input::Awaited(block) => self.dispersal.on_awaited(cx.now, block),

@@ -22,6 +22,7 @@
 //! | `path` | whether a path's MTU is too small for whole packets |
 //! | `fragments` | how packets are split and joined |
 //! | `inputs` | when packets are decoded, and what they keep in memory |
+//! | `gauge` | when the socket's receive buffer is too full |
 //! | `probe` | how to ask who is at an address |
 //! | `wire` | the count of bytes and drops |
 
@@ -31,6 +32,7 @@ mod endpoint;
 mod fragments;
 mod frame;
 mod gate;
+mod gauge;
 mod handshake;
 mod helpers;
 mod inputs;
@@ -65,6 +67,7 @@ use allowance::Allowance;
 use budget::{Budget, Priority, Rate};
 use endpoint::Endpoint;
 use gate::Gate;
+use gauge::BufferGauge;
 use handshake::Dial;
 pub use helpers::Helpers;
 pub use inputs::Inputs;
@@ -108,6 +111,7 @@ pub struct Transport {
     clock: QuicClock,
     wire: Wire,
     gate: Gate,
+    gauge: BufferGauge,
     passes: Passes,
     /// By [`ConnectionHandle`], which quinn keeps small.
     sessions: Vec<Option<Box<Session>>>,
@@ -155,6 +159,7 @@ impl Transport {
             shards: vec![Shard::new(wire.clone())],
             wire,
             gate: Gate::default(),
+            gauge: BufferGauge::default(),
             sessions: Vec::new(),
             by_peer: BTreeMap::new(),
             twins: Twins::default(),
@@ -346,6 +351,9 @@ impl Transport {
         let mut more = true;
         while more && batch.len() < limit && reads.next().is_some() {
             more = self.wire.receive(now.real, &mut batch);
+        }
+        if let Some(room_packets) = self.gauge.check(now.time, &**self.wire.socket(), batch.len()) {
+            self.inputs.push_back(Input::BufferFilling { room_packets });
         }
         batch.drain(..).for_each(|(route, datagram)| self.route(now, route, datagram));
         self.batch = batch;

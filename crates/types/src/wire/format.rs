@@ -191,6 +191,7 @@ impl Field for Message {
                 sink.put(&19u8).put(kb_per_s).put(wait_ms).put(span_ms)
             }
             Self::LimitTrains(kb_per_s) => sink.put(&20u8).put(kb_per_s),
+            Self::Window(packets) => sink.put(&31u8).put(packets),
             Self::AnnounceBlob(alias, header) => sink.put(&21u8).put(alias).put(&**header),
             Self::More(block) => sink.put(&22u8).put(block),
             Self::Follow(block, Stripe { index, count }) => {
@@ -239,6 +240,7 @@ impl Field for Message {
                 span_ms: get(input)?,
             },
             20 => Self::LimitTrains(get(input)?),
+            31 => Self::Window(get(input)?),
             21 => Self::AnnounceBlob(get(input)?, Arc::new(get(input)?)),
             22 => Self::More(get(input)?),
             23 => Self::Follow(get(input)?, Stripe { index: get(input)?, count: get(input)? }),

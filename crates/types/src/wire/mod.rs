@@ -218,6 +218,8 @@ pub enum Message {
     },
     /// Send me no train that is faster than this, in kilobytes of wire a second, unless I ask.
     LimitTrains(u32),
+    /// For the next minute, my socket's buffer has room for only so many of your packets.
+    Window(u16),
     /// From a follower: send me this stripe of the block as you come to hold it, and the others once
     /// you have its verdict, until I have had k chunks or say `Stop`.
     Follow(BlockId, Stripe),

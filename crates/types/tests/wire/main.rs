@@ -179,6 +179,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("Refuse", saying(Message::Refuse(block))),
         ("WantTrain", saying(Message::WantTrain { kb_per_s: 400, wait_ms: 30, span_ms: 100 })),
         ("LimitTrains", saying(Message::LimitTrains(400))),
+        ("Window", saying(Message::Window(64))),
         (
             "report",
             Packet {

@@ -60,7 +60,7 @@ fn a_link_takes_no_piece_whose_number_would_be_ambiguous() {
 fn a_window_holds_what_the_grant_keeps_on_the_path_and_a_part_of_the_receivers_buffer() {
     for (rtt, on_path) in [(Duration::ZERO, 0), (ms(1), 1000)] {
         let mut link = Link::new(START, PACKET_BYTES);
-        assert_eq!(fill(&mut link, 1_408_001, rtt), QUEUED_PACKETS + on_path);
+        assert_eq!(fill(&mut link, 1_408_001, rtt), DEFAULT_PACKETS + on_path);
     }
 }
 
