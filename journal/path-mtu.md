@@ -83,3 +83,8 @@ build ran three cases at once, the other two ran side by side.
 A node took turns among a name's addresses at every dial. With only one family, every second dial then waited 2 s for nothing.
 It now skips addresses for which the kernel has no route, and moves to the next only after a failed dial. An IPv6-only
 validator is ready in 1.5 to 1.6 s, with or without A records.
+
+## A sample that never ended
+
+Where only bursts with an ACK frame were too long, finding that out lost 138 to 273 packets, and the test failed now and then. A trace showed why: ACK frames grew by a byte at a time,
+and each longer datagram replaced the sample. A sample that is as long as a lost one is now kept.

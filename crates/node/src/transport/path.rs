@@ -120,7 +120,10 @@ impl Path {
         if !self.has_unconfirmed_run() {
             self.unconfirmed = (self.unconfirmed.0 + count, packet_number);
         }
-        if self.sample.is_none_or(|sample| bytes > sample.bytes) {
+        // ACK frames grow with each loss. To follow them would restart the sample's round trip again and again.
+        let is_counting = (1..LOSSES_TO_SPLIT).contains(&self.losses);
+        let is_long_enough = |it: Sample| is_counting && it.bytes >= self.lost_bytes;
+        if self.sample.is_none_or(|sample| bytes > sample.bytes && !is_long_enough(sample)) {
             let deadline = self.sample.map_or(now + SAMPLE_TIMEOUT, |sample| sample.deadline);
             self.sample = Some(Sample { bytes, packet_number, deadline });
         }
