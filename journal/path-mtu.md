@@ -87,4 +87,5 @@ validator is ready in 1.5 to 1.6 s, with or without A records.
 ## A sample that never ended
 
 Where only bursts with an ACK frame were too long, finding that out lost 138 to 273 packets, and the test failed now and then. A trace showed why: ACK frames grew by a byte at a time,
-and each longer datagram replaced the sample. A sample that is as long as a lost one is now kept.
+and each longer datagram replaced the sample. Keeping a sample that was as long as a lost one gained nothing, since the first sample was replaced too.
+A longer datagram is now a further sample, and 400 runs lost 93 to 168. That uncovered a second fault: a late acknowledgement, of a datagram from before the MTU fell, undid the decision.

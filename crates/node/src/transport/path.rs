@@ -7,8 +7,8 @@
 //! A path is assumed to carry full-size datagrams until there is evidence against it:
 //!
 //! - **The kernel refuses a datagram** as too long. The path is narrow at once.
-//! - **Long datagrams are lost** (black hole detection). The sender samples the longest UDP datagram
-//!   in flight, and checks QUIC's acknowledgements for it. This sends no extra bytes. Three lost
+//! - **Long datagrams are lost** (black hole detection). The sender samples each UDP datagram that is the
+//!   longest in flight, and checks QUIC's acknowledgements. This sends no extra bytes. Three lost
 //!   samples in a row make the path narrow. So does one acknowledgement that skips three long
 //!   datagrams and covers no other long one.
 //! - **The peer says that they were lost.** A peer that receives nothing acknowledges nothing, so
@@ -18,6 +18,7 @@
 //! it, so the result is known in one round trip. Probes test a path that is new or suspect, and find
 //! out when a narrow path has recovered. journal/path-mtu.md has the measurements.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -68,7 +69,8 @@ struct Sample {
 
 #[derive(Default)]
 pub struct Path {
-    sample: Option<Sample>,
+    /// Oldest first. Each is longer than the one before it.
+    samples: VecDeque<Sample>,
     /// How many long datagrams were sent since one last arrived, up to [`LOSSES_TO_SPLIT`], and the
     /// packet number of the last that was counted.
     unconfirmed: (usize, u64),
@@ -76,6 +78,8 @@ pub struct Path {
     losses: u8,
     /// The length of the last lost sample. A shorter datagram's arrival does not reset `losses`.
     lost_bytes: usize,
+    /// The packet number of that sample. An earlier datagram's arrival does not reset `losses` either.
+    lost_number: u64,
     /// True once any long datagram is known to have arrived.
     is_tested: bool,
     /// True if the kernel or the peer has reported a drop since `losses` was reset, or a probe from
@@ -120,12 +124,8 @@ impl Path {
         if !self.has_unconfirmed_run() {
             self.unconfirmed = (self.unconfirmed.0 + count, packet_number);
         }
-        // ACK frames grow with each loss. To follow them would restart the sample's round trip again and again.
-        let is_counting = (1..LOSSES_TO_SPLIT).contains(&self.losses);
-        let is_long_enough = |it: Sample| is_counting && it.bytes >= self.lost_bytes;
-        if self.sample.is_none_or(|sample| bytes > sample.bytes && !is_long_enough(sample)) {
-            let deadline = self.sample.map_or(now + SAMPLE_TIMEOUT, |sample| sample.deadline);
-            self.sample = Some(Sample { bytes, packet_number, deadline });
+        if self.samples.back().is_none_or(|sample| bytes > sample.bytes) {
+            self.samples.push_back(Sample { bytes, packet_number, deadline: now + SAMPLE_TIMEOUT });
         }
     }
 
@@ -139,8 +139,10 @@ impl Path {
 
     /// Records the longest newly acknowledged datagram, and the highest acknowledged packet number.
     pub fn on_acknowledged(&mut self, longest_bytes: usize, packet_number: u64) {
-        self.on_arrived(longest_bytes);
-        self.lose_sample_if(|sample| sample.packet_number <= packet_number);
+        if packet_number >= self.lost_number {
+            self.on_arrived(longest_bytes);
+        }
+        self.lose_samples_if(|sample| sample.packet_number <= packet_number);
         if self.has_unconfirmed_run() && self.unconfirmed.1 <= packet_number {
             self.losses = self.losses.max(LOSSES_TO_SPLIT);
         }
@@ -148,7 +150,7 @@ impl Path {
 
     /// Gives up on a sample that is overdue. An idle path needs no timer: call this before sending.
     pub fn expire(&mut self, now: Time) {
-        self.lose_sample_if(|sample| sample.deadline <= now);
+        self.lose_samples_if(|sample| sample.deadline <= now);
     }
 
     /// The identifier of the probe to send now, if one is due.
@@ -188,7 +190,7 @@ impl Path {
         } else {
             link.arrived_in_a_row.store(0, Relaxed);
             self.has_report = true;
-            self.lose_sample_if(|sample| sample.bytes >= bytes);
+            self.lose_samples_if(|sample| sample.bytes >= bytes);
         }
     }
 
@@ -219,22 +221,24 @@ impl Path {
             return;
         }
         (self.unconfirmed, self.is_stale) = ((0, 0), false);
-        self.sample.take_if(|sample| sample.bytes <= bytes);
+        self.samples.retain(|sample| sample.bytes > bytes);
         if bytes >= self.lost_bytes {
             (self.losses, self.lost_bytes) = (0, 0);
             (self.is_tested, self.has_report) = (true, false);
         }
     }
 
-    fn lose_sample_if(&mut self, is_lost: impl FnOnce(&Sample) -> bool) {
-        if let Some(sample) = self.sample.filter(is_lost) {
+    fn lose_samples_if(&mut self, is_lost: impl Fn(&Sample) -> bool) {
+        while let Some(sample) = self.samples.iter().find(|sample| is_lost(sample)) {
+            self.lost_number = sample.packet_number;
             self.on_lost(sample.bytes);
         }
     }
 
     fn on_lost(&mut self, bytes: usize) {
-        self.sample = None;
         self.losses = self.losses.saturating_add(1);
         self.lost_bytes = bytes;
+        let is_decided = self.must_split();
+        self.samples.retain(|sample| sample.bytes > bytes && !is_decided);
     }
 }
