@@ -341,7 +341,7 @@ impl World {
         let now = self.cx.now;
         let intake = |peer| capacity.intake(now, peer);
         let packets = std::iter::from_fn(|| {
-            links.poll_control(&mut self.cx, intake, |_, _| Time::ZERO, |_| 0)
+            links.poll_control(&mut self.cx, intake, |_, _, _| Time::ZERO, |_| 0)
         });
         let packets: Vec<_> = packets.take(1000).collect();
         assert!(links.deadline() > self.cx.now, "the links never let the driver sleep");

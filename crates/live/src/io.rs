@@ -60,6 +60,8 @@ pub enum Input {
     /// A client has begun to publish a block, which is yet to be encoded. The cap on this node's
     /// upload counts from now.
     Publishing {
+        /// The block's slot.
+        slot: Slot,
         /// The block's length.
         block_bytes: u64,
     },

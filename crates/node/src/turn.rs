@@ -85,7 +85,7 @@ pub fn may_publish(
     let swarm = host.engine().0.swarm();
     let answer = swarm.may_publish(swarm.now(), slot, block_bytes, root);
     if let Ok(()) | Err(PublishError::CatchingUp) = answer {
-        handle(host, Input::Live(live::Input::Publishing { block_bytes }));
+        handle(host, Input::Live(live::Input::Publishing { slot, block_bytes }));
     }
     answer
 }

@@ -517,10 +517,9 @@ impl World {
         {
             let claimed = claimed + spent.get(&(slot, None)).unwrap_or(&0);
             // The node's word on which block a packet was for is not taken where the packet says.
-            // A proposer counts the messages about its own block as upkeep.
             let seen = machine.probe.sent_for(id);
             let upkeep = rootless(&machine.totals()) - rootless(&before[proposer].totals);
-            let root_bytes = claimed.max(seen.piece_bytes) + upkeep.max(seen.message_bytes);
+            let root_bytes = claimed.max(seen.piece_bytes + seen.message_bytes) + upkeep;
             let other_bytes = all_bytes.saturating_sub(root_bytes);
             machine.client.record(now, Event::ProposerBytes { block, root_bytes, other_bytes });
         }

@@ -45,6 +45,10 @@ const MAX_RECORDS: usize = 16_384;
 /// So many blocks a second go live in rounds that are not near, and that is saved up for so long. Liars
 /// may have had hundreds of those rounds, and each block is announced on every link that takes it.
 const FAR_ROUNDS: (f64, Duration) = (2.0, Duration::from_secs(4));
+/// More go live if they fit in this share of the downlink, up to the second number, which links' messages allow.
+const SMALL_FAR_ROUNDS: (f64, f64) = (0.05, 50.0);
+/// What the headers and proofs of even an empty block cost a validator.
+const LEAST_BLOCK_COST_BYTES: u64 = 28_000;
 
 /// The least time to a verdict. Only a block that was published here takes none.
 pub(crate) const LEAST_TIME: Duration = Duration::from_micros(1);
@@ -354,7 +358,12 @@ impl Catalog {
         debug!(block = ?id, "a header is admitted");
         let is_far =
             members.live_slots().contains(&id.slot) && !members.is_near(id.slot, NEAR_ROUNDS);
-        let is_one_too_many = is_far && !self.far_rounds.try_spend(cx.now, 1);
+        let is_one_too_many = is_far && cx.now < self.far_rounds.free_at();
+        if is_far && !is_one_too_many {
+            let bytes = header.commitment.layout().block_bytes() + LEAST_BLOCK_COST_BYTES;
+            let per_s = SMALL_FAR_ROUNDS.0 * peers.capacity.downlink() / bytes as f64;
+            self.far_rounds.spend_at_rate(cx.now, 1, per_s.clamp(FAR_ROUNDS.0, SMALL_FAR_ROUNDS.1));
+        }
         cx.counters.dropped.add(Dropped::FarRound, is_one_too_many.into());
         self.checks.on_useful();
         self.note_if_own(&header, members);

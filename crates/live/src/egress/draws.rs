@@ -42,7 +42,7 @@ const SERVING_TIME: Duration = Duration::from_secs(3);
 const FETCH_GAP: Duration = Duration::from_secs(4);
 /// The questions each second for all roots together, and for how long that is saved up.
 const QUESTIONS: (f64, Duration) = (128.0, Duration::from_secs(2));
-/// While any block is capped, a question counts as so many. They then take under a third of its overhead.
+/// While any block is capped, a question counts as so many. They then take under a third of what upkeep can count on.
 const CAPPED_COST: usize = 4;
 /// A peer counts as a carrier for this long after it has said so, and all carriers have this account.
 const CARRYING_TIME: Duration = Duration::from_secs(2);

@@ -1,16 +1,17 @@
 //! What a proposer may spend on the items that it sends ahead.
 //!
-//! They are part of its block's cap, of 2.4 times the block and the items that it does not use. So
+//! They are part of its block's credit, of 2.4 times the block and the items that it does not use. So
 //! each byte of an item brings at least 2.4, whatever the block turns out to be. Most of that is kept
 //! back, to send the byte in the block by the safest route if nobody has kept it. It is released when
 //! its blob is confirmed.
 //!
-//! The cap's time begins with the first item, so overhead is paid from it too. What the items cannot pay is
-//! a *debt*. It is borrowed from the overhead of the block's own window, whose rate falls by as much. It
-//! falls at once, so the debt never outgrows what there is to borrow.
+//! The cap's time begins with the first item, so upkeep is paid from it too. What the items cannot pay is
+//! a *debt*. It is borrowed from the bytes that the block's credit would release over time. The rate of
+//! upkeep falls at once, so the debt never outgrows what there is to borrow.
 
 use super::Egress;
-use super::allowance::{Allowance, CAP_IN_BLOCKS, WINDOW, overhead_rate};
+use super::cap::Advance;
+use super::credit::{CREDIT_PER_BYTE, WINDOW, release_rate};
 use crate::signal::Alias;
 use crate::{AheadStatus, Slot, Time};
 
@@ -21,7 +22,7 @@ const LEAST_COST_BYTES: f64 = 30_000.0;
 /// What a byte usually costs, and so what is set aside for a blob. One that costs more waits for later items to pay.
 const USUAL_COST: f64 = 1.25;
 /// What a byte of an item brings at once. The worst cost is kept back.
-const AT_ONCE: f64 = CAP_IN_BLOCKS - WORST_COST;
+const AT_ONCE: f64 = CREDIT_PER_BYTE - WORST_COST;
 /// What it brings when it is confirmed. The rest is for the recipe, and for nodes that missed it.
 const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
 /// This share of a stream's bytes counts as confirmed from the start, which pays for their slices at once.
@@ -41,6 +42,15 @@ pub(super) enum Payer {
     Relayed(Slot),
 }
 
+impl Payer {
+    pub fn block(self) -> Option<Alias> {
+        match self {
+            Self::Block(block) => Some(block),
+            Self::Items(_) | Self::Relayed(_) => None,
+        }
+    }
+}
+
 /// The account of one slot's items.
 #[derive(Default)]
 pub(super) struct Items {
@@ -48,42 +58,49 @@ pub(super) struct Items {
     pub relayed_bytes: u64,
     /// Only this node's own have one, until their block is published.
     budget: Option<Budget>,
-    debt: f64,
-    /// Until when overhead is capped for them.
-    capped_until: Time,
 }
 
-struct Budget {
-    allowance: Allowance,
+pub(super) struct Budget {
+    /// What the blobs may cost so far, and what they have cost.
+    limit: usize,
+    spent: usize,
+    /// Until when upkeep is limited for them, if no block follows.
+    capped_until: Time,
     item_bytes: f64,
     confirmed_bytes: f64,
     /// The part of `item_bytes` that is of a stream.
     streamed_bytes: f64,
     /// What the blobs that have begun are expected to cost.
     promised: f64,
-    /// What the overhead's bucket had gained when the first item came.
+    /// What the advance had gained when the first item came.
     gained_before: f64,
 }
 
 impl Budget {
+    pub fn is_spent(&self) -> bool {
+        self.spent >= self.limit
+    }
+
     fn earned(&self) -> f64 {
         let trusted_bytes = self.confirmed_bytes.max(STREAM_TRUST * self.streamed_bytes);
         AT_ONCE * self.item_bytes + WHEN_CONFIRMED * trusted_bytes
     }
 
     fn used(&self) -> f64 {
-        self.promised.max(self.allowance.spent() as f64)
+        self.promised.max(self.spent as f64)
     }
 
-    /// What the blobs and the overhead have cost, now that its bucket has `gained` so much.
+    /// What the blobs and upkeep have cost, now that the advance has `gained` so much.
     fn cost(&self, gained: f64) -> f64 {
-        self.allowance.spent() as f64 + gained - self.gained_before
+        self.spent as f64 + gained - self.gained_before
     }
 }
 
 impl Items {
-    pub fn books(&mut self) -> (&mut u64, Option<&mut Allowance>) {
-        (&mut self.own_bytes, self.budget.as_mut().map(|budget| &mut budget.allowance))
+    /// Counts bytes of this node's own blobs.
+    pub fn spend(&mut self, bytes: usize) {
+        self.own_bytes += bytes as u64;
+        self.budget.iter_mut().for_each(|budget| budget.spent += bytes);
     }
 }
 
@@ -92,13 +109,10 @@ impl Egress {
         self.payers.get(&transfer).copied().unwrap_or(Payer::Block(transfer))
     }
 
-    /// The allowance that a transfer draws on, if it is this node's own.
-    pub(super) fn allowance(&self, transfer: Alias) -> Option<&Allowance> {
-        match self.payer(transfer) {
-            Payer::Block(block) => self.accounts.get(&block)?.allowance.as_ref(),
-            Payer::Items(slot) => Some(&self.items.get(&slot)?.budget.as_ref()?.allowance),
-            Payer::Relayed(_) => None,
-        }
+    /// The budget that a transfer draws on, if it is a blob of this node's own whose block is yet to come.
+    pub(super) fn budget_of(&self, transfer: Alias) -> Option<&Budget> {
+        let Payer::Items(slot) = self.payer(transfer) else { return None };
+        self.items.get(&slot)?.budget.as_ref()
     }
 
     fn budget(&mut self, slot: Slot) -> Option<&mut Budget> {
@@ -122,17 +136,18 @@ impl Egress {
 
     /// The driver has handed over items for a slot that is expected to end at this time.
     pub fn on_items(&mut self, now: Time, slot: Slot, item_bytes: u64, ends_at: Time) {
-        let items = self.items.entry(slot).or_default();
-        items.capped_until = ends_at + WINDOW;
-        let budget = items.budget.get_or_insert(Budget {
-            allowance: Allowance::once(),
+        let budget = self.items.entry(slot).or_default().budget.get_or_insert(Budget {
+            limit: 0,
+            spent: 0,
+            capped_until: now,
             item_bytes: 0.0,
             confirmed_bytes: 0.0,
             streamed_bytes: 0.0,
             promised: 0.0,
-            gained_before: self.overhead.gained(now),
+            gained_before: self.cap.gained(now),
         });
         budget.item_bytes += item_bytes as f64;
+        budget.capped_until = ends_at + WINDOW;
         self.review_items(now);
     }
 
@@ -150,25 +165,24 @@ impl Egress {
         self.review_items(now);
     }
 
-    /// Sets each allowance to what is earned, less the overhead so far, and slows overhead by the debts.
+    /// Sets each limit to what is earned, less the upkeep so far, and slows upkeep by the debts.
     pub(super) fn review_items(&mut self, now: Time) {
-        let gained = self.overhead.gained(now);
-        for items in self.items.values_mut() {
+        let gained = self.cap.gained(now);
+        for (&slot, items) in &mut self.items {
             let Some(budget) = &mut items.budget else { continue };
-            budget.allowance.set_bytes((budget.earned() + budget.gained_before - gained) as usize);
-            items.debt = budget.cost(gained) - budget.earned();
+            if now < budget.capped_until {
+                budget.limit = (budget.earned() + budget.gained_before - gained) as usize;
+                let debt = (budget.cost(gained) - budget.earned()).max(0.0);
+                let rate = (release_rate(0) - debt / WINDOW.as_secs_f64()).max(1.0);
+                self.cap.begin_advance(now, Advance::Items(slot), rate, budget.capped_until);
+            }
         }
-        let capped = self.items.values().filter(|items| now < items.capped_until);
-        let debt = capped.map(|items| items.debt.max(0.0)).reduce(f64::max);
-        let rate = |debt: f64| (overhead_rate(0) - debt / WINDOW.as_secs_f64()).max(1.0);
-        self.overhead.set_items_cap(now, debt.map(rate));
     }
 
     /// The length of the longest blob that a slot can afford.
     pub fn room_for_items(&self, slot: Slot) -> u64 {
         let budget = self.items.get(&slot).and_then(|items| items.budget.as_ref());
-        budget.map_or(0.0, |budget| (budget.allowance.bytes() as f64 - budget.used()) / USUAL_COST)
-            as u64
+        budget.map_or(0.0, |budget| (budget.limit as f64 - budget.used()) / USUAL_COST) as u64
     }
 
     /// Sets the cost of a blob aside, and says whether its slot has a budget.
@@ -179,7 +193,7 @@ impl Egress {
     }
 
     /// The slot's block has its allowance, which pays for the rest of the blobs. It loses what they and
-    /// the overhead have cost, as far as the items have earned that or the block can spare it.
+    /// upkeep have cost, as far as the items have earned that or the block can spare it.
     /// Gives what is left of it, and the length of the confirmed items, if there were any items.
     pub fn take_over_items(
         &mut self,
@@ -188,21 +202,17 @@ impl Egress {
         block: Alias,
         block_bytes: u64,
     ) -> Option<(f64, f64)> {
-        let items = self.items.get_mut(&slot)?;
-        let budget = items.budget.take()?;
-        let allowance = self.accounts.get_mut(&block)?.allowance.as_mut()?;
-        let spare = allowance.bytes() as f64 - WORST_COST * block_bytes as f64 - LEAST_COST_BYTES;
-        let cost = budget.cost(self.overhead.gained(now));
+        let budget = self.items.get_mut(&slot)?.budget.take()?;
+        let allowance = self.cap.credit(block)?.unused_allowance() as f64;
+        let spare = allowance - WORST_COST * block_bytes as f64 - LEAST_COST_BYTES;
+        let cost = budget.cost(self.cap.gained(now));
         let paid = cost.min(budget.earned().max(spare));
-        let left = allowance.bytes() as f64 - paid;
-        allowance.take(paid as usize);
-        items.debt = cost - paid;
-        items.capped_until = if items.debt > 0.0 { now + WINDOW } else { now };
+        self.cap.change(now, block, |credit| credit.deduct(now, paid as usize, cost - paid));
+        self.cap.end_advance(now, Advance::Items(slot));
         for payer in self.payers.values_mut().filter(|payer| **payer == Payer::Items(slot)) {
             *payer = Payer::Block(block);
         }
-        self.review_items(now);
-        Some((left, budget.confirmed_bytes))
+        Some((allowance - paid, budget.confirmed_bytes))
     }
 
     pub fn prune_items(&mut self, oldest: Slot) {

@@ -1,6 +1,8 @@
 use swell_codec::Layout;
 
-use super::allowance::{OVERHEAD_BURST, overhead_rate};
+use super::control::{ACK_BYTES, PREPAID_LIFE};
+use super::credit::BURST;
+use super::restart::RESUMED_GAP;
 use super::*;
 use crate::Dropped;
 use crate::fixture::*;
@@ -19,6 +21,18 @@ fn cap(block_bytes: u64) -> u64 {
     block_bytes * 12 / 5 + if block_bytes < 2_000_000 { 256_000 } else { 0 }
 }
 
+impl Egress {
+    /// All the control that has not been prepaid.
+    pub(crate) fn paced_bytes(&self) -> u64 {
+        self.control.paced_bytes
+    }
+}
+
+/// A packet whose messages name no block.
+fn upkeep(peer: PeerId, bytes: usize) -> ControlPacket {
+    ControlPacket { peer, bytes, subjects: Some(Vec::new()) }
+}
+
 struct Rig {
     world: World,
     egress: Egress,
@@ -34,8 +48,7 @@ impl Rig {
     }
 
     fn publish(&mut self, block_bytes: u64) {
-        self.egress.on_publishing(self.world.now(), block_bytes);
-        self.egress.open_allowance(OWN, block_bytes, self.world.now());
+        self.egress.on_publish(self.world.now(), MY_SLOT, OWN, block_bytes);
     }
 
     /// A new process, which finds the header of a block of its own.
@@ -57,10 +70,33 @@ impl Rig {
         self.egress.charge_piece(&mut self.world.cx, PEER, block, Purpose::Seed, bytes);
     }
 
+    fn control(&mut self, peer: PeerId, bytes: usize) {
+        self.egress.charge_control(&mut self.world.cx, &upkeep(peer, bytes));
+    }
+
+    fn control_at(&self, peer: PeerId, is_needed: bool) -> Time {
+        self.egress.control_allowed_at(self.world.now(), &upkeep(peer, 100), is_needed)
+    }
+
+    /// Sends messages about a block to twenty peers for as long as they may go, and returns their bytes.
+    fn talk_about(&mut self, block: Alias) -> u64 {
+        let (before, subjects) = (self.total(), Some(vec![Subject::Transfer(block)]));
+        for peer in (100..120).map(PeerId) {
+            let packet = ControlPacket { peer, bytes: 500, subjects: subjects.clone() };
+            let now = self.world.now();
+            while self.egress.control_allowed_at(now, &packet, true) <= now {
+                self.egress.charge_control(&mut self.world.cx, &packet);
+            }
+        }
+        self.total() - before
+    }
+
     fn try_control(&mut self, peer: PeerId, is_needed: bool, bytes: usize) -> bool {
-        let is_allowed = self.egress.control_allowed_at(peer, is_needed) <= self.world.now();
+        let now = self.world.now();
+        let is_allowed =
+            self.egress.control_allowed_at(now, &upkeep(peer, bytes), is_needed) <= now;
         if is_allowed {
-            self.egress.charge_control(&mut self.world.cx, peer, bytes);
+            self.control(peer, bytes);
         }
         is_allowed
     }
@@ -80,8 +116,9 @@ impl Rig {
             let handshakes = self.egress.affordable_handshakes(now).expect("the cap is in force");
             self.egress.charge_transport(&mut self.world.cx, None, handshakes * 6500);
             self.be_greedy();
+            self.talk_about(OWN);
             for _ in 0..2000 {
-                if self.egress.allowed_at(OWN) > now {
+                if self.egress.allowed_at(self.world.now(), OWN) > now {
                     break;
                 }
                 self.piece(OWN, PIECE_BYTES);
@@ -125,6 +162,61 @@ fn a_proposer_keeps_its_cap_and_can_use_most_of_it_however_greedy_its_peers_are(
 }
 
 #[test]
+fn a_block_that_has_spread_leaves_its_allowance_to_upkeep_and_still_keeps_the_cap() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(2_000_000);
+    rig.piece(OWN, 2_500_000);
+    rig.egress.on_spread(START, OWN);
+    for _ in 0..500 {
+        rig.wait(ms(2), true);
+        rig.be_greedy();
+    }
+    assert!(rig.sent(Purpose::Upkeep) > 2_000_000);
+    rig.send_all(ms(5000));
+    assert!(rig.total() <= cap(2_000_000), "{}", rig.total());
+}
+
+#[test]
+fn control_about_one_block_spends_no_other_blocks_credit() {
+    let (mut rig, later, stranger) = (Rig::new(FAST), OTHER, 9);
+    rig.publish(0);
+    rig.egress.on_publish(START, MY_SLOT + 1, later, 0);
+    for (block, least, most) in [(OWN, 0.25, 1.0), (later, 0.25, 1.0), (stranger, 2.0, 20.0)] {
+        let talk = |_| {
+            rig.wait(ms(1), true);
+            rig.talk_about(block)
+        };
+        let sent: u64 = (0..20).map(talk).sum();
+        assert!((least..most).contains(&(sent as f64 / (0.9 * BURST))), "{sent} for {block}");
+        assert_eq!(rig.egress.sent_bytes(block), sent);
+    }
+    assert!(rig.try_control(PEER, true, 100) && rig.sent(Purpose::Upkeep) == 100);
+}
+
+#[test]
+fn control_that_anothers_block_has_prepaid_waits_for_no_limit() {
+    let mut rig = Rig::new(RATE);
+    rig.egress.set_may_have_published(START, true);
+    rig.control(PeerId(9), BURST as usize);
+    assert!(!rig.try_control(PEER, false, 200));
+    (0..3).for_each(|_| rig.piece(OTHER, 1300));
+    assert!(!rig.try_control(PEER, false, 400) && rig.try_control(PEER, false, 200));
+}
+
+#[test]
+fn pieces_for_followers_leave_enough_for_the_last_handshake_in_line() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(1 << 20);
+    rig.piece(OWN, allowance_bytes(1 << 20));
+    for _ in 0..100 {
+        let now = rig.world.now();
+        rig.wait(rig.egress.open_to_followers_at(now, OWN) - now, false);
+        rig.piece(OWN, PIECE_BYTES);
+        assert!(rig.egress.affordable_handshakes(rig.world.now()) >= Some(3));
+    }
+}
+
+#[test]
 fn items_keep_the_cap_and_cannot_starve_their_block_however_long_peers_flood() {
     let sizes = [(16, 60_000), (60_000, 60_000), (1_999_999, 1_999_999), (2_000_000, 2_000_000)];
     for (item_bytes, block_bytes) in sizes {
@@ -132,7 +224,7 @@ fn items_keep_the_cap_and_cannot_starve_their_block_however_long_peers_flood() {
             let mut rig = Rig::new(FAST);
             rig.egress.on_items(START, MY_SLOT, item_bytes, START + ms(18_000));
             rig.egress.on_blob(OTHER, MY_SLOT, None, true);
-            while blobs_go && rig.egress.allowed_at(OTHER) <= rig.world.now() {
+            while blobs_go && rig.egress.allowed_at(rig.world.now(), OTHER) <= rig.world.now() {
                 rig.piece(OTHER, PIECE_BYTES);
             }
             for _ in 0..greedy_steps {
@@ -200,26 +292,28 @@ fn every_piece_of_a_block_can_be_sent_once_within_its_allowance() {
 fn a_spent_allowance_binds_until_the_cap_ends_and_is_not_renewed_by_publishing_again() {
     let mut rig = Rig::new(FAST);
     rig.publish(0);
-    rig.piece(OWN, cap(0) as usize);
+    rig.piece(OWN, allowance_bytes(0));
     rig.piece(OWN, 1);
     rig.publish(0);
     rig.piece(OTHER, 1 << 30);
     assert_eq!(
-        rig.egress.allowed_at(OWN),
+        rig.egress.allowed_at(rig.world.now(), OWN),
         Time::ZERO,
-        "it may have the overhead that nobody needs"
+        "it may have the spare bytes that nobody needs"
     );
-    rig.piece(OWN, OVERHEAD_BURST as usize / 5);
-    assert!(rig.egress.allowed_at(OWN) > START && rig.try_control(PeerId(9), false, 100));
+    rig.piece(OWN, BURST as usize / 5);
+    assert!(
+        rig.egress.allowed_at(rig.world.now(), OWN) > START
+            && rig.try_control(PeerId(9), false, 100)
+    );
     rig.piece(OWN, cap(0) as usize);
-    assert_eq!(rig.egress.allowed_at(OWN), START + WINDOW);
-    assert_eq!(rig.egress.allowed_at(OTHER), Time::ZERO);
+    assert_eq!(rig.egress.allowed_at(rig.world.now(), OWN), START + WINDOW);
+    assert_eq!(rig.egress.allowed_at(rig.world.now(), OTHER), Time::ZERO);
     assert_eq!(rig.world.dropped(Dropped::OverAllowance), 1);
     rig.wait(WINDOW, false);
-    let overhead = rig.egress.overhead.surplus_at();
     rig.piece(OWN, 1 << 30);
-    assert!(rig.egress.allowed_at(OWN) <= rig.world.now());
-    assert_eq!(rig.egress.overhead.surplus_at(), overhead);
+    assert!(rig.egress.allowed_at(rig.world.now(), OWN) <= rig.world.now());
+    assert!(rig.try_control(PeerId(9), false, 100));
 }
 
 #[test]
@@ -228,12 +322,15 @@ fn only_a_recent_block_of_its_last_life_makes_a_node_wait_and_no_peer_can_end_th
     rig.restart(MY_SLOT - 100, 0);
     let id = rig.world.know(header(MY_SLOT + 1)).id();
     rig.egress.on_header(START, rig.world.catalog.get(id).unwrap(), &rig.world.peers.members);
-    assert_eq!([OWN, OTHER].map(|block| rig.egress.allowed_at(block)), [Time::ZERO; 2]);
+    assert_eq!(
+        [OWN, OTHER].map(|block| rig.egress.allowed_at(rig.world.now(), block)),
+        [Time::ZERO; 2]
+    );
     assert_eq!(rig.egress.affordable_handshakes(START), None);
 
     let mut rig = Rig::new(FAST);
     rig.restart(MY_SLOT, 0);
-    assert_eq!(rig.egress.allowed_at(OWN), START + WINDOW);
+    assert_eq!(rig.egress.allowed_at(rig.world.now(), OWN), START + WINDOW);
     rig.egress.set_may_have_published(START, false);
     assert_eq!(rig.egress.affordable_handshakes(START), Some(0));
     rig.wait(WINDOW, false);
@@ -281,7 +378,7 @@ fn a_node_that_may_have_published_starts_with_no_burst_until_its_peers_clear_it(
     rig.egress.set_may_have_published(later, false);
     assert_eq!(rig.egress.affordable_dials(later), None);
 
-    rig.egress.on_publishing(later, 0);
+    rig.egress.on_publishing(later, MY_SLOT, 0, false);
     let beside_a_block = rig.egress.affordable_handshakes(later).unwrap();
     assert!((1..handshakes).contains(&beside_a_block), "a block's control comes first");
 }
@@ -290,16 +387,18 @@ fn a_node_that_may_have_published_starts_with_no_burst_until_its_peers_clear_it(
 fn overhead_gets_a_share_of_the_uplink_but_under_the_cap_only_what_the_smallest_block_allows() {
     let rate = |uplink, published: &[u64], is_flowing| {
         let mut rig = Rig::new(uplink);
-        published.iter().for_each(|&block_bytes| rig.publish(block_bytes));
+        for (block, &block_bytes) in (OWN..).zip(published) {
+            rig.egress.on_publish(START, block.into(), block, block_bytes);
+        }
         rig.greedy_rate(is_flowing)
     };
     let is_near = |rate: f64, expected: f64| (rate / expected - 1.0).abs() < 0.1;
     let busy = rate(3e6, &[], true);
-    assert!(busy > 1.5 * overhead_rate(0) && busy < 0.05 * 3e6);
+    assert!(busy > 1.5 * release_rate(0) && busy < 0.05 * 3e6);
     assert!((4.0 * busy..0.5 * 3e6).contains(&rate(3e6, &[], false)));
-    assert!(is_near(rate(1e4, &[], true), overhead_rate(0)));
-    assert!(is_near(rate(FAST, &[16_000_000], true), overhead_rate(16_000_000)));
-    assert!(is_near(rate(FAST, &[0, 16_000_000], false), overhead_rate(0)));
+    assert!(is_near(rate(1e4, &[], true), release_rate(0)));
+    assert!(is_near(rate(FAST, &[16_000_000], true), release_rate(16_000_000)));
+    assert!(is_near(rate(FAST, &[0, 16_000_000], false), release_rate(0)));
 }
 
 #[test]
@@ -333,22 +432,22 @@ fn strangers_leave_a_reserve_for_the_peers_that_this_node_chose() {
     let mut take_all = |is_needed| {
         fresh.by_ref().take_while(|&peer| rig.try_control(peer, is_needed, 300)).count() as f64
     };
-    assert!(take_all(false) * 300.0 > OVERHEAD_BURST / 3.0);
-    assert!(take_all(true) * 300.0 > OVERHEAD_BURST / 3.0);
+    assert!(take_all(false) * 300.0 > BURST / 3.0);
+    assert!(take_all(true) * 300.0 > BURST / 3.0);
 }
 
 #[test]
 fn of_two_peers_that_both_want_much_the_one_that_has_had_less_goes_first() {
     let mut rig = Rig::new(FAST);
     rig.publish(0);
-    rig.egress.charge_control(&mut rig.world.cx, PeerId(1), 30_000);
-    rig.egress.charge_control(&mut rig.world.cx, PeerId(2), 10_000);
-    let allowed_at = |rig: &Rig, peer| rig.egress.control_allowed_at(PeerId(peer), true);
+    rig.control(PeerId(1), 30_000);
+    rig.control(PeerId(2), 10_000);
+    let allowed_at = |rig: &Rig, peer| rig.control_at(PeerId(peer), true);
     assert!(allowed_at(&rig, 2) < allowed_at(&rig, 1));
     assert!(allowed_at(&rig, 1) < START + ms(3000));
 
     rig.wait(WINDOW, false);
-    rig.egress.charge_control(&mut rig.world.cx, PeerId(3), 40_000);
+    rig.control(PeerId(3), 40_000);
     assert_eq!(allowed_at(&rig, 1), Time::ZERO, "its past is forgotten after a window");
 }
 
@@ -401,7 +500,7 @@ fn the_scavenger_fills_the_uplink_to_nine_tenths_and_is_back_at_once_after_a_blo
 #[test]
 fn a_block_pays_for_its_messages_and_an_acknowledgement_of_each_and_no_more() {
     let mut rig = Rig::new(FAST);
-    rig.egress.credit(START, PEER, OTHER, 200);
+    rig.egress.prepay(START, PEER, OTHER, 200);
     rig.piece(OTHER, 1000);
     assert!(rig.try_control(PeerId(3), true, 7) && rig.try_control(PEER, true, 200));
     assert!(rig.try_control(PEER, true, 2 * ACK_BYTES) && rig.try_control(PEER, true, 1));
@@ -418,12 +517,12 @@ fn a_block_pays_for_its_messages_and_an_acknowledgement_of_each_and_no_more() {
 fn a_nodes_own_block_pays_for_one_header_to_each_entry_and_gives_the_bucket_nothing() {
     let mut rig = Rig::new(FAST);
     rig.publish(0);
-    rig.egress.charge_control(&mut rig.world.cx, PEER, 2 * OVERHEAD_BURST as usize);
-    let free_at = rig.egress.control_allowed_at(PeerId(3), true);
+    rig.control(PEER, 2 * BURST as usize);
+    let free_at = rig.control_at(PeerId(3), true);
     rig.piece(OWN, PIECE_BYTES);
     assert!(rig.try_control(PEER, true, 240), "it does not wait for the bucket");
     assert_eq!(rig.egress.sent_bytes(OWN), PIECE_BYTES as u64 + 240);
-    assert_eq!(rig.egress.control_allowed_at(PeerId(3), true), free_at);
+    assert_eq!(rig.control_at(PeerId(3), true), free_at);
     rig.piece(OWN, PIECE_BYTES);
     assert!(!rig.try_control(PEER, true, 240));
 
@@ -437,7 +536,6 @@ fn a_nodes_own_block_pays_for_its_fragments_but_for_no_further_control() {
     rig.publish(0);
     rig.piece(OWN, 100 * FRAGMENT_PART);
     assert!(rig.try_control(PEER, true, 0), "its header");
-    rig.egress.credit(START, PEER, OTHER, 200);
     rig.piece(OWN, 100 * FRAGMENT_PART);
     assert!(rig.try_control(PEER, true, 5));
     rig.egress.charge_transport(&mut rig.world.cx, Some(PEER), 200);
@@ -450,10 +548,10 @@ fn a_nodes_own_block_pays_for_its_fragments_but_for_no_further_control() {
 fn credit_lapses_and_cannot_be_saved_up_or_outlive_its_link() {
     let mut rig = Rig::new(FAST);
     rig.piece(OTHER, 100_000);
-    rig.egress.credit(START, PEER, OTHER, 1000);
-    rig.wait(CREDIT_LIFE, false);
+    rig.egress.prepay(START, PEER, OTHER, 1000);
+    rig.wait(PREPAID_LIFE, false);
     assert!(rig.try_control(PEER, true, 10));
-    rig.egress.credit(rig.world.now(), PEER, OTHER, 0);
+    rig.egress.prepay(rig.world.now(), PEER, OTHER, 0);
     rig.egress.charge_transport(&mut rig.world.cx, Some(PEER), ACK_BYTES + 1);
     rig.egress.on_link_down(PEER);
     rig.egress.check_invariants(|_| false);
@@ -494,7 +592,7 @@ fn a_last_batch_that_is_split_for_a_narrow_path_keeps_the_cap() {
     }
     for _ in 0..10 {
         let mut batch = 0;
-        while batch < 1000 && rig.egress.open_at(OWN) <= rig.world.now() {
+        while batch < 1000 && rig.egress.open_at(rig.world.now(), OWN) <= rig.world.now() {
             rig.piece(OWN, PIECE_BYTES);
             batch += 1;
         }

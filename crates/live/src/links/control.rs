@@ -96,15 +96,6 @@ impl Control {
         self.queued_bytes
     }
 
-    /// The most that the messages of the next packet can take.
-    pub fn undelivered_bytes(&self) -> usize {
-        let numbered = self.outgoing.iter().take(self.window()).map(|(message, _)| message);
-        numbered
-            .chain(self.background.iter().take(self.background_room()))
-            .map(Message::encoded_len)
-            .sum()
-    }
-
     /// How many background messages may join the next packet. None joins one that a block may pay for.
     fn background_room(&self) -> usize {
         let is_paid_for = |(message, progress): &(Message, Progress)| {
@@ -121,6 +112,21 @@ impl Control {
     pub fn has_waiting(&self) -> bool {
         self.outgoing.iter().take(self.window()).any(|(_, progress)| *progress == Progress::Waiting)
             || self.background_room() > 0
+    }
+
+    /// The messages that [`fill`](Self::fill) would give, after a [`repeat`](Self::repeat) if `is_repeated`.
+    pub fn next(&self, is_repeated: bool, room: usize) -> impl Iterator<Item = &Message> {
+        let is_due =
+            move |it| it == Progress::Waiting || (is_repeated && it != Progress::Delivered);
+        let numbered = self.outgoing.iter().take(self.window()).filter(move |it| is_due(it.1));
+        let due =
+            numbered.map(|it| &it.0).chain(self.background.iter().take(self.background_room()));
+        let mut bytes = 0;
+        due.take(Packet::MAX_MESSAGES).take_while(move |message| {
+            let is_first = bytes == 0;
+            bytes += message.encoded_len();
+            is_first || bytes <= room
+        })
     }
 
     /// The waiting messages that fit in `room` bytes; the first goes even if it does not fit.

@@ -193,7 +193,7 @@ impl Link {
         let ack = self.inbound.ack(now, intake).map(Box::new);
         let mut packet = Packet { ack, ..Packet::default() };
         if probing || (!self.silent && self.control.has_waiting()) {
-            let room = self.packet_bytes.saturating_sub(ACK_BYTES + STAMP_BYTES);
+            let room = self.message_room();
             if !self.silent {
                 packet.messages = self.control.fill(self.outbound.next_number(), room);
             }
@@ -205,9 +205,22 @@ impl Link {
     }
 
     /// The most that the next packet without a piece will take on the wire.
-    pub fn control_bytes(&self) -> usize {
-        let report = self.reports.front().map_or(0, Message::encoded_len);
-        BARE_ACK_BYTES + STAMP_BYTES + self.control.undelivered_bytes().max(report)
+    pub fn control_bytes(&self, now: Time) -> usize {
+        BARE_ACK_BYTES
+            + STAMP_BYTES
+            + self.next_messages(now).map(Message::encoded_len).sum::<usize>()
+    }
+
+    /// The messages that [`poll`](Self::poll) would put in a packet now.
+    pub fn next_messages(&self, now: Time) -> impl Iterator<Item = &Message> {
+        let is_probing = now >= self.probe_at;
+        let is_stamped = is_probing || (!self.silent && self.control.has_waiting());
+        let messages = (!self.silent).then(|| self.control.next(is_probing, self.message_room()));
+        messages.into_iter().flatten().chain(self.reports.front().filter(|_| !is_stamped))
+    }
+
+    fn message_room(&self) -> usize {
+        self.packet_bytes.saturating_sub(ACK_BYTES + STAMP_BYTES)
     }
 
     /// A packet with nothing but an acknowledgement, if one is due and would fit in `room` bytes.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use tracing::debug;
 
-use super::{Links, MAX_BACKLOG, MAX_BACKLOG_BYTES, arm, report_lost};
+use super::{Link, Links, MAX_BACKLOG, MAX_BACKLOG_BYTES, arm, report_lost};
 use crate::capacity::{Intake, Sample};
 use crate::cx::Cx;
 use crate::signal::Signal;
@@ -103,14 +103,14 @@ impl Links {
 
     /// The next acknowledgement, probe or packet of messages that is due on any link.
     ///
-    /// `allowed_at` is given a peer and whether this node has a use for it, and says when the
-    /// upload budget next allows it a packet. The bytes that a block has `paid` for need not wait for
-    /// that. Otherwise attackers could hold up a block's requests, and the cuts of their own grants.
+    /// `allowed_at` is given a peer, its link and whether this node has a use for it, and says when the
+    /// upload budget next allows that link's packet. Until then a bare acknowledgement goes, if a block has
+    /// `paid` for it. Otherwise attackers could hold up the cuts of their own grants.
     pub fn poll_control(
         &mut self,
         cx: &mut Cx,
         intake: impl Fn(PeerId) -> Intake,
-        allowed_at: impl Fn(PeerId, bool) -> Time,
+        allowed_at: impl Fn(PeerId, &Link, bool) -> Time,
         paid: impl Fn(PeerId) -> usize,
     ) -> Option<(PeerId, Packet)> {
         let now = cx.now;
@@ -121,10 +121,7 @@ impl Links {
                 continue;
             };
             session.armed = Time::NEVER;
-            session.held_until = allowed_at(peer, is_needed);
-            if session.held_until > now && paid(peer) >= session.link.control_bytes() {
-                session.held_until = Time::ZERO;
-            }
+            session.held_until = allowed_at(peer, &session.link, is_needed);
             let mut packet = None;
             if session.due() <= now {
                 let was_silent = session.link.silent_since().is_some();

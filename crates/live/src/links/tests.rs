@@ -330,7 +330,7 @@ fn two_peers_that_both_have_a_backlog_do_not_wait_for_each_other_for_ever() {
 fn control_that_the_budget_holds_back_goes_when_it_is_allowed() {
     let mut world = one_link();
     world.peers.links.send(&mut world.cx, PEER, Message::Keep(true));
-    let allowed_at = |_, is_needed| if is_needed { START + ms(50) } else { Time::NEVER };
+    let allowed_at = |_, _: &_, is_needed| if is_needed { START + ms(50) } else { Time::NEVER };
     let Peers { links, capacity, .. } = &mut world.peers;
     let intake = |peer| capacity.intake(START, peer);
     assert!(links.poll_control(&mut world.cx, intake, allowed_at, |_| 0).is_none());
@@ -341,7 +341,7 @@ fn control_that_the_budget_holds_back_goes_when_it_is_allowed() {
 }
 
 #[test]
-fn control_that_a_block_has_paid_for_does_not_wait_for_the_budget() {
+fn an_acknowledgement_that_a_block_has_paid_for_does_not_wait_for_the_budget() {
     let sent_for = |paid_bytes| {
         let mut world = one_link();
         let Peers { links, capacity, .. } = &mut world.peers;
@@ -349,13 +349,13 @@ fn control_that_a_block_has_paid_for_does_not_wait_for_the_budget() {
         let stamp = Stamp { number: 0, ticks: 0, urgent: true };
         links.on_stamped(&mut world.cx, PEER, stamp, 1500, Vec::new());
         let intake = |peer| capacity.intake(START, peer);
-        let sent = links.poll_control(&mut world.cx, intake, |_, _| Time::NEVER, |_| paid_bytes);
+        let sent = links.poll_control(&mut world.cx, intake, |_, _, _| Time::NEVER, |_| paid_bytes);
         sent.map(|(_, packet)| {
             assert!(packet.wire_bytes() <= paid_bytes && packet.ack.is_some());
             packet.messages.len()
         })
     };
-    assert_eq!([50, 200, 1000].map(sent_for), [None, Some(0), Some(1)]);
+    assert_eq!([50, 200].map(sent_for), [None, Some(0)]);
 }
 
 #[test]

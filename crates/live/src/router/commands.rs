@@ -121,7 +121,7 @@ impl Live {
         self.catalog.note_slot(&header, members);
         if members.live_slots().contains(&header.slot) && self.catalog.has_room() {
             self.catalog.restore(&mut self.cx, header, members);
-            self.shut_newcomer(header.id());
+            self.tie_newcomer(header.id());
         }
         if header.proposer == self.peers.members.key() {
             self.on_own_header(header, Some(age));

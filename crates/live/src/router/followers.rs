@@ -5,7 +5,9 @@
 
 use super::Live;
 use super::streams::SliceSources;
-use crate::egress::Pace;
+use super::subjects::Subjects;
+use crate::egress::{Egress, Pace};
+use crate::links::Link;
 use crate::seam::Report;
 use crate::serving::Source;
 use crate::wire::{Message, Packet};
@@ -14,6 +16,17 @@ use crate::{BlockId, FollowerId, Input, Offence, Output, PeerId, Purpose, Time};
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
 /// there are 61, and with rounds there could be more than its link's queue holds.
 const MAX_GREETING: usize = 64;
+
+/// Says when the upload budget allows the next control packet on a follower's link.
+fn control_gate(
+    now: Time,
+    egress: &Egress,
+    subjects: Subjects,
+) -> impl Fn(FollowerId, &Link) -> Time {
+    move |id, link| {
+        egress.control_allowed_at(now, &subjects.of_next(now, id.connection(), link), false)
+    }
+}
 
 impl Live {
     pub(super) fn on_follower_input(&mut self, id: FollowerId, input: Input) {
@@ -29,9 +42,9 @@ impl Live {
             }
             Input::Packet(_, packet) => {
                 self.cx.counters.received_bytes.add(Purpose::Follower, packet.wire_bytes());
-                for message in self.serving.on_packet(&mut self.cx, id, packet) {
-                    self.on_follower_message(id, message);
-                }
+                let messages = self.serving.on_packet(&mut self.cx, id, packet);
+                self.note_subject(id.connection(), &messages);
+                messages.into_iter().for_each(|message| self.on_follower_message(id, message));
             }
             Input::Malformed(_) => self.drop_follower(id, Offence::Malformed),
             _ => self.on_follower_gone(id),
@@ -91,10 +104,7 @@ impl Live {
     fn announce_to(&mut self, id: FollowerId, block: BlockId) {
         let Some(record) = self.catalog.get(block) else { return };
         let message = record.label.announcement(record.alias);
-        // A block that is capped pays for nothing, and must not end the credit of an earlier one.
-        if !self.egress.caps(self.cx.now, record.alias) {
-            self.egress.credit(self.cx.now, id.connection(), record.alias, message.wire_bytes());
-        }
+        self.egress.prepay(self.cx.now, id.connection(), record.alias, message.wire_bytes());
         self.serving.send(id, message);
     }
 
@@ -102,18 +112,17 @@ impl Live {
     pub(super) fn next_for_follower(&mut self) -> Option<(PeerId, Packet)> {
         let Self { cx, serving, egress, .. } = self;
         let now = cx.now;
-        let allowed_at = |id, bytes| egress.follower_allowed_at(now, id, bytes);
+        let subjects = Subjects { catalog: &self.catalog, stock: &self.stock };
+        let allowed_at = control_gate(now, egress, subjects);
         let own_queue = |id: FollowerId| self.peers.capacity.intake(now, id.connection()).own_queue;
         if let Some((id, packet)) = serving.next_control(now, allowed_at, own_queue) {
-            egress.charge_control(cx, id.connection(), packet.wire_bytes());
+            egress.charge_control(cx, &subjects.of_sent(id.connection(), &packet));
             return Some((id.connection(), packet));
         }
-        // A follower that asks under a slot that is shut has its turn at the allowance of the one that
-        // is capped. Others would spend all of that before it had asked again.
+        // A follower may ask under any slot of a root, and the slot with the credit pays.
         let payer = |id: BlockId| {
-            let twin = egress.shut_by(now, id.root, self.catalog.get(id)?.alias);
-            let twin = twin.and_then(|it| self.catalog.id_of(it)).filter(|it| it.root == id.root);
-            self.catalog.get(twin.unwrap_or(id))
+            let credited = egress.credited_block(now, self.catalog.get(id)?.alias);
+            self.catalog.get(credited.and_then(|it| self.catalog.id_of(it)).unwrap_or(id))
         };
         let (transfers, follower) = (&self.transfers, &self.follower);
         let slices =
@@ -129,9 +138,9 @@ impl Live {
             let is_reserved = egress.caps(now, record.alias)
                 && (self.dispersal.is_needed_for(id)
                     || self.transfers.askers_wait(now, id)
-                    || egress.open_to_followers_at(record.alias) > now);
+                    || egress.open_to_followers_at(now, record.alias) > now);
             match self.transfers.held(id.root) {
-                _ if is_reserved || now < egress.shut_until(record.alias) => Source::Nothing,
+                _ if is_reserved => Source::Nothing,
                 _ if egress.draws.has_had_portion(now, id.root, seat.connection()) => {
                     Source::Nothing
                 }
@@ -163,9 +172,10 @@ impl Live {
     }
 
     pub(super) fn next_for_follower_at(&self) -> Time {
-        let allowed_at = |id, bytes| self.egress.follower_allowed_at(self.cx.now, id, bytes);
-        let pace = self.egress.lowest_pace(self.cx.now);
-        self.serving.deadline(self.egress.room_at(pace), allowed_at)
+        let (now, subjects) =
+            (self.cx.now, Subjects { catalog: &self.catalog, stock: &self.stock });
+        let room_at = self.egress.room_at(self.egress.lowest_pace(now));
+        self.serving.deadline(now, room_at, control_gate(now, &self.egress, subjects))
     }
 
     /// Starts reads for followers, if no other is under way or they have waited for long enough.

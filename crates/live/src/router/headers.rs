@@ -132,7 +132,7 @@ impl Live {
         }
         let meaning = self.announcements.meaning(peer, theirs);
         if let Some(alias) = self.transfers.live_alias(id).filter(|_| meaning != was) {
-            self.egress.credit(cx.now, peer, alias, 0);
+            self.egress.prepay(cx.now, peer, alias, 0);
         }
         if was == Meaning::Refused && judged.is_ok() {
             cx.raise(Signal::Forgive(peer));

@@ -12,6 +12,7 @@
 //! | [`publishing`] | this node's own blocks, and the cap on their upload |
 //! | [`certifying`] | requests for certificates, and their shares |
 //! | [`streams`] | slices, at their proposer and at followers |
+//! | [`subjects`] | which blocks a control packet is about |
 //! | [`verdicts`] | the codec's results |
 //! | [`signals`] | what one part tells another |
 //! | [`timers`] | the timers, and the choice of the next packet |
@@ -113,6 +114,7 @@ mod requests;
 mod roots;
 mod signals;
 mod streams;
+mod subjects;
 mod timers;
 mod upstreams;
 mod verdicts;
@@ -225,7 +227,7 @@ impl Live {
             Input::BufferFilling { room_packets } => {
                 self.peers.links.share_buffer(cx, room_packets)
             }
-            Input::Publishing { block_bytes } => self.on_publishing(block_bytes),
+            Input::Publishing { slot, block_bytes } => self.on_publishing(slot, block_bytes),
             Input::Publish(slot, block) => self.on_publish(slot, block),
             Input::Awaited(block) => self.dispersal.on_awaited(cx.now, block),
             Input::WantCertificate(header, threshold) => {

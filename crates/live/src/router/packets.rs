@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Live;
+use super::subjects::Subjects;
 use crate::catalog::Meaning;
 use crate::egress::Reach;
 use crate::label::Label;
@@ -55,6 +56,7 @@ impl Live {
         let taken = self.peers.links.on_stamped(&mut self.cx, peer, stamp, wire_bytes, messages);
         let Some((sample, messages)) = taken else { return };
         self.peers.capacity.on_received(peer, sample);
+        self.note_subject(peer, &messages);
         self.route();
         self.egress.set_provoker(Some(peer));
         if !messages.is_empty() {
@@ -68,6 +70,14 @@ impl Live {
             self.route();
             self.egress.set_provoker(None);
             self.review_grant(peer);
+        }
+    }
+
+    /// The acknowledgement of these messages is about the first block that they name.
+    pub(super) fn note_subject(&mut self, peer: PeerId, messages: &[Message]) {
+        let subjects = Subjects { catalog: &self.catalog, stock: &self.stock };
+        if let Some(subject) = messages.iter().find_map(|it| subjects.of_message(it)) {
+            self.egress.on_message(self.cx.now, peer, subject);
         }
     }
 
@@ -116,7 +126,7 @@ impl Live {
         self.egress.set_provoker(payer.is_none().then_some(peer));
         // A block that a useless piece has held up pays to tell its sender of a smaller grant.
         if let Some(alias) = payer.or_else(|| self.transfers.any_fetched()) {
-            self.egress.credit(cx.now, peer, alias, 0);
+            self.egress.prepay(cx.now, peer, alias, 0);
         }
         self.wake();
     }

@@ -28,11 +28,8 @@ pub(super) struct Witnesses {
 }
 
 impl Live {
-    pub(super) fn on_publishing(&mut self, block_bytes: u64) {
-        self.egress.on_publishing(self.cx.now, block_bytes);
-        if !self.witnesses.is_complete {
-            self.egress.on_needs_links();
-        }
+    pub(super) fn on_publishing(&mut self, slot: Slot, block_bytes: u64) {
+        self.egress.on_publishing(self.cx.now, slot, block_bytes, !self.witnesses.is_complete);
         self.overlays.on_publishing(&mut self.cx, &self.peers.links);
     }
 
@@ -55,13 +52,12 @@ impl Live {
         let block_bytes = header.commitment.layout().block_bytes();
         self.catalog.add_own(cx, signed, &self.peers);
         let record = self.catalog.get(id).expect("it has just been added");
-        self.egress.on_publishing(cx.now, block_bytes);
         let hint = self.hint.take().filter(|hint| (hint.slot, hint.root) == (slot, id.root));
         let unused_bytes = hint.as_ref().map_or(0, |hint| hint.unused_bytes);
         // Items that never left are either in the block or unused, and have paid for others.
         let taken_bytes = self.ahead.taken_bytes(slot) + self.streams.on_publish(slot);
         let capped_bytes = (block_bytes + unused_bytes).max(taken_bytes);
-        self.egress.open_allowance(record.alias, capped_bytes, cx.now);
+        self.egress.on_publish(cx.now, slot, record.alias, capped_bytes);
         let items = self.egress.take_over_items(cx.now, slot, record.alias, block_bytes);
         if !is_known {
             let left_bytes = self.egress.left_bytes(record.alias).unwrap_or(0);
@@ -70,7 +66,7 @@ impl Live {
         self.transfers.publish(cx, record, block.clone(), env!(self));
         self.transfers.after_items(id, items);
         self.dispersal.on_publish(cx, header, &self.peers);
-        self.shut_twins(id.root);
+        self.tie_twins(id.root);
         self.seed_recipe(signed, hint.and_then(|hint| hint.recipe), items);
         self.on_verdict(id, &Verdict::Available(block));
     }
@@ -87,10 +83,10 @@ impl Live {
             let record = self.catalog.restore(&mut self.cx, header, members);
             self.egress.on_header(now, record, members);
             if let Some(age) = age {
-                self.egress.on_aged(record.alias, age);
+                self.egress.on_aged(now, record.alias, age);
                 self.review_restart();
             }
-            self.shut_newcomer(header.id());
+            self.tie_newcomer(header.id());
         }
     }
 
@@ -119,28 +115,18 @@ impl Live {
         self.egress.hold_trains(doubts_clock || doubts_disk);
     }
 
-    pub(super) fn shut_twins(&mut self, root: Root) {
-        if self.egress.is_capped() {
-            let twins = Vec::from_iter(self.catalog.with_root(root).map(|record| record.alias));
-            self.egress.shut_twins(self.cx.now, root, &twins);
-        }
+    /// Has every block of a root draw on the newest of their credits.
+    pub(super) fn tie_twins(&mut self, root: Root) {
+        let twins = Vec::from_iter(self.catalog.with_root(root).map(|record| record.alias));
+        self.egress.tie_all(self.cx.now, root, &twins);
     }
 
-    /// A block has a new record. Its twins need be looked at only if it has brought a cap of its own.
-    pub(super) fn shut_newcomer(&mut self, id: BlockId) {
+    /// A block has a new record. Its twins need be looked at only if it has brought a credit of its own.
+    pub(super) fn tie_newcomer(&mut self, id: BlockId) {
         match self.catalog.get(id).map(|record| record.alias) {
             None => {}
-            Some(alias) if self.egress.caps(self.cx.now, alias) => self.shut_twins(id.root),
-            Some(alias) => self.egress.shut_twin(self.cx.now, id.root, alias),
-        }
-    }
-
-    /// A piece of this block has gone. If its cap has ended, that of a later slot with its root may not have.
-    fn shut_if_repeated(&mut self, block: Alias) {
-        if self.egress.has_capped(self.cx.now, block)
-            && let Some(id) = self.catalog.id_of(block)
-        {
-            self.egress.shut_twin(self.cx.now, id.root, block);
+            Some(alias) if self.egress.caps(self.cx.now, alias) => self.tie_twins(id.root),
+            Some(alias) => self.egress.tie(id.root, alias),
         }
     }
 
@@ -160,6 +146,5 @@ impl Live {
             let left = self.egress.left_bytes(block);
             self.egress.draws.on_piece(self.cx.now, id.root, to, bytes, left);
         }
-        self.shut_if_repeated(block);
     }
 }

@@ -147,7 +147,8 @@ fn offer(
     let source = transfers.source_for(asked, catalog);
     let id = source.map_or(BlockId::of_root(asked.root), |record| record.id());
     let mut chunks = IndexSet::EMPTY;
-    if source.is_none_or(|it| now >= egress.allowed_at(it.alias)) && !transfers.askers_wait(now, id)
+    if source.is_none_or(|it| now >= egress.allowed_at(now, it.alias))
+        && !transfers.askers_wait(now, id)
     {
         chunks.add_all(stock.chunks(id.root));
         chunks.add_all(transfers.chunks(id).unwrap_or(&IndexSet::EMPTY));

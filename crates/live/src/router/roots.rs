@@ -19,7 +19,7 @@ impl Live {
         let source = self.transfers.source(id.root, &self.catalog).map(|record| record.id());
         if source.is_none_or(|source| source == id) {
             self.catalog.add_root(&mut self.cx, label);
-            self.shut_newcomer(id);
+            self.tie_newcomer(id);
         }
         source.unwrap_or(id)
     }
@@ -128,7 +128,7 @@ impl Live {
         let has_offer = self.holders.get(root).is_some_and(|lookup| !lookup.offered().is_empty());
         if has_offer && !is_coming && self.catalog.has_room() {
             let record = self.catalog.add_root(&mut self.cx, label).id();
-            self.shut_newcomer(record);
+            self.tie_newcomer(record);
             let record = self.catalog.get(record).expect("it has just been added");
             self.transfers.carry(&mut self.cx, record, asker, env!(self));
             self.wake();
@@ -158,7 +158,7 @@ impl Live {
         }
         if self.transfers.verdict(id.root).is_none() && self.catalog.has_room() {
             self.catalog.add_root(&mut self.cx, label);
-            self.shut_newcomer(id);
+            self.tie_newcomer(id);
             let record = self.catalog.get(id).expect("it has just been added");
             self.transfers.lend(&mut self.cx, record, block.clone(), askers, env!(self));
         }

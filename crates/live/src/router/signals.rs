@@ -43,9 +43,9 @@ impl Live {
             Signal::Send(peer, message) => {
                 if let Some(alias) = message.block().and_then(|id| self.transfers.paying_alias(id))
                 {
-                    self.egress.credit(now, peer, alias, message.wire_bytes());
+                    self.egress.prepay(now, peer, alias, message.wire_bytes());
                     if let Message::AnnounceBlob(..) = message {
-                        self.egress.pay_for_header(peer, alias);
+                        self.egress.pay_for_header(now, peer, alias);
                     }
                 }
                 // A peer that is told of damage would not ask again, and the chunks may come back.
@@ -60,7 +60,7 @@ impl Live {
             Signal::Report(peer, block, chunks) => {
                 let report = Message::Holding(block, chunks);
                 if let Some(alias) = self.transfers.live_alias(block) {
-                    self.egress.credit(now, peer, alias, report.wire_bytes());
+                    self.egress.prepay(now, peer, alias, report.wire_bytes());
                 }
                 self.peers.links.report(cx, peer, report);
             }
@@ -99,7 +99,7 @@ impl Live {
                     self.egress.on_header(now, record, &self.peers.members);
                     self.transfers.on_admitted(record);
                 }
-                self.shut_newcomer(block);
+                self.tie_newcomer(block);
                 if self.catalog.get(block).is_some_and(|it| it.stage != Stage::HasVerdict) {
                     self.share_verdict(block.root);
                 }
@@ -132,6 +132,9 @@ impl Live {
             Signal::Signed(block, peer) => self.egress.draws.on_signed(block.root, peer),
             Signal::Repeated(block) => self.transfers.on_repeated(block),
             Signal::Spread(block) => {
+                if let Some(record) = self.catalog.get(block) {
+                    self.egress.on_spread(now, record.alias);
+                }
                 self.transfers.on_spread(block);
                 if let Some(recipe) = self.catalog.recipe_of(block) {
                     self.transfers.on_spread(recipe.id());
@@ -140,7 +143,7 @@ impl Live {
             Signal::StandingIn(block, needed_bytes) => {
                 let Some(record) = self.catalog.get(block) else { return };
                 self.egress.stand_in(now, record, needed_bytes);
-                self.shut_twins(block.root);
+                self.tie_twins(block.root);
             }
             Signal::Confirmed(blob, item_bytes) => {
                 self.transfers.on_spread(blob);

@@ -101,7 +101,7 @@ impl Live {
     pub(super) fn announce_slice(&mut self, header: &Arc<BlobHeader>, alias: Alias) {
         for id in Vec::from_iter(self.serving.ids()) {
             let message = Message::AnnounceBlob(alias, header.clone());
-            self.egress.credit(self.cx.now, id.connection(), alias, message.wire_bytes());
+            self.egress.prepay(self.cx.now, id.connection(), alias, message.wire_bytes());
             self.serving.send(id, message);
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 
+use super::subjects::Subjects;
 use super::{HOUSEKEEPING, Live, TICK};
 use crate::capacity::{Contact, View};
 use crate::certificates::Certificates;
@@ -25,6 +26,8 @@ const TURN_NOTICE: Duration = Duration::from_millis(1200);
 /// In a shorter slot, and under load, a proposer keeps its subscribers, unless its block takes its uplink half as long. Moving them
 /// there and back would cost more than its seeds delay them.
 const AMPLE_SLOT: Duration = Duration::from_millis(1500);
+/// Control that is held back asks again after this long, since a block that spreads frees its allowance.
+const RECHECK: Duration = Duration::from_millis(100);
 /// The tables that have an entry for each stored root are swept this often.
 const SWEEP: Duration = Duration::from_secs(10);
 
@@ -44,9 +47,9 @@ impl Timers {
 impl Live {
     /// When to call [`run_timers`](Self::run_timers) and [`poll_transmit`](Self::poll_transmit) if nothing happens.
     pub fn deadline(&self) -> Time {
-        let egress = &self.egress;
+        let (now, egress) = (self.cx.now, &self.egress);
         let piece_at = self.transfers.deadline(|block, pace| {
-            egress.open_at(block).max(egress.room_at(egress.pace_of(self.cx.now, block, pace)))
+            egress.open_at(now, block).max(egress.room_at(egress.pace_of(now, block, pace)))
         });
         let timers =
             self.timers.tick_at.min(self.timers.housekeeping_at).min(self.fetches.deadline());
@@ -93,10 +96,7 @@ impl Live {
         self.tick_capacity();
         let capacity = &self.peers.capacity;
         self.egress.update(now, capacity.send_rate(), is_flowing);
-        if self.transfers.is_receiving_by_quota() && !self.transfers.is_seeding() {
-            self.egress.lend_to_overhead(now, super::TICK);
-        }
-        self.holders.set_overhead(now, self.egress.overhead_rate());
+        self.holders.set_overhead(now, self.egress.upkeep_rate());
         self.egress.steer_scavenger(now, capacity.scavengers_uplink(), capacity.uplink_delay());
         if !self.is_follower() {
             self.peers.links.limit_dials(self.egress.affordable_dials(now));
@@ -228,13 +228,17 @@ impl Live {
     }
 
     fn next_control(&mut self) -> Option<(PeerId, Packet)> {
-        let allowed_at = |peer, is_needed| self.egress.control_allowed_at(peer, is_needed);
-        let now = self.cx.now;
+        let (now, subjects) =
+            (self.cx.now, Subjects { catalog: &self.catalog, stock: &self.stock });
+        let allowed_at = |peer, link: &_, is_needed| {
+            let packet = subjects.of_next(now, peer, link);
+            self.egress.control_allowed_at(now, &packet, is_needed).min(now + RECHECK)
+        };
         let intake = |peer| self.peers.capacity.intake(now, peer);
-        let paid = |peer| self.egress.paid_bytes(now, peer);
-        let next = self.peers.links.poll_control(&mut self.cx, intake, allowed_at, paid);
+        let prepaid = |peer| self.egress.prepaid_bytes(now, peer);
+        let next = self.peers.links.poll_control(&mut self.cx, intake, allowed_at, prepaid);
         if let Some((peer, packet)) = &next {
-            self.egress.charge_control(&mut self.cx, *peer, packet.wire_bytes());
+            self.egress.charge_control(&mut self.cx, &subjects.of_sent(*peer, packet));
         }
         self.route();
         next
@@ -244,7 +248,7 @@ impl Live {
         let now = self.cx.now;
         let is_open = |block, priority: Priority| {
             let pace = self.egress.pace_of(now, block, priority.pace());
-            self.egress.has_room(now, pace) && self.egress.open_at(block) <= now
+            self.egress.has_room(now, pace) && self.egress.open_at(now, block) <= now
         };
         let Outgoing { peer, piece, purpose, pace } =
             self.transfers.next(&mut self.cx, is_open, env!(self))?;
@@ -270,7 +274,7 @@ impl Live {
             self.transfers.on_stop(peer, id);
         }
         if purpose == Purpose::Seed
-            && self.egress.allowed_at(block) > now
+            && self.egress.allowed_at(now, block) > now
             && let Some(id) = self.catalog.id_of(block)
         {
             self.cx.note(id, Step::AllowanceSpent);

@@ -116,9 +116,9 @@ struct Seat {
 }
 
 impl Seat {
-    fn control_at(&self, allowed_at: impl Fn(FollowerId, usize) -> Time) -> Time {
+    fn control_at(&self, now: Time, allowed_at: impl Fn(FollowerId, &Link) -> Time) -> Time {
         let link = &self.session.link;
-        link.due().max(allowed_at(self.id, link.control_bytes()))
+        if link.due() <= now { allowed_at(self.id, link) } else { link.due() }
     }
 
     fn on_lost(&mut self, lost: Vec<Shipment>) {
@@ -298,15 +298,15 @@ impl Serving {
         }
     }
 
-    /// The next packet without a piece. `allowed_at` says when the upload budget allows one, if so many bytes wait.
+    /// The next packet without a piece. `allowed_at` says when the upload budget allows one on a link.
     /// `own_queue` is the delay in front of this node's downlink, which is not a follower's doing.
     pub fn next_control(
         &mut self,
         now: Time,
-        allowed_at: impl Fn(FollowerId, usize) -> Time,
+        allowed_at: impl Fn(FollowerId, &Link) -> Time,
         own_queue: impl Fn(FollowerId) -> Duration,
     ) -> Option<(FollowerId, Packet)> {
-        let is_due = |seat: &&mut Seat| seat.control_at(&allowed_at) <= now;
+        let is_due = |seat: &&mut Seat| seat.control_at(now, &allowed_at) <= now;
         self.seats.iter_mut().filter(is_due).find_map(|seat| {
             let mut lost = Vec::new();
             let intake = Intake { own_queue: own_queue(seat.id), ..NO_INTAKE };
@@ -342,11 +342,16 @@ impl Serving {
     }
 
     /// When it may next have a packet, if the uplink has room for pieces at `room_at`.
-    pub fn deadline(&self, room_at: Time, allowed_at: impl Fn(FollowerId, usize) -> Time) -> Time {
+    pub fn deadline(
+        &self,
+        now: Time,
+        room_at: Time,
+        allowed_at: impl Fn(FollowerId, &Link) -> Time,
+    ) -> Time {
         let due = |seat: &Seat| {
             let link = &seat.session.link;
             let piece_at = link.ready_at().filter(|_| !seat.is_starved).unwrap_or(Time::NEVER);
-            seat.control_at(&allowed_at).min(piece_at.max(room_at))
+            seat.control_at(now, &allowed_at).min(piece_at.max(room_at))
         };
         self.seats.iter().map(due).min().unwrap_or(Time::NEVER)
     }

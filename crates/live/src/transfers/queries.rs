@@ -41,11 +41,6 @@ impl Transfers {
         seeding.map(|it| it.held().layout().block_bytes()).sum()
     }
 
-    /// True while a live block comes by quotas, which it does under load.
-    pub fn is_receiving_by_quota(&self) -> bool {
-        self.memory.iter().any(Transfer::awaits_quota)
-    }
-
     /// The same, leaving out items, which trickle.
     pub fn is_seeding_block(&self) -> bool {
         self.memory.iter().any(|it| it.is_seeding() && it.label().is_block())

@@ -71,7 +71,7 @@ fn what_the_transport_sends_by_itself_is_counted() {
 fn the_cap_is_in_force_from_when_a_client_begins_to_publish() {
     let mut node = Scripted::ready(4, MY_SLOT);
     assert_eq!(node.swarm().affordable_handshakes(), None);
-    node.handle(Input::Publishing { block_bytes: 1_000_000 });
+    node.handle(Input::Publishing { slot: MY_SLOT, block_bytes: 1_000_000 });
     assert!(node.swarm().affordable_handshakes().is_some());
 }
 

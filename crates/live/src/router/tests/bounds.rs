@@ -181,13 +181,17 @@ fn receipts_for_old_blocks_are_signed_within_the_same_bound() {
 }
 
 /// Each of these peers says something 100 times a second, while another's block is live and whole.
-/// Gives the share of the uplink that the block pays for meanwhile.
+/// Gives the share of the uplink that the block prepays meanwhile.
 fn share_paid_for_answers(askers: &[PeerId], ask: impl Fn(&mut Scripted, PeerId, &Sample)) -> f64 {
     let (mut node, block) = (crowd(20), Sample::new(SLOT, 32));
     askers.iter().for_each(|&asker| node.connect(asker));
     node.announce(PROPOSER, &block);
     node.send_chunks(PROPOSER, &block, &set(0..32), Hop::Seed);
-    let paid = |node: &Scripted| node.swarm().counters().sent_bytes.get(Purpose::Control) as f64;
+    let paid = |node: &Scripted| {
+        let sent = &node.swarm().counters().sent_bytes;
+        (sent.get(Purpose::Control) + sent.get(Purpose::Upkeep) - node.swarm().egress.paced_bytes())
+            as f64
+    };
     let mut before = 0.0;
     for step in 0..140 {
         before = if step == 40 { paid(&node) } else { before };

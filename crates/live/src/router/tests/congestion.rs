@@ -21,8 +21,7 @@ fn a_proof_is_asked_for_once_while_that_question_has_yet_to_arrive() {
 
 /// Each peer fetches 45 old blocks a second, which is within its limits, from a node that has just proposed.
 #[test]
-#[should_panic(expected = "live blocks wait behind them")]
-fn known_issue_n_core4_old_blocks_leave_a_capped_nodes_links_to_live_ones() {
+fn old_blocks_leave_a_capped_nodes_links_to_live_ones() {
     let mut node = Scripted::ready(16, MY_SLOT);
     node.publish(&Sample::new(MY_SLOT, 1));
     for tag in 0..250 {

@@ -141,7 +141,7 @@ fn an_entry_that_has_just_died_gets_no_seeds() {
     let dead = node.members(node.far_lane())[..2].to_vec();
     node.unreachable = dead.clone();
     let block_bytes = block.layout().block_bytes();
-    node.during(ms(30), |node| node.handle(Input::Publishing { block_bytes }));
+    node.during(ms(30), |node| node.handle(Input::Publishing { slot: MY_SLOT, block_bytes }));
     let seen = node.during(ms(300), |node| node.publish(&block));
     assert!(seen.piece_bytes() > 0);
     assert!(dead.iter().all(|&peer| seen.pieces(peer).is_empty()));
@@ -192,10 +192,13 @@ fn draw(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 
 
 /// The same in wire bytes, as a multiple of the block.
 fn draw_bytes(node: &mut Scripted, peer: PeerId, block: &Sample, seconds: u32) -> f64 {
-    let before = node.swarm().block_status(block.id()).sent_bytes;
+    let piece_bytes = |node: &Scripted| {
+        let control = node.swarm().counters().sent_bytes.get(crate::Purpose::Control);
+        node.swarm().block_status(block.id()).sent_bytes as f64 - control as f64
+    };
+    let before = piece_bytes(node);
     draw(node, peer, block, seconds);
-    (node.swarm().block_status(block.id()).sent_bytes - before) as f64
-        / block.layout().block_bytes() as f64
+    (piece_bytes(node) - before) / block.layout().block_bytes() as f64
 }
 
 fn is_refused(node: &mut Scripted, peer: PeerId, block: &Sample) -> bool {
@@ -616,16 +619,14 @@ fn followers_under_a_shut_slot_get_nothing_until_the_capped_one_is_certified() {
 }
 
 #[test]
-#[should_panic(expected = "over the cap")]
-fn known_issue_n_conf4_followers_draw_on_each_allowance_of_a_repeated_root() {
+fn followers_of_a_repeated_root_stay_within_its_newest_credit() {
     let cap = Sample::new(MY_SLOT, 256).layout().block_bytes() * 12 / 5 + 164_000;
     let sent = [5000, 3000, 1000, 200].map(|gap_ms| hop_between_slots(gap_ms, true).1);
     assert!(sent.iter().all(|&sent| sent < cap), "over the cap of {cap}: {sent:?}");
 }
 
 #[test]
-#[should_panic(expected = "over the cap")]
-fn known_issue_n_conf4_validators_draw_on_each_allowance_of_a_repeated_root() {
+fn validators_that_ask_for_a_repeated_root_stay_within_its_newest_credit() {
     let (mut node, blocks, before) = repeat_a_root(200, true);
     for (peer, block) in (1..4).zip(&blocks) {
         draw(&mut node, PeerId(peer), block, 2);

@@ -109,7 +109,9 @@ fn a_peer_gets_the_train_that_it_asks_for() {
 
 #[test]
 fn a_train_ends_at_once_when_a_client_begins_to_publish() {
-    let begin = |node: &mut Scripted| node.handle(Input::Publishing { block_bytes: 1_000_000 });
+    let begin = |node: &mut Scripted| {
+        node.handle(Input::Publishing { slot: MY_SLOT, block_bytes: 1_000_000 })
+    };
     assert_eq!(sending_a_train().during(ms(100), begin).padding_bytes(PROPOSER), 0);
 }
 

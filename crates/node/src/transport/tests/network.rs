@@ -201,7 +201,7 @@ impl Network {
         use swell_protocol::{Config, Engine, Swarm};
         let config = Config::new(ChainId::named("test"), key(999), [0; 32]);
         let mut swarm = Swarm::new(config, Default::default(), self.epoch.clone(), 0, Time::ZERO);
-        swarm.handle(Time::ZERO, Input::Publishing { block_bytes: 1 }.into());
+        swarm.handle(Time::ZERO, Input::Publishing { slot: 0, block_bytes: 1 }.into());
         swarm.live().affordable_handshakes().unwrap()
     }
 

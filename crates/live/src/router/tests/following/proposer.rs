@@ -111,22 +111,6 @@ fn they_have_each_block_soon_after_its_cap_has_ended() {
 }
 
 #[test]
-fn control_that_a_block_has_paid_for_does_not_wait_for_the_cap() {
-    use crate::egress::Egress;
-    let mut world = World::new(4);
-    let (now, follower, others) = (world.now(), FollowerId(0), 5);
-    let mut egress = Egress::new(now, Default::default(), 1e6);
-    egress.set_may_have_published(now, true);
-    assert!(egress.follower_allowed_at(now, follower, 200) > now);
-    for _ in 0..3 {
-        egress.charge_piece(&mut world.cx, follower.connection(), others, Purpose::Follower, 1300);
-    }
-    assert!(egress.follower_allowed_at(now, follower, 200) <= now);
-    assert!(egress.follower_allowed_at(now, follower, 400) > now);
-}
-
-#[test]
-#[should_panic(expected = "it never gets them")]
-fn known_issue_n_call2_they_get_blocks_that_expire_before_their_caps_end() {
+fn they_get_small_blocks_that_expire_before_their_credits_end() {
     assert!(lacking(8, 50, 100) == 0, "it never gets them");
 }
