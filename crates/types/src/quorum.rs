@@ -20,6 +20,23 @@ pub fn is_large(epoch: &Epoch) -> bool {
     epoch.roster().validators().len() > SMALL_SET
 }
 
+/// A node that starts draws about so many validators by stake and dials them: its sample, and the keepers of its pins.
+const DRAWS_AT_START: f64 = 64.0;
+/// In a set up to this size, a node can afford a link from every validator at once.
+const SET_WITHOUT_HUBS: usize = 3 * SMALL_SET;
+
+/// About how many validators draw this one when they start, beyond the [`SMALL_SET`] that any node can take at once.
+pub fn excess_visitors(epoch: &Epoch, peer: PeerId) -> f64 {
+    let count = epoch.roster().validators().len();
+    let chance = 1.0 - (-DRAWS_AT_START * Weight::of(epoch, [peer]).share()).exp();
+    if count > SET_WITHOUT_HUBS { (count as f64 * chance - SMALL_SET as f64).max(0.0) } else { 0.0 }
+}
+
+/// True for a *hub*: a validator with so much stake that it cannot keep a link with everybody who draws it.
+pub fn is_hub(epoch: &Epoch, peer: PeerId) -> bool {
+    excess_visitors(epoch, peer) > 0.0
+}
+
 /// True if this node alone holds two thirds of the current set's stake.
 pub fn is_own(members: &Membership) -> bool {
     Weight::of(members.current_epoch(), members.me()).is_quorum()

@@ -226,8 +226,9 @@ impl Keeper {
         cx.outputs.extend(self.records.compact(cx.now, &self.ledger.retention).map(Output::Disk));
         self.outbox.audit(cx.now);
         self.outbox.settle(cx);
-        let linked = self.outbox.keepers().filter(|&peer| cx.is_live(peer));
-        let standing = Vec::from_iter(linked.take(STANDING_KEEPERS));
+        let mut standing = Vec::from_iter(self.outbox.keepers().filter(|&peer| cx.is_live(peer)));
+        standing.sort_by_key(|&peer| swell_types::quorum::is_hub(cx.quorum.epoch(), peer));
+        standing.truncate(STANDING_KEEPERS);
         standing.iter().for_each(|&peer| cx.command(Command::Keep(peer, LINGER)));
         let (linked, mut to_dial): (Vec<_>, Vec<_>) =
             self.outbox.lagging().partition(|&peer| cx.is_live(peer));

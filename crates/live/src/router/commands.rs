@@ -2,14 +2,21 @@
 
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use swell_codec::{Commitment, Pieces, Root};
 
 use super::Live;
 use crate::explain::{Origin, Step};
+use crate::membership::Turn;
+use crate::quorum;
 use crate::seam::Command;
 use crate::signal::Signal;
 use crate::wire::Message;
 use crate::{BlockId, Checked, FollowerId, Header, IndexSet, Offence, PeerId, Time};
+
+/// So many starting nodes dial a hub in a second. Each keeps its link for about that long.
+const VISITS_PER_S: f64 = 64.0;
 
 impl Live {
     /// Carries out a command of custody or signing.
@@ -79,7 +86,8 @@ impl Live {
     fn dial(&mut self, peer: PeerId, span: Duration) {
         let (now, view) = (self.cx.now, self.peers.for_overlay());
         let mut epochs = self.peers.members.epochs().iter();
-        if !self.is_follower() && epochs.any(|epoch| view.is_reachable(now, epoch, peer)) {
+        let may_dial = !self.is_follower() && !self.waits_to_visit(peer);
+        if may_dial && epochs.any(|epoch| view.is_reachable(now, epoch, peer)) {
             self.peers.links.scout(&mut self.cx, peer, span);
             if self.peers.links.get(peer).is_none() && !self.peers.links.is_dialling(peer) {
                 self.waiting_dials.insert(peer, now + span);
@@ -87,6 +95,24 @@ impl Live {
         } else if self.peers.links.get(peer).is_some() {
             self.peers.links.keep(now, peer, span);
         }
+    }
+
+    /// True until it is this node's turn to dial a [hub](quorum::is_hub). While no block is live, the whole network may
+    /// be starting, so each node draws its place in the queue by lot. One that must soon sign does not wait.
+    fn waits_to_visit(&self, peer: PeerId) -> bool {
+        let (now, members) = (self.cx.now, &self.peers.members);
+        let epoch = members.current_epoch();
+        let excess = quorum::excess_visitors(epoch, peer);
+        let served = VISITS_PER_S * self.egress.uptime(now).as_secs_f64();
+        if served >= excess
+            || self.catalog.latest_slot() >= Some(*members.live_slots().start())
+            || members.turn(now, epoch.first_slot(), |_| false) >= Turn::Near
+        {
+            return false;
+        }
+        let mut lot = ChaCha8Rng::from_seed(self.config.seed);
+        lot.set_stream(1 + u64::from(peer.0));
+        lot.random_range(-(quorum::SMALL_SET as f64)..excess) > served
     }
 
     /// Housekeeping. While any dial waits, the overlay leaves room for one.
