@@ -70,6 +70,8 @@ mod permissions;
 mod prints;
 mod publication;
 mod random;
+#[doc(hidden)]
+pub mod reserver;
 mod shed;
 mod socket;
 mod start_error;

@@ -241,6 +241,15 @@ impl Guard {
         }
     }
 
+    /// Writes and syncs as a reservation does, and reserves nothing. The caller learns how long that takes.
+    ///
+    /// It holds the lock, or it could be told of a failed write in place of the reservation that made it.
+    pub fn probe(&self) -> io::Result<()> {
+        let (state, file) = (locked(&self.state), self.file()?);
+        self.write_roots(&*file, &state)?;
+        file.sync()
+    }
+
     /// The last slot that has been reserved.
     pub fn last_slot(&self) -> Option<Slot> {
         locked(&self.state).slots.keys().next_back().copied()

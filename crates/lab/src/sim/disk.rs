@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use swell_codec::{Chunk, Root};
+use swell_node::reserver::Step;
 use swell_protocol::custody::DiskJob;
 use swell_protocol::{Config, IndexSet, Input, LinkRates, Slot, Span, Time};
 use swell_store::{Disk as _, GuardError, Options, Queue, Store};
@@ -109,7 +110,16 @@ impl Disk {
         guard.reserve(slot).and_then(|()| guard.record(slot, root))
     }
 
-    /// The same for a stream, whose root is yet to come.
+    /// Carries out a step of the reserver. A failure is left for the publish to find.
+    pub fn reserve_ahead(&self, step: Step) {
+        let Self::Real(real) = self else { return };
+        match step {
+            Step::Probe => _ = real.store().guard().probe(),
+            Step::Reserve(slot) => _ = real.store().guard().reserve(slot),
+        }
+    }
+
+    /// Asks the guard for a stream, whose root is yet to come.
     pub fn reserve_unsigned(&self, slot: Slot) -> Result<(), GuardError> {
         let Self::Real(real) = self else { return Ok(()) };
         real.store().guard().reserve_unsigned(slot)

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use swell_codec::{Commitment, Pieces, Root};
 use swell_node::items::{Done, Work};
+use swell_node::reserver::{Reserver, Step};
 use swell_protocol::custody::{self, DiskJob, DiskNews};
 use swell_protocol::signing::BEACON_GAP;
 use swell_protocol::wire::signing::TwinFrame;
@@ -51,6 +52,8 @@ enum Job {
     /// Writes that share one sync.
     Write(Vec<DiskJob>),
     Load(DiskJob),
+    /// A sync of the signing guard.
+    Guard(Step),
     /// Some work on items or on a draft, of which the planner has yet to hear.
     Report(Done<Draft>),
     /// An answer that the disk has read, and that takes time to check.
@@ -84,6 +87,9 @@ pub(super) struct Process {
     /// The writes that wait for the next sync.
     writes: Vec<DiskJob>,
     is_writing: bool,
+    reserver: Reserver,
+    /// When the early reservation of each coming turn is on the disk.
+    pub reserved_at: BTreeMap<Slot, Duration>,
     /// The plan's supplies whose calls are open.
     supplying: BTreeMap<Root, usize>,
     /// True from a start on a damaged disk until the node says that it is ready.
@@ -125,6 +131,8 @@ impl Process {
             disk_free: Duration::ZERO,
             writes: Vec::new(),
             is_writing: false,
+            reserver: Reserver::default(),
+            reserved_at: BTreeMap::new(),
             supplying: BTreeMap::new(),
             is_repairing: false,
             is_safe_to_wipe: false,
@@ -290,6 +298,10 @@ impl Process {
             Job::Report(done) => {
                 return Vec::from_iter(self.items.planner.on_done(self.engine.swarm(), done));
             }
+            Job::Guard(step) => {
+                parts.disk.reserve_ahead(step);
+                self.reserver.on_done(self.clock.read(now));
+            }
             Job::MakeNoise(sent) => self.make_noise(now, sent, parts.stage),
             Job::Prompt => self.feign_twins(now, parts.stage),
             Job::Tell(input) => return vec![input],
@@ -302,6 +314,17 @@ impl Process {
             }
         }
         Vec::new()
+    }
+
+    fn reserve_ahead(&mut self, now: Duration, stage: &Stage) {
+        let members = self.engine.swarm().live().members();
+        let Some(step) = self.reserver.poll(self.clock.read(now), members) else { return };
+        let done_at = now + cost::GUARD_SYNCS * cost::save(0, &stage.conditions[self.me]);
+        if let Step::Reserve(slot) = step {
+            self.reserved_at.retain(|earlier, _| members.live_slots().contains(earlier));
+            self.reserved_at.insert(slot, done_at);
+        }
+        self.begin(done_at, Job::Guard(step));
     }
 
     /// Starts all the writes that wait, unless the disk is still busy with earlier ones.

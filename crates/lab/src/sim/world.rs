@@ -408,12 +408,15 @@ impl World {
             return self.schedule(now + takes, Task::Publish(index, variants, Hint::default()));
         }
         let node = proposer.call(&self.stage, now, self.ticker.post());
+        let reserved_at =
+            node.as_ref().ok().and_then(|it| it.process.reserved_at.get(&block.slot).copied());
         let given = block.decoy().unwrap_or_else(|| variants[0].0.block());
         let prepared = node.map(|mut node| node.prepare(block.slot, &given));
         let (hint, recipe_takes) = prepared.unwrap_or_default();
         self.open(index);
-        // The guard syncs while the block is encoded.
+        // The guard syncs while the block is encoded, unless it has begun to do so ahead of the turn.
         let guarding = cost::GUARD_SYNCS * cost::save(0, &self.stage.conditions[block.proposer]);
+        let guarding = reserved_at.map_or(guarding, |at| at.saturating_sub(now));
         let encoding = cost::ENCODE.of(block.size_bytes) + recipe_takes;
         let takes = cost::HAND_OVER.of(block.size_bytes) + encoding.max(guarding);
         self.schedule(now + takes, Task::Publish(index, variants, hint));

@@ -1,16 +1,17 @@
-//! The threads that use the disk: one for each of the store's [`Queue`]s, and two for chores.
+//! The threads that use the disk: one for each of the store's [`Queue`]s, and three for chores.
 
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swell_protocol::Time;
 use swell_protocol::custody::DiskJob;
+use swell_protocol::{Membership, Time};
 use swell_store::{Queue, Store};
 
 use super::crew::{Crew, Latch};
 use super::inbox::Mailer;
 use crate::clock::Now;
+use crate::reserver::{Reserver, Step};
 
 /// The store bounds its own queues. This only has to hold a job for each read that waits there.
 const MAX_JOBS: usize = 1024;
@@ -33,6 +34,9 @@ pub struct DiskThreads {
     retrier: Option<Crew>,
     retried_at: Option<Instant>,
     sets: Crew,
+    /// Made before this node's first turn.
+    guard: Option<Crew>,
+    pub reserver: Reserver,
     sets_tended_at: Instant,
     check_at: Instant,
     queued_write: Latch,
@@ -52,6 +56,8 @@ impl DiskThreads {
             retrier: None,
             retried_at: None,
             sets: Crew::new("sets", 1, 6, 1)?,
+            guard: None,
+            reserver: Reserver::default(),
             sets_tended_at: Instant::now(),
             check_at: Instant::now(),
             queued_write: Latch::default(),
@@ -121,6 +127,23 @@ impl DiskThreads {
             && self.sets.spawn(move || job(&store, &mailer))
         {
             self.sets_tended_at = Instant::now();
+        }
+    }
+
+    /// Starts the reserver's next step, if one is due. A failure is left for the publish to find.
+    pub fn reserve_ahead(&mut self, now: Time, members: &Membership) {
+        let Some(step) = self.reserver.poll(now, members) else { return };
+        let (store, mailer) = (self.store.clone(), self.mailer.clone());
+        let job = move || {
+            match step {
+                Step::Probe => _ = store.guard().probe(),
+                Step::Reserve(slot) => _ = store.reserve(slot),
+            }
+            mailer.send_blocking(|driver| driver.disk.reserver.on_done(driver.now.time));
+        };
+        self.guard = self.guard.take().or_else(|| Crew::new("guard", 1, 0, 2).ok());
+        if !self.guard.as_ref().is_some_and(|crew| crew.spawn(job)) {
+            self.reserver.on_done(now);
         }
     }
 

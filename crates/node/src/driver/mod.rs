@@ -192,6 +192,10 @@ impl Driver {
         }
         self.tend_sets();
         self.expire_streams();
+        self.disk.reserve_ahead(self.now.time, self.engine.swarm().live().members());
+        if self.disk.reserver.is_watching() {
+            pause = pause.min(crate::reserver::POLL_GAP / 2);
+        }
         self.next_chores = self.now.real + pause;
         self.prepare();
     }

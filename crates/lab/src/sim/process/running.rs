@@ -66,6 +66,7 @@ impl Running<'_> {
         let process = &mut *self.process;
         process.start_work(now, stage);
         process.start_writes(now, stage);
+        process.reserve_ahead(now, stage);
         process.record_state(now, &mut self.parts);
         process.network_free = now + cost::CHECK.of(std::mem::take(&mut process.checked_bytes));
         process.turns += 1;
