@@ -43,7 +43,7 @@ const GROWING: Duration = Duration::from_secs(1);
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
 const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
 const QUESTION_BYTES: f64 = 250.0;
-/// Where those for whole blocks are too few, lookups half way to overdue may have this share of the overhead, to ask
+/// Where those for whole blocks are too few, lookups half way to overdue may have this share of upkeep, to ask
 /// the links that they never have. That is one question for each root and validator at most.
 const OVERDUE_SHARE: f64 = 0.6;
 /// The most claims that are kept in full for one block: two for each of 32 lanes. Of one that has no
@@ -287,7 +287,7 @@ impl Holders {
     }
 
     /// Takes in the bytes a second that this node may now spend on all that no block pays for.
-    pub fn set_overhead(&mut self, now: Time, rate: f64) {
+    pub fn set_upkeep_rate(&mut self, now: Time, rate: f64) {
         self.overdue_budget.correct_rate(now, OVERDUE_SHARE * rate / QUESTION_BYTES);
     }
 

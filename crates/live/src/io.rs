@@ -6,7 +6,8 @@ use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
 use swell_types::wire::Packet;
 use swell_types::{
-    AnyCertificate, BlobHeader, BlockId, Header, LinkRates, PeerId, Recipe, Slice, Slot, Threshold,
+    AnyCertificate, BlobHeader, BlockId, Header, LinkRates, PeerId, PublicKey, Recipe, Slice, Slot,
+    Threshold,
 };
 
 /// When the bytes that wait in a stream are cut into a slice. A later variant overrides an earlier one.
@@ -157,6 +158,9 @@ pub enum Output {
     Dial(PeerId),
     /// Close the connection to this peer.
     Close(PeerId),
+    /// This connection now belongs to this key, or to none. A follower's connection lets that key in as a guest.
+    /// Any other is a follower's deputy, which is dialled at its address in the roster.
+    Assign(PeerId, Option<PublicKey>),
     /// Run [`swell_codec::rebuild`] on these k chunks, and answer with [`Input::Rebuilt`]. They are
     /// of a block or of a blob.
     Rebuild(BlockId, Commitment, Pieces),

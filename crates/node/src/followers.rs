@@ -1,6 +1,6 @@
 //! Whom a node follows, and who may follow it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -151,7 +151,11 @@ impl Seat {
 
 /// The seats, by [`FollowerId`].
 #[derive(Default)]
-pub(crate) struct Seats(Vec<Seat>);
+pub(crate) struct Seats {
+    own: Vec<Seat>,
+    /// The guests that the protocol has admitted, by their connections.
+    guests: BTreeMap<PeerId, PublicKey>,
+}
 
 fn connection(seat: usize) -> PeerId {
     FollowerId(seat as u16).connection()
@@ -167,7 +171,7 @@ impl Seats {
         is_taken: impl Fn(PeerId) -> bool,
     ) -> Vec<PeerId> {
         let (mut waiting, mut unseated) = (BTreeSet::from_iter(listed), Vec::new());
-        for (at, seat) in self.0.iter_mut().enumerate() {
+        for (at, seat) in self.own.iter_mut().enumerate() {
             *seat = match seat.key() {
                 Some(key) if waiting.remove(&key) => Seat::Listed(key),
                 Some(key) if others > 0 && is_taken(connection(at)) => {
@@ -182,33 +186,42 @@ impl Seats {
         }
         let open = std::iter::repeat_n(Seat::Open(None), others);
         let mut new = waiting.into_iter().copied().map(Seat::Listed).chain(open);
-        for closed in self.0.iter_mut().filter(|seat| **seat == Seat::Closed) {
+        for closed in self.own.iter_mut().filter(|seat| **seat == Seat::Closed) {
             *closed = new.next().unwrap_or(Seat::Closed);
         }
-        self.0.extend(new);
+        self.own.extend(new);
         unseated
+    }
+
+    /// Gives a guest's connection to this key, or to none.
+    pub fn assign_guest(&mut self, connection: PeerId, key: Option<PublicKey>) {
+        self.guests.remove(&connection);
+        self.guests.extend(key.map(|key| (connection, key)));
     }
 
     /// The connection that a follower gets, if any. Nobody is pushed out for it.
     pub fn take(&mut self, key: PublicKey, is_taken: impl Fn(PeerId) -> bool) -> Option<PeerId> {
-        if let Some(own) = self.0.iter().position(|seat| seat.key() == Some(key)) {
+        if let Some(own) = self.own.iter().position(|seat| seat.key() == Some(key)) {
             return Some(connection(own));
         }
+        if let Some((&guest, _)) = self.guests.iter().find(|&(_, &guest)| guest == key) {
+            return Some(guest);
+        }
         let is_free =
-            |&at: &usize| matches!(self.0[at], Seat::Open(_)) && !is_taken(connection(at));
-        let free = (0..self.0.len()).find(is_free)?;
-        self.0[free] = Seat::Open(Some(key));
+            |&at: &usize| matches!(self.own[at], Seat::Open(_)) && !is_taken(connection(at));
+        let free = (0..self.own.len()).find(is_free)?;
+        self.own[free] = Seat::Open(Some(key));
         Some(connection(free))
     }
 
     /// Whether some are for keys that the operator has not named.
     pub fn are_open(&self) -> bool {
-        self.0.iter().any(|seat| matches!(seat, Seat::Open(_)))
+        self.own.iter().any(|seat| matches!(seat, Seat::Open(_)))
     }
 
     /// The keys that the operator has named.
     pub fn listed(&self) -> impl Iterator<Item = PublicKey> {
-        self.0.iter().filter(|seat| matches!(seat, Seat::Listed(_))).filter_map(|seat| seat.key())
+        self.own.iter().filter(|seat| matches!(seat, Seat::Listed(_))).filter_map(|seat| seat.key())
     }
 }
 
@@ -229,6 +242,6 @@ mod tests {
         assert_eq!([a, b, c].map(|key| seats.take(key, |_| true)), [of_a, of_b, of_c].map(Some));
         assert_eq!(seats.assign(&[d, c, d], 0, |_| true), [of_a, of_b]);
         assert_eq!([a, b, d].map(|key| seats.take(key, |_| false)), [None, None, Some(of_a)]);
-        assert_eq!((seats.0.len(), seats.are_open()), (3, false));
+        assert_eq!((seats.own.len(), seats.are_open()), (3, false));
     }
 }

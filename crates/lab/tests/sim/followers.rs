@@ -214,3 +214,42 @@ fn the_checker_catches_followers_that_starve_or_vouch() {
     ["F1", "F2"].into_iter().for_each(|id| starved.breaks(id));
     run_meddled(plan, |_| Vouch).breaks("F3");
 }
+
+/// Eight followers have only validator 0, which proposes so many blocks in a row. Returns the longest that a follower
+/// waited for each. `rest` is more of the scenario.
+fn waits_for_own_blocks(count: usize, (slot_s, size_mb): (f64, f64), rest: &str) -> Vec<f64> {
+    let list = Vec::from_iter((0..count).map(|slot| format!("{{ slot = {slot}, proposer = 0 }}")));
+    let rest = format!(
+        "[blocks]\nsize_mb = {size_mb}\nlist = [{}]\n[node]\nslot_s = {slot_s}
+         [groups]\nsole = {{ list = [0] }}\n{rest}",
+        list.join(", ")
+    );
+    let outcome = run(followed("[{ group = 'sole' }]", &rest)).holds(&["P2a", "P4", "F2"]);
+    let longest = |block: usize| {
+        let at_s =
+            outcome.history.run.plan.blocks[block].at - outcome.history.run.plan.blocks[0].at;
+        let held = (VALIDATORS..VALIDATORS + 8).map(|node| outcome.held_at(node, block).unwrap());
+        held.fold(0.0, f64::max) - at_s.as_secs_f64()
+    };
+    (0..count).map(longest).collect()
+}
+
+#[test]
+fn a_proposers_followers_have_its_blocks_from_deputies_and_do_not_wait_for_its_cap() {
+    for (count, blocks) in [(1, (6.0, 1.0)), (40, (0.15, 0.05))] {
+        let waits = waits_for_own_blocks(count, blocks, "");
+        assert!(waits.iter().all(|wait_s| (0.0..2.0).contains(wait_s)), "{waits:?}");
+    }
+}
+
+#[test]
+fn deputies_that_die_or_withhold_are_replaced() {
+    let who = "who = { list = [1, 2, 3, 4] }";
+    let die = format!("[[events]]\nat_s = 3\ndo = 'kill'\n{who}");
+    let lie =
+        format!("[[adversaries]]\n{who}\nagainst = {{ followers = true }}\ndo = ['withhold']");
+    for rest in [die, lie] {
+        let waits = waits_for_own_blocks(5, (6.0, 1.0), &rest);
+        assert!(waits[4] < 2.0, "{waits:?}");
+    }
+}

@@ -16,7 +16,7 @@ use crate::{Header, IndexSet, PeerId, Time};
 pub(crate) const RETRY: Duration = Duration::from_millis(750);
 const MAX_DOUBLINGS: u32 = 4;
 /// A peer that did not know the block has dropped the request. So each attempt also asks again this
-/// many of those that were asked before, which takes a fifth of the proposer's overhead.
+/// many of those that were asked before, which takes a fifth of what its credit releases.
 pub(super) const REPEATS: usize = 32;
 
 /// A peer to ask now.

@@ -8,6 +8,7 @@
 //! upstreams, and does nothing. Headers and verdicts go through the same parts as at a validator.
 //! Old blocks are asked for in [`finds`].
 
+mod deputy;
 mod finds;
 mod grant;
 mod slices;
@@ -63,6 +64,7 @@ struct Arrival {
     /// The upstreams that answered when it began. Each has the stripe of its position here. The
     /// proposer has none, since its cap leaves little for followers.
     sharers: Vec<PeerId>,
+    began_at: Time,
     first_chunk_at: Option<Time>,
     gained_at: Time,
     /// For how much of the time since then no piece of any block has come.
@@ -80,6 +82,9 @@ impl Arrival {
 pub(crate) struct Follower {
     /// Upstream `i` is `PeerId(i)`.
     pub upstreams: Vec<Upstream>,
+    /// So many of them are the operator's. One more may be a [`deputy`].
+    named_count: usize,
+    sponsor: Option<deputy::Sponsor>,
     /// Each is asked of some upstream, or is one of at most [`MAX_FEEDS`] that wait for the codec.
     arrivals: Vec<Arrival>,
     /// The live blocks that no upstream is asked for any more, and when each is reported late.
@@ -124,7 +129,7 @@ impl Follower {
     }
 
     pub fn has_source(&self) -> bool {
-        self.upstreams.iter().any(Upstream::answers)
+        self.named().iter().any(Upstream::answers)
     }
 
     /// The rate at which this node may serve its own followers, in bytes a second.
@@ -150,6 +155,8 @@ impl Follower {
             (0..).zip(&config.upstreams).map(|(at, &key)| Upstream::new(PeerId(at), key, share));
         Self {
             upstreams: upstreams.collect(),
+            named_count: config.upstreams.len(),
+            sponsor: None,
             arrivals: Vec::new(),
             dropped: Vec::new(),
             finds: Finds::new(),
@@ -206,13 +213,16 @@ impl Follower {
         let has_room = gathered.count() < MAX_FEEDS * cx.scale;
         if has_room && self.arrival(label.id().root).is_none() {
             let shares = |it: &&Upstream| {
-                Some(it.key) != label.proposer() && (it.peer == from || it.answers())
+                Some(it.key) != label.proposer()
+                    && self.carries(it, label.proposer())
+                    && (it.peer == from || it.answers())
             };
             self.arrivals.push(Arrival {
                 id: label.id(),
                 reason,
                 held: Verified::new(label.commitment()),
                 sharers: self.upstreams.iter().filter(shares).map(|it| it.peer).collect(),
+                began_at: now,
                 first_chunk_at: None,
                 gained_at: now,
                 idle: Duration::ZERO,
@@ -269,6 +279,8 @@ impl Follower {
                         arrival.held.pieces(),
                     ));
                     cx.raise(Signal::Gathered(arrival.id, first_chunk_at));
+                    let (proposer, began_at) = (arrival.id.proposer, arrival.began_at);
+                    self.judge_deputy(cx.now, proposer, began_at);
                     self.stop(root);
                 }
                 Ok(true)

@@ -59,6 +59,8 @@ struct Connection {
 pub(crate) struct Upstream {
     pub peer: PeerId,
     pub key: PublicKey,
+    /// A deputy is dialled only once, is asked for no old block, and is not reported to custody.
+    pub is_deputy: bool,
     connection: Option<Connection>,
     /// Never, while a dial is under way.
     dial_at: Time,
@@ -76,6 +78,7 @@ impl Upstream {
         Self {
             peer,
             key,
+            is_deputy: false,
             connection: None,
             dial_at,
             banned_until,
@@ -87,6 +90,11 @@ impl Upstream {
 
     pub fn is_connected(&self) -> bool {
         self.connection.is_some()
+    }
+
+    /// True if it is connected, and has not fallen silent.
+    pub fn is_live(&self) -> bool {
+        self.link().is_some_and(|link| link.silent_since().is_none())
     }
 
     /// Whether it is connected, and has not missed a probe.
@@ -103,16 +111,20 @@ impl Upstream {
         session.link.probe(cx.now);
         let (asks, early, queued, is_clogged, word) = Default::default();
         self.connection = Some(Connection { session, asks, early, queued, is_clogged, word });
-        cx.report(Report::LinkUp(self.peer));
+        if !self.is_deputy {
+            cx.report(Report::LinkUp(self.peer));
+        }
     }
 
     pub fn on_disconnected(&mut self, cx: &mut Cx) {
         self.end_connection(cx);
-        self.dial_at = self.banned_until.max(cx.now + REDIAL);
+        if !self.is_deputy {
+            self.dial_at = self.banned_until.max(cx.now + REDIAL);
+        }
     }
 
     fn end_connection(&mut self, cx: &mut Cx) {
-        if self.connection.take().is_some() {
+        if self.connection.take().is_some() && !self.is_deputy {
             cx.report(Report::LinkDown(self.peer));
         }
     }
@@ -282,7 +294,7 @@ impl Upstream {
     }
 
     pub fn find(&mut self, root: Root) {
-        if self.answers() {
+        if self.answers() && !self.is_deputy {
             self.send(Message::WatchRoot(root));
         }
     }

@@ -9,9 +9,9 @@ use super::subjects::Subjects;
 use crate::egress::{Egress, Pace};
 use crate::links::Link;
 use crate::seam::Report;
-use crate::serving::Source;
-use crate::wire::{Message, Packet};
-use crate::{BlockId, FollowerId, Input, Offence, Output, PeerId, Purpose, Time};
+use crate::serving::{Source, is_guest};
+use crate::wire::{Deputy, Message, Packet};
+use crate::{BlockId, Dropped, FollowerId, Input, Offence, Output, PeerId, Purpose, Time};
 
 /// A follower that connects hears of so many live blocks at most, the newest. With the shortest slots
 /// there are 61, and with rounds there could be more than its link's queue holds.
@@ -32,6 +32,12 @@ impl Live {
     pub(super) fn on_follower_input(&mut self, id: FollowerId, input: Input) {
         self.egress.set_provoker(Some(id.connection()));
         match input {
+            // It was dismissed during its handshake.
+            Input::Connected { .. }
+                if is_guest(id) && self.serving.guests.sponsor_of(id).is_none() =>
+            {
+                self.cx.output(Output::Close(id.connection()))
+            }
             Input::Connected { packet_bytes, .. } => {
                 self.serving.on_connected(&mut self.cx, id, packet_bytes);
                 let members = &self.peers.members;
@@ -58,13 +64,17 @@ impl Live {
         self.on_follower_gone(id);
     }
 
-    fn on_follower_gone(&mut self, id: FollowerId) {
+    pub(super) fn on_follower_gone(&mut self, id: FollowerId) {
+        self.end_referral(id);
         self.serving.on_disconnected(&mut self.cx, id);
         self.egress.on_link_down(id.connection());
     }
 
     fn on_follower_message(&mut self, id: FollowerId, message: Message) {
         match message {
+            Message::Follow(block, _) if !self.is_for(id, block) => {
+                self.cx.count_drop(Dropped::Request)
+            }
             Message::Follow(blob, stripe) if self.catalog.blob(blob).is_some() => {
                 if let Some(slice) = self.catalog.blob(blob).filter(|blob| blob.is_slice()) {
                     self.serving.on_follow_slice(&mut self.cx, id, slice, stripe);
@@ -78,6 +88,12 @@ impl Live {
                 self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe, is_capped);
             }
             Message::Stop(block) => self.serving.on_stop(id, block.root),
+            // This key takes this node for an upstream, and may find an open seat once it is no guest.
+            _ if is_guest(id) => self.dismiss(|guest| guest.id == id),
+            Message::Deputy(message) => match *message {
+                Deputy::Wanted { guest } => self.on_deputy_wanted(id, guest),
+                _ => self.cx.count_drop(Dropped::Request),
+            },
             Message::WatchRoot(root) => self.offer_to(id, BlockId::of_root(root)),
             Message::Control(message) => self.cx.report(Report::Message(id.connection(), message)),
             message => self.on_certifying(id.connection(), &message),
@@ -102,7 +118,9 @@ impl Live {
     }
 
     fn announce_to(&mut self, id: FollowerId, block: BlockId) {
-        let Some(record) = self.catalog.get(block) else { return };
+        let Some(record) = self.catalog.get(block).filter(|_| self.is_for(id, block)) else {
+            return;
+        };
         let message = record.label.announcement(record.alias);
         self.egress.prepay(self.cx.now, id.connection(), record.alias, message.wire_bytes());
         self.serving.send(id, message);
@@ -193,7 +211,8 @@ impl Live {
 
     pub(super) fn tend_followers(&mut self) {
         for id in self.serving.tend(&mut self.cx) {
-            self.egress.on_link_down(id.connection());
+            self.on_follower_gone(id);
         }
+        self.keep_deputies();
     }
 }

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | [`packets`], [`headers`], [`blobs`], [`requests`] | what validators send |
 //! | [`followers`], [`upstreams`] | what followers send, and at a follower what its upstreams send |
+//! | [`deputies`] | requests to send a validator's own blocks to its followers |
 //! | [`commands`], [`roots`] | what custody and signing ask |
 //! | [`chain`] | slots, proposers and validator sets |
 //! | [`publishing`] | this node's own blocks, and the cap on their upload |
@@ -105,6 +106,7 @@ mod blobs;
 mod certifying;
 mod chain;
 mod commands;
+mod deputies;
 mod followers;
 mod headers;
 mod packets;

@@ -142,6 +142,7 @@ impl Live {
         let peers = &self.peers;
         match message {
             Message::Certify(_) => {}
+            Message::Deputy(message) => self.on_deputy_message(peer, *message),
             Message::Keep(keep) => {
                 if keep {
                     let is_active = |epoch| peers.members.is_active(epoch);

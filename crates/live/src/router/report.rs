@@ -56,11 +56,8 @@ impl Live {
         let validators = links.linked().iter().filter_map(|&peer| {
             Some(describe(peer, links.get(peer)?, self.overlays.is_chosen(peer, epoch)))
         });
-        let upstreams = self
-            .follower
-            .upstreams
-            .iter()
-            .filter_map(|it| Some(describe(it.peer, it.link()?, true)));
+        let upstreams =
+            self.follower.named().iter().filter_map(|it| Some(describe(it.peer, it.link()?, true)));
         let followers = self.serving.links().map(|(peer, link)| describe(peer, link, false));
         let mut all = Vec::from_iter(validators.chain(upstreams).chain(followers));
         all.sort_unstable_by_key(|link| link.peer);
@@ -141,7 +138,7 @@ impl Live {
     /// True if half of the lanes have a source, or at a follower if an upstream answers.
     pub fn has_sources(&self) -> bool {
         if self.is_follower() {
-            return self.follower.upstreams.iter().any(|it| it.status().rtt_ms.is_some());
+            return self.follower.named().iter().any(|it| it.status().rtt_ms.is_some());
         }
         let links = &self.peers.links;
         let epoch = self.peers.members.current_epoch();
@@ -244,14 +241,14 @@ impl Live {
             peers: links.linked().iter().filter_map(peer_status).collect(),
             blocks: Vec::new(),
             ahead: self.egress.sent_ahead().collect(),
-            followers: self.serving.ids().len(),
-            upstreams: self.follower.upstreams.iter().map(|it| it.status()).collect(),
+            followers: self.serving.links().count(),
+            upstreams: self.follower.named().iter().map(|it| it.status()).collect(),
         }
     }
 
     /// Where the time of a block went at this node.
     pub fn explain(&self, block: BlockStatus) -> Explanation {
-        let upstream = |peer: PeerId| self.config.upstreams.get(peer.index()).copied();
+        let upstream = |peer: PeerId| self.follower.upstreams.get(peer.index()).map(|it| it.key);
         let key_of = |peer| upstream(peer).or_else(|| self.peers.members.key_of(peer));
         self.cx.records.explain(self.cx.now, block, key_of)
     }

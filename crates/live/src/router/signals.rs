@@ -173,6 +173,7 @@ impl Live {
         self.holders.on_link_down(peer);
         self.watchers.on_link_down(peer);
         self.egress.on_link_down(peer);
+        self.dismiss(|guest| guest.sponsor == peer);
         self.cx.report(Report::LinkDown(peer));
     }
 }

@@ -99,7 +99,7 @@ impl Live {
 /// Slices between an upstream and its followers.
 impl Live {
     pub(super) fn announce_slice(&mut self, header: &Arc<BlobHeader>, alias: Alias) {
-        for id in Vec::from_iter(self.serving.ids()) {
+        for id in Vec::from_iter(self.serving.ids().filter(|&id| self.is_for(id, header.id()))) {
             let message = Message::AnnounceBlob(alias, header.clone());
             self.egress.prepay(self.cx.now, id.connection(), alias, message.wire_bytes());
             self.serving.send(id, message);

@@ -96,7 +96,7 @@ impl Live {
         self.tick_capacity();
         let capacity = &self.peers.capacity;
         self.egress.update(now, capacity.send_rate(), is_flowing);
-        self.holders.set_overhead(now, self.egress.upkeep_rate());
+        self.holders.set_upkeep_rate(now, self.egress.upkeep_rate());
         self.egress.steer_scavenger(now, capacity.scavengers_uplink(), capacity.uplink_delay());
         if !self.is_follower() {
             self.peers.links.limit_dials(self.egress.affordable_dials(now));

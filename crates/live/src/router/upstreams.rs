@@ -10,8 +10,8 @@ use crate::follower::Reason;
 use crate::label::Label;
 use crate::seam::Report;
 use crate::signal::Alias;
-use crate::wire::{Message, Packet};
-use crate::{BlockId, Header, Input, Offence, PeerId, Purpose};
+use crate::wire::{Deputy, Message, Packet};
+use crate::{BlockId, Dropped, Header, Input, Offence, PeerId, Purpose};
 
 impl Live {
     pub(super) fn is_follower(&self) -> bool {
@@ -37,6 +37,15 @@ impl Live {
         for message in messages {
             match message {
                 _ if !self.follower.upstreams[from.index()].is_connected() => return,
+                _ if !self.follower.heeds(from, &message) => self.cx.count_drop(Dropped::Request),
+                Message::Deputy(message) => {
+                    let is_validator = |key| self.peers.members.is_validator(key);
+                    if let Deputy::Found { deputy } = &*message
+                        && is_validator(deputy)
+                    {
+                        self.follower.on_deputy_found(&mut self.cx, from, *deputy);
+                    }
+                }
                 Message::Announce(alias, header) => self.on_upstream_header(from, alias, *header),
                 Message::AnnounceBlob(alias, header) if header.content().slice().is_some() => {
                     self.on_upstream_slice(from, alias, header)
@@ -141,6 +150,7 @@ impl Live {
     pub(super) fn tend_upstreams(&mut self) {
         if self.is_follower() {
             self.follower.tend(&mut self.cx, |root| self.fetches.get(root).is_some());
+            self.follower.tend_deputy(&mut self.cx, &self.peers.members);
             // With no contacts, a follower cannot measure its uplink as a validator does.
             self.peers.capacity.guess(Some(self.follower.uplink()), None);
         }

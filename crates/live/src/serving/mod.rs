@@ -4,9 +4,10 @@
 //! chunks that the node has anyway, and raises no signal. No other part knows a [`FollowerId`], so
 //! nothing that a follower says can count as a receipt, a claim or a measurement.
 //!
-//! Who is a follower, and how many there may be, is the driver's business.
+//! Who is a follower, and how many there may be, is the driver's business. This part admits only [`guests`].
 
 mod feed;
+mod guests;
 
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use swell_codec::{Pieces, Root};
 
 use self::feed::Feed;
 pub(crate) use self::feed::Source;
+use self::guests::Guests;
+pub(crate) use self::guests::{Guest, Referral, is_guest};
 use crate::bucket::Bucket;
 use crate::capacity::Intake;
 use crate::catalog::{BlobRecord, Record};
@@ -161,6 +164,9 @@ pub(crate) struct Serving {
     /// How many pieces that validators have asked for have gone since followers were last due.
     passed: u32,
     may_read_at: Time,
+    pub guests: Guests,
+    /// One for each seat at most.
+    pub referrals: Vec<Referral>,
 }
 
 /// What followers say.
@@ -169,8 +175,10 @@ impl Serving {
         self.seats.iter().map(|seat| seat.id)
     }
 
+    /// The links of this node's own followers. Custody never hears of a guest.
     pub fn links(&self) -> impl Iterator<Item = (PeerId, &Link)> {
-        self.seats.iter().map(|seat| (seat.id.connection(), &seat.session.link))
+        let own = self.seats.iter().filter(|seat| !is_guest(seat.id));
+        own.map(|seat| (seat.id.connection(), &seat.session.link))
     }
 
     /// Our aliases for the blocks that followers are being sent.
@@ -192,7 +200,7 @@ impl Serving {
     pub fn on_connected(&mut self, cx: &mut Cx, id: FollowerId, packet_bytes: usize) {
         let now = cx.now;
         self.on_disconnected(cx, id);
-        cx.report(Report::LinkUp(id.connection()));
+        report_link(cx, id, Report::LinkUp);
         self.seats.push(Seat {
             id,
             session: Session::new(now, packet_bytes),
@@ -210,7 +218,7 @@ impl Serving {
 
     pub fn on_disconnected(&mut self, cx: &mut Cx, id: FollowerId) {
         if self.seats.extract_if(.., |seat| seat.id == id).next().is_some() {
-            cx.report(Report::LinkDown(id.connection()));
+            report_link(cx, id, Report::LinkDown);
         }
     }
 
@@ -425,7 +433,7 @@ impl Serving {
         let close = |seat: Seat| {
             cx.counters.dropped.add(Dropped::ClogLink, seat.is_clogged.into());
             cx.output(Output::Close(seat.id.connection()));
-            cx.report(Report::LinkDown(seat.id.connection()));
+            report_link(cx, seat.id, Report::LinkDown);
             seat.id
         };
         gone.map(close).collect()
@@ -433,6 +441,12 @@ impl Serving {
 
     pub fn check_invariants(&self, cx: &Cx) {
         assert!(self.seats.iter().all(|seat| seat.feeds.len() <= MAX_FEEDS * cx.scale));
+    }
+}
+
+fn report_link(cx: &mut Cx, id: FollowerId, report: fn(PeerId) -> Report) {
+    if !is_guest(id) {
+        cx.report(report(id.connection()));
     }
 }
 

@@ -37,7 +37,7 @@ const MAX_GIVEN_EPOCHS: usize = 256;
 const MAX_KEYS: usize = 50_000;
 
 pub struct AddressBook {
-    /// A follower dials these and nobody else. Each one's [`PeerId`] is its position here.
+    /// A follower dials these and nobody else. The last may be its deputy. Each one's [`PeerId`] is its position here.
     pub upstreams: Vec<Upstream>,
     /// Oldest first, and never empty.
     epochs: Vec<Arc<Epoch>>,
@@ -183,6 +183,13 @@ impl AddressBook {
 
     fn over_by(&self, slot: Slot) -> usize {
         self.epochs[1..].partition_point(|next| next.first_slot() <= slot)
+    }
+
+    /// Names a follower's deputy, which comes after its upstreams, or forgets it.
+    pub fn assign_deputy(&mut self, peer: PeerId, key: Option<PublicKey>) {
+        self.upstreams.truncate(peer.index());
+        self.upstreams.extend(key.map(|key| Upstream { key, address: None }));
+        self.names.entry(peer).and_modify(|name| (name.address, name.waiting) = (None, None));
     }
 
     /// The key of a validator, or of a follower's upstream.

@@ -349,6 +349,10 @@ impl Driver {
                 self.release_outgoing();
                 self.transport.close(self.now, peer);
             }
+            live::Output::Assign(peer, key) => match swell_protocol::FollowerId::of(peer) {
+                Some(_) => self.transport.seats.assign_guest(peer, key),
+                None => self.addresses.assign_deputy(peer, key),
+            },
             Rebuild(block, commitment, pieces) => {
                 let live = self.engine.swarm().live();
                 self.workers.rebuild(block, commitment, pieces, |id| live.is_rebuilding(id));

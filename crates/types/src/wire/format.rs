@@ -202,6 +202,7 @@ impl Field for Message {
             Self::AnnounceRoot(alias, root) => sink.put(&25u8).put(alias).put(root),
             Self::Relaying(root) => sink.put(&26u8).put(root),
             Self::Certify(message) => sink.put(&40u8).put(message),
+            Self::Deputy(message) => sink.put(&41u8).put(message),
             Self::Control(control) => sink.put(&32u8).put(control),
         };
     }
@@ -249,6 +250,7 @@ impl Field for Message {
             25 => Self::AnnounceRoot(get(input)?, get(input)?),
             26 => Self::Relaying(get(input)?),
             40 => Self::Certify(get(input)?),
+            41 => Self::Deputy(get(input)?),
             32 => Self::Control(get(input)?),
             _ => return Err(Malformed),
         })

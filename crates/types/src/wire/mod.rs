@@ -6,6 +6,7 @@
 
 mod certify;
 mod control;
+mod deputy;
 mod derive;
 mod format;
 pub mod lookup;
@@ -27,6 +28,7 @@ use crate::{
 
 pub use certify::Certify;
 pub use control::Control;
+pub use deputy::Deputy;
 pub use derive::List;
 pub(crate) use derive::{wire_enum, wire_struct};
 pub use primitives::{Field, Malformed, Sink};
@@ -230,6 +232,8 @@ pub enum Message {
     Extra(BlockId, i16),
     /// A message about the certificate that a client wants.
     Certify(Box<Certify>),
+    /// A message about who sends a follower its upstream's own blocks.
+    Deputy(Box<Deputy>),
     /// A message for custody or signing. The live path delivers it unread.
     Control(Box<Control>),
 }
@@ -272,6 +276,7 @@ impl Message {
             Self::Control(control) => control.price(),
             // The next piece makes the receiver announce the block again.
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
+            Self::Deputy(_) => 4,
             Self::Query(_) | Self::Watch(_) | Self::WatchRoot(_) => 2,
             Self::Whom(_) | Self::Reached(_) => 2,
             Self::Headers(headers) => headers.len().max(1),

@@ -119,7 +119,7 @@ impl Budget {
         self.loss >= HEAVY_LOSS
     }
 
-    /// Whether pieces now go only as overhead is left unused.
+    /// True if pieces now go only from the spare bytes that control has left unused.
     pub fn is_spent(&self) -> bool {
         self.spent >= self.allowance
     }
