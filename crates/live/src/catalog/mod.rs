@@ -45,8 +45,11 @@ const MAX_RECORDS: usize = 16_384;
 /// So many blocks a second go live in rounds that are not near, and that is saved up for so long. Liars
 /// may have had hundreds of those rounds, and each block is announced on every link that takes it.
 const FAR_ROUNDS: (f64, Duration) = (2.0, Duration::from_secs(4));
-/// More go live if they fit in this share of the downlink, up to the second number, which links' messages allow.
-const SMALL_FAR_ROUNDS: (f64, f64) = (0.05, 50.0);
+/// So many more go live, which is what a link's messages allow, as far as they fit in a share of the downlink.
+const SMALL_FAR_ROUNDS: (f64, Duration) = (64.0, Duration::from_secs(1));
+const SMALL_FAR_SHARE: f64 = 0.05;
+/// A chain that has reached this round is stuck, and has no use for the blocks of its failed rounds.
+const STUCK_ROUND: u64 = 256;
 /// What the headers and proofs of even an empty block cost a validator.
 const LEAST_BLOCK_COST_BYTES: u64 = 28_000;
 
@@ -120,6 +123,7 @@ pub(crate) struct Catalog {
     /// The latest slot of any header that has been admitted, or that the disk had.
     latest_slot: Option<Slot>,
     far_rounds: Bucket,
+    small_far_rounds: Bucket,
     pub checks: checks::Checks,
     sightings: sightings::Sightings,
 }
@@ -214,6 +218,7 @@ impl Catalog {
             own: BTreeMap::new(),
             latest_slot: None,
             far_rounds: Bucket::new(FAR_ROUNDS.0, FAR_ROUNDS.1),
+            small_far_rounds: Bucket::new(SMALL_FAR_ROUNDS.0, SMALL_FAR_ROUNDS.1),
             checks: checks::Checks::new(),
             sightings: sightings::Sightings::new(),
         }
@@ -353,17 +358,26 @@ impl Catalog {
         record
     }
 
+    /// Returns true if this block of a round that is not near may go live, and counts it.
+    fn take_far_round(&mut self, now: Time, header: &Header, peers: &Peers) -> bool {
+        let bytes = header.commitment.layout().block_bytes() + LEAST_BLOCK_COST_BYTES;
+        let per_s =
+            (SMALL_FAR_SHARE * peers.capacity.downlink() / bytes as f64).min(SMALL_FAR_ROUNDS.0);
+        let slot = peers.members.slot();
+        let is_stuck = slot - peers.members.calendar().before(slot, 0) >= STUCK_ROUND;
+        let fits = !is_stuck && per_s >= FAR_ROUNDS.0 && self.small_far_rounds.free_at() <= now;
+        if fits {
+            self.small_far_rounds.spend_at_rate(now, 1, per_s);
+        }
+        fits || self.far_rounds.try_spend(now, 1)
+    }
+
     fn insert(&mut self, cx: &mut Cx, header: Checked<Header>, peers: &Peers) -> Alias {
         let (id, members) = (header.id(), &peers.members);
         debug!(block = ?id, "a header is admitted");
         let is_far =
             members.live_slots().contains(&id.slot) && !members.is_near(id.slot, NEAR_ROUNDS);
-        let is_one_too_many = is_far && cx.now < self.far_rounds.free_at();
-        if is_far && !is_one_too_many {
-            let bytes = header.commitment.layout().block_bytes() + LEAST_BLOCK_COST_BYTES;
-            let per_s = SMALL_FAR_ROUNDS.0 * peers.capacity.downlink() / bytes as f64;
-            self.far_rounds.spend_at_rate(cx.now, 1, per_s.clamp(FAR_ROUNDS.0, SMALL_FAR_ROUNDS.1));
-        }
+        let is_one_too_many = is_far && !self.take_far_round(cx.now, &header, peers);
         cx.counters.dropped.add(Dropped::FarRound, is_one_too_many.into());
         self.checks.on_useful();
         self.note_if_own(&header, members);
