@@ -253,3 +253,11 @@ impl FromIterator<Chunk> for Pieces {
         Self { proofs: groups.map(|group| group[0].proof.clone()).collect(), chunks }
     }
 }
+
+/// The distinct chunks of this root, in order.
+pub(crate) fn distinct(commitment: &Commitment, mut chunks: Vec<Chunk>) -> Vec<Chunk> {
+    chunks.retain(|chunk| chunk.proof().root() == commitment.root());
+    chunks.sort_by_cached_key(Chunk::index);
+    chunks.dedup_by_key(|chunk| chunk.index());
+    chunks
+}

@@ -13,15 +13,18 @@ use std::sync::Arc;
 use rayon::prelude::*;
 
 use crate::{
-    Chunk, Commitment, Encoded, Layout, Pieces,
+    Chunk, Commitment, Encoded, Layout, MIN_TASK_BYTES, Pieces,
     buffer::Buffer,
-    code::{self, Row},
-    encoded::Chunks,
+    code::strip::{self, Row},
+    encoded::{Chunks, add_parity},
     layout::COLUMN_BYTES,
 };
 
 /// The width in which a large block is coded anyway. Narrower strips need less parity and more time.
 const STRIP_BYTES: usize = 2 * COLUMN_BYTES;
+
+/// Each task has a work area and lists of some megabytes, so more would mostly wait for memory.
+const MAX_TASKS: usize = 4;
 
 /// Which parts of a block are unknown.
 #[derive(Clone)]
@@ -68,6 +71,17 @@ fn strips(layout: Layout) -> usize {
     layout.chunk_bytes().div_ceil(STRIP_BYTES)
 }
 
+/// How many threads share the strips.
+fn tasks(layout: Layout) -> usize {
+    let worthwhile = layout.n() as usize * layout.chunk_bytes() / MIN_TASK_BYTES;
+    worthwhile.clamp(1, rayon::current_num_threads().min(strips(layout)).min(MAX_TASKS))
+}
+
+/// The work areas that mending a draft of this layout takes.
+pub(crate) fn work_areas(layout: Layout) -> Vec<Buffer> {
+    (0..tasks(layout)).map(|_| strip::work_area(layout.k() as usize)).collect()
+}
+
 /// What a block is thought to be. Nothing of it may be served or saved.
 pub struct Draft {
     holes: Holes,
@@ -80,12 +94,11 @@ impl Draft {
     /// which holds anything at first. Its error is passed on.
     pub fn new<E>(holes: Holes, fill: impl FnOnce(&mut [u8]) -> Result<(), E>) -> Result<Self, E> {
         let layout = holes.layout;
-        let half = || Buffer::for_overwriting(layout.k() as usize * layout.chunk_bytes());
-        let mut originals = half();
+        let mut originals = Chunks::half(layout);
         let (block, padding) = originals.split_at_mut(layout.block_bytes() as usize);
         fill(block)?;
         padding.fill(0);
-        Ok(Self { holes, originals, parity: half() })
+        Ok(Self { holes, originals, parity: Chunks::half(layout) })
     }
 
     /// How many distinct parity chunks [`finish`](Self::finish) takes. Checked originals may lower that.
@@ -103,7 +116,7 @@ impl Draft {
         if layout != commitment.layout() {
             return None;
         }
-        let chunks = crate::rebuild::distinct(commitment, pieces.chunks);
+        let chunks = crate::commitment::distinct(commitment, pieces.chunks);
         let (originals, parity) =
             chunks.split_at(chunks.partition_point(|chunk| chunk.index() < layout.k()));
         for chunk in originals {
@@ -112,25 +125,28 @@ impl Draft {
                 .copy_from_slice(chunk.bytes());
             self.holes.cells[row * strips(layout)..][..strips(layout)].fill(false);
         }
-        self.complete(parity.get(..self.need() as usize)?);
+        let parity = parity.get(..self.need() as usize)?;
+        if parity.is_empty() {
+            let rows = self.originals.chunks(layout.chunk_bytes()).take(layout.k() as usize);
+            let leaves = add_parity(rows, &mut self.parity, originals);
+            let chunks = Chunks::of_halves(layout, [self.originals, self.parity]);
+            return Encoded::verify(commitment, chunks, leaves).map(Arc::new);
+        }
+        self.complete(parity);
 
         // A strip with fewer holes computes some of the given parity afresh, and to other bytes if the
         // draft is wrong. So only what every strip has used is sure to be as it was checked.
         let used_by_all = self.holes.by_strip().into_iter().min().unwrap_or(0) as usize;
         let unchanged = &chunks[..originals.len() + used_by_all];
-        let chunks = Chunks { head: self.originals.freeze(), tail: self.parity.freeze() };
-        Encoded::verify(commitment, chunks, unchanged).map(Arc::new)
+        let chunks = Chunks::of_halves(layout, [self.originals, self.parity]);
+        let leaves = chunks.leaves(layout, unchanged);
+        Encoded::verify(commitment, chunks, leaves).map(Arc::new)
     }
 
     /// Computes the holes and the rest of the parity. Each strip uses as much of `given` as it needs.
     fn complete(&mut self, given: &[Chunk]) {
         let layout = self.holes.layout;
         let (k, chunk_bytes) = (layout.k() as usize, layout.chunk_bytes());
-        if given.is_empty() {
-            let originals = self.originals.chunks(chunk_bytes).map(Row::Known);
-            let parity = self.parity.chunks_mut(chunk_bytes).map(Row::Missing);
-            return code::complete(k, originals, parity);
-        }
 
         // For each parity chunk, how many of those given come before it.
         let mut ranks = vec![u32::MAX; k];
@@ -143,8 +159,9 @@ impl Draft {
         // Each task takes neighbouring strips, and cuts them off its part of the chunks one by one.
         let (needs, holes) = (self.holes.by_strip(), &self.holes.cells);
         let halves = [&mut self.originals, &mut self.parity];
-        let mut rest = Vec::from_iter(halves.into_iter().flat_map(|it| it.chunks_mut(chunk_bytes)));
-        let count = code::tasks(k, chunk_bytes / COLUMN_BYTES).min(needs.len());
+        let mut rest =
+            Vec::from_iter(halves.into_iter().flat_map(|it| it.chunks_mut(chunk_bytes).take(k)));
+        let count = tasks(layout);
         let tasks = Vec::from_iter((0..count).map(|task| {
             let strips = task * needs.len() / count..(task + 1) * needs.len() / count;
             let parts = rest.iter_mut().map(|chunk| cut(chunk, strips.len()));
@@ -160,7 +177,7 @@ impl Draft {
                 let is_used = ranks.iter().map(|&rank| rank < needs[strip]);
                 let (originals, parity) = parts.split_at_mut(k);
                 let originals = originals.iter_mut().zip(is_whole).map(row);
-                code::complete(k, originals, parity.iter_mut().zip(is_used).map(row));
+                strip::complete(k, originals, parity.iter_mut().zip(is_used).map(row));
             }
         });
     }

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use crate::{
     Chunk, Commitment, Layout, MIN_TASK_BYTES, Proof, TooLarge,
     buffer::Buffer,
-    code::{self, Row},
+    code::bands::{Codeword, room},
     hash::{self, Hash},
     tree::Tree,
 };
@@ -40,18 +40,53 @@ pub fn encode(block: Bytes) -> Result<Encoded, TooLarge> {
     let chunk_bytes = layout.chunk_bytes();
     let head = block.slice(..block.len() / chunk_bytes * chunk_bytes);
 
-    let mut tail = Buffer::for_overwriting(layout.n() as usize * chunk_bytes - head.len());
-    let (padded, parity) = tail.split_at_mut(layout.k() as usize * chunk_bytes - head.len());
+    let k = layout.k() as usize;
+    let padded_bytes = k * chunk_bytes - head.len();
+    let mut tail = Buffer::for_overwriting(padded_bytes + room(k) * chunk_bytes);
+    let (padded, parity) = tail.split_at_mut(padded_bytes);
     padded.fill(0);
     padded[..block.len() - head.len()].copy_from_slice(&block[head.len()..]);
-    let originals = head.chunks(chunk_bytes).chain(padded.chunks(chunk_bytes)).map(Row::Known);
-    code::complete(
-        layout.k() as usize,
-        originals,
-        parity.chunks_mut(chunk_bytes).map(Row::Missing),
-    );
+    let originals = head.chunks(chunk_bytes).chain(padded.chunks(chunk_bytes));
+    let leaves = add_parity(originals, parity, &[]);
+    let tail = tail.freeze().slice(..padded_bytes + k * chunk_bytes);
+    Ok(Encoded::commit(layout, block, Chunks { head, tail }, leaves))
+}
 
-    Ok(Encoded::commit(layout, block, Chunks { head, tail: tail.freeze() }, &[]))
+/// Computes the parity of these originals, and gives the leaves of all chunks. Those in `checked`
+/// (in order of index) are not hashed again.
+pub(crate) fn add_parity<'a>(
+    originals: impl Iterator<Item = &'a [u8]>,
+    parity: &mut [u8],
+    checked: &[Chunk],
+) -> Vec<Hash> {
+    let mut known = Vec::from_iter(originals.map(Some));
+    known.resize(2 * known.len(), None);
+    complete(Codeword { known: &known, originals: None, parity }, checked)
+}
+
+/// Completes a codeword, and gives the leaves of all chunks. Those in `checked` (in order of index)
+/// are not hashed again.
+pub(crate) fn complete(codeword: Codeword, checked: &[Chunk]) -> Vec<Hash> {
+    let mut leaves = vec![Hash::default(); codeword.known.len()];
+    codeword.complete(&mut leaves, |first, run, leaves| hash_run(first, run, leaves, checked));
+    leaves
+}
+
+/// Fills in the leaves of a run of chunks, of which the first has the index `first`.
+fn hash_run(first: usize, run: &[&[u8]], leaves: &mut [Hash], checked: &[Chunk]) {
+    let earlier = checked.partition_point(|chunk| (chunk.index() as usize) < first);
+    let mut checked = checked[earlier..].iter().peekable();
+    let (mut unhashed, mut places) = (Vec::with_capacity(run.len()), Vec::with_capacity(run.len()));
+    for ((index, &bytes), leaf) in (first as u32..).zip(run).zip(leaves) {
+        match checked.next_if(|chunk| chunk.index() == index) {
+            Some(chunk) => *leaf = *chunk.leaf(),
+            None => {
+                unhashed.push(bytes);
+                places.push(leaf);
+            }
+        }
+    }
+    places.into_iter().zip(hash::leaves(&unhashed)).for_each(|(place, leaf)| *place = leaf);
 }
 
 impl Encoded {
@@ -66,27 +101,28 @@ impl Encoded {
         assert!(chunks.iter().all(|chunk| chunk.len() == layout.chunk_bytes()), "a chunk's length");
         let head = Bytes::from(chunks.concat());
         let block = head.slice(..len as usize);
-        Ok(Self::commit(layout, block, Chunks { head, tail: Bytes::new() }, &[]))
+        let chunks = Chunks { head, tail: Bytes::new() };
+        let leaves = chunks.leaves(layout, &[]);
+        Ok(Self::commit(layout, block, chunks, leaves))
     }
 
-    /// Builds the tree over `chunks`. Those in `checked` (in order of index) are not hashed again.
-    pub(crate) fn commit(layout: Layout, block: Bytes, chunks: Chunks, checked: &[Chunk]) -> Self {
-        let tree = Tree::new(layout, chunks.leaves(layout, checked));
+    /// Builds the tree over the `leaves` of `chunks`.
+    fn commit(layout: Layout, block: Bytes, chunks: Chunks, leaves: Vec<Hash>) -> Self {
+        let tree = Tree::new(layout, leaves);
         let (commitment, proofs) = Commitment::with_proofs(layout, &tree);
         Self { commitment, block, chunks, proofs }
     }
 
-    /// The block in `chunks`, which must be a codeword, if `commitment` is to that block. The chunks
-    /// in `checked` must be among them.
+    /// The block in `chunks`, which must be a codeword with these `leaves`, if `commitment` is to that block.
     pub(crate) fn verify(
         commitment: &Commitment,
         chunks: Chunks,
-        checked: &[Chunk],
+        leaves: Vec<Hash>,
     ) -> Option<Self> {
         let layout = commitment.layout();
         let block = chunks.head.slice(..layout.block_bytes() as usize);
         let is_padded = chunks.head[block.len()..].iter().all(|&padding| padding == 0);
-        let encoded = is_padded.then(|| Self::commit(layout, block, chunks, checked));
+        let encoded = is_padded.then(|| Self::commit(layout, block, chunks, leaves));
         encoded.filter(|encoded| encoded.commitment == *commitment)
     }
 
@@ -137,6 +173,19 @@ impl fmt::Debug for Encoded {
 }
 
 impl Chunks {
+    /// Memory in which to code the originals, or the parity.
+    pub(crate) fn half(layout: Layout) -> Buffer {
+        // One more chunk lets `encode` use the same memory, for its last original and the parity.
+        Buffer::for_overwriting((room(layout.k() as usize) + 1) * layout.chunk_bytes())
+    }
+
+    /// The chunks in a [half](Self::half) for the originals, and one for the parity.
+    pub(crate) fn of_halves(layout: Layout, halves: [Buffer; 2]) -> Self {
+        let [head, tail] =
+            halves.map(|it| it.freeze().slice(..layout.k() as usize * layout.chunk_bytes()));
+        Self { head, tail }
+    }
+
     fn get(&self, layout: Layout, index: u32) -> Bytes {
         let start = index as usize * layout.chunk_bytes();
         let (buffer, start) = match start.checked_sub(self.head.len()) {
@@ -146,24 +195,15 @@ impl Chunks {
         buffer.slice(start..start + layout.chunk_bytes())
     }
 
-    fn leaves(&self, layout: Layout, checked: &[Chunk]) -> Vec<Hash> {
+    /// Hashes all chunks but those in `checked`, which are in order of index.
+    pub(crate) fn leaves(&self, layout: Layout, checked: &[Chunk]) -> Vec<Hash> {
         let mut leaves = vec![Hash::default(); layout.n() as usize];
-        let mut checked = checked.iter().peekable();
-        let mut unhashed = Vec::with_capacity(leaves.len() - checked.len());
         let chunks = [&self.head, &self.tail].map(|buffer| buffer.chunks(layout.chunk_bytes()));
-        for ((index, bytes), leaf) in (0..).zip(chunks.into_iter().flatten()).zip(&mut leaves) {
-            match checked.next_if(|chunk| chunk.index() == index) {
-                Some(chunk) => *leaf = *chunk.leaf(),
-                None => unhashed.push((bytes, leaf)),
-            }
-        }
-        let min_batches = MIN_TASK_BYTES / layout.chunk_bytes() / BATCH_CHUNKS;
-        unhashed.par_chunks_mut(BATCH_CHUNKS).with_min_len(min_batches).for_each(|batch| {
-            let hashes = hash::leaves(&Vec::from_iter(batch.iter().map(|(bytes, _)| *bytes)));
-            for ((_, leaf), hash) in batch.iter_mut().zip(hashes) {
-                **leaf = hash;
-            }
-        });
+        let chunks = Vec::from_iter(chunks.into_iter().flatten());
+        let runs = chunks.par_chunks(BATCH_CHUNKS).zip(leaves.par_chunks_mut(BATCH_CHUNKS));
+        runs.enumerate()
+            .with_min_len(MIN_TASK_BYTES / layout.chunk_bytes() / BATCH_CHUNKS)
+            .for_each(|(nth, (run, leaves))| hash_run(nth * BATCH_CHUNKS, run, leaves, checked));
         leaves
     }
 }

@@ -7,7 +7,7 @@
 //! far fewer chunks: see [`Draft`].
 //!
 //! The crate is pure: no clock, no I/O and no randomness. [`encode`] and [`rebuild()`] take one to
-//! four milliseconds a megabyte, spread over the rayon pool that they are called in. Checking or
+//! three milliseconds a megabyte, spread over the rayon pool that they are called in. Checking or
 //! serving a proof or a chunk takes a microsecond or two, and can be done on the network thread.
 //!
 //! ```

@@ -7,13 +7,12 @@
 
 use std::sync::Arc;
 
-use rayon::prelude::*;
-
 use crate::{
-    Chunk, Commitment, Encoded, Evidence, Layout, MIN_TASK_BYTES, Pieces,
-    buffer::Buffer,
-    code::{self, Row},
-    encoded::Chunks,
+    Chunk, Commitment, Encoded, Evidence, Layout, Pieces,
+    code::bands::Codeword,
+    commitment::distinct,
+    encoded::{self, Chunks},
+    hash::Hash,
 };
 
 /// What any `k` chunks of a root show. Every choice of `k` chunks shows the same.
@@ -39,11 +38,9 @@ pub struct TooFew {
 /// current rayon pool. Then none need wait for the system to find it.
 pub fn prepare(layouts: &[Layout]) {
     crate::buffer::pass_over_spares();
-    let Some(&largest) = layouts.iter().max_by_key(|layout| layout.block_bytes()) else { return };
-    let half =
-        |layout: &Layout| Buffer::for_overwriting((layout.k() as usize + 1) * layout.chunk_bytes());
-    let halves = Vec::from_iter(layouts.iter().chain(layouts).map(half));
-    drop((halves, code::work_areas(largest)));
+    let largest = layouts.iter().copied().max_by_key(|layout| layout.block_bytes());
+    let halves = Vec::from_iter(layouts.iter().chain(layouts).copied().map(Chunks::half));
+    drop((halves, largest.map(crate::draft::work_areas)));
 }
 
 /// Reaches the verdict on a block from `k` or more of its chunks, on the current rayon pool.
@@ -59,7 +56,8 @@ pub fn rebuild(commitment: &Commitment, mut pieces: Pieces) -> Result<Verdict, T
 pub fn rebuild_from(commitment: &Commitment, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
     let layout = commitment.layout();
     *checked = choose(commitment, std::mem::take(checked))?;
-    if let Some(encoded) = Encoded::verify(commitment, decode(layout, checked), checked) {
+    let (chunks, leaves) = decode(layout, checked);
+    if let Some(encoded) = Encoded::verify(commitment, chunks, leaves) {
         return Ok(Verdict::Available(Arc::new(encoded)));
     }
     Ok(Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.drain(..).collect()))))
@@ -77,35 +75,16 @@ fn choose(commitment: &Commitment, chunks: Vec<Chunk>) -> Result<Vec<Chunk>, Too
     Ok(chunks)
 }
 
-/// The distinct chunks of this root, in order.
-pub(crate) fn distinct(commitment: &Commitment, mut chunks: Vec<Chunk>) -> Vec<Chunk> {
-    chunks.retain(|chunk| chunk.proof().root() == commitment.root());
-    chunks.sort_by_cached_key(Chunk::index);
-    chunks.dedup_by_key(|chunk| chunk.index());
-    chunks
-}
-
-/// The codeword through the chosen chunks: the originals in `head`, and the parity in `tail`.
+/// The codeword through the chosen chunks, and its leaves.
 ///
 /// The chosen chunks are copied too, so that the result does not pin the packets they came in.
-fn decode(layout: Layout, checked: &[Chunk]) -> Chunks {
-    let chunk_bytes = layout.chunk_bytes();
-    let mut given = vec![None; layout.n() as usize];
+fn decode(layout: Layout, checked: &[Chunk]) -> (Chunks, Vec<Hash>) {
+    let mut known = vec![None; layout.n() as usize];
     for chunk in checked {
-        given[chunk.index() as usize] = Some(&chunk.bytes()[..]);
+        known[chunk.index() as usize] = Some(&chunk.bytes()[..]);
     }
-
-    let [mut head, mut tail] =
-        [(); 2].map(|()| Buffer::for_overwriting(layout.k() as usize * chunk_bytes));
-    let places = head.par_chunks_mut(chunk_bytes).chain(tail.par_chunks_mut(chunk_bytes));
-    let rows =
-        places.zip(given).with_min_len(MIN_TASK_BYTES / chunk_bytes).map(|(place, given)| {
-            let Some(bytes) = given else { return Row::Missing(place) };
-            place.copy_from_slice(bytes);
-            Row::Known(place)
-        });
-    let mut originals: Vec<_> = rows.collect();
-    let parity = originals.split_off(layout.k() as usize);
-    code::complete(parity.len(), originals.into_iter(), parity.into_iter());
-    Chunks { head: head.freeze(), tail: tail.freeze() }
+    let [mut originals, mut parity] = [layout; 2].map(Chunks::half);
+    let codeword = Codeword { known: &known, originals: Some(&mut originals), parity: &mut parity };
+    let leaves = encoded::complete(codeword, checked);
+    (Chunks::of_halves(layout, [originals, parity]), leaves)
 }

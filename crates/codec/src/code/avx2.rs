@@ -21,8 +21,7 @@ use bytemuck::cast;
 
 use super::{
     field::{self, Element},
-    kernel::{self, Column, Kernel},
-    transform::{Known, Missing},
+    kernel::{self, Column, Kernel, Known, Missing, Term},
 };
 
 /// So many columns of each part go through every level of a transform while in the nearest cache.
@@ -147,6 +146,11 @@ impl Avx2 {
     }
 
     #[target_feature(enable = "avx2")]
+    fn decode_parts(&self, work: &mut [Column]) {
+        kernel::decode(self, work);
+    }
+
+    #[target_feature(enable = "avx2")]
     fn gather(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>) {
         kernel::read(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
     }
@@ -163,6 +167,26 @@ impl Avx2 {
         for (to, from) in to.iter_mut().zip(from) {
             *to = cast(multiplier.times::<false>(cast(*from)));
         }
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn scale_rows(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
+        kernel::rescale(work, terms, width, |row, factor| {
+            let multiplier = self.multiplier(factor);
+            for column in row {
+                *column = cast(multiplier.times::<false>(cast(*column)));
+            }
+        });
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn add_derived(sums: &mut [Column], rows: &[Column], width: usize) {
+        kernel::add_derivative(sums, rows, width);
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn add_row(sums: &mut [Column], columns: &[Column]) {
+        kernel::add_rows(sums, [columns]);
     }
 
     #[target_feature(enable = "avx2")]
@@ -191,6 +215,26 @@ impl Kernel for Avx2 {
     fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
         // SAFETY: as in `fft`.
         unsafe { self.scatter(work, terms, columns) }
+    }
+
+    fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
+        // SAFETY: as in `fft`.
+        unsafe { self.scale_rows(work, terms, width) }
+    }
+
+    fn decode(&self, work: &mut [Column]) {
+        // SAFETY: as in `fft`.
+        unsafe { self.decode_parts(work) }
+    }
+
+    fn add(&self, sums: &mut [Column], columns: &[Column]) {
+        // SAFETY: as in `fft`.
+        unsafe { Self::add_row(sums, columns) }
+    }
+
+    fn add_derivative(&self, sums: &mut [Column], rows: &[Column], width: usize) {
+        // SAFETY: as in `fft`.
+        unsafe { Self::add_derived(sums, rows, width) }
     }
 
     fn differentiate(&self, work: &mut [Column], width: usize) {

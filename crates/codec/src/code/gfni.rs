@@ -21,8 +21,7 @@ use bytemuck::cast;
 
 use super::{
     field::{self, Element},
-    kernel::{self, Column, Kernel},
-    transform::{Known, Missing},
+    kernel::{self, Column, Kernel, Known, Missing, Term},
 };
 
 /// Four 8 x 8 matrices: low byte to low, high to high, high to low, and low to high.
@@ -56,6 +55,20 @@ impl Gfni {
         }
     }
 
+    /// The butterflies form a binary tree, numbered as a heap. Each has the multiplier that is
+    /// the first point under it, shifted down by its height.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn multipliers<const PARTS: usize>(&self, coset: usize) -> [Multiplier; PARTS] {
+        let mut multipliers = [self.multiplier(0); PARTS];
+        for (node, multiplier) in multipliers.iter_mut().enumerate().skip(1) {
+            let depth = node.ilog2();
+            *multiplier =
+                self.multiplier((2 * ((coset << depth) + node - (1 << depth))) as Element);
+        }
+        multipliers
+    }
+
     /// A whole transform of `PARTS` rows, with each column held in registers throughout.
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
     fn butterflies<const PARTS: usize, const INVERSE: bool>(
@@ -63,44 +76,45 @@ impl Gfni {
         work: &mut [Column],
         coset: usize,
     ) {
-        // The butterflies form a binary tree, numbered as a heap. Each has the multiplier that is
-        // the first point under it, shifted down by its height.
-        let mut multipliers = [self.multiplier(0); PARTS];
-        for (node, multiplier) in multipliers.iter_mut().enumerate().skip(1) {
-            let depth = node.ilog2();
-            *multiplier =
-                self.multiplier((2 * ((coset << depth) + node - (1 << depth))) as Element);
-        }
-        let len = work.len() / PARTS;
-        for column in 0..len {
-            let mut rows: [__m512i; PARTS] = [cast([0u64; 8]); PARTS];
-            for (part, row) in rows.iter_mut().enumerate() {
-                *row = cast(work[part * len + column]);
-            }
-            for step in 0..PARTS.ilog2() {
-                let height = if INVERSE { step } else { PARTS.ilog2() - 1 - step };
-                for pair in 0..PARTS / 2 {
-                    let x = pair + (pair >> height << height);
-                    let y = x + (1 << height);
-                    let multiplier = multipliers[(PARTS + x) >> (height + 1)];
-                    if INVERSE {
-                        rows[y] = _mm512_xor_si512(rows[y], rows[x]);
-                    }
-                    rows[x] = _mm512_xor_si512(rows[x], multiplier.times(rows[y]));
-                    if !INVERSE {
-                        rows[y] = _mm512_xor_si512(rows[y], rows[x]);
+        let multipliers = self.multipliers::<PARTS>(coset);
+        for_each_column(work, |rows| butterflies::<PARTS, INVERSE, false>(rows, &multipliers));
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn encode_parts(&self, work: &mut [Column]) {
+        let (low, high) = (self.multipliers(0), self.multipliers(1));
+        for_each_column(work, |rows| {
+            butterflies::<8, true, false>(rows, &high);
+            butterflies::<8, false, true>(rows, &low);
+        });
+    }
+
+    /// [`kernel::decode`], with each column held in registers throughout.
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn decode_parts(&self, work: &mut [Column]) {
+        let multipliers = [self.multipliers(0), self.multipliers(1)];
+        for_each_column(work, |rows: &mut [_; 16]| {
+            let [low, high] = rows.as_chunks_mut().0 else { unreachable!() };
+            butterflies::<8, true, true>(low, &multipliers[0]);
+            butterflies::<8, true, false>(high, &multipliers[1]);
+            for row in 0..8 {
+                std::mem::swap(&mut low[row], &mut high[row]);
+                for bit in [1, 2, 4] {
+                    if row & bit == 0 {
+                        low[row] = _mm512_xor_si512(low[row], low[row | bit]);
+                        high[row] = _mm512_xor_si512(high[row], high[row | bit]);
                     }
                 }
             }
-            for (part, row) in rows.iter().enumerate() {
-                work[part * len + column] = cast(*row);
-            }
-        }
+            butterflies::<8, false, true>(low, &multipliers[0]);
+            butterflies::<8, false, false>(high, &multipliers[1]);
+        });
     }
 
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
     fn transform<const INVERSE: bool>(&self, work: &mut [Column], parts: usize, coset: usize) {
         match parts {
+            1 => {}
             2 => self.butterflies::<2, INVERSE>(work, coset),
             4 => self.butterflies::<4, INVERSE>(work, coset),
             _ => self.butterflies::<8, INVERSE>(work, coset),
@@ -124,6 +138,26 @@ impl Gfni {
         for (to, from) in to.iter_mut().zip(from) {
             *to = cast(multiplier.times(cast(*from)));
         }
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn scale_rows(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
+        kernel::rescale(work, terms, width, |row, factor| {
+            let multiplier = self.multiplier(factor);
+            for column in row {
+                *column = cast(multiplier.times(cast(*column)));
+            }
+        });
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn add_derived(sums: &mut [Column], rows: &[Column], width: usize) {
+        kernel::add_derivative(sums, rows, width);
+    }
+
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn add_row(sums: &mut [Column], columns: &[Column]) {
+        kernel::add_rows(sums, [columns]);
     }
 
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
@@ -154,9 +188,83 @@ impl Kernel for Gfni {
         unsafe { self.scatter(work, terms, columns) }
     }
 
+    fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
+        // SAFETY: as in `fft`.
+        unsafe { self.scale_rows(work, terms, width) }
+    }
+
+    fn encode(&self, work: &mut [Column]) {
+        // SAFETY: as in `fft`.
+        unsafe { self.encode_parts(work) }
+    }
+
+    fn decode(&self, work: &mut [Column]) {
+        // SAFETY: as in `fft`.
+        unsafe { self.decode_parts(work) }
+    }
+
+    fn add(&self, sums: &mut [Column], columns: &[Column]) {
+        // SAFETY: as in `fft`.
+        unsafe { Self::add_row(sums, columns) }
+    }
+
+    fn add_derivative(&self, sums: &mut [Column], rows: &[Column], width: usize) {
+        // SAFETY: as in `fft`.
+        unsafe { Self::add_derived(sums, rows, width) }
+    }
+
     fn differentiate(&self, work: &mut [Column], width: usize) {
         // SAFETY: as in `fft`.
         unsafe { Self::derive(work, width) }
+    }
+}
+
+/// Cuts `work` into equal parts, and lets `change` have the same column of each.
+#[inline(always)]
+fn for_each_column<const PARTS: usize>(
+    work: &mut [Column],
+    change: impl Fn(&mut [__m512i; PARTS]),
+) {
+    let (len, mut rest) = (work.len() / PARTS, work);
+    let mut parts: [&mut [Column]; PARTS] = std::array::from_fn(|_| Default::default());
+    for part in &mut parts {
+        (*part, rest) = rest.split_at_mut(len);
+    }
+    for column in 0..len {
+        let mut rows = [cast([0u64; 8]); PARTS];
+        for (row, part) in rows.iter_mut().zip(&parts) {
+            *row = cast(part[column]);
+        }
+        change(&mut rows);
+        for (row, part) in rows.iter().zip(&mut parts) {
+            part[column] = cast(*row);
+        }
+    }
+}
+
+/// Transforms one column. In the `FIRST` coset, the first multiplier of each level is zero.
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw,gfni")]
+fn butterflies<const PARTS: usize, const INVERSE: bool, const FIRST: bool>(
+    rows: &mut [__m512i; PARTS],
+    multipliers: &[Multiplier; PARTS],
+) {
+    for step in 0..PARTS.ilog2() {
+        let height = if INVERSE { step } else { PARTS.ilog2() - 1 - step };
+        for pair in 0..PARTS / 2 {
+            let x = pair + (pair >> height << height);
+            let y = x + (1 << height);
+            let node = (PARTS + x) >> (height + 1);
+            if INVERSE {
+                rows[y] = _mm512_xor_si512(rows[y], rows[x]);
+            }
+            if !(FIRST && node.is_power_of_two()) {
+                rows[x] = _mm512_xor_si512(rows[x], multipliers[node].times(rows[y]));
+            }
+            if !INVERSE {
+                rows[y] = _mm512_xor_si512(rows[y], rows[x]);
+            }
+        }
     }
 }
 

@@ -5,7 +5,6 @@ use std::ops::Range;
 use reed_solomon_simd::engine::{DefaultEngine, Engine, ShardsRefMut};
 
 use super::field::{self, Element};
-use super::transform::{Known, Missing};
 use crate::layout::COLUMN_BYTES;
 
 /// 32 symbols: their low bytes, then their high bytes.
@@ -14,8 +13,20 @@ pub(super) type Column = [u8; COLUMN_BYTES];
 /// Eight rows and their seven multipliers just fit in the vector registers.
 pub(super) const MAX_PARTS: usize = 8;
 
+/// A chunk's place in the transform.
+pub(super) struct Term<Columns> {
+    pub(super) point: usize,
+    /// What the chunk is multiplied by on its way in or out.
+    pub(super) factor: Element,
+    pub(super) columns: Columns,
+}
+
+pub(super) type Known<'a> = Term<&'a [Column]>;
+
+pub(super) type Missing<'a> = Term<&'a mut [Column]>;
+
 pub(super) trait Kernel {
-    /// Cuts `work` into 2, 4 or 8 equal `parts`, takes them as coefficients, and replaces them with
+    /// Cuts `work` into 1, 2, 4 or 8 equal `parts`, takes them as coefficients, and replaces them with
     /// the polynomial's values at the `parts` points from `coset * parts` on.
     ///
     /// In a Cantor basis every step of a large transform is such a small one, on wide rows.
@@ -24,11 +35,37 @@ pub(super) trait Kernel {
     /// Undoes [`fft`](Self::fft).
     fn ifft(&self, work: &mut [Column], parts: usize, coset: usize);
 
+    /// Cuts `work` into eight parts, takes them as values at the points 8 to 15, and replaces them with
+    /// the same polynomial's values at the points 0 to 7.
+    fn encode(&self, work: &mut [Column]) {
+        self.ifft(work, MAX_PARTS, 1);
+        self.fft(work, MAX_PARTS, 0);
+    }
+
+    /// Cuts `work` into sixteen parts, takes them as values at the points 0 to 15, and replaces each
+    /// with the sum of all the others, each divided by the difference of the two points.
+    fn decode(&self, work: &mut [Column]) {
+        decode(self, work);
+    }
+
+    /// Adds `columns` to `sums`. A kernel overrides this only to compile it for wider registers.
+    fn add(&self, sums: &mut [Column], columns: &[Column]) {
+        add_rows(sums, [columns]);
+    }
+
     /// See [`read`].
     fn read(&self, work: &mut [Column], terms: &[Known], columns: Range<usize>);
 
     /// See [`write`].
     fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>);
+
+    /// See [`rescale`].
+    fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize);
+
+    /// See [`add_derivative`]. A kernel overrides this only to compile it for wider registers.
+    fn add_derivative(&self, sums: &mut [Column], rows: &[Column], width: usize) {
+        add_derivative(sums, rows, width);
+    }
 
     /// See [`differentiate`]. A kernel overrides this only to compile it for wider registers.
     fn differentiate(&self, work: &mut [Column], width: usize) {
@@ -62,6 +99,10 @@ impl Kernel for Portable {
     fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>) {
         write(work, terms, columns, |to, from, factor| self.scale(to, from, factor));
     }
+
+    fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
+        rescale(work, terms, width, |row, factor| self.0.mul(row, field::log(factor)));
+    }
 }
 
 impl Portable {
@@ -71,7 +112,7 @@ impl Portable {
     }
 }
 
-/// Puts these columns of each chunk, times its factor, in its row of `work`, which has [`MAX_PARTS`].
+/// Puts these columns of each chunk, times its factor, in its row of `work`, which has 1, 2, 4 or 8.
 #[inline(always)]
 pub(super) fn read(
     work: &mut [Column],
@@ -79,13 +120,14 @@ pub(super) fn read(
     columns: Range<usize>,
     scale: impl Fn(&mut [Column], &[Column], Element),
 ) {
+    let last_row = work.len() / columns.len() - 1;
     for term in terms {
-        let row = &mut work[term.point % MAX_PARTS * columns.len()..][..columns.len()];
+        let row = &mut work[(term.point & last_row) * columns.len()..][..columns.len()];
         multiply(row, &term.columns[columns.clone()], term.factor, &scale);
     }
 }
 
-/// The same, from the rows to the chunks.
+/// Puts each chunk's row of `work`, times its factor, in these columns of the chunk.
 #[inline(always)]
 pub(super) fn write(
     work: &[Column],
@@ -93,9 +135,24 @@ pub(super) fn write(
     columns: Range<usize>,
     scale: impl Fn(&mut [Column], &[Column], Element),
 ) {
+    let last_row = work.len() / columns.len() - 1;
     for term in terms {
-        let row = &work[term.point % MAX_PARTS * columns.len()..][..columns.len()];
+        let row = &work[(term.point & last_row) * columns.len()..][..columns.len()];
         multiply(&mut term.columns[columns.clone()], row, term.factor, &scale);
+    }
+}
+
+/// Multiplies each term's row of `work` by its factor.
+#[inline(always)]
+pub(super) fn rescale(
+    work: &mut [Column],
+    terms: &[Term<()>],
+    width: usize,
+    scale: impl Fn(&mut [Column], Element),
+) {
+    let last_row = work.len() / width - 1;
+    for term in terms.iter().filter(|term| term.factor != 1) {
+        scale(&mut work[(term.point & last_row) * width..][..width], term.factor);
     }
 }
 
@@ -169,6 +226,61 @@ pub(super) fn differentiate(work: &mut [Column], width: usize) {
             }
             *run = sums;
         }
+    }
+}
+
+/// Does [`Kernel::decode`] with a transform of each half, there and back.
+#[inline(always)]
+pub(super) fn decode(kernel: &(impl Kernel + ?Sized), work: &mut [Column]) {
+    let len = work.len() / (2 * MAX_PARTS);
+    let (low, high) = work.split_at_mut(MAX_PARTS * len);
+    kernel.ifft(low, MAX_PARTS, 0);
+    kernel.ifft(high, MAX_PARTS, 1);
+    for row in 0..MAX_PARTS {
+        for at in row * len..(row + 1) * len {
+            let mut sums = [high[at], low[at]];
+            for bit in [1, 2, 4].into_iter().filter(|bit| row & bit == 0) {
+                add(&mut sums[0], &low[at + bit * len]);
+                add(&mut sums[1], &high[at + bit * len]);
+            }
+            [low[at], high[at]] = sums;
+        }
+    }
+    kernel.fft(low, MAX_PARTS, 0);
+    kernel.fft(high, MAX_PARTS, 1);
+}
+
+/// Adds the [derivative](differentiate) of `rows` to `sums`.
+#[inline(always)]
+pub(super) fn add_derivative(sums: &mut [Column], rows: &[Column], width: usize) {
+    let last_row = rows.len() / width - 1;
+    for (row, sums) in sums.chunks_exact_mut(width).enumerate() {
+        let mut unset_bits = !row & last_row;
+        let mut next = || {
+            let bit = unset_bits & unset_bits.wrapping_neg();
+            unset_bits ^= bit;
+            &rows[(row | bit) * width..][..width]
+        };
+        let count = (!row & last_row).count_ones();
+        for _ in 0..count / 3 {
+            add_rows(sums, [next(), next(), next()]);
+        }
+        match count % 3 {
+            1 => add_rows(sums, [next()]),
+            2 => add_rows(sums, [next(), next()]),
+            _ => {}
+        }
+    }
+}
+
+#[inline(always)]
+pub(super) fn add_rows<const ROWS: usize>(sums: &mut [Column], rows: [&[Column]; ROWS]) {
+    for (column, place) in sums.iter_mut().enumerate() {
+        let mut sum = *place;
+        for row in rows {
+            add(&mut sum, &row[column]);
+        }
+        *place = sum;
     }
 }
 

@@ -8,34 +8,10 @@
 
 use std::ops::Range;
 
-use super::{
-    field::Element,
-    kernel::{Column, Kernel, MAX_PARTS, prefetch},
-};
+use super::kernel::{Column, Kernel, Known, MAX_PARTS, Missing, Term, prefetch};
 
 /// Chunks are too far apart for the processor to guess the next, so we ask for them this far ahead.
 const PREFETCH_CHUNKS: usize = 16;
-
-/// A chunk's place in the transform.
-pub(super) struct Term<Columns> {
-    pub(super) point: usize,
-    /// What the chunk is multiplied by on its way in or out.
-    pub(super) factor: Element,
-    pub(super) columns: Columns,
-}
-
-pub(super) type Known<'a> = Term<&'a [Column]>;
-
-pub(super) type Missing<'a> = Term<&'a mut [Column]>;
-
-impl Missing<'_> {
-    /// Gives up the columns from `at` on.
-    pub(super) fn split_off(&mut self, at: usize) -> Self {
-        let (kept, columns) = std::mem::take(&mut self.columns).split_at_mut(at);
-        self.columns = kept;
-        Self { point: self.point, factor: self.factor, columns }
-    }
-}
 
 /// From values to coefficients.
 pub(super) struct Interpolation<'a> {
@@ -74,15 +50,56 @@ impl Interpolation<'_> {
     }
 }
 
+/// A missing chunk, which takes its value from its row of the work area.
+pub(super) trait Target: Sized {
+    /// Finishes the first `count` of `terms`, whose rows are in `work`.
+    fn finish(
+        kernel: &dyn Kernel,
+        work: &mut [Column],
+        terms: &mut [Term<Self>],
+        count: usize,
+        columns: Range<usize>,
+    );
+}
+
+/// The chunk lies outside the work area.
+impl<'a> Target for &'a mut [Column] {
+    fn finish(
+        kernel: &dyn Kernel,
+        work: &mut [Column],
+        terms: &mut [Missing<'a>],
+        count: usize,
+        columns: Range<usize>,
+    ) {
+        for later in terms.iter().skip(PREFETCH_CHUNKS).take(count) {
+            prefetch(&later.columns[columns.clone()]);
+        }
+        kernel.write(work, &mut terms[..count], columns);
+    }
+}
+
+/// The chunk is its row.
+impl Target for () {
+    fn finish(
+        kernel: &dyn Kernel,
+        work: &mut [Column],
+        terms: &mut [Term<()>],
+        count: usize,
+        columns: Range<usize>,
+    ) {
+        kernel.rescale(work, &terms[..count], columns.len());
+    }
+}
+
 /// From coefficients to values.
-pub(super) struct Evaluation<'a, 'chunks> {
+pub(super) struct Evaluation<'a, T> {
     pub(super) kernel: &'a dyn Kernel,
     /// The chunks not yet written, in order of their points.
-    pub(super) missing: &'a mut [Missing<'chunks>],
+    pub(super) missing: &'a mut [Term<T>],
     pub(super) columns: Range<usize>,
 }
 
-impl Evaluation<'_, '_> {
+impl<T: Target> Evaluation<'_, T> {
     /// Writes the values of the polynomial in `work` to the missing chunks among `points`.
     pub(super) fn run(&mut self, work: &mut [Column], points: Range<usize>) {
         if self.missing.first().is_none_or(|term| term.point >= points.end) {
@@ -92,11 +109,8 @@ impl Evaluation<'_, '_> {
         self.kernel.fft(work, parts, coset(&points));
         if part_points == 1 {
             let count = self.missing.iter().take_while(|term| term.point < points.end).count();
-            for later in self.missing.iter().skip(PREFETCH_CHUNKS).take(count) {
-                prefetch(&later.columns[self.columns.clone()]);
-            }
-            let terms = self.missing.split_off_mut(..count).expect("they have been counted");
-            self.kernel.write(work, terms, self.columns.clone());
+            T::finish(self.kernel, work, self.missing, count, self.columns.clone());
+            self.missing = &mut std::mem::take(&mut self.missing)[count..];
         } else {
             let rows = work.chunks_exact_mut(part_points * self.columns.len());
             for (rows, start) in rows.zip(points.step_by(part_points)) {
@@ -106,11 +120,14 @@ impl Evaluation<'_, '_> {
     }
 }
 
-/// How many parts to split `points` into, and of what size. Any smaller split comes at the top.
+/// How many parts to split `points` into, and of what size. A split into fewer than eight moves as much
+/// memory for less work, so it comes just above the bottom, where the rows are in the nearest cache.
 fn split(points: &Range<usize>) -> (usize, usize) {
-    let (levels, step) = (points.len().ilog2(), MAX_PARTS.ilog2());
-    let below = (levels - 1) / step * step;
-    (1 << (levels - below), 1 << below)
+    let parts = match points.len() {
+        len @ ..=MAX_PARTS => len,
+        len => (len / MAX_PARTS).min(MAX_PARTS),
+    };
+    (parts, points.len() >> parts.ilog2())
 }
 
 /// Which of the ranges of its size `points` is.
