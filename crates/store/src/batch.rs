@@ -10,7 +10,8 @@
 //! start on a page: recovery knows where to look, and no save rewrites a page of an earlier one.
 //!
 //! A batch is usually a whole block. It is written in whole pages, which bypass the page cache, and a
-//! read takes only the chunks that it names.
+//! read takes only the chunks that it names. A long batch's manifest is padded so that its chunks start on
+//! a page. The disk can then take the block from where it lies in memory.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -63,6 +64,18 @@ impl Batch {
         Self { commitment, chunks, start, groups, manifest_bytes, proofs_bytes }
     }
 
+    /// The manifest's bytes, padded if the batch is long.
+    fn payload(manifest: &Manifest) -> Vec<u8> {
+        let mut payload = manifest.encoded();
+        let batch = Self::new(manifest, payload.len());
+        if batch.body_bytes() > WRITE_BYTES {
+            let before_chunks = batch.manifest_bytes + batch.proofs_bytes;
+            let padding = before_chunks.next_multiple_of(PAGE_BYTES) - before_chunks;
+            payload.resize(payload.len() + padding, 0);
+        }
+        payload
+    }
+
     /// Writes the batch to the file `name`, and does not sync it. Loose pieces must be in order,
     /// with exactly the proofs of their groups.
     pub fn write(
@@ -72,7 +85,7 @@ impl Batch {
         manifest: &Manifest,
         chunks: &ToSave,
     ) -> io::Result<Self> {
-        let payload = (manifest.claims.len() <= MAX_CLAIMS).then(|| manifest.encoded());
+        let payload = (manifest.claims.len() <= MAX_CLAIMS).then(|| Self::payload(manifest));
         let payload = payload.filter(|payload| payload.len() <= MAX_PAYLOAD_BYTES);
         let payload = payload.ok_or_else(|| io::Error::other("a manifest has too many claims"))?;
         let batch = Self::new(manifest, payload.len());
@@ -291,8 +304,16 @@ impl<'a> Appender<'a> {
 impl Write for Appender<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let end = self.start + WRITE_BYTES;
-        if self.buffer.len() == end {
+        let pending = self.buffer.len() - self.start;
+        // The writes are the same wherever the bytes lie in memory, so that a simulation repeats.
+        let is_whole_write = bytes.len() >= WRITE_BYTES && pending.is_multiple_of(PAGE_BYTES);
+        if is_whole_write || pending == WRITE_BYTES {
             self.flush()?;
+        }
+        if is_whole_write && bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES) {
+            self.file.write_at(self.at, &bytes[..WRITE_BYTES])?;
+            self.at += WRITE_BYTES as u64;
+            return Ok(WRITE_BYTES);
         }
         let taken = bytes.len().min(end - self.buffer.len());
         self.buffer.extend_from_slice(&bytes[..taken]);
@@ -300,8 +321,10 @@ impl Write for Appender<'_> {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.write_at(self.at, &self.buffer[self.start..])?;
-        self.at += self.buffer.drain(self.start..).len() as u64;
+        if self.buffer.len() > self.start {
+            self.file.write_at(self.at, &self.buffer[self.start..])?;
+            self.at += self.buffer.drain(self.start..).len() as u64;
+        }
         Ok(())
     }
 }

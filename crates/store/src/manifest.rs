@@ -26,6 +26,14 @@ pub(crate) struct Manifest {
     pub claims: Vec<(Claim, Stamp)>,
 }
 
+impl Manifest {
+    /// Reads a frame's payload, in which zeros may follow the manifest.
+    pub fn from_padded(payload: &[u8]) -> Option<Self> {
+        let mut input = Bytes::copy_from_slice(payload);
+        Self::read(&mut input).ok().filter(|_| input.iter().all(|&byte| byte == 0))
+    }
+}
+
 impl Field for Manifest {
     fn write(&self, sink: &mut impl Sink) {
         sink.put(&TAG).put(&self.start).put(&self.synced_bytes).put(&self.commitment);

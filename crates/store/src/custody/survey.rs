@@ -8,8 +8,6 @@ use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
 
-use swell_protocol::wire::Field;
-
 use super::{Custody, segment_name, segment_number};
 use crate::batch::Batch;
 use crate::format3;
@@ -97,7 +95,7 @@ impl Custody {
         }
         let parse = |payload: &[u8]| {
             let old = || format3::manifest(payload, &self.owner, number, segment.bytes);
-            Manifest::decoded(payload).ok().or_else(old)
+            Manifest::from_padded(payload).or_else(old)
         };
         let (mut batches, scanned) = Batch::scan(&self.seal, &*file, name, unscanned, parse);
         self.index().failed_reads += u64::from(scanned.is_err());
