@@ -25,7 +25,7 @@ use crate::validators::ValidatorSet;
 const DEFAULT_TICK: Duration = Duration::from_millis(2);
 
 /// Coding gains little from more.
-const DEFAULT_CODING_THREADS: usize = 4;
+const DEFAULT_CODING_THREADS: usize = 8;
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -219,7 +219,7 @@ impl Builder {
         self
     }
 
-    /// How many threads encode and rebuild. The default is one for each core, and four at most.
+    /// How many threads encode and rebuild. The default is one for each core, and eight at most.
     pub fn coding_threads(mut self, threads: usize) -> Self {
         self.coding_threads = threads;
         self

@@ -34,10 +34,13 @@ impl Node {
     async fn sign_and_send(&self, slot: Slot, block: Bytes) -> Result<Publication, Error> {
         let _running = self.begin_publishing()?;
         let bytes = block.len() as u64;
-        self.may_publish(slot, bytes, None).await?;
+        let begin = move |driver: &mut Driver| {
+            driver.may_publish(slot, bytes, None)?;
+            Ok(driver.swarm().live().slow_downlink())
+        };
+        let rate = self.once_caught_up(begin).await?;
         let permit = permit(&self.0.jobs.publishing).await;
         let (coding, stock) = (self.0.coding.clone(), self.0.stock.clone());
-        let rate = self.ask(|driver| driver.swarm().live().slow_downlink()).await?;
         let encode =
             move |store: &Store| encode_and_reserve(&coding, &stock, store, slot, block, rate);
         let (encoded, hint) = self.on_disk(&permit, encode).await??;
