@@ -20,6 +20,9 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller buffers gain little from huge pages, which are the ones that a host takes back first.
 const MIN_HUGE_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 
+/// Smaller buffers come from the heap, and are not kept.
+pub(crate) const MIN_KEPT_BYTES: usize = HUGE_PAGE_BYTES / 2;
+
 /// So many spares are kept for the halves of blocks, and as many again for work areas and short blocks.
 const MAX_SPARES: usize = 8;
 
@@ -103,7 +106,7 @@ impl Buffer {
 
     /// `len` bytes, which may be those of an earlier block. It saves a pass over the memory.
     pub fn for_overwriting(len: usize) -> Self {
-        let is_large = len >= HUGE_PAGE_BYTES / 2;
+        let is_large = len >= MIN_KEPT_BYTES;
         let spare = is_large.then(|| Spare::take(len).or_else(|| Spare::map(len))).flatten();
         let Some(mut spare) = spare else {
             let heap = vec![0; len + CACHE_LINE_BYTES];

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use crate::{
     Chunk, Commitment, Encoded, Evidence, Layout, Pieces,
+    buffer::MIN_KEPT_BYTES,
     code::bands::Codeword,
     commitment::distinct,
     encoded::{self, Chunks},
@@ -38,8 +39,9 @@ pub struct TooFew {
 /// current rayon pool. Then none need wait for the system to find it.
 pub fn prepare(layouts: &[Layout]) {
     crate::buffer::pass_over_spares();
-    let largest = layouts.iter().copied().max_by_key(|layout| layout.block_bytes());
-    let halves = Vec::from_iter(layouts.iter().chain(layouts).copied().map(Chunks::half));
+    let layouts = layouts.iter().copied().filter(|it| it.block_bytes() >= MIN_KEPT_BYTES as u64);
+    let largest = layouts.clone().max_by_key(|layout| layout.block_bytes());
+    let halves = Vec::from_iter(layouts.clone().chain(layouts).map(Chunks::half));
     drop((halves, largest.map(crate::draft::work_areas)));
 }
 
