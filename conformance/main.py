@@ -17,6 +17,7 @@ from string import ascii_lowercase
 import chain_promises  # noqa: F401 - it adds to the promises
 import history
 import node_promises  # noqa: F401 - so does this
+import proposer_promises  # noqa: F401 - and this
 import stream_promises  # noqa: F401 - and this
 import tamper
 from network import Network

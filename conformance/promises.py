@@ -472,9 +472,11 @@ def signatures(h):
     for e in h.ok("header"):
         yield h.roster.header_is_valid(e["json"]) and e["json"]["root"] == e["root"], e
     for e, slot, root, receipt in h.receipts():
-        yield h.roster.receipt_is_valid(slot, root, receipt), e
+        proposer = e["event"].get("proposer") if "event" in e else h.roster.keys[e["node"]]
+        yield h.roster.receipt_is_valid(slot, root, receipt, proposer), e
     for e in h.all("announced event"):
-        yield e["event"]["proposer"] == h.roster.keys[h.roster.proposer(e["event"]["slot"])], e
+        scheduled = [h.roster.keys[node] for node in h.roster.proposers(e["event"]["slot"])]
+        yield e["event"]["proposer"] in scheduled, e
 
 
 @promise("6b")
@@ -490,17 +492,19 @@ def lanes(h):
 
 
 def _signings(h):
-    """For each honest slot, the first sign of each root that was signed, in order."""
+    """For each honest slot and proposer, the first sign of each root that was signed, in order."""
     slots = defaultdict(dict)
     seen = [(e, e["json"]) for e in h.ok("publish")] + [
         (e, e["event"]) for e in h.all("announced event")
     ]
     for e, block in sorted(seen, key=lambda pair: pair[0]["t"]):
         if not h.proposer_is("equivocators", block["root"]):
-            slots[block["slot"]].setdefault(block["root"], e)
-    for slot, signed in slots.items():
+            proposer, *others = h.roster.proposers(block["slot"])
+            if others:
+                proposer = h.roster.keys.index(block["proposer"]) if "event" in e else e["node"]
+            slots[block["slot"], proposer].setdefault(block["root"], e)
+    for (slot, proposer), signed in slots.items():
         offers = [e for e in h.all("publish") if e["slot"] == slot]
-        proposer = h.roster.proposer(slot)
         losses = offers and [
             entry
             for entry in h.damage(proposer, min(e["began"] for e in offers), offers[-1]["t"])

@@ -27,6 +27,7 @@ class Roster:
         self.chain = blake3(file["chain"].encode(), derive_key_context="swell 1 chain").digest()
         self.seed = bytes.fromhex(epoch["seed"])
         self.schedule = epoch.get("schedule")
+        self.per_slot = epoch.get("proposers_per_slot", 1)
         self.named = {} if epoch.get("told_proposers") else None
         self.validators = epoch["validators"]
         self.keys = [validator["key"] for validator in self.validators]
@@ -53,10 +54,24 @@ class Roster:
             return self.named.get(slot)
         if self.schedule:
             return self.schedule[slot % len(self.schedule)]
+        return self._draw(slot, 1)[0]
+
+    def proposers(self, slot):
+        """Several are known here only where they are drawn by stake, or are everybody."""
+        roster = self.at(slot)
+        if roster.per_slot == "all":
+            return list(range(len(roster.keys)))
+        return [self.proposer(slot)] if roster.per_slot == 1 else roster._draw(slot, roster.per_slot)
+
+    def _draw(self, slot, count):
         draw = blake3(self.seed + struct.pack(">Q", slot), derive_key_context="swell 1 schedule")
-        sums = list(itertools.accumulate(validator["stake"] for validator in self.validators))
-        ticket = int.from_bytes(draw.digest()[:16], "big") % sums[-1]
-        return next(node for node, total in enumerate(sums) if total > ticket)
+        stakes, drawn = [validator["stake"] for validator in self.validators], []
+        for nth in range(count):
+            sums = list(itertools.accumulate(stakes))
+            ticket = int.from_bytes(draw.digest(16, seek=16 * nth), "big") % sums[-1]
+            drawn.append(next(node for node, total in enumerate(sums) if total > ticket))
+            stakes[drawn[-1]] = 0
+        return drawn
 
     def _deal(self):
         def turn(node):
@@ -93,19 +108,20 @@ class Roster:
         slot, root = header["slot"], header["root"]
         return (
             Layout(header["block_bytes"]).root(bytes.fromhex(header["tree"])) == root
-            and header["proposer"] == self.keys[self.proposer(slot)]
+            and header["proposer"] in [self.keys[node] for node in self.proposers(slot)]
             and self._signed(header["proposer"], header["signature"], b"swell header", slot, root)
         )
 
-    def receipt_is_valid(self, slot, root, receipt):
+    def receipt_is_valid(self, slot, root, receipt, proposer):
+        is_sole = self.at(slot).per_slot == 1
         bounds = [bound for run in receipt["chunks"] for bound in run]
         return all(a < b for a, b in itertools.pairwise(bounds)) and self._signed(
             receipt["signer"],
             receipt["signature"],
-            b"swell receipt",
+            b"swell receipt" if is_sole else b"swell proposer's receipt",
             slot,
             root,
-            struct.pack(f">{len(bounds)}I", *bounds),
+            bytes.fromhex("" if is_sole else proposer) + struct.pack(f">{len(bounds)}I", *bounds),
         )
 
     def certificate_is_valid(self, certificate):
@@ -118,8 +134,10 @@ class Roster:
         return (
             self.header_is_valid(header)
             and len(signers) == len(receipts)
-            and self.keys[self.proposer(slot)] not in signers
-            and all(self.receipt_is_valid(slot, header["root"], r) for r in receipts)
+            and header["proposer"] not in signers
+            and all(
+                self.receipt_is_valid(slot, header["root"], r, header["proposer"]) for r in receipts
+            )
             and all(len(held) >= layout.k and max(held) < layout.n for held in holdings)
             and 3 * sum(stakes) > sum(everyone.values())
             and certificate["margin"] < len(stakes)
@@ -129,6 +147,7 @@ class Roster:
         a, b = headers
         return (
             a["slot"] == b["slot"]
+            and a["proposer"] == b["proposer"]
             and a["root"] != b["root"]
             and self.header_is_valid(a)
             and self.header_is_valid(b)

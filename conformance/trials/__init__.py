@@ -12,6 +12,7 @@ from .followers import followers, timed_followers
 from .interface import interface
 from .items import chaos_with_items, items, items_at_once, timed_items
 from .overload import overload
+from .proposers import proposers
 from .rounds import late_followers, old_blocks, rounds, signing_in_rounds
 from .signing import signing, signing_by_clock
 from .stake import uneven_stake, whale
@@ -42,6 +43,7 @@ TRIALS = {
         timed_items,
         items,
         streams,
+        proposers,
         chaos_with_items,
         rounds,
         signing_in_rounds,
