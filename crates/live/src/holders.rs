@@ -286,6 +286,11 @@ impl Holders {
         }
     }
 
+    /// Each slot has up to so many proposers, and repair must find as many blocks for it.
+    pub fn set_proposers(&mut self, proposers: usize) {
+        self.custody_budget.set_rate(CUSTODY_QUESTIONS_PER_S * proposers as f64);
+    }
+
     /// Takes in the bytes a second that this node may now spend on all that no block pays for.
     pub fn set_upkeep_rate(&mut self, now: Time, rate: f64) {
         self.overdue_budget.correct_rate(now, OVERDUE_SHARE * rate / QUESTION_BYTES);

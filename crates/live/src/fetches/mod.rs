@@ -6,6 +6,7 @@
 //! what starts next, and raises [`Signal::Seek`](crate::signal::Signal::Seek) and
 //! [`Signal::Fetch`](crate::signal::Signal::Fetch). Custody bounds the number of orders.
 
+mod batch;
 mod goal;
 mod plan;
 

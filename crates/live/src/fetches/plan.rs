@@ -1,7 +1,7 @@
 //! The choice of the orders that start next.
 //!
-//! Clients come first, in order of asking, and then repair, newest first. One plan starts one transfer from peers
-//! at most, since the downlink's window shows whether it has room for another only after that one has asked for its
+//! Clients come first, in order of asking, and then repair, newest first. One plan starts one [`Batch`] of transfers from peers,
+//! since the downlink's window shows whether it has room for more only after those have asked for their
 //! chunks. Orders for relays need no place among these: they are loans.
 
 use std::cmp::Reverse;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use tracing::debug;
 
+use super::batch::Batch;
 use super::goal::{is_block_reachable, reachable_goal};
 use super::{Fetches, Order};
 use crate::cx::Cx;
@@ -41,6 +42,7 @@ impl Fetches {
         let mut may_start = transfers.has_window_to_fetch();
         let mut may_rescue = transfers.has_window_for_overdue();
         let mut may_read = true;
+        let mut batch = None;
         let mut places = transfers.places(cx.now, |root| self.is_requested(root));
         for root in waiting {
             let order = &self.orders[&root];
@@ -55,8 +57,16 @@ impl Fetches {
             // One that must wait looks for holders meanwhile, or the first holder would get its whole window.
             let holders = if may_start { 0 } else { transfers.holders_sought() };
             let Some(goal) = order.pursue(cx, holders, env) else { continue };
-            let has_window = may_start || (may_rescue && self.is_overdue(cx.now, root));
+            let commitment = order.fetch.commitment;
+            let has_window = may_start
+                || (may_rescue && self.is_overdue(cx.now, root))
+                || batch.as_ref().is_some_and(|it: &Batch| it.has_room(commitment, env));
             if has_window && self.try_start(cx, root, goal, &mut places, env) {
+                if may_start {
+                    let is_coming = |&root: &Root| !transfers.unfinished(root).is_empty();
+                    batch = Some(Batch::new(self.orders.keys().copied().filter(is_coming), env));
+                }
+                batch.iter_mut().for_each(|batch| batch.add(commitment, env));
                 (may_start, may_rescue) = (false, false);
             } else {
                 self.queue(root);

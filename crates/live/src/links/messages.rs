@@ -58,7 +58,8 @@ impl Links {
 
     /// Whether so many messages wait that those about old blocks, which can be sent later, must not join them.
     pub fn is_congested(&self, peer: PeerId) -> bool {
-        self.get(peer).is_some_and(|link| link.live_backlog() >= SPARE_BACKLOG[0])
+        let most = SPARE_BACKLOG[0] * (1 + self.extra_scale);
+        self.get(peer).is_some_and(|link| link.live_backlog() >= most)
     }
 
     /// How many more messages about old blocks may be queued for a peer, for a client's sake.

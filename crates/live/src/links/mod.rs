@@ -101,6 +101,7 @@ impl Session {
     fn set_scale(&mut self, scale: usize) {
         self.link.set_scale(scale);
         self.requests.set_rate(REQUESTS_PER_S * scale as f64);
+        self.spare.set_rate(SPARE.0 * scale as f64);
     }
 
     fn due(&self) -> Time {

@@ -77,7 +77,7 @@ use crate::{Slot, Time, Tuning};
 /// A block counts as flowing for this long after a piece of it came or went: once round the world.
 const FLOWING: Duration = Duration::from_millis(300);
 /// The most blocks for which one peer may have requests open.
-const MAX_OPEN_REQUESTS: usize = 16;
+pub(crate) const MAX_OPEN_REQUESTS: usize = 16;
 
 pub(crate) struct Transfers {
     tuning: Tuning,

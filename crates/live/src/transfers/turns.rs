@@ -14,7 +14,7 @@ use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::{PeerId, Time};
 
-/// The most reads under way for askers. A client's read waits behind them.
+/// The most reads under way for askers, times the [scale](crate::Membership::scale). A client's read waits behind them.
 pub(super) const MAX_READS: usize = 4;
 /// A turn on the uplink is for this many pieces, which can leave in one system call.
 pub(super) const RUN: u32 = 12;
@@ -111,14 +111,15 @@ impl Transfers {
         let is_loading = |transfer: &Transfer| env.stock.is_reading(transfer.id().root);
         let mut reads = self.memory.iter().filter(|t| t.is_serving() && is_loading(t)).count();
         let (mut waiting, mut is_sending) = (Vec::new(), false);
+        let max_reads = MAX_READS * cx.scale;
         for transfer in self.memory.iter_mut_from(self.ticks).filter(|t| t.has_read()) {
-            if reads < MAX_READS && !is_loading(transfer) && !transfer.held().has_verdict() {
+            if reads < max_reads && !is_loading(transfer) && !transfer.held().has_verdict() {
                 let alias = transfer.alias();
                 waiting.extend(transfer.review_askers(cx, env).into_iter().map(|p| (alias, p)));
             }
             is_sending |= cx.now - transfer.used_at() < FLOWING;
         }
-        while reads < MAX_READS
+        while reads < max_reads
             && let Some((alias, _)) = self.turns.disk.next(waiting.iter().copied())
         {
             waiting.retain(|&(other, _)| other != alias);
