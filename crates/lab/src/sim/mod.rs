@@ -59,7 +59,7 @@ use crate::scenario::Scenario;
 use library::Library;
 use world::World;
 
-/// A run is exact if its validators, between them, receive no more than this of any one block.
+/// A run is exact if its validators, between them, receive no more than this in any one slot.
 const EXACT_BYTES: usize = 64_000_000;
 
 /// Runs a scenario in virtual time, and checks the promises
@@ -154,7 +154,8 @@ pub struct Simulation {
 impl Simulation {
     /// A run of this plan, which is exact if it is small enough.
     pub fn new(plan: Plan) -> Self {
-        let is_exact = plan.validators.len() * plan.max_block_bytes() <= EXACT_BYTES;
+        let slot_bytes = plan.max_block_bytes() * plan.proposers_per_slot;
+        let is_exact = plan.validators.len() * slot_bytes <= EXACT_BYTES;
         Self { plan, is_exact, wrapper: None, traced: None }
     }
 
