@@ -62,6 +62,8 @@ pub(crate) enum Signal {
     AliasesReused(IndexSet),
     /// The k-th chunk of a block has come. The first came at this time.
     Gathered(BlockId, Time),
+    /// A small block has come whole, and has this root.
+    Whole(Root),
     /// The holders of this block are of interest.
     Seek(BlockId, Seek),
     /// The peer did not send the chunks of this block that it claims to hold.

@@ -8,7 +8,7 @@ use swell_codec::{Encoded, Root, Verdict};
 use super::Live;
 use crate::catalog::{Refusal, Stage};
 use crate::signal::Alias;
-use crate::transfers::PLAIN_COST;
+use crate::transfers::{PLAIN_COST, travels_whole};
 use crate::wire::Message;
 use crate::{
     BlobHeader, BlockId, Checked, Content, Dropped, Header, Membership, Output, Recipe, Slot, Time,
@@ -135,7 +135,9 @@ impl Live {
                 && 2.0 * confirmed_bytes < self.ahead.taken_bytes(block.slot) as f64
                 && left >= PLAIN_COST * layout.block_bytes() as f64
         });
-        let recipe = recipe.filter(|_| !goes_plainly);
+        let epoch = self.peers.members.epoch_of(block.slot);
+        let is_whole = epoch.is_some_and(|epoch| travels_whole(&(*block).into(), epoch));
+        let recipe = recipe.filter(|_| !goes_plainly && !is_whole);
         let mut holes = 0.0;
         for (blob, item_bytes) in self.ahead.on_publish(self.cx.now, block.slot, recipe.is_some()) {
             self.transfers.on_spread(blob);

@@ -170,7 +170,7 @@ impl Live {
             Message::AnnounceBlob(alias, header) => {
                 self.on_announce(peer, alias, Label::Blob(header))
             }
-            Message::More(block) => self.transfers.on_more(cx.now, peer, block, env!(self)),
+            Message::More(block) => self.transfers.on_more(cx, peer, block, env!(self)),
             Message::Want { block, proofs, chunks } if self.catalog.blob(block).is_some() => {
                 self.transfers.on_blob_want(cx, peer, block, (&proofs, &chunks), env!(self))
             }

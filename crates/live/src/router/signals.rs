@@ -129,7 +129,11 @@ impl Live {
                 self.peers.capacity.open_at(now, least_rate);
                 self.timers.tick_at = now;
             }
-            Signal::Signed(block, peer) => self.egress.draws.on_signed(block.root, peer),
+            Signal::Whole(root) => _ = self.share_verdict(root),
+            Signal::Signed(block, peer) => {
+                self.egress.draws.on_signed(block.root, peer);
+                self.transfers.on_signed(block, peer);
+            }
             Signal::Repeated(block) => self.transfers.on_repeated(block),
             Signal::Spread(block) => {
                 if let Some(record) = self.catalog.get(block) {

@@ -101,7 +101,9 @@ impl Transfers {
         let slices =
             self.memory.iter_mut().filter(|it| it.label().is_slice() && turn.contains(&it.id()));
         slices.filter(|it| it.age(now) < LAST_SLICES).for_each(Transfer::hurry);
-        let Some(transfer) = self.memory.get_mut(block.id()) else { return };
+        let Some(transfer) = self.memory.get_mut(block.id()).filter(|it| !it.is_whole()) else {
+            return;
+        };
         transfer.expect_recipe();
         transfer.limit_to(*parity, self.tuning.limit);
         if transfer.tier() == Tier::Contested {
@@ -111,7 +113,8 @@ impl Transfers {
 
     /// A block's recipe has been rebuilt. Says whether the block still has a use for it.
     pub fn on_recipe(&mut self, now: Time, block: BlockId, is_sound: bool) -> bool {
-        let transfer = self.memory.get_mut(block).filter(|block| block.fetcher().is_some());
+        let transfer =
+            self.memory.get_mut(block).filter(|it| it.fetcher().is_some() && !it.is_whole());
         transfer.map(|transfer| transfer.on_recipe(now, is_sound)).is_some()
     }
 
@@ -123,16 +126,19 @@ impl Transfers {
 
     /// A recipe is seeded until its block has spread. If it has not been enough for that, its further
     /// seeds would only spend the allowance that the block now needs.
-    pub fn on_more(&mut self, now: Time, peer: PeerId, id: BlockId, env: &Env) {
+    pub fn on_more(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId, env: &Env) {
         let Some(transfer) = self.memory.get_mut(id) else { return };
-        transfer.on_more(now, peer, env);
+        if transfer.is_whole() {
+            return transfer.on_want_whole(cx, peer);
+        }
+        transfer.on_more(cx.now, peer, env);
         if transfer.has_recipe() && transfer.seeder_mut().is_some() {
             let is_recipe = |label: &Label| !label.is_block() && !label.is_items();
             let recipes = self.memory.iter_mut().filter(|t| t.id().slot == id.slot);
             let recipes = recipes.filter(|t| is_recipe(t.label()));
             recipes.filter_map(Transfer::seeder_mut).for_each(Seeder::end_when_held);
         }
-        self.finish_items_first(now);
+        self.finish_items_first(cx.now);
     }
 
     /// Many have said More for a block that cannot afford to go plainly. What they lack is likely to be

@@ -60,8 +60,8 @@ use self::reservations::Reservations;
 use self::scheduler::Candidate;
 pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::{PLAIN_COST, Tuning as SeederTuning};
-pub(crate) use self::transfer::LimitTuning;
 use self::transfer::Transfer;
+pub(crate) use self::transfer::{LimitTuning, travels_whole};
 use self::turns::Turns;
 pub(crate) use self::verified::{Checked, Verified};
 use self::waiting::{Awaited, Waiting};
@@ -204,6 +204,7 @@ impl Transfers {
                 env.overlays.of(epoch),
                 self.tuning.seeder,
             );
+            transfer.try_entries(cx, env);
             self.hand_on_findings(record.id());
             self.enqueue(cx.now, record.id(), env);
         }
@@ -331,7 +332,7 @@ impl Transfers {
         if let Some(Content::Recipe { block, .. }) =
             env.catalog.blob(id).map(|it| it.header.content())
         {
-            self.on_more(cx.now, peer, block.id(), env);
+            self.on_more(cx, peer, block.id(), env);
         }
     }
 }
@@ -420,6 +421,12 @@ impl Transfers {
     pub fn on_repeated(&mut self, id: BlockId) {
         if let Some(seeder) = self.memory.get_mut(id).and_then(Transfer::seeder_mut) {
             seeder.seed_once();
+        }
+    }
+
+    pub fn on_signed(&mut self, id: BlockId, peer: PeerId) {
+        if let Some(transfer) = self.memory.get_mut(id) {
+            transfer.on_signed(peer);
         }
     }
 

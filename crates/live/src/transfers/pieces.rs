@@ -65,6 +65,11 @@ impl Transfers {
         meaning: Meaning,
         env: &Env,
     ) {
+        if let Meaning::Block(alias) = meaning
+            && let Some(transfer) = self.memory.by_alias_mut(alias)
+        {
+            transfer.on_announced(cx.now, peer);
+        }
         if meaning != Meaning::Unknown {
             let awaited = Awaited::Header(peer, theirs);
             for (_, piece) in self.deferred.release(awaited) {
@@ -91,6 +96,9 @@ pub(super) fn accept(
     piece: Piece,
     env: &Env,
 ) -> bool {
+    if transfer.held().segment(piece.id).is_some() {
+        return transfer.accept_segment(cx, sender, piece);
+    }
     let is_needed = transfer.fetcher().is_some();
     let checked = transfer.accept(cx, peer, &piece, env);
     if checked == Ok(Checked::New) && transfer.is_wanted_of(peer, piece.id) {

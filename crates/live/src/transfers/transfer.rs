@@ -11,7 +11,7 @@
 //! It knows nothing of verdicts on record, receipts or clients. This file has the states and the timers.
 //! [`receiving`] has the pieces that come in, [`sending`] those that go out, and [`stored`] the exchanges with custody.
 //! A blob, and a block with a recipe, have a [`limit`], and such a block has a [`draft`].
-//! One that came from its draft has a [`ration`].
+//! One that came from its draft has a [`ration`]. A small block may travel [`whole`].
 
 mod draft;
 mod limit;
@@ -21,6 +21,7 @@ mod receiving;
 mod reports;
 mod sending;
 mod stored;
+mod whole;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub(crate) use self::limit::Tuning as LimitTuning;
 use self::ration::{Lone, Ration};
 use self::reports::Reports;
 use self::stored::{HAND_OVER_AFTER, ReadBack};
+pub(crate) use self::whole::travels_whole;
+use self::whole::{Entries, Whole};
 use super::FLOWING;
 use super::env::Env;
 use super::feeds::{self, Feeds};
@@ -60,6 +63,8 @@ enum State {
     Complete,
     /// It is this node's own.
     Publishing(Box<Seeder>),
+    /// It is this node's own, and travels whole.
+    PublishingWhole(Box<Entries>),
 }
 
 struct Live {
@@ -88,6 +93,7 @@ pub(super) struct Transfer {
     /// The peer for which it is on loan.
     borrower: Option<PeerId>,
     limit: Option<Limit>,
+    whole: Option<Box<Whole>>,
     draft: Option<Draft>,
     ration: Option<Ration>,
     /// Absent once anybody but the proposer has sent a piece.
@@ -137,6 +143,7 @@ impl Transfer {
             senders: IndexSet::EMPTY,
             stopped: IndexSet::EMPTY,
             limit: None,
+            whole: None,
             draft: None,
             ration: None,
             lone: Some(Lone::default()),
@@ -171,6 +178,7 @@ impl Transfer {
         self.relabel(label);
         self.borrower = None;
         self.started_at = now;
+        self.whole = travels_whole(&self.label, contacts.epoch()).then(Box::default);
         self.feeds.set_scarcity(contacts.cost().scarcity());
         self.feeds.set_lanes(contacts.lane_count());
         let my_lane = contacts.my_lane().expect("only a member takes part in a live block");
@@ -207,9 +215,10 @@ impl Transfer {
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
         let has_passed = self.label.is_block() && self.id().slot < env.peers.members.slot();
+        let is_by_name = self.is_whole() || (has_passed && !overlay.has_most_providers());
         match &mut self.state {
             State::Serving => {
-                let fetcher = if has_passed && !overlay.has_most_providers() {
+                let fetcher = if is_by_name {
                     Fetcher::by_name(cx, self.label.clone(), Goal::Block, tuning)
                 } else {
                     Fetcher::live(cx, self.label.clone(), overlay, tuning)
@@ -219,6 +228,12 @@ impl Transfer {
             // A fetch by name goes on, and takes what the lanes bring too.
             State::Fetching(fetcher) => fetcher.go_for_block(),
             _ => {}
+        }
+        if self.is_whole() {
+            if self.held.has_verdict() {
+                self.pass_on_whole(cx, env);
+            }
+            return;
         }
         self.offer_lane();
         let view = env.peers.for_overlay();
@@ -267,6 +282,11 @@ impl Transfer {
         self.join(cx.now, label, overlay, 0.0);
         self.held.complete(encoded);
         self.limit = None;
+        if self.is_whole() {
+            overlay.record_lanes(cx, self.id());
+            self.state = State::PublishingWhole(Box::default());
+            return;
+        }
         let seeder = Seeder::new(cx.now, self.label.clone(), overlay.contacts(), tuning);
         if self.label.is_block() {
             overlay.record_lanes(cx, self.id());
@@ -281,7 +301,8 @@ impl Transfer {
 
     /// Earlier blocks fill the link ahead of it.
     pub fn set_lag(&mut self, lag: Duration) {
-        self.lag = if self.limit.is_some() || self.awaits_quota() { lag } else { Duration::ZERO };
+        let is_limited = self.limit.is_some() || self.awaits_quota() || self.is_whole();
+        self.lag = if is_limited { lag } else { Duration::ZERO };
     }
 
     pub fn lag(&self) -> Duration {
@@ -328,11 +349,11 @@ impl Transfer {
         }
         match &mut self.state {
             State::Fetching(fetcher) => fetcher.leave_lanes(cx),
-            State::Publishing(_) => self.state = State::Complete,
+            State::Publishing(_) | State::PublishingWhole(_) => self.state = State::Complete,
             _ => {}
         }
         self.feeds.retire();
-        self.live = None;
+        (self.live, self.whole) = (None, None);
         self.end_ration();
     }
 
@@ -386,6 +407,9 @@ impl Transfer {
             Verdict::Invalid(evidence) => self.held.condemn(evidence.clone()),
         }
         self.feeds.on_new_pieces();
+        if self.is_whole() {
+            return self.pass_on_whole(cx, env);
+        }
         self.offer_lane();
         self.report(cx, env);
         self.confirm_if_owed(cx);
@@ -431,6 +455,12 @@ impl Transfer {
     pub fn tick(&mut self, cx: &mut Cx, window: Option<&mut Window>, env: &Env) {
         self.read_back(cx, env);
         self.decode_if_ready(cx, env);
+        if self.is_whole() {
+            self.try_entries(cx, env);
+            if self.awaits_whole(cx, env) {
+                return;
+            }
+        }
         let is_reading = self.is_reading();
         let is_queued = self.inflow_queued_at() == cx.now;
         if let State::Fetching(fetcher) = &mut self.state {
@@ -486,6 +516,7 @@ impl Transfer {
             }
             State::Decoding => assert!(self.held.count() >= self.held.layout().k()),
             State::Complete => assert!(self.held.has_verdict()),
+            State::PublishingWhole(_) => assert!(self.is_live() && self.is_whole()),
             State::Publishing(seeder) => {
                 assert!(self.is_live());
                 seeder.check_invariants();

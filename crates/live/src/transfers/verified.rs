@@ -1,9 +1,12 @@
 //! The checked pieces of one block that are in memory. Nothing else is ever sent or saved.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use swell_codec::{Chunk, Commitment, Encoded, Evidence, Layout, Pieces, Proof, Verdict};
+use swell_codec::{
+    Chunk, Commitment, Encoded, Evidence, Layout, PACKET_CHUNK_BYTES, Pieces, Proof, Verdict,
+};
 
 use crate::wire::{Message, Piece, PieceId};
 use crate::{BlockId, IndexSet, Offence};
@@ -88,6 +91,22 @@ impl Verified {
                 (u32::from(index) < layout.n()).then(|| layout.group_of(index.into()))
             }
         }
+    }
+
+    /// The segments in which the block travels whole. They are numbered after its chunks.
+    pub fn segments(&self) -> impl Iterator<Item = PieceId> + use<> {
+        let layout = self.layout();
+        let count = layout.block_bytes().div_ceil(PACKET_CHUNK_BYTES as u64).max(1) as u32;
+        (layout.n()..layout.n() + count).map(|index| PieceId::Chunk(index as u16))
+    }
+
+    /// The place of a segment in the block, if this piece is one.
+    pub fn segment(&self, id: PieceId) -> Option<Range<usize>> {
+        let (PieceId::Chunk(index), layout) = (id, self.layout()) else { return None };
+        let start = u32::from(index).checked_sub(layout.n())? as usize * PACKET_CHUNK_BYTES;
+        let bytes = layout.block_bytes() as usize;
+        (layout.chunk_bytes() < PACKET_CHUNK_BYTES && start < bytes.max(1))
+            .then(|| start..bytes.min(start + PACKET_CHUNK_BYTES))
     }
 
     /// Checks a piece from a peer, and keeps it if it is good. A copy of a held piece is compared
@@ -203,7 +222,7 @@ impl Verified {
                     }
                 })
             }
-            _ => None,
+            _ => Some(self.whole()?.block().slice(self.segment(id)?)),
         }
     }
 

@@ -26,7 +26,7 @@ impl Feeds {
     /// one for which there is no room. Says whether it did.
     /// Subscribers come in the order of the `priority` that the overlay gives them.
     pub fn open_relay(&mut self, peer: PeerId, priority: usize) -> bool {
-        let is_served = self.takers() < self.room || priority < self.tuning.spare_level as usize;
+        let is_served = self.takers() < self.room || self.serves(priority);
         let opens = is_served && !self.feeds.contains_key(&peer);
         if opens {
             self.takers.insert(peer.0);
@@ -37,6 +37,11 @@ impl Feeds {
             self.wake([peer]);
         }
         opens
+    }
+
+    /// True if a subscriber with this priority is served however many there are.
+    pub fn serves(&self, priority: usize) -> bool {
+        priority < self.tuning.spare_level as usize
     }
 
     /// How many peers have subscribed to the block, or asked for it, while it was live.

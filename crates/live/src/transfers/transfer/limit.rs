@@ -237,6 +237,7 @@ impl Transfer {
     /// Whether it has seeds to send, now or if it does not spread without them.
     pub fn is_spreading(&self) -> bool {
         self.is_seeding()
+            || matches!(&self.state, State::PublishingWhole(entries) if !entries.is_over())
             || matches!(&self.state, State::Publishing(seeder) if seeder.at_limit_since().is_some())
     }
 

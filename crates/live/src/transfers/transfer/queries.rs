@@ -99,7 +99,7 @@ impl Transfer {
     }
 
     pub fn is_own(&self) -> bool {
-        matches!(self.state, State::Publishing(_))
+        matches!(self.state, State::Publishing(_) | State::PublishingWhole(_))
     }
 
     pub fn is_seeding(&self) -> bool {

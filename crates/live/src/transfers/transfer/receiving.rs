@@ -25,7 +25,7 @@ impl Transfer {
     ) -> Result<Checked, Offence> {
         let live = self.live.as_ref();
         let is_from_proposer = self.is_proposer(peer);
-        let is_seed = piece.hop == Hop::Seed && is_from_proposer;
+        let is_seed = piece.hop == Hop::Seed && is_from_proposer && !self.is_whole();
         if self.is_serving() && !is_seed {
             self.turn_away(cx, peer);
             return Ok(Checked::Held);

@@ -47,7 +47,7 @@ impl Transfer {
     /// Reports, if there is news.
     pub(super) fn report(&mut self, cx: &mut Cx, env: &Env) {
         let age = self.age(cx.now);
-        let Some(live) = &mut self.live else { return };
+        let Some(live) = self.live.as_mut().filter(|_| self.whole.is_none()) else { return };
         let Some(proposer) = live.proposer.filter(|&peer| env.peers.links.is_live(peer)) else {
             return;
         };

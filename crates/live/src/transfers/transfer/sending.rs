@@ -78,9 +78,12 @@ impl Transfer {
         self.feeds.on_extra(peer, chunks);
     }
 
-    /// True if a peer that this node feeds has yet to say that it has the block.
+    /// True if a peer that this node feeds has yet to say that it has the block, or to be sent a whole one.
     pub fn is_owed(&self) -> bool {
-        self.feeds.has_standing()
+        match self.is_whole() {
+            true => !self.is_idle(),
+            false => self.feeds.has_standing(),
+        }
     }
 
     pub fn has_been_stopped_by(&self, peer: PeerId) -> bool {
@@ -183,8 +186,10 @@ impl Transfer {
     }
 
     pub fn on_spread(&mut self) {
-        if let State::Publishing(seeder) = &mut self.state {
-            seeder.stop();
+        match &mut self.state {
+            State::Publishing(seeder) => seeder.stop(),
+            State::PublishingWhole(entries) => entries.end(),
+            _ => {}
         }
     }
 

@@ -1,0 +1,260 @@
+//! Small blocks, which travel whole and uncoded where a slot has several proposers.
+//!
+//! Even the shortest block has 32 chunks, each with a proof, from every lane. Hundreds of such blocks a second
+//! would cost many times their bytes. So they spread as in Plumtree (Leitão et al., 2007): one lane pushes the block,
+//! and the others only announce it.
+//!
+//! 1. The root picks the lane. The proposer sends the block to one entry there, in *segments* of one packet each.
+//! 2. A node that has all segments encodes them, and compares the root. Only then does it pass anything on.
+//! 3. The entry copies the block to its lane-mates, and the lane's members send it to their subscribers.
+//! 4. Every other node announces it to its subscribers. One that still lacks it says More to an announcer.
+//!
+//! The proposer tries further entries until receipts show that the block has spread. If nobody sends bytes that have
+//! the root, as with an invalid block, its chunks are fetched by name.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use swell_codec::{Encoded, PACKET_CHUNK_BYTES};
+
+use super::{State, Transfer};
+use crate::cx::Cx;
+use crate::label::Label;
+use crate::signal::{Service, Signal};
+use crate::transfers::env::Env;
+use crate::transfers::scheduler::{pace, time_at};
+use crate::wire::{Message, Piece, PieceId};
+use crate::{Epoch, Incident, IndexSet, Offence, PeerId, Time};
+
+/// An entry copies at most so many bytes of one block to its lane, which take 100 Mbit/s 80 ms.
+const MAX_COPIED_BYTES: u64 = 1_000_000;
+/// After the first announcement, the lane has this long to bring the block. Each further wait is twice the last.
+const FIRST_WAIT: Duration = Duration::from_millis(100);
+/// Each wait is longer by this many times what the block takes on the slowest links.
+const WAIT_PER_BLOCK_TIME: u32 = 4;
+/// An entry has this long for three hops, a sync and the receipts' way back.
+const ENTRY_TIME: Duration = Duration::from_millis(400);
+/// The proposer tries entries in so many rounds. Each round has one entry more than the last.
+const ENTRY_ROUNDS: usize = 3;
+/// From this age on, the block's chunks are asked for by name.
+const BY_NAME_AFTER: Duration = Duration::from_secs(1);
+/// With so few lanes a node has too few providers to rely on, so lane-mates announce to each other too.
+const FEW_LANES: usize = 3;
+
+/// True if this block travels whole. Every node of the validator set comes to the same answer.
+pub(crate) fn travels_whole(label: &Label, epoch: &Epoch) -> bool {
+    let layout = label.commitment().layout();
+    label.is_block()
+        && epoch.has_several_proposers()
+        && layout.chunk_bytes() < PACKET_CHUNK_BYTES
+        && layout.block_bytes() * epoch.lanes().members(0).len() as u64 <= MAX_COPIED_BYTES
+}
+
+/// The state of a block that travels whole. Each table has one entry for each link at most.
+#[derive(Default)]
+pub(super) struct Whole {
+    /// The segments that each sender has sent. They are kept apart, since only all together can be checked.
+    segments: BTreeMap<PeerId, BTreeMap<u16, Bytes>>,
+    /// The peers that have announced the block, and those that were asked for it.
+    announcers: IndexSet,
+    asked: IndexSet,
+    /// When the next announcers are asked, and how often some have been.
+    waiting_since: Option<Time>,
+    rounds: u32,
+    /// The peers to which this node has offered the block.
+    offered: IndexSet,
+}
+
+/// A proposer's search for an entry that passes its block on.
+#[derive(Default)]
+pub(super) struct Entries {
+    tried: IndexSet,
+    rounds: usize,
+    due_at: Time,
+    /// The peers that have sent receipts.
+    signers: IndexSet,
+}
+
+impl Entries {
+    pub fn is_over(&self) -> bool {
+        self.rounds >= ENTRY_ROUNDS
+    }
+
+    pub fn end(&mut self) {
+        self.rounds = ENTRY_ROUNDS;
+    }
+}
+
+/// At the proposer.
+impl Transfer {
+    pub fn on_signed(&mut self, peer: PeerId) {
+        if let State::PublishingWhole(entries) = &mut self.state {
+            entries.signers.insert(peer.0);
+        }
+    }
+
+    /// Sends this node's block to more entries, if that is due.
+    pub fn try_entries(&mut self, cx: &mut Cx, env: &Env) {
+        let is_due = matches!(&self.state, State::PublishingWhole(it) if !it.is_over() && cx.now >= it.due_at);
+        let Some(epoch) = self.epoch().filter(|_| is_due).cloned() else { return };
+        let (lane, wait) = (self.pushing_lane(&epoch), ENTRY_TIME + self.extra_wait(env));
+        let State::PublishingWhole(entries) = &mut self.state else { return };
+        let (contacts, links) = (env.overlays.of(&epoch).contacts(), &env.peers.links);
+        let mut peers = Vec::from_iter(contacts.all_live(links));
+        if 2 * entries.signers.len() as usize > peers.len() {
+            return entries.end();
+        }
+        for peer in entries.tried.iter().filter(|_| entries.signers.is_subset(&entries.tried)) {
+            cx.raise(Signal::Service(PeerId(peer), Service::Late));
+        }
+        peers.retain(|peer| !entries.tried.contains(peer.0) && !entries.signers.contains(peer.0));
+        peers.shuffle(&mut cx.rng);
+        peers.sort_by_cached_key(|&peer| {
+            let is_doubted = !links.answers(peer) || env.peers.scores.is_avoided(cx.now, peer);
+            // Liars can be the nearest, so later entries are drawn by lot.
+            let rtt = (entries.rounds == 0).then(|| links.rtt(peer).unwrap_or(Duration::MAX));
+            (epoch.lanes().lane_of(peer) != Some(lane), is_doubted, rtt)
+        });
+        peers.truncate(entries.rounds + 1);
+        entries.rounds += usize::from(!peers.is_empty());
+        entries.due_at = cx.now + wait;
+        entries.tried.add_all(&peers.iter().map(|peer| peer.0).collect());
+        peers.into_iter().for_each(|peer| self.send_whole(cx, peer));
+    }
+}
+
+/// At the others.
+impl Transfer {
+    pub fn is_whole(&self) -> bool {
+        self.whole.is_some()
+    }
+
+    fn pushing_lane(&self, epoch: &Epoch) -> usize {
+        let [a, b, ..] = *self.id().root.as_bytes();
+        usize::from(u16::from_le_bytes([a, b])) % epoch.lanes().count()
+    }
+
+    fn extra_wait(&self, env: &Env) -> Duration {
+        WAIT_PER_BLOCK_TIME * time_at(self, pace(env)) + self.lag
+    }
+
+    pub fn on_announced(&mut self, now: Time, peer: PeerId) {
+        if let Some(whole) = &mut self.whole {
+            whole.announcers.insert(peer.0);
+            whole.waiting_since.get_or_insert(now);
+        }
+    }
+
+    /// Asks announcers for the block if its lane has not brought it. Returns true while its chunks need not be fetched.
+    pub(super) fn awaits_whole(&mut self, cx: &mut Cx, env: &Env) -> bool {
+        if self.fetcher().is_none() {
+            return false;
+        }
+        let (id, extra_wait) = (self.id(), self.extra_wait(env));
+        if let Some(whole) = &mut self.whole
+            && let Some(since) = whole.waiting_since
+            && cx.now - since > FIRST_WAIT * (1 << whole.rounds) + extra_wait
+        {
+            let unasked = whole.announcers.difference(&whole.asked);
+            let mut peers = Vec::from_iter(unasked.iter().map(PeerId));
+            peers.retain(|peer| !whole.segments.contains_key(peer));
+            peers.sort_by_cached_key(|&peer| env.peers.links.rtt(peer).unwrap_or(Duration::MAX));
+            peers.truncate(1 << whole.rounds);
+            if !peers.is_empty() {
+                (whole.waiting_since, whole.rounds) = (Some(cx.now), whole.rounds + 1);
+                cx.count(Incident::AskedForMore);
+            }
+            for peer in peers {
+                whole.asked.insert(peer.0);
+                cx.send(peer, Message::More(id));
+            }
+        }
+        self.age(cx.now) < BY_NAME_AFTER + extra_wait
+    }
+
+    /// Takes a segment, and says whether it was of use.
+    pub fn accept_segment(&mut self, cx: &mut Cx, peer: PeerId, piece: Piece) -> bool {
+        let is_pusher = self.is_proposer(peer)
+            || self
+                .epoch()
+                .is_some_and(|it| it.lanes().lane_of(peer) == Some(self.pushing_lane(it)));
+        let is_needed = self.fetcher().is_some() && !self.held.has_verdict();
+        let (Some(whole), PieceId::Chunk(index)) = (&mut self.whole, piece.id) else {
+            return false;
+        };
+        if !is_needed || !(is_pusher || whole.asked.contains(peer.0)) {
+            return false;
+        }
+        if self.held.segment(piece.id).map(|range| range.len()) != Some(piece.bytes.len()) {
+            cx.raise(Signal::Offence(peer, Offence::BadChunk));
+            return false;
+        }
+        let segments = whole.segments.entry(peer).or_default();
+        if segments.insert(index, piece.bytes).is_some() {
+            return false;
+        }
+        cx.raise(Signal::Useful(peer));
+        let first_at = *self.first_chunk_at.get_or_insert(cx.now);
+        if segments.len() == self.held.segments().count() {
+            let bytes = Vec::from_iter(segments.values().map(|it| &it[..])).concat();
+            let block = swell_codec::encode(bytes.into()).expect("the block is small");
+            self.check_whole(cx, peer, block, first_at);
+        }
+        true
+    }
+
+    fn check_whole(&mut self, cx: &mut Cx, sender: PeerId, block: Encoded, first_at: Time) {
+        if block.commitment() == self.held.commitment() {
+            self.held.complete(Arc::new(block));
+            self.gained_at = cx.now;
+            cx.raise(Signal::Gathered(self.id(), first_at));
+            cx.raise(Signal::Whole(self.id().root));
+        } else if !self.is_proposer(sender) {
+            // A proposer keeps its link, since only its chunks can show that the block is invalid.
+            cx.raise(Signal::Offence(sender, Offence::BadChunk));
+        }
+    }
+
+    /// Sends a block that has its verdict to the peers that wait for this lane, and offers it to the others.
+    pub(super) fn pass_on_whole(&mut self, cx: &mut Cx, env: &Env) {
+        let (Some(whole), Some(live)) = (&mut self.whole, &self.live) else { return };
+        whole.segments.clear();
+        let is_entry = live.proposer.is_some_and(|peer| whole.announcers.contains(peer.0));
+        let overlay = env.overlays.of(&live.epoch);
+        let subscribers = overlay.subscribers_in_order(cx.now, &env.peers.for_overlay());
+        let room = overlay.room(&env.peers.for_overlay());
+        let served = subscribers.into_iter().enumerate();
+        let served =
+            served.filter(|&(nth, (priority, _))| nth < room || self.feeds.serves(priority));
+        let tells_mates = is_entry || live.epoch.lanes().count() <= FEW_LANES;
+        let mates = overlay.contacts().live(live.my_lane, &env.peers.links).filter(|_| tells_mates);
+        let peers = mates.map(|peer| (peer, is_entry)).chain(served.map(|(_, it)| (it.1, true)));
+        let peers = Vec::from_iter(peers.filter(|&(peer, _)| Some(peer) != live.proposer));
+        whole.offered = peers.iter().map(|(peer, _)| peer.0).collect();
+        let pushes = live.my_lane == self.pushing_lane(&live.epoch) && self.held.whole().is_some();
+        for (peer, is_owed) in peers {
+            match pushes && is_owed {
+                true => self.send_whole(cx, peer),
+                false => self.announce(cx, peer),
+            }
+        }
+    }
+
+    /// A peer has said More.
+    pub fn on_want_whole(&mut self, cx: &mut Cx, peer: PeerId) {
+        let is_offered = self.whole.as_ref().is_some_and(|whole| whole.offered.contains(peer.0));
+        if is_offered && self.held.whole().is_some() {
+            self.send_whole(cx, peer);
+        }
+    }
+
+    fn send_whole(&mut self, cx: &mut Cx, peer: PeerId) {
+        if !self.feeds.has_seeds() {
+            self.held.segments().for_each(|id| self.feeds.add_seed(id));
+        }
+        self.open_copy(cx, peer);
+    }
+}
