@@ -20,8 +20,6 @@ tunable! {
     wait_ms = 150.0;
 }
 
-/// Slices begin at least this far apart. The gap doubles with each quarter of the slices that a stream may have.
-const MIN_GAP: Duration = Duration::from_millis(50);
 /// A stream is paid for as if it had at least these bytes, and these more each second. Even a slice of one
 /// byte costs some kB, so a slow stream could otherwise send none.
 const LEAST_BYTES: u64 = 64_000;
@@ -36,6 +34,8 @@ pub(crate) struct Room {
     pub affordable: u64,
     /// The same for the network, which has yet to confirm earlier slices.
     pub window: u64,
+    /// Slices begin at least this far apart. The gap doubles with each quarter of the slices that a stream may have.
+    pub gap: Duration,
     /// True if all streams together have had too many slices of late.
     pub is_crowded: bool,
 }
@@ -81,7 +81,7 @@ impl Stream {
             // More would be in the way of the block's parity, which costs less.
             Cut::Last if waiting <= most.min(room.window) => waiting,
             Cut::Last | Cut::Never => 0,
-            _ if now - self.sent_at < MIN_GAP * (1 << (4 * self.slices / MAX_SLICES)) => 0,
+            _ if now - self.sent_at < room.gap * (1 << (4 * self.slices / MAX_SLICES)) => 0,
             _ if room.is_crowded => 0,
             Cut::WhenDue if !is_ripe => 0,
             Cut::WhenDue | Cut::Soon => waiting.min(most).min(room.window),

@@ -222,12 +222,11 @@ impl Membership {
                 || self.recent.iter().any(|begun| begun.abs_diff(slot) <= rounds))
     }
 
-    /// Whether such a blob of `slot` is kept. A block may have one recipe. A sole proposer may also send items and slices.
+    /// Whether such a blob of `slot` is kept. A block may have slices and one recipe. A sole proposer may also send items.
     pub fn has_use_for(&self, slot: Slot, blob: &Content) -> bool {
         match blob {
-            Content::Items | Content::Slice(_) => {
-                self.is_near(slot, 1) && !self.has_several_proposers(slot)
-            }
+            Content::Items => self.is_near(slot, 1) && !self.has_several_proposers(slot),
+            Content::Slice(_) => self.is_near(slot, 1),
             Content::Recipe { .. } => self.is_near(slot, NEAR_ROUNDS),
         }
     }

@@ -1,7 +1,7 @@
 //! The blobs of the live slots whose headers this node has checked.
 //!
-//! A slot has room for one recipe from each proposer, and a sole proposer for one largest block of items and one of
-//! [slices](super::slices). So a proposer can fill only its own. One that signs more harms only itself: nodes then hold different ones, and fall
+//! A slot has room for one recipe and one largest block of [slices](super::slices) from each proposer, and for as many items
+//! from a sole one. So a proposer can fill only its own. One that signs more harms only itself: nodes then hold different ones, and fall
 //! back on the block's chunks. Only [near](Membership::is_near) slots have any, which bounds the total
 //! however many rounds a height has.
 
@@ -84,7 +84,8 @@ impl Catalog {
                 )
             }
             Content::Slice(slice) => (
-                slot > *members.live_slots().end() || self.has_had_slices_too_fast(now, header),
+                slot > *members.live_slots().end()
+                    || self.has_had_slices_too_fast(now, header, members),
                 self.has_room_for_slice(header, *slice),
             ),
             Content::Recipe { block, .. } => (

@@ -25,6 +25,7 @@ use tracing::debug;
 pub(crate) use self::announcements::{Announcements, Meaning};
 pub(crate) use self::blobs::BlobRecord;
 pub(crate) use self::evidence::Evidence;
+pub(crate) use self::slices::{ALL_SLICES_PER_S, slices_per_s};
 use crate::bucket::Bucket;
 use crate::cx::Cx;
 use crate::explain::Origin;

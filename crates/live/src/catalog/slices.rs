@@ -4,24 +4,45 @@
 //! overlapping ones harms only itself: each node keeps the first that it sees.
 
 use super::{BlobRecord, Catalog};
-use crate::{BlobHeader, MAX_SLICE_BYTES, MAX_SLICES, Slice, Time};
+use crate::{BlobHeader, BlockId, MAX_SLICE_BYTES, MAX_SLICES, Membership, Slice, Slot, Time};
 
-/// So many slices of one stream are taken in a second: twice as many as an honest proposer cuts.
-const MAX_SLICES_PER_S: usize = 40;
+/// A stream has so many slices in a second at most.
+const SLICES_PER_S: usize = 20;
+/// All streams together may have so many, times the [scale](Membership::scale). Each slice costs a few messages on
+/// every subscription, and links take 200 a second at scale 1.
+pub(crate) const ALL_SLICES_PER_S: usize = 48;
+
+/// How many slices one proposer of this slot may cut in a second. Peers take twice as many.
+pub(crate) fn slices_per_s(slot: Slot, members: &Membership) -> usize {
+    let share = (ALL_SLICES_PER_S * members.scale()).div_ceil(members.proposers_per_slot(slot));
+    share.min(SLICES_PER_S)
+}
 
 impl Catalog {
-    /// The known slices of the stream that `header` is of.
-    fn stream_of<'a>(
-        &'a self,
-        header: &'a BlobHeader,
-    ) -> impl Iterator<Item = (&'a BlobRecord, Slice)> {
-        let blobs = self.blobs_of(header.id().slot);
-        let own = blobs.filter(|blob| blob.header.proposer() == header.proposer());
-        own.filter_map(|blob| Some((blob, blob.header.content().slice()?)))
+    /// The known slices of the stream that this block or blob is of.
+    fn stream_of(&self, id: BlockId) -> impl Iterator<Item = (&BlobRecord, Slice)> {
+        let own = self.blobs.range(id.same_turn());
+        own.filter_map(|(_, blob)| Some((blob, blob.header.content().slice()?)))
     }
 
-    pub(super) fn has_had_slices_too_fast(&self, now: Time, header: &BlobHeader) -> bool {
-        self.stream_of(header).filter(|(blob, _)| blob.is_recent(now)).count() >= MAX_SLICES_PER_S
+    /// How much of a block its known slices hold.
+    pub fn streamed_bytes(&self, id: BlockId) -> u64 {
+        self.stream_of(id).map(|(_, slice)| u64::from(slice.bytes)).sum()
+    }
+
+    pub(super) fn has_had_slices_too_fast(
+        &self,
+        now: Time,
+        header: &BlobHeader,
+        members: &Membership,
+    ) -> bool {
+        let id = header.id();
+        // One of several proposers may have every live slot, so its streams share the limit.
+        let recent = match members.has_several_proposers(id.slot) {
+            true => self.recent_slices(now).filter(|it| it.proposer == id.proposer).count(),
+            false => self.stream_of(id).filter(|(blob, _)| blob.is_recent(now)).count(),
+        };
+        recent >= 2 * slices_per_s(id.slot, members)
     }
 
     pub(super) fn has_room_for_slice(&self, header: &BlobHeader, slice: Slice) -> bool {
@@ -31,12 +52,14 @@ impl Catalog {
         header.commitment().layout().block_bytes() <= bytes
             && bytes <= MAX_SLICE_BYTES
             && range.end <= self.max_block_bytes
-            && self.stream_of(header).count() < MAX_SLICES
-            && !self.stream_of(header).any(|(_, other)| overlaps(other))
+            && self.stream_of(header.id()).count() < MAX_SLICES
+            && !self.stream_of(header.id()).any(|(_, other)| overlaps(other))
     }
 
-    /// How many slices of all streams have begun within a second.
-    pub fn recent_slices(&self, now: Time) -> usize {
-        self.blobs.values().filter(|blob| blob.is_slice() && blob.is_recent(now)).count()
+    /// The slices of all streams that have begun within a second.
+    pub fn recent_slices(&self, now: Time) -> impl Iterator<Item = &BlockId> {
+        let recent =
+            self.blobs.iter().filter(move |(_, blob)| blob.is_recent(now) && blob.is_slice());
+        recent.map(|(id, _)| id)
     }
 }

@@ -1,11 +1,13 @@
 //! Where slices go: this node's own to the network, and anybody's to the driver and to followers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use swell_codec::Encoded;
 
 use super::Live;
 use crate::catalog::Refusal;
+use crate::catalog::{ALL_SLICES_PER_S, slices_per_s};
 use crate::follower::Reason;
 use crate::io::Cut;
 use crate::label::Label;
@@ -17,9 +19,6 @@ use crate::{BlobHeader, BlockId, Checked, Offence, Output, PeerId, Slice, Slot};
 
 /// A slice is not cut while the slowest downlinks need this long for those that are unconfirmed.
 const WINDOW_S: f64 = 0.6;
-/// While all streams together have had so many slices within a second, only last ones are cut. Each slice
-/// costs a few messages on every subscription, and links take 200 a second.
-const CROWDED: usize = 48;
 /// The pieces of any slice cost as much as a blob of this length is expected to.
 const LEAST_COST_BYTES: u64 = 20_000;
 
@@ -47,7 +46,6 @@ impl Live {
     fn may_stream(&self, slot: Slot) -> bool {
         let members = &self.peers.members;
         members.is_my_slot(slot)
-            && !members.has_several_proposers(slot)
             && members.is_time_for(slot)
             && self.catalog.signed_here(slot).is_none()
     }
@@ -70,11 +68,15 @@ impl Live {
     fn room_for_slice(&self, slot: Slot) -> Room {
         let now = self.cx.now;
         let pace = self.overlays.of(self.peers.members.current_epoch()).contacts().cost().pace;
+        let members = &self.peers.members;
         let affordable = self.egress.room_for_items(slot);
         Room {
             affordable: if affordable >= LEAST_COST_BYTES { affordable } else { 0 },
             window: self.ahead.window(now, slot, (pace * WINDOW_S) as u64),
-            is_crowded: self.catalog.recent_slices(now) >= CROWDED,
+            gap: Duration::from_secs(1) / slices_per_s(slot, members) as u32,
+            // Each of several proposers has a share of its own, which the others cannot take.
+            is_crowded: !members.has_several_proposers(slot)
+                && self.catalog.recent_slices(now).count() >= ALL_SLICES_PER_S,
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A blob is in memory only while it is live. It is never fetched by name or read from a disk.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use super::{Env, Transfers};
 use crate::catalog::BlobRecord;
 use crate::cx::Cx;
 use crate::label::Label;
-use crate::{BlobHeader, BlockId, Content, IndexSet, PeerId, Slot, Time};
+use crate::{BlobHeader, BlockId, Content, IndexSet, Membership, PeerId, Slot, Time};
 
 /// The slices that began within this time before their stream's end may hold up its block.
 const LAST_SLICES: Duration = Duration::from_millis(150);
@@ -51,6 +52,7 @@ impl Transfers {
         } else if header.content().slice().is_some() {
             let quota = Quota::of_slice(env.peers.capacity.usual_loss(), self.tuning.quota);
             transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
+            self.enqueue_slice(cx.now, header.id(), env);
         } else {
             let tuning = self.tuning.limit.with_loss(env.peers.capacity.usual_loss());
             transfer.limit_to(header.commitment().layout().k(), tuning);
@@ -208,16 +210,17 @@ impl Transfers {
         })
     }
 
-    /// The blobs of items that may watch their lanes now. Those of one slot do so a few at a time,
+    /// The blobs of items that may watch their lanes now. Those of one slot and proposer do so a few at a time,
     /// so that a proposer cannot have honest nodes flood each other with questions.
-    pub(super) fn items_in_turn(&self, now: Time) -> IndexSet {
-        let mut slots = Vec::new();
+    pub(super) fn items_in_turn(&self, now: Time, members: &Membership) -> IndexSet {
+        let mut counts = BTreeMap::new();
         let arriving = self.memory.iter().filter(|t| t.label().is_items() && t.fetcher().is_some());
         let in_turn = arriving.filter(|blob| {
-            let slot = blob.id().slot;
-            slots.push(slot);
-            slots.iter().filter(|&&other| other == slot).count() <= MAX_WATCHED
-                && !self.is_other_block_arriving(now, slot)
+            let BlockId { slot, proposer, .. } = blob.id();
+            let count = counts.entry((slot, proposer)).or_insert(0);
+            *count += 1;
+            *count <= MAX_WATCHED
+                && (members.has_several_proposers(slot) || !self.is_other_block_arriving(now, slot))
         });
         in_turn.map(|blob| u32::from(blob.alias())).collect()
     }

@@ -179,7 +179,7 @@ impl Transfers {
             may_hedge: now - self.window_full_at >= WINDOW_IDLE,
             ..full_window
         };
-        let items_in_turn = self.items_in_turn(now);
+        let items_in_turn = self.items_in_turn(now, &env.peers.members);
         let clients_wait = self.memory.iter().any(|t| is_awaited(&t));
         let is_yielding = old_window.is_yielding;
         let turn_of = |alias| match starved.contains(&alias) {

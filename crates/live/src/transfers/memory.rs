@@ -20,7 +20,7 @@ use tracing::debug;
 
 use self::places::Progress;
 pub(crate) use self::places::{Applicant, Place, Places};
-use self::table::{Others, Table};
+use self::table::{Found, Others, Table};
 use super::FLOWING;
 use super::env::Env;
 use super::feeds::{self, Quotas};
@@ -30,11 +30,11 @@ use crate::explain::Step;
 use crate::label::Label;
 use crate::seam::Report;
 use crate::signal::Alias;
-use crate::{BlockId, Dropped, PeerId, Slot, Time};
+use crate::{BlockId, Dropped, PeerId, Time};
 
 /// The most blocks of each use. Slots of 100 ms have 40 live blocks.
 const MAX_BLOCKS: usize = 128;
-/// Each further proposer of a slot adds room for so many live blocks that are not over.
+/// Each further proposer of a slot adds room for so many live blocks that are not over, and as many slices.
 const BLOCKS_PER_PROPOSER: usize = 64;
 /// All blocks together may take this many times the largest: three, with their parity.
 const BLOCKS_OF_MEMORY: u64 = 6;
@@ -75,7 +75,7 @@ fn use_of(transfer: &Transfer) -> Use {
 
 struct Entry {
     /// True if the scheduler must look at it.
-    is_busy: bool,
+    is_changed: bool,
     is_reported_late: bool,
     /// What its last fetch by name was given, and how much it held when that was last looked at.
     place: Option<Place>,
@@ -85,7 +85,7 @@ struct Entry {
 
 impl Entry {
     fn new(transfer: Box<Transfer>) -> Self {
-        Self { is_busy: false, is_reported_late: false, place: None, counted_bytes: 0, transfer }
+        Self { is_changed: false, is_reported_late: false, place: None, counted_bytes: 0, transfer }
     }
 
     /// Whether it is a block that has its verdict and is saved, and that nobody is drawing on.
@@ -160,14 +160,18 @@ impl Memory {
         }
     }
 
-    /// The blocks that may have something to send.
-    pub fn busy(&self) -> impl Iterator<Item = &Transfer> {
-        self.entries.busy()
+    /// The blocks that have been changed since the scheduler last looked.
+    pub fn changed(&self) -> impl Iterator<Item = &Transfer> {
+        self.entries.changed().iter().filter_map(|&alias| self.by_alias(alias))
     }
 
-    /// Shows `visit` each block that has something to send, and its position.
-    pub fn visit_busy(&mut self, visit: impl FnMut(usize, &mut Transfer)) {
-        self.entries.visit_busy(visit);
+    pub fn unchanged(&self) -> impl Iterator<Item = &Transfer> {
+        self.entries.iter().filter(|it| !it.is_changed).map(|it| &*it.transfer)
+    }
+
+    /// Shows `visit` each block that has been changed or removed. It then counts as unchanged.
+    pub fn take_changed(&mut self, visit: impl FnMut(Alias, Found)) {
+        self.entries.take_changed(visit);
     }
 
     pub fn len(&self) -> usize {
@@ -269,7 +273,7 @@ impl Memory {
     }
 
     fn has_too_many(&self, purpose: Use, env: &Env) -> bool {
-        let others = if purpose == Use::Live { super::scheduler::proposers(env) - 1 } else { 0 };
+        let others = if purpose >= Use::Items { super::scheduler::proposers(env) - 1 } else { 0 };
         self.count(purpose) >= self.max_count + others as usize * BLOCKS_PER_PROPOSER
     }
 
@@ -312,8 +316,12 @@ impl Memory {
             Reverse(if open.is_empty() { 0 } else { counts.min().unwrap_or(usize::MAX) })
         };
         // The proposer that has the most blobs loses one, so that none can push out another's.
-        let items_of = |it: &Transfer| it.label().is_items().then(|| it.id().slot);
-        let mut blobs: FxHashMap<Slot, usize> = FxHashMap::default();
+        let owner = |id: BlockId| match env.peers.members.has_several_proposers(id.slot) {
+            true => (None, id.proposer),
+            false => (Some(id.slot), id.proposer),
+        };
+        let items_of = |it: &Transfer| it.label().is_items().then(|| owner(it.id()));
+        let mut blobs: FxHashMap<_, usize> = FxHashMap::default();
         self.iter().filter_map(items_of).for_each(|slot| *blobs.entry(slot).or_default() += 1);
         let is_awaited =
             |it: &Transfer| it.fetcher().is_some() || it.is_decoding() || it.is_seeding();

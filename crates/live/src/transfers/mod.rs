@@ -14,6 +14,7 @@
 //! [`downlink`], the [`quota`] of each, the [`turns`] of those who ask for old ones, and [`memory`]. Blocks that have the same root are [`twins`].
 //! Above all that stands the [`backstop`], for a block that a client has waited too long for.
 
+mod agenda;
 mod backlog;
 mod backstop;
 mod blobs;
@@ -31,7 +32,7 @@ mod quota;
 mod reservations;
 mod scheduler;
 mod seeder;
-
+mod shares;
 mod transfer;
 mod turns;
 mod twins;
@@ -41,9 +42,9 @@ mod waiting;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use swell_codec::{Encoded, Pieces, Root, Verdict};
 
+use self::agenda::Agenda;
 use self::backlog::Delays;
 use self::budget::Budget;
 pub(crate) use self::downlink::Tuning as DownlinkTuning;
@@ -57,9 +58,9 @@ pub(crate) use self::pieces::purpose_of;
 use self::quota::LoadMeter;
 pub(crate) use self::quota::Tuning as QuotaTuning;
 use self::reservations::Reservations;
-use self::scheduler::Candidate;
 pub(crate) use self::scheduler::{Outgoing, Priority, Tuning as SchedulerTuning};
 pub(crate) use self::seeder::{PLAIN_COST, Tuning as SeederTuning};
+use self::shares::Shares;
 use self::transfer::Transfer;
 pub(crate) use self::transfer::{LimitTuning, travels_whole};
 use self::turns::Turns;
@@ -88,13 +89,11 @@ pub(crate) struct Transfers {
     /// The pieces of early headers, which may yet be taken.
     deferred: Waiting,
     load: LoadMeter,
-    /// The virtual clock of each proposer that is ahead of the present.
-    clocks: FxHashMap<Option<PeerId>, Time>,
+    shares: Shares,
     /// The live blocks that take the slowest links long.
     long: Vec<BlockId>,
     turns: Turns,
-    /// The scheduler's scratch list, kept so that a piece costs no allocation.
-    candidates: Vec<Candidate>,
+    agenda: Agenda,
     /// Steers the window of old blocks by the queue in front of the downlink.
     ledbat: Ledbat,
     /// Whether the old blocks left some of the window unused at the last tick.
@@ -123,10 +122,10 @@ impl Transfers {
             waiting: Waiting::default(),
             deferred: Waiting::default(),
             load: LoadMeter::default(),
-            clocks: FxHashMap::default(),
+            shares: Shares::default(),
             long: Vec::new(),
             turns: Turns::default(),
-            candidates: Vec::new(),
+            agenda: Agenda::default(),
             ledbat: Ledbat::new(millis(tuning.downlink.old_delay_ms)),
             has_spare_window: true,
             window_full_at: Time::ZERO,
@@ -458,6 +457,7 @@ impl Transfers {
 
     pub fn check_invariants(&self, env: &Env) {
         self.memory.check_invariants();
+        self.agenda.check_invariants(&self.memory);
         self.waiting.check_invariants();
         self.deferred.check_invariants();
         for transfer in self.memory.iter() {

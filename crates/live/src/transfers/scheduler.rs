@@ -16,16 +16,16 @@
 //! waits while one before it has pieces for that peer. So a stalled block holds up nothing.
 //!
 //! Live blocks form one queue, oldest first, however long it grows. Two rules keep a proposer from delaying the others.
-//! Each has a virtual clock, as in Zhang's algorithm of that name, so one that publishes more than its share
-//! queues behind itself. And a block that alone would make the next one late lets it pass.
+//! One that publishes more than its [share](super::shares) queues behind itself, and for far more behind all ranks
+//! of the others. And a block that alone would make the next one late lets it pass.
 //!
 //! Nothing is chosen before it can leave. `egress` says when that is, for each [`Pace`].
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::memory::LIVE_GIVE_UP;
 use super::quota::{ALL_CHUNKS, Conditions, Quota, WIRE_COST};
+use super::shares::Position;
 use super::transfer::Transfer;
 use super::{Env, FLOWING, Transfers};
 use crate::cx::Cx;
@@ -58,6 +58,8 @@ impl Tuning {
     }
 }
 
+/// Transfers of one priority open together, but for the few that have caps. So only so many are asked when.
+const MAX_LOOKS: usize = 16;
 /// A block that is pushed until Stop brings about this many times the chunks that are needed.
 const LOOSE_COST: f64 = 1.2;
 /// A live block is late after this long.
@@ -110,7 +112,7 @@ impl Priority {
 /// A transfer's position among those of its tier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    Queued(Time, Part),
+    Queued(Position, Part),
     /// Its slot is over, though links have room. So it has missed its time, as in an outage, and no queue has made it late.
     Stale(Reverse<Slot>, Part),
     /// Its slot has not begun.
@@ -128,15 +130,14 @@ enum Part {
 /// A live transfer's place in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Ticket {
-    /// The lowest goes first.
-    place: Time,
+    position: Position,
     /// When the slowest links would have it, if they had nothing else to carry.
     through_at: Time,
 }
 
 impl Ticket {
     pub fn at(now: Time) -> Self {
-        Self { place: now, through_at: now }
+        Self { position: Position { is_excess: false, place: now }, through_at: now }
     }
 }
 
@@ -149,7 +150,7 @@ pub(super) struct Standing(Tier, Turn);
 pub(super) struct Order {
     pub slot: Slot,
     first_live: Slot,
-    now: Time,
+    pub now: Time,
 }
 
 impl Order {
@@ -165,12 +166,15 @@ impl Order {
         let turn = match transfer.ticket().filter(|_| transfer.tier() != Tier::Items) {
             None => Turn::Any,
             Some(_) if slot > self.slot => Turn::Early(slot, part),
+            Some(ticket) if ticket.position.is_excess => Turn::Queued(ticket.position, part),
             Some(_) if slot < self.first_live && !transfer.has_quota() && !is_just_published => {
                 Turn::Stale(Reverse(slot), part)
             }
             // An own block's first seed goes at once, and gives it its place at the peers.
-            Some(_) if transfer.is_unannounced() => Turn::Queued(Time::ZERO, part),
-            Some(ticket) => Turn::Queued(ticket.place, part),
+            Some(_) if transfer.is_unannounced() => {
+                Turn::Queued(Ticket::at(Time::ZERO).position, part)
+            }
+            Some(ticket) => Turn::Queued(ticket.position, part),
         };
         Standing(transfer.tier(), turn)
     }
@@ -247,29 +251,48 @@ impl Transfers {
         for id in Vec::from_iter(self.memory.iter().filter(is_early).map(Transfer::id)) {
             self.issue_ticket(now, id, env);
         }
-        self.clocks.retain(|_, clock| *clock > now);
+        self.shares.prune(now, &env.peers.members);
+    }
+
+    /// Gives a slice its place among those of the slot's other proposers.
+    pub(super) fn enqueue_slice(&mut self, now: Time, id: BlockId, env: &Env) {
+        let members = &env.peers.members;
+        if let Some(slice) =
+            self.memory.get_mut(id).filter(|_| members.has_several_proposers(id.slot))
+        {
+            let bytes = WIRE_COST * slice.held().layout().block_bytes() as f64;
+            let position = self.shares.charge(now, (id, bytes), pace(env), members);
+            slice.set_ticket(Ticket { position, through_at: now });
+        }
     }
 
     fn issue_ticket(&mut self, now: Time, id: BlockId, env: &Env) {
         let Some(transfer) = self.memory.get(id) else { return };
         let (takes, proposer) = (time_at(transfer, pace(env)), transfer.proposer());
-        let clock = self.clocks.entry(proposer).or_default();
-        let begins_at = now.max(*clock);
-        *clock = (begins_at + takes * proposers(env)).min(now + LIVE_GIVE_UP);
-        // Among the blocks of one slot, the shortest go first.
-        let ticket =
-            Ticket { place: begins_at + takes * (proposers(env) - 1), through_at: now + takes };
+        let members = &env.peers.members;
+        // Where a slot has several proposers, each slice has been charged as it came.
+        let streamed =
+            env.catalog.streamed_bytes(id) * u64::from(members.has_several_proposers(id.slot));
+        let bytes = transfer.held().layout().block_bytes().saturating_sub(streamed);
+        let position =
+            self.shares.on_block(now, (id, WIRE_COST * bytes as f64), pace(env), members);
+        let ticket = Ticket { position, through_at: now + takes };
 
         let patience = self.tuning.scheduler.patience(takes);
         let is_in_the_way = |it: &Transfer| {
-            it.ticket().is_some_and(|it| it.place <= ticket.place && it.through_at > now + patience)
+            it.ticket().is_some_and(|it| it.position <= position && it.through_at > now + patience)
         };
-        let is_its_own = |it: &Transfer| it.id().slot == id.slot && it.proposer() == proposer;
-        let behind = ticket.place + Duration::from_nanos(1);
+        let is_shared = members.has_several_proposers(id.slot);
+        let is_its_own = |it: &Transfer| {
+            it.proposer() == proposer
+                && it.id().slot == id.slot
+                && !(is_shared && it.label().is_slice())
+        };
+        let behind = Position { place: position.place + Duration::from_nanos(1), ..position };
         self.memory.change_where(
             |it| is_its_own(it) || is_in_the_way(it),
             |it| match it.ticket().filter(|_| !is_its_own(it)) {
-                Some(theirs) => it.set_ticket(Ticket { place: behind, ..theirs }),
+                Some(theirs) => it.set_ticket(Ticket { position: behind, ..theirs }),
                 None => it.set_ticket(ticket),
             },
         );
@@ -279,7 +302,7 @@ impl Transfers {
         let is_long = takes >= millis(self.tuning.scheduler.long_block_ms);
         for &long in self.long.iter().filter(|_| is_long) {
             if let Some(long) = self.memory.get_mut(long)
-                && long.ticket().is_some_and(|it| it.place < ticket.place && now < it.through_at)
+                && long.ticket().is_some_and(|it| it.position < position && now < it.through_at)
             {
                 long.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
             }
@@ -291,11 +314,16 @@ impl Transfers {
 
     /// When a piece may next be sent, if each transfer and priority may send from `open_at` on.
     pub fn deadline(&self, open_at: impl Fn(Alias, Pace) -> Time) -> Time {
-        let deadlines = self.memory.busy().flat_map(|transfer| {
+        let deadline_of = |transfer: &Transfer| {
             let pending = transfer.deadlines().into_iter().filter(|&(due, _)| due < Time::NEVER);
-            pending.map(|(due, priority)| due.max(open_at(transfer.alias(), priority.pace())))
-        });
-        deadlines.min().unwrap_or(Time::NEVER)
+            pending.map(|(due, priority)| due.max(open_at(transfer.alias(), priority.pace()))).min()
+        };
+        let classes = self.agenda.ready.chunk_by(|a, b| a.priority() == b.priority());
+        let ready = classes.flat_map(|class| class.iter().take(MAX_LOOKS));
+        let ready = ready.map(|it| open_at(it.alias, it.priority().pace()));
+        let waking = self.agenda.waking.first().map(|&(at, _)| at);
+        let changed = self.memory.changed().filter_map(deadline_of);
+        ready.chain(waking).chain(changed).min().unwrap_or(Time::NEVER)
     }
 
     /// The first piece in the order, of the transfers and priorities that are open.
@@ -306,40 +334,31 @@ impl Transfers {
         env: &Env,
     ) -> Option<Outgoing> {
         let order = Order::at(cx.now, env);
-        let count = self.memory.len();
-        self.candidates.clear();
-        let mut has_old = false;
-        self.memory.visit_busy(|position, transfer| {
-            for rank in transfer.ready_ranks(cx.now) {
-                let Standing(tier, turn) = order.standing(transfer);
-                let priority = Priority::of(tier, rank);
-                if is_open(transfer.alias(), priority) {
-                    let tie = if priority.0 == Tier::Old {
-                        (position + self.ticks) % count
-                    } else {
-                        position
-                    };
-                    has_old |= !transfer.is_live();
-                    self.candidates.push(Candidate { priority, turn, tie, position });
-                }
-            }
-        });
-        self.candidates.sort_unstable();
+        self.agenda.update(&mut self.memory, order, self.ticks);
+        let ready = &self.agenda.ready;
+        let is_ready = |it: &&Candidate| is_open(it.alias, it.priority());
+        let scavengers = &ready[ready.partition_point(|it| it.tier == Tier::Live)..];
+        let has_old = scavengers.iter().filter(|it| it.is_old).any(|it| is_ready(&it));
         let chosen = has_old.then(|| self.turns.choose(cx.now, &mut self.memory, env)).flatten();
-        if let Some(chosen) = chosen.and_then(|alias| self.memory.position(alias))
-            && let Some(at) = self.candidates.iter().position(|it| it.position == chosen)
-        {
-            let is_passed = |it: &Candidate| {
-                (it.priority.0, it.turn) == (Tier::Old, Turn::Any)
-                    || (self.turns.is_due() && it.priority.pace() == Pace::Scavenger)
-            };
-            let first = self.candidates.iter().position(is_passed).unwrap_or(at);
-            self.candidates[first..=at].rotate_right(1);
-        }
-        self.candidates.iter().find_map(|&Candidate { priority, turn, position, .. }| {
-            let Priority(tier, rank) = priority;
-            let (transfer, others) = self.memory.split_at(position);
+        // The old block whose turn it is goes before those that it passes.
+        let turn = chosen.and_then(|alias| scavengers.iter().find(|it| it.alias == alias));
+        let is_passed = |it: &Candidate| {
+            (it.tier, it.turn) == (Tier::Old, Turn::Any)
+                || (self.turns.is_due() && it.tier != Tier::Live)
+        };
+        let first = turn.and_then(|_| ready.iter().position(is_passed));
+        let (earlier, later) = ready.split_at(first.unwrap_or(ready.len()));
+        let candidates =
+            earlier.iter().chain(turn).chain(later.iter().filter(|&it| Some(it) != turn));
+        let next = candidates.filter(is_ready).find_map(|candidate| {
+            let (&Candidate { tier, rank, turn, alias, .. }, priority) =
+                (candidate, candidate.priority());
+            let (transfer, others) = self.memory.split_at(self.memory.position(alias)?);
             let is_before = |other: &&Transfer| order.standing(other) < Standing(tier, turn);
+            let before = || {
+                let before = self.agenda.busy.iter().take_while(|it| it.0 < Standing(tier, turn));
+                before.filter_map(|&(_, alias)| others.by_alias(alias))
+            };
             let (now, long) = (cx.now, millis(self.tuning.scheduler.long_block_ms));
             let slot = transfer.id().slot;
             let (age, bytes) = (transfer.age(now), transfer.held().layout().block_bytes() as f64);
@@ -351,9 +370,8 @@ impl Transfers {
                 };
                 if let Some(reserved) = self.reservations.of(peer) {
                     if reserved.slot == slot && tier == Tier::Live {
-                        let mut same_slot = others.busy().filter(|it| it.id().slot == slot);
-                        return same_slot
-                            .any(|it| is_before(&it) && it.has_pieces_for(peer) && !is_shut(it));
+                        let mut same_slot = before().filter(|it| it.id().slot == slot);
+                        return same_slot.any(|it| it.has_pieces_for(peer) && !is_shut(it));
                     }
                     let takes = Duration::from_secs_f64(WIRE_COST * bytes / pace(env));
                     let may_wait =
@@ -367,7 +385,7 @@ impl Transfers {
                 }
                 let mut long_blocks =
                     self.long.iter().filter_map(|&id| others.get(id)).filter(is_before);
-                others.busy().filter(is_before).any(|it| it.has_pieces_for(peer) && !is_shut(it))
+                before().any(|it| it.has_pieces_for(peer) && !is_shut(it))
                     || long_blocks.any(|it| {
                         needs_link(now, it, peer, (long, self.tuning.scheduler.hold), env)
                     })
@@ -379,7 +397,11 @@ impl Transfers {
             let is_proof = matches!(pick.id, PieceId::Proof(_));
             let purpose = if is_proof { Purpose::Proof } else { pick.purpose };
             Some(Outgoing { peer: pick.peer, piece, purpose, pace: priority.pace() })
-        })
+        });
+        if next.is_none() {
+            self.agenda.update(&mut self.memory, order, self.ticks);
+        }
+        next
     }
 }
 
@@ -406,11 +428,32 @@ fn needs_link(
 /// A transfer that may have a piece for a peer of some rank. The fields are in the order of their weight.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate {
-    priority: Priority,
+    tier: Tier,
+    is_excess: bool,
+    rank: Rank,
     turn: Turn,
-    tie: usize,
-    /// The transfer's position in memory.
-    position: usize,
+    tie: u64,
+    alias: Alias,
+    is_old: bool,
+}
+
+impl Candidate {
+    /// Of two that are otherwise equal, live ones go by the first of the `ties`, and old ones by the second.
+    pub fn new(
+        alias: Alias,
+        Standing(own_tier, turn): Standing,
+        rank: Rank,
+        ties: [u64; 2],
+    ) -> Self {
+        let Priority(tier, _) = Priority::of(own_tier, rank);
+        let is_excess = matches!(turn, Turn::Queued(position, _) if position.is_excess);
+        let tie = ties[usize::from(tier == Tier::Old)];
+        Self { tier, is_excess, rank, turn, tie, alias, is_old: own_tier == Tier::Old }
+    }
+
+    fn priority(&self) -> Priority {
+        Priority(self.tier, self.rank)
+    }
 }
 
 #[cfg(test)]

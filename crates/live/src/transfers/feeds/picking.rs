@@ -18,9 +18,14 @@ pub(super) const MAX_SLEEP: Duration = Duration::from_millis(50);
 const MIN_SLEEP: Duration = Duration::from_millis(1);
 
 impl Feeds {
+    /// When the first of the feeds that are asleep wakes.
+    pub fn woken_at(&self) -> Time {
+        self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until)
+    }
+
     /// When a feed may next have something to send, and when one of the spare rank may.
     pub fn deadlines(&self) -> [Time; 2] {
-        let woken_at = self.asleep.peek().map_or(Time::NEVER, |&Reverse((until, _))| until);
+        let woken_at = self.woken_at();
         let has = |rank| !self.ready[rank as usize].is_empty();
         [
             if [Rank::Mate, Rank::Subscriber, Rank::Asker].into_iter().any(has) {

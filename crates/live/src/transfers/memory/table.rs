@@ -1,8 +1,7 @@
 //! The transfers in memory, in the order of their coming, with indexes.
 //!
 //! The work for a packet must not grow with the number of blocks. So a transfer is found by its alias or its root
-//! without a search, and the scheduler looks only at those that are *busy*: they have something to send, or have
-//! been changed since it last looked.
+//! without a search, and the scheduler looks only at those that have been *changed* since it last looked.
 
 use std::ops::Deref;
 
@@ -13,6 +12,8 @@ use super::Entry;
 use crate::BlockId;
 use crate::signal::Alias;
 use crate::transfers::transfer::Transfer;
+
+pub(in crate::transfers) type Found<'a> = Option<((u64, usize), &'a mut Transfer)>;
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -27,8 +28,8 @@ struct Index {
     next_serial: u64,
     by_alias: FxHashMap<Alias, u64>,
     by_root: FxHashMap<Root, Vec<u64>>,
-    /// The positions of the busy entries, in no order.
-    busy: Vec<usize>,
+    /// The transfers that have been changed or removed, in no order.
+    changed: Vec<Alias>,
 }
 
 impl Index {
@@ -59,11 +60,11 @@ impl Table {
         self.index.of_root(root)
     }
 
-    /// The entry at this position, which becomes busy.
+    /// The entry at this position, which counts as changed.
     pub fn touch(&mut self, position: usize) -> &mut Entry {
         let entry = &mut self.entries[position];
-        if !std::mem::replace(&mut entry.is_busy, true) {
-            self.index.busy.push(position);
+        if !std::mem::replace(&mut entry.is_changed, true) {
+            self.index.changed.push(entry.transfer.alias());
         }
         entry
     }
@@ -82,20 +83,20 @@ impl Table {
             .filter_map(move |at| entries.nth(at - std::mem::replace(&mut next, at + 1)))
     }
 
-    pub fn busy(&self) -> impl Iterator<Item = &Transfer> {
-        self.index.busy.iter().map(|&position| &*self.entries[position].transfer)
+    pub fn changed(&self) -> &[Alias] {
+        &self.index.changed
     }
 
-    /// Shows `visit` each transfer that has something to send, and its position. The others are busy no longer.
-    pub fn visit_busy(&mut self, mut visit: impl FnMut(usize, &mut Transfer)) {
-        self.index.busy.retain(|&position| {
-            let entry = &mut self.entries[position];
-            entry.is_busy = !entry.transfer.is_idle();
-            if entry.is_busy {
-                visit(position, &mut entry.transfer);
-            }
-            entry.is_busy
-        });
+    /// Shows `visit` each changed transfer that is still there, with its serial number and its position.
+    pub fn take_changed(&mut self, mut visit: impl FnMut(Alias, Found)) {
+        while let Some(alias) = self.index.changed.pop() {
+            let found = self.position(alias).map(|position| {
+                let entry = &mut self.entries[position];
+                entry.is_changed = false;
+                ((self.index.serials[position], position), &mut *entry.transfer)
+            });
+            visit(alias, found);
+        }
     }
 
     /// The transfer at this position, and the others.
@@ -124,8 +125,7 @@ impl Table {
         let mut twins = index.by_root.remove(&root).unwrap_or_default();
         twins.retain(|&other| other != serial);
         index.by_root.extend((!twins.is_empty()).then_some((root, twins)));
-        index.busy.retain(|&other| other != position);
-        index.busy.iter_mut().for_each(|other| *other -= usize::from(*other > position));
+        index.changed.extend((!entry.is_changed).then(|| entry.transfer.alias()));
         entry
     }
 
@@ -138,9 +138,7 @@ impl Table {
         assert_eq!(self.index.by_alias.len(), self.entries.len(), "a block is in memory twice");
         for (position, entry) in self.entries.iter().enumerate() {
             assert_eq!(self.position(entry.transfer.alias()), Some(position));
-            assert!(entry.is_busy || entry.transfer.is_idle(), "the scheduler would miss a block");
         }
-        assert_eq!(self.index.busy.len(), self.entries.iter().filter(|it| it.is_busy).count());
     }
 }
 
@@ -157,8 +155,8 @@ impl Others<'_> {
         Some(&self.earlier.get(position).or_else(later)?.transfer)
     }
 
-    pub fn busy(&self) -> impl Iterator<Item = &Transfer> {
-        self.index.busy.iter().filter_map(|&position| self.at(position))
+    pub fn by_alias(&self, alias: Alias) -> Option<&Transfer> {
+        self.at(self.index.position(*self.index.by_alias.get(&alias)?))
     }
 
     pub fn get(&self, id: BlockId) -> Option<&Transfer> {

@@ -23,7 +23,7 @@ fn spare_share(rig: &mut Rig) -> f64 {
 }
 
 fn place(rig: &Rig, header: Header) -> Time {
-    rig.get(header).unwrap().ticket().unwrap().place
+    rig.get(header).unwrap().ticket().unwrap().position.place
 }
 
 fn follows_lanes(rig: &Rig, header: Header) -> bool {

@@ -220,6 +220,12 @@ impl Transfer {
             .map(|(at, rank)| (at, Priority::of(self.tier(), rank)))
     }
 
+    /// When it may next have a piece for a rank that is not [ready](Self::ready_ranks) now.
+    pub fn wakes_at(&self, now: Time) -> Time {
+        let times = [self.seed_at(), self.askers_wait_until(), self.feeds.woken_at()];
+        times.into_iter().filter(|&at| at > now).min().unwrap_or(Time::NEVER)
+    }
+
     /// The ranks for which it may have a piece now.
     pub fn ready_ranks(&mut self, now: Time) -> impl Iterator<Item = Rank> + use<> {
         let seeds = (self.seed_at() <= now).then_some(Rank::Entry);
