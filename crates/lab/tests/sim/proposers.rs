@@ -1,11 +1,22 @@
 //! Several proposers in each slot.
 
-use crate::harness::{plan, run};
+use crate::harness::{Outcome, plan, run};
+
+/// Blocks of the first length travel whole, and those of the second in chunks.
+const SIZES_MB: [f64; 2] = [0.02, 0.044];
 
 /// Ten validators, of which `per_slot` publish 20 kB in each of 12 slots of half a second.
-fn several(per_slot: usize, blocks: &str, rest: &str) -> crate::harness::Outcome {
+fn several(per_slot: usize, blocks: &str, rest: &str) -> Outcome {
     let blocks = format!("count = 12\nsize_mb = 0.02\nproposers_per_slot = {per_slot}\n{blocks}");
     run(plan(10, &format!("[blocks]\n{blocks}\n[node]\nslot_s = 0.5\n{rest}")))
+}
+
+/// The same for each way in which blocks travel, among so many `validators`.
+fn both_ways(validators: usize, per_slot: usize, blocks: &str, rest: &str) -> [Outcome; 2] {
+    SIZES_MB.map(|mb| {
+        let blocks = format!("count = 12\nsize_mb = {mb}\nproposers_per_slot = {per_slot}\n{blocks}");
+        run(plan(validators, &format!("[blocks]\n{blocks}\n[node]\nslot_s = 0.5\n{rest}")))
+    })
 }
 
 #[test]
@@ -22,20 +33,65 @@ fn every_proposers_block_arrives_and_is_certified() {
 
 #[test]
 fn proposers_that_publish_the_same_bytes_each_get_their_own_certificate() {
-    several(4, "content = 'zeros'", "").holds(&["P2a", "P2e"]).delivers_everything();
+    for outcome in both_ways(10, 4, "content = 'zeros'", "") {
+        outcome.holds(&["P2a", "P2e"]).delivers_everything();
+    }
 }
 
 #[test]
 fn a_proposer_that_equivocates_harms_only_its_own_blocks() {
     let attackers = "by_attackers = { per_slot = 2, conduct = { equivocate = 3 } }";
     let liars = "[[adversaries]]\nwho = { count = 3 }\ndo = ['honest']";
-    let summary = several(6, attackers, liars).holds(&["P2a", "P2e"]).summary;
-    assert_eq!((summary.pairs, summary.late), (12 * 4 * 6, 0));
+    for outcome in both_ways(10, 6, attackers, liars) {
+        let summary = outcome.holds(&["P2a", "P2e"]).summary;
+        assert_eq!((summary.pairs, summary.late), (12 * 4 * 6, 0));
+    }
 }
 
 #[test]
 fn validators_that_lose_their_disks_get_every_proposers_blocks_back() {
     let wipe =
         "[[events]]\nat_s = 2\ndo = 'kill'\nwho = { count = 2 }\nfor_s = 2\ndisk = 'emptied'";
-    several(4, "", wipe).holds(&["P2a", "P2e"]).delivers_everything();
+    for outcome in both_ways(10, 4, "", wipe) {
+        outcome.holds(&["P2a", "P2e"]).delivers_everything();
+    }
+}
+
+#[test]
+fn small_blocks_cost_little_more_than_their_bytes() {
+    for (mb, slot_s, most) in [(0.002, 0.05, 2.5), (0.02, 0.5, 1.4)] {
+        let blocks = format!("count = 20\nsize_mb = {mb}\nproposers_per_slot = 10");
+        let outcome = run(plan(10, &format!("[blocks]\n{blocks}\n[node]\nslot_s = {slot_s}")));
+        let download = outcome.holds(&["P2a", "P2e"]).summary.download_mean.unwrap();
+        assert!(download < most, "{download} times {mb} MB");
+    }
+}
+
+#[test]
+fn whole_blocks_get_round_liars() {
+    for lie in ["'withhold'", "'corrupt-chunk'", "{ drip = 0.1 }"] {
+        let blocks = "count = 6\nsize_mb = 0.01\nproposers_per_slot = 6";
+        let liars = format!("[[adversaries]]\nwho = {{ count = 5 }}\ndo = [{lie}]");
+        let outcome = run(plan(16, &format!("[blocks]\n{blocks}\n[node]\nslot_s = 0.5\n{liars}")));
+        outcome.holds(&["P2a", "P2e"]).delivers_everything();
+    }
+}
+
+#[test]
+fn an_inconsistent_block_is_invalid_everywhere_however_it_travels() {
+    let attackers = "by_attackers = { per_slot = 1, conduct = { inconsistent = 'bad-parity' } }";
+    let liars = "[[adversaries]]\nwho = { count = 2 }\ndo = ['honest']";
+    for outcome in both_ways(10, 3, attackers, liars) {
+        outcome.holds(&["P2a", "P3a", "P3b"]);
+    }
+}
+
+#[test]
+fn several_proposers_stream_their_blocks_in_slices() {
+    let blocks = "count = 3\nsize_mb = 0.4\nproposers_per_slot = 3";
+    let [plain_s, streamed_s] = ["", "stream = { over_s = 1.8 }"].map(|stream| {
+        let outcome = run(plan(12, &format!("[blocks]\n{blocks}\n{stream}\n[node]\nslot_s = 2")));
+        outcome.holds(&["P2a", "P2e", "P4"]).summary.p99_s.unwrap()
+    });
+    assert!(streamed_s < 0.6 * plain_s, "{streamed_s} s against {plain_s} s");
 }
