@@ -14,7 +14,8 @@ fn several(per_slot: usize, blocks: &str, rest: &str) -> Outcome {
 /// The same for each way in which blocks travel, among so many `validators`.
 fn both_ways(validators: usize, per_slot: usize, blocks: &str, rest: &str) -> [Outcome; 2] {
     SIZES_MB.map(|mb| {
-        let blocks = format!("count = 12\nsize_mb = {mb}\nproposers_per_slot = {per_slot}\n{blocks}");
+        let blocks =
+            format!("count = 12\nsize_mb = {mb}\nproposers_per_slot = {per_slot}\n{blocks}");
         run(plan(validators, &format!("[blocks]\n{blocks}\n[node]\nslot_s = 0.5\n{rest}")))
     })
 }

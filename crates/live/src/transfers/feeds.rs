@@ -190,8 +190,11 @@ impl Feeds {
     }
 
     pub fn limit_relays(&mut self, chunks: u32) {
-        self.relay_limit = chunks;
+        let has_risen = std::mem::replace(&mut self.relay_limit, chunks) < chunks;
         self.feeds.values_mut().for_each(|feed| feed.own_limit = u32::MAX);
+        if has_risen {
+            self.wake(Vec::from_iter(self.takers.iter().map(PeerId)));
+        }
     }
 
     /// Gives a lower limit to those subscribers for which `limit_of` has one.

@@ -32,7 +32,7 @@ use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
-use crate::wire::{Piece, PieceId};
+use crate::wire::{FRAMING_BYTES, Piece, PieceId};
 use crate::{BlockId, PeerId, Purpose, Slot, Time};
 
 tunable! {
@@ -133,11 +133,17 @@ pub(super) struct Ticket {
     position: Position,
     /// When the slowest links would have it, if they had nothing else to carry.
     through_at: Time,
+    /// How long it waits behind its proposer's earlier blocks, if those are in excess.
+    pub debt: Duration,
 }
 
 impl Ticket {
     pub fn at(now: Time) -> Self {
-        Self { position: Position { is_excess: false, place: now }, through_at: now }
+        Self {
+            position: Position { is_excess: false, place: now },
+            through_at: now,
+            debt: Duration::ZERO,
+        }
     }
 }
 
@@ -262,7 +268,7 @@ impl Transfers {
         {
             let bytes = WIRE_COST * slice.held().layout().block_bytes() as f64;
             let position = self.shares.charge(now, (id, bytes), pace(env), members);
-            slice.set_ticket(Ticket { position, through_at: now });
+            slice.set_ticket(Ticket { position, ..Ticket::at(now) });
         }
     }
 
@@ -276,7 +282,9 @@ impl Transfers {
         let bytes = transfer.held().layout().block_bytes().saturating_sub(streamed);
         let position =
             self.shares.on_block(now, (id, WIRE_COST * bytes as f64), pace(env), members);
-        let ticket = Ticket { position, through_at: now + takes };
+        let debt =
+            (position.place - (now + takes * (proposers(env) - 1))) * position.is_excess.into();
+        let ticket = Ticket { position, through_at: now + takes, debt };
 
         let patience = self.tuning.scheduler.patience(takes);
         let is_in_the_way = |it: &Transfer| {
@@ -351,7 +359,7 @@ impl Transfers {
         let candidates =
             earlier.iter().chain(turn).chain(later.iter().filter(|&it| Some(it) != turn));
         let next = candidates.filter(is_ready).find_map(|candidate| {
-            let (&Candidate { tier, rank, turn, alias, .. }, priority) =
+            let (&Candidate { tier, is_excess, rank, turn, alias, .. }, priority) =
                 (candidate, candidate.priority());
             let (transfer, others) = self.memory.split_at(self.memory.position(alias)?);
             let is_before = |other: &&Transfer| order.standing(other) < Standing(tier, turn);
@@ -363,6 +371,9 @@ impl Transfers {
             let slot = transfer.id().slot;
             let (age, bytes) = (transfer.age(now), transfer.held().layout().block_bytes() as f64);
             let must_wait = |peer| {
+                if is_excess && !self.shares.has_room_for_excess(now, peer) {
+                    return true;
+                }
                 // A twin that its root's cap has shut would hold this one back for as long.
                 let is_shut = |other: &Transfer| {
                     !is_open(other.alias(), priority)
@@ -393,6 +404,9 @@ impl Transfers {
             let (pick, piece) = transfer.next(cx, rank, must_wait, env)?;
             if chosen.is_some() && priority.pace() == Pace::Scavenger {
                 self.turns.on_sent(!transfer.is_live());
+            }
+            if is_excess && rank != Rank::Entry {
+                self.shares.on_excess(now, pick.peer, piece.bytes.len() + FRAMING_BYTES, env);
             }
             let is_proof = matches!(pick.id, PieceId::Proof(_));
             let purpose = if is_proof { Purpose::Proof } else { pick.purpose };

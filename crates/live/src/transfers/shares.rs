@@ -6,18 +6,33 @@
 //! A slot's blocks reach each node in another order. If providers served them in those orders, every block would end
 //! with the last, and its lanes would seem to stall. So where a slot has several proposers, all its blocks count as
 //! having come with the first. They then go by their lengths and roots, which are the same everywhere.
+//!
+//! A sender can order only what it sends itself. While it has nothing else for a peer, it would send a flood at its full
+//! grant, and take that peer's downlink from the other senders. So all senders together send blocks *in excess* no faster
+//! than the other blocks leave room for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::FLOWING;
 use super::memory::LIVE_GIVE_UP;
-use crate::{BlockId, Membership, PublicKey, Slot, Time};
+use super::scheduler::pace;
+use super::{Env, FLOWING};
+use crate::bucket::Bucket;
+use crate::{BlockId, Membership, PeerId, PublicKey, Slot, Time};
 
 /// A proposer is *in excess* while its clock is ahead by over so many slots, and a trip round the world.
 const SAVED_SLOTS: u32 = 2;
+/// Blocks in excess fill a downlink up to the first of these shares, and always have the second.
+const EXCESS_FILL: f64 = 0.9;
+const LEAST_EXCESS: f64 = 0.1;
+/// The other blocks are left this many times their bytes, which allows for their margins.
+const HEADROOM: f64 = 1.2;
+/// Their rate is averaged over this long, or over two slots.
+const AVERAGING: Duration = Duration::from_secs(1);
+/// A peer's room for blocks in excess is saved up for this long.
+const EXCESS_CREDIT: Duration = Duration::from_millis(25);
 
 /// Where a proposer's next block or slice queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +49,10 @@ pub(super) struct Shares {
     clocks: FxHashMap<PublicKey, Time>,
     /// For each live slot, when its first block came, and the rate of the slowest links then.
     slots: BTreeMap<Slot, (Time, f64)>,
+    /// The bytes a second of the blocks that are not in excess, and when that was last counted.
+    rate: (f64, Time),
+    /// What each peer may be sent of blocks in excess. There is one entry for each validator at most.
+    excess: FxHashMap<PeerId, Bucket>,
 }
 
 impl Shares {
@@ -71,10 +90,39 @@ impl Shares {
         let begins_at = came_at.max(*clock);
         *clock = (begins_at + takes * proposers).min(came_at + LIVE_GIVE_UP);
         let allowed = (SAVED_SLOTS * members.slot_duration() + FLOWING).min(LIVE_GIVE_UP / 2);
-        Position {
-            is_excess: proposers > 1 && *clock - came_at > allowed,
-            place: begins_at + takes * (proposers - 1),
+        let is_excess = proposers > 1 && *clock - came_at > allowed;
+        if !is_excess {
+            let (at, span) = (came_at.max(self.rate.1), averaging(members));
+            self.rate = (self.rate_at(at, members) + bytes / span.as_secs_f64(), at);
         }
+        Position { is_excess, place: begins_at + takes * (proposers - 1) }
+    }
+
+    fn rate_at(&self, now: Time, members: &Membership) -> f64 {
+        self.rate.0 * (-(now - self.rate.1).div_duration_f64(averaging(members))).exp()
+    }
+
+    pub fn has_room_for_excess(&self, now: Time, peer: PeerId) -> bool {
+        self.excess.get(&peer).is_none_or(|bucket| bucket.free_at() <= now)
+    }
+
+    /// So many bytes of a block in excess have gone to a peer.
+    pub fn on_excess(&mut self, now: Time, peer: PeerId, bytes: usize, env: &Env) {
+        let members = &env.peers.members;
+        let (epoch, used) = (members.current_epoch(), HEADROOM * self.rate_at(now, members));
+        let contacts = env.overlays.of(epoch).contacts();
+        let downlink = contacts.claimed_downlink(peer).unwrap_or(pace(env)).max(1.0);
+        let room = (EXCESS_FILL * downlink - used).max(LEAST_EXCESS * downlink);
+        let part = contacts.my_lane().map_or(1.0, |lane| {
+            // Any number of a lane's members may be its entries.
+            let is_mate = epoch.lanes().lane_of(peer) == Some(lane);
+            let senders = if is_mate { epoch.lanes().members(lane).len().isqrt() } else { 1 };
+            contacts.share(lane) / senders as f64
+        });
+        let rate = (part * room).max(1.0);
+        let bucket = self.excess.entry(peer).or_insert_with(|| Bucket::new(rate, EXCESS_CREDIT));
+        bucket.set_rate(rate);
+        bucket.spend(now, bytes);
     }
 
     /// Forgets the clocks that have run out, and the slots that are no longer live.
@@ -82,4 +130,8 @@ impl Shares {
         self.clocks.retain(|_, clock| *clock + FLOWING > now);
         self.slots.retain(|slot, _| members.live_slots().contains(slot));
     }
+}
+
+fn averaging(members: &Membership) -> Duration {
+    AVERAGING.max(2 * members.slot_duration())
 }

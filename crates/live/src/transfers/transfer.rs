@@ -50,6 +50,7 @@ use crate::explain::Origin;
 use crate::label::Label;
 use crate::overlay::Overlay;
 use crate::signal::{Alias, Goal, Signal};
+use crate::timing::OVERDUE;
 use crate::wire::{Message, PieceId};
 use crate::{Epoch, IndexSet, Output, PeerId, Time};
 
@@ -302,7 +303,8 @@ impl Transfer {
     /// Earlier blocks fill the link ahead of it.
     pub fn set_lag(&mut self, lag: Duration) {
         let is_limited = self.limit.is_some() || self.awaits_quota() || self.is_whole();
-        self.lag = if is_limited { lag } else { Duration::ZERO };
+        let debt = self.ticket().map_or(Duration::ZERO, |it| it.debt.min(OVERDUE));
+        self.lag = if is_limited { lag.max(debt) } else { Duration::ZERO };
     }
 
     pub fn lag(&self) -> Duration {
