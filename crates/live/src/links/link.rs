@@ -20,7 +20,7 @@ use super::windows::{DEFAULT_PACKETS, ReceiveWindow};
 use crate::Time;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, PADDED_BYTES, Sample};
-use crate::signal::Shipment;
+use crate::signal::{Alias, Shipment};
 use crate::wire::{Ack, FRAMING_BYTES, Hop, Message, Packet, Piece, Stamp, ticks};
 
 /// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
@@ -46,6 +46,8 @@ const MIN_GRANT: f64 = 1_000.0;
 const GRANT_CREDIT: Duration = Duration::from_millis(50);
 /// Acknowledgements free a proposer's allowance, so its seeds ask for a prompt one this often.
 const PROMPT_GAP: Duration = Duration::from_millis(20);
+/// Where blocks are many, routine messages are gathered for a quarter of the round trip, and this long at most.
+const MAX_GATHERING: Duration = Duration::from_millis(20);
 /// The most reports that wait to go. Beyond that the oldest is dropped, as the network might have done.
 const MAX_REPORTS: usize = 4;
 
@@ -54,6 +56,10 @@ pub(crate) struct Link {
     inbound: Inbound,
     outbound: Outbound,
     control: Control,
+    /// The messages that wait may go from this time on.
+    messages_at: Time,
+    /// The aliases that those announce. A piece of one ends the wait.
+    announcing: Vec<Alias>,
     reports: VecDeque<Message>,
     grant: Bucket,
     /// No piece goes while this many packets are in flight: those that the grant keeps on the path, and `queued`.
@@ -76,6 +82,8 @@ impl Link {
             inbound: Inbound::default(),
             outbound: Outbound::default(),
             control: Control::new(),
+            messages_at: Time::ZERO,
+            announcing: Vec::new(),
             reports: VecDeque::new(),
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
             window: DEFAULT_PACKETS,
@@ -126,6 +134,11 @@ impl Link {
 
     /// Queues a control message. `false` means that the queue is full.
     pub fn send(&mut self, message: Message) -> bool {
+        match message {
+            Message::Announce(alias, _) => self.announcing.push(alias),
+            Message::Stop(_) | Message::Receipts(..) | Message::Certify(_) => {}
+            _ => self.messages_at = Time::ZERO,
+        }
         self.control.push(message)
     }
 
@@ -137,7 +150,7 @@ impl Link {
     /// Queues a message that goes once, and is not acknowledged. `false` means that one was dropped.
     pub fn report(&mut self, report: Message) -> bool {
         self.reports.push_back(report);
-        self.reports.len() <= MAX_REPORTS || self.reports.pop_front().is_none()
+        self.reports.len() <= MAX_REPORTS * self.control.scale || self.reports.pop_front().is_none()
     }
 
     /// How many messages are queued or unacknowledged.
@@ -174,10 +187,11 @@ impl Link {
 
     /// When [`poll`](Self::poll) will have a packet.
     pub fn due(&self) -> Time {
-        if !self.reports.is_empty() || (!self.silent && self.control.has_waiting()) {
+        if !self.reports.is_empty() {
             return Time::ZERO;
         }
-        self.probe_at.min(self.inbound.ack_due().unwrap_or(Time::NEVER))
+        let due = self.probe_at.min(self.inbound.ack_due().unwrap_or(Time::NEVER));
+        if !self.silent && self.control.has_waiting() { due.min(self.messages_at) } else { due }
     }
 
     /// The packet without a piece that is due, if one is. If the link falls silent, the pieces that
@@ -196,12 +210,21 @@ impl Link {
             let room = self.message_room();
             if !self.silent {
                 packet.messages = self.control.fill(self.outbound.next_number(), room);
+                self.gather_from(now);
             }
             self.stamp(now, &mut packet, Cargo::Messages, true);
         } else {
             packet.messages.extend(self.reports.pop_front().map(|report| (0, report)));
         }
         Some(packet)
+    }
+
+    /// A packet of messages has gone. If it took all that waited, the next ones are gathered.
+    fn gather_from(&mut self, now: Time) {
+        self.announcing.clear();
+        let gathers = self.control.scale > 1 && !self.control.has_waiting();
+        let span = self.rtt().filter(|_| gathers).map(|rtt| MAX_GATHERING.min(rtt / 4));
+        self.messages_at = span.map_or(Time::ZERO, |span| now + span);
     }
 
     /// The most that the next packet without a piece will take on the wire.
@@ -285,6 +308,9 @@ impl Link {
     /// Puts a piece in a packet, with an acknowledgement if one would soon need its own.
     pub fn carry(&mut self, now: Time, piece: Piece, intake: impl FnOnce() -> Intake) -> Packet {
         let shipment = Shipment { alias: piece.alias, id: piece.id, hop: piece.hop };
+        if self.announcing.contains(&piece.alias) {
+            self.messages_at = Time::ZERO;
+        }
         let stamp = Stamp { number: 0, ticks: 0, urgent: false };
         let mut packet = Packet { stamp: Some(stamp), piece: Some(piece), ..Packet::default() };
         // A quiet link's acknowledgement has a bitmap of a byte or two.
