@@ -39,10 +39,11 @@ const WAIT_PER_BLOCK_TIME: u32 = 4;
 const ENTRY_TIME: Duration = Duration::from_millis(400);
 /// The proposer tries entries in so many rounds. Each round has one entry more than the last.
 const ENTRY_ROUNDS: usize = 3;
-/// From this age on, the block's chunks are asked for by name.
+/// The block's chunks are asked for by name once there has been nobody to ask for this long, or at this age.
+const LAST_WAIT: Duration = Duration::from_millis(300);
 const BY_NAME_AFTER: Duration = Duration::from_secs(1);
 /// With so few lanes a node has too few providers to rely on, so lane-mates announce to each other too.
-const FEW_LANES: usize = 3;
+const FEW_LANES: usize = 6;
 
 /// True if this block travels whole. Every node of the validator set comes to the same answer.
 pub(crate) fn travels_whole(label: &Label, epoch: &Epoch) -> bool {
@@ -58,12 +59,14 @@ pub(crate) fn travels_whole(label: &Label, epoch: &Epoch) -> bool {
 pub(super) struct Whole {
     /// The segments that each sender has sent. They are kept apart, since only all together can be checked.
     segments: BTreeMap<PeerId, BTreeMap<u16, Bytes>>,
-    /// The peers that have announced the block, and those that were asked for it.
+    /// The peers that have announced the block, and since when each owes it.
     announcers: IndexSet,
-    asked: IndexSet,
-    /// When the next announcers are asked, and how often some have been.
+    asked: BTreeMap<PeerId, Time>,
+    /// When the present wait began, and how often announcers have been asked.
     waiting_since: Option<Time>,
     rounds: u32,
+    /// True once its chunks are fetched by name.
+    is_given_up: bool,
     /// The peers to which this node has offered the block.
     offered: IndexSet,
 }
@@ -137,12 +140,24 @@ impl Transfer {
         usize::from(u16::from_le_bytes([a, b])) % epoch.lanes().count()
     }
 
+    /// True if this peer sends the block unasked.
+    fn is_pusher(&self, peer: PeerId) -> bool {
+        self.is_proposer(peer)
+            || self
+                .epoch()
+                .is_some_and(|it| it.lanes().lane_of(peer) == Some(self.pushing_lane(it)))
+    }
+
     fn extra_wait(&self, env: &Env) -> Duration {
         WAIT_PER_BLOCK_TIME * time_at(self, pace(env)) + self.lag
     }
 
     pub fn on_announced(&mut self, now: Time, peer: PeerId) {
+        let is_pusher = self.is_whole() && self.is_pusher(peer);
         if let Some(whole) = &mut self.whole {
+            if is_pusher {
+                whole.asked.entry(peer).or_insert(now);
+            }
             whole.announcers.insert(peer.0);
             whole.waiting_since.get_or_insert(now);
         }
@@ -154,38 +169,42 @@ impl Transfer {
             return false;
         }
         let (id, extra_wait) = (self.id(), self.extra_wait(env));
-        if let Some(whole) = &mut self.whole
-            && let Some(since) = whole.waiting_since
-            && cx.now - since > FIRST_WAIT * (1 << whole.rounds) + extra_wait
-        {
-            let unasked = whole.announcers.difference(&whole.asked);
-            let mut peers = Vec::from_iter(unasked.iter().map(PeerId));
-            peers.retain(|peer| !whole.segments.contains_key(peer));
-            peers.sort_by_cached_key(|&peer| env.peers.links.rtt(peer).unwrap_or(Duration::MAX));
-            peers.truncate(1 << whole.rounds);
-            if !peers.is_empty() {
+        let (started_at, peers) = (self.started_at, env.peers);
+        let Some(whole) = &mut self.whole else { return false };
+        let waited =
+            (cx.now - whole.waiting_since.unwrap_or(started_at)).saturating_sub(extra_wait);
+        if waited > FIRST_WAIT * (1 << whole.rounds) {
+            let unasked = whole.announcers.iter().map(PeerId);
+            let mut unasked = Vec::from_iter(unasked.filter(|peer| {
+                !whole.asked.contains_key(peer) && !whole.segments.contains_key(peer)
+            }));
+            unasked.sort_by_cached_key(|&peer| {
+                (
+                    peers.scores.is_avoided(cx.now, peer),
+                    peers.links.rtt(peer).unwrap_or(Duration::MAX),
+                )
+            });
+            for &peer in unasked.iter().take(1 + 2 * whole.rounds as usize) {
+                whole.asked.insert(peer, cx.now);
+                cx.send(peer, Message::More(id));
+            }
+            if unasked.is_empty() {
+                whole.is_given_up |= waited > LAST_WAIT;
+            } else {
                 (whole.waiting_since, whole.rounds) = (Some(cx.now), whole.rounds + 1);
                 cx.count(Incident::AskedForMore);
             }
-            for peer in peers {
-                whole.asked.insert(peer.0);
-                cx.send(peer, Message::More(id));
-            }
         }
-        self.age(cx.now) < BY_NAME_AFTER + extra_wait
+        !whole.is_given_up && cx.now - started_at < BY_NAME_AFTER + extra_wait
     }
 
     /// Takes a segment, and says whether it was of use.
     pub fn accept_segment(&mut self, cx: &mut Cx, peer: PeerId, piece: Piece) -> bool {
-        let is_pusher = self.is_proposer(peer)
-            || self
-                .epoch()
-                .is_some_and(|it| it.lanes().lane_of(peer) == Some(self.pushing_lane(it)));
         let is_needed = self.fetcher().is_some() && !self.held.has_verdict();
         let (Some(whole), PieceId::Chunk(index)) = (&mut self.whole, piece.id) else {
             return false;
         };
-        if !is_needed || !(is_pusher || whole.asked.contains(peer.0)) {
+        if !is_needed || !whole.asked.contains_key(&peer) {
             return false;
         }
         if self.held.segment(piece.id).map(|range| range.len()) != Some(piece.bytes.len()) {
@@ -220,8 +239,8 @@ impl Transfer {
 
     /// Sends a block that has its verdict to the peers that wait for this lane, and offers it to the others.
     pub(super) fn pass_on_whole(&mut self, cx: &mut Cx, env: &Env) {
+        self.judge_senders(cx, env);
         let (Some(whole), Some(live)) = (&mut self.whole, &self.live) else { return };
-        whole.segments.clear();
         let is_entry = live.proposer.is_some_and(|peer| whole.announcers.contains(peer.0));
         let overlay = env.overlays.of(&live.epoch);
         let subscribers = overlay.subscribers_in_order(cx.now, &env.peers.for_overlay());
@@ -239,6 +258,23 @@ impl Transfer {
             match pushes && is_owed {
                 true => self.send_whole(cx, peer),
                 false => self.announce(cx, peer),
+            }
+        }
+    }
+
+    /// Once the block is in: a peer that has long owed it, answers and has not sent it, withholds.
+    fn judge_senders(&mut self, cx: &mut Cx, env: &Env) {
+        let (wait, links) = (FIRST_WAIT + self.extra_wait(env), &env.peers.links);
+        let Some(whole) = &mut self.whole else { return };
+        let segments = std::mem::take(&mut whole.segments);
+        for (&peer, &since) in whole.asked.iter().filter(|_| self.held.whole().is_some()) {
+            let sent = segments.get(&peer).map_or(0, BTreeMap::len);
+            let is_due = links.rtt(peer).is_some_and(|rtt| cx.now - since > wait + rtt);
+            let is_idle = env.peers.capacity.useful_at(peer).is_none_or(|at| at < since);
+            if sent == self.held.segments().count() {
+                cx.raise(Signal::Service(peer, Service::Delivered));
+            } else if sent == 0 && is_due && is_idle && links.answers(peer) {
+                cx.raise(Signal::Service(peer, Service::Withheld));
             }
         }
     }
