@@ -50,7 +50,11 @@ impl Transfers {
         if matches!(header.content(), Content::Recipe { parity: 0, .. }) {
             transfer.limit_loosely(self.tuning.limit);
         } else if header.content().slice().is_some() {
-            let quota = Quota::of_slice(env.peers.capacity.usual_loss(), self.tuning.quota);
+            let quota = Quota::of_slice(
+                env.peers.capacity.usual_loss(),
+                overlay.contacts().lane_count(),
+                self.tuning.quota,
+            );
             transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
             self.enqueue_slice(cx.now, header.id(), env);
         } else {

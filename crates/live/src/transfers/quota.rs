@@ -47,6 +47,14 @@ const EXCEPTION: u32 = 4;
 /// A block has this many times k chunks.
 pub(super) const ALL_CHUNKS: f64 = 2.0;
 
+impl Tuning {
+    /// A receiver gets all the seeds of its own lane, so their margin costs the more the fewer lanes there are.
+    fn seed_margin_for(self, lanes: usize) -> f64 {
+        let for_latency = (self.seed_margin - self.margin) * lanes.min(MANY_LANES) as f64;
+        self.margin + for_latency / MANY_LANES as f64
+    }
+}
+
 /// A block's quotas, as multiples of k. Each is absent if there is room for all chunks.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Quota {
@@ -56,9 +64,9 @@ pub(super) struct Quota {
 
 impl Quota {
     /// The quota of a slice. A stream may fill the links, and its seeds are paid for as they go, so both are least.
-    pub fn of_slice(loss: f64, tuning: Tuning) -> Self {
+    pub fn of_slice(loss: f64, lanes: usize, tuning: Tuning) -> Self {
         let times = |margin: f64| Some((1.0 + margin + tuning.per_loss * loss).min(ALL_CHUNKS));
-        Self { relays: times(tuning.margin), seeds: times(tuning.seed_margin) }
+        Self { relays: times(tuning.margin), seeds: times(tuning.seed_margin_for(lanes)) }
     }
 
     /// The quota of a block that was to be pushed until Stop, once another has queued behind it.
@@ -140,10 +148,8 @@ impl LoadMeter {
         // In a backlog nobody waits for one packet, and losses come from full queues, which margins would only fill further.
         let loss = if conditions.is_backlogged { 0.0 } else { conditions.loss };
         let relay_margin = tuning.margin + tuning.per_loss * loss;
-        // A receiver gets all the seeds of its own lane, so their margin costs the more the fewer lanes there are.
-        let lanes = if conditions.is_backlogged { 1 } else { conditions.lanes.min(MANY_LANES) };
-        let for_latency = (tuning.seed_margin - tuning.margin) * lanes as f64 / MANY_LANES as f64;
-        let seed_margin = tuning.margin + for_latency + tuning.seeds_per_loss * loss;
+        let lanes = if conditions.is_backlogged { 1 } else { conditions.lanes };
+        let seed_margin = tuning.seed_margin_for(lanes) + tuning.seeds_per_loss * loss;
         let seeds = affordable(self.load, relay_margin).map(|it| it + seed_margin - relay_margin);
         // A receiver's own lane brings all of its seeds, so the other lanes need bring less.
         let own = (seed_margin - relay_margin) / (conditions.lanes.max(2) - 1) as f64;
