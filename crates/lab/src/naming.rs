@@ -117,6 +117,10 @@ impl Engine for Renamed {
         Some(output)
     }
 
+    fn on_flushed(&mut self, held: &[(PeerId, Packet)]) {
+        self.inner.on_flushed(held);
+    }
+
     fn deadline(&self) -> Time {
         self.inner.deadline()
     }

@@ -28,6 +28,10 @@ pub trait Engine: Send {
     /// tend to be for one peer and of one size, so that they can leave in one system call.
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)>;
 
+    /// For a wrapper that meters the engine: every packet so far has reached the socket, but for those that the
+    /// driver has `held` for its next turn.
+    fn on_flushed(&mut self, _held: &[(PeerId, Packet)]) {}
+
     /// The next thing to do or report. Drain it after [`poll_transmit`](Self::poll_transmit).
     fn poll_output(&mut self) -> Option<Output>;
 

@@ -104,18 +104,8 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         let census = Census::default();
         let falsifications = falsifications(plan, index, run_clock.now());
         let clock = run_clock;
-        let is_sending = false;
-        let metered = Metered {
-            engine,
-            board,
-            index,
-            earlier,
-            is_sending,
-            clock,
-            bans,
-            census,
-            falsifications,
-        };
+        let metered =
+            Metered { engine, board, index, earlier, clock, bans, census, falsifications };
         naming::from_lab(Box::new(metered), plan, index)
     };
     Ok((builder.wrap_engine(|swarm| wrap(Box::new(swarm))), config))
@@ -207,8 +197,6 @@ struct Metered {
     index: usize,
     /// What this validator had sent in its earlier lives.
     earlier: Vec<(Purpose, u64)>,
-    /// Whether the driver is in the midst of taking packets.
-    is_sending: bool,
     clock: RunClock,
     bans: PathBuf,
     census: Census,
@@ -239,17 +227,21 @@ impl Engine for Metered {
         self.engine.handle(now, input);
     }
 
+    fn on_flushed(&mut self, held: &[(PeerId, Packet)]) {
+        let sent = &self.engine.swarm().counters().sent_bytes;
+        let counted: u64 = self.earlier.iter().map(|&(of, bytes)| bytes + sent.get(of)).sum();
+        let held: u64 = held.iter().map(|(_, packet)| packet.wire_bytes() as u64).sum();
+        let offered = [Count::EgressBytes, Count::UplinkDropBytes];
+        let offered: u64 = offered.map(|count| self.board.count(self.index, count)).iter().sum();
+        self.board.set(
+            self.index,
+            Count::CountedBeyondEgress,
+            counted.wrapping_sub(offered + held),
+        );
+    }
+
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
-        if !self.is_sending {
-            let sent = &self.engine.swarm().counters().sent_bytes;
-            let counted: u64 = self.earlier.iter().map(|&(of, bytes)| bytes + sent.get(of)).sum();
-            let offered = [Count::EgressBytes, Count::UplinkDropBytes];
-            let offered = offered.map(|count| self.board.count(self.index, count));
-            let beyond = counted.wrapping_sub(offered.iter().sum());
-            self.board.set(self.index, Count::CountedBeyondEgress, beyond);
-        }
         let next = self.engine.poll_transmit(now);
-        self.is_sending = next.is_some();
         if next.is_none() {
             let sent = &self.engine.swarm().counters().sent_bytes;
             for &(purpose, earlier) in &self.earlier {

@@ -39,6 +39,7 @@ impl Driver {
             self.release_outgoing();
             turn::exchange(self)
         };
+        self.engine.on_flushed(&self.outgoing);
         let left = self.outgoing.len() + self.transport.waiting_inputs();
         let moved = (self.datagrams() - before) as usize;
         self.is_heavy = self.helpers.count() > 0 && moved.max(4 * left) >= HEAVY_PACKETS;
