@@ -117,8 +117,8 @@ impl Engine for Renamed {
         Some(output)
     }
 
-    fn on_flushed(&mut self, held: &[(PeerId, Packet)]) {
-        self.inner.on_flushed(held);
+    fn on_flushed(&mut self) {
+        self.inner.on_flushed();
     }
 
     fn deadline(&self) -> Time {

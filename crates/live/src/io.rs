@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use swell_codec::{Commitment, Encoded, Pieces, Root, Verdict};
-use swell_types::wire::Packet;
+use swell_types::wire::{Packet, Run};
 use swell_types::{
     AnyCertificate, BlobHeader, BlockId, Header, LinkRates, PeerId, PublicKey, Recipe, Slice, Slot,
     Threshold,
@@ -43,6 +43,8 @@ pub enum Input {
     Disconnected(PeerId),
     /// A packet arrived.
     Packet(PeerId, Packet),
+    /// Several packets arrived, which the transport has coalesced.
+    Run(PeerId, Run),
     /// An authenticated peer sent bytes that are not a packet.
     Malformed(PeerId),
     /// The transport sent more than the [`Packet::wire_bytes`] of our packets.
@@ -139,6 +141,19 @@ pub enum Input {
 }
 
 impl Input {
+    /// Joins the `next` input to this one, if the two make a [`Run`]. Otherwise it gives that input back.
+    pub fn coalesce(&mut self, mut next: Self) -> Option<Self> {
+        let Self::Packet(peer, packet) = &mut next else { return Some(next) };
+        let is_joined = match self {
+            Self::Run(from, run) if from == peer => run.try_push(packet),
+            Self::Packet(from, first) if from == peer => {
+                Run::of(first, packet).map(|run| *self = Self::Run(*peer, run)).is_some()
+            }
+            _ => false,
+        };
+        (!is_joined).then_some(next)
+    }
+
     /// The connection that this input came from, or whose state it gives.
     pub(crate) fn connection(&self) -> Option<PeerId> {
         match *self {

@@ -58,6 +58,7 @@ mod tunable;
 mod tuning;
 mod watchers;
 
+pub use crate::capacity::FAST_LINK;
 pub use io::{Cut, Input, Output};
 pub use router::Live;
 // The parts name the shared types as `crate::Header` and so on.

@@ -46,8 +46,8 @@ pub(crate) enum Signal {
     Service(PeerId, Service),
     /// The peer should get a share of the downlink.
     Grant(PeerId, Demand),
-    /// A piece that this peer sent has been checked, and was new and wanted of it.
-    Useful(PeerId),
+    /// So many pieces that this peer sent have been checked, and were new and wanted of it.
+    Useful(PeerId, usize),
     /// The peer's useless pieces may have been no fault of its own.
     Forgive(PeerId),
     /// The lane needs at least this many contacts.

@@ -7,7 +7,7 @@ use swell_codec::Root;
 use swell_protocol::wire::Packet;
 use swell_protocol::{Engine, Input, Output, PeerId, PublishError, Slot, Time, live};
 
-/// The engine must be polled after so many inputs, or its acknowledgements fall behind.
+/// The engine must be polled after so many packets, or its acknowledgements fall behind.
 pub(crate) const MAX_BATCH_INPUTS: usize = 128;
 
 /// An engine, and all that surrounds it.
@@ -59,9 +59,13 @@ pub fn exchange(host: &mut impl Host) -> bool {
     let mut batch = 0;
     loop {
         while let Some(input) = host.poll_input() {
+            batch += match &input {
+                Input::Live(live::Input::Run(_, run)) => run.pieces().len(),
+                _ => 1,
+            };
             handle(host, input);
-            batch += 1;
-            if batch % MAX_BATCH_INPUTS == 0 {
+            if batch >= MAX_BATCH_INPUTS {
+                batch = 0;
                 transmit(host);
             }
         }
@@ -129,5 +133,8 @@ pub(crate) fn limit_handshakes(host: &mut impl Host) {
 
 fn tell(host: &mut impl Host, input: Input) {
     let (engine, now) = host.engine();
-    engine.handle(now, input);
+    match input {
+        Input::Live(live::Input::Run(peer, run)) => engine.handle_run(now, peer, run),
+        input => engine.handle(now, input),
+    }
 }

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use swell_codec::Root;
-use swell_types::wire::Packet;
 use swell_types::wire::signing::Beacon;
+use swell_types::wire::{Packet, Run};
 use swell_types::{Answer, Epoch, Event, PeerId, PublicKey, Slot, Span, Time};
 
 use crate::{Swarm, custody, live};
@@ -21,6 +21,11 @@ pub trait Engine: Send {
     /// Tells it what has happened. `now` never goes backwards, across all methods.
     fn handle(&mut self, now: Time, input: Input);
 
+    /// Tells it of a run of packets. By default they are [handled](Self::handle) one by one, so that a wrapper sees each.
+    fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
+        run.into_packets().for_each(|it| self.handle(now, live::Input::Packet(peer, it).into()));
+    }
+
     /// Runs the timers that are due, and gives the next packet to send now.
     ///
     /// Call it until it gives `None`: after every batch of inputs (of 128 packets at most, or
@@ -28,9 +33,8 @@ pub trait Engine: Send {
     /// tend to be for one peer and of one size, so that they can leave in one system call.
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)>;
 
-    /// For a wrapper that meters the engine: every packet so far has reached the socket, but for those that the
-    /// driver has `held` for its next turn.
-    fn on_flushed(&mut self, _held: &[(PeerId, Packet)]) {}
+    /// For a wrapper that meters the engine: every packet so far has reached the socket.
+    fn on_flushed(&mut self) {}
 
     /// The next thing to do or report. Drain it after [`poll_transmit`](Self::poll_transmit).
     fn poll_output(&mut self) -> Option<Output>;

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use swell_types::seam::{Command, Report};
-use swell_types::wire::Packet;
+use swell_types::wire::{Packet, Run};
 use swell_types::{Config, Epoch, PeerId, Slot, Time};
 
 use crate::custody::{self, Custody, DiskJob, DiskNews};
@@ -184,6 +184,10 @@ impl Engine for Swarm {
             }
         }
         self.route();
+    }
+
+    fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
+        self.handle(now, live::Input::Run(peer, run).into());
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {

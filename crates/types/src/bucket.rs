@@ -40,6 +40,16 @@ impl Bucket {
         self.free_at
     }
 
+    /// How many units can be spent now, if the bucket must be out of debt after `lead`.
+    pub fn room(&self, now: Time, lead: Duration) -> usize {
+        self.earned_in((now + lead) - self.free_at.max(now.before(self.depth)))
+    }
+
+    /// How many units it gains in this long.
+    pub fn earned_in(&self, span: Duration) -> usize {
+        (span.as_secs_f64() * self.rate) as usize
+    }
+
     /// Takes `units`, even if that leaves a debt.
     pub fn spend(&mut self, now: Time, units: usize) {
         self.spend_at_rate(now, units, self.rate);

@@ -42,8 +42,13 @@ pub(super) const DRAFT: Cost = Cost { fixed_us: 100, us_per_mb: 350 };
 pub(super) const LOOK_UP: Cost = Cost { fixed_us: 0, us_per_mb: 400 };
 /// Filling a draft's holes from parity, encoding again and comparing roots.
 pub(super) const MEND: Cost = Cost { fixed_us: 100, us_per_mb: 2000 };
-/// Hashing a piece as it arrives, on the network thread.
-pub(super) const CHECK: Cost = Cost { fixed_us: 0, us_per_mb: 1200 };
+/// Receiving a packet: its share of a system call, QUIC, hashing and the protocol.
+pub(super) const RECEIVE: Cost = Cost { fixed_us: 1, us_per_mb: 1750 };
+/// Choosing, encrypting and sending a packet.
+pub(super) const SEND: Cost = Cost { fixed_us: 1, us_per_mb: 1050 };
+/// Making an Ed25519 signature, and checking one.
+pub(super) const SIGN: Duration = Duration::from_micros(20);
+pub(super) const VERIFY: Duration = Duration::from_micros(50);
 /// Moving a block between a node and its client, over HTTP on loopback.
 pub(super) const HAND_OVER: Cost = Cost { fixed_us: 300, us_per_mb: 700 };
 /// Appending to a file and syncing it.
@@ -62,4 +67,10 @@ pub(super) fn save(bytes: usize, condition: &Condition) -> Duration {
         Some(DiskFault::Slow(delay)) => SAVE.of(bytes) + delay,
         _ => SAVE.of(bytes),
     }
+}
+
+/// How long packets that take this much CPU hold up the network thread. Once it is behind, it has two helpers.
+pub(super) fn with_helpers(cpu: Duration) -> Duration {
+    const BEHIND: Duration = Duration::from_micros(750);
+    cpu.min(BEHIND) + cpu.saturating_sub(BEHIND) / 3
 }

@@ -79,8 +79,8 @@ pub(super) struct Process {
     jobs: BTreeMap<(Duration, u64), Job>,
     jobs_begun: u64,
     turns: u32,
-    /// The bytes of the pieces that this turn has checked, which keep it from the next.
-    checked_bytes: usize,
+    /// The CPU time of this turn's packets, which keeps it from the next.
+    packet_cpu: Duration,
     network_free: Duration,
     coder_free: Duration,
     disk_free: Duration,
@@ -125,7 +125,7 @@ impl Process {
             jobs: BTreeMap::new(),
             jobs_begun: 0,
             turns: 0,
-            checked_bytes: 0,
+            packet_cpu: Duration::ZERO,
             network_free: Duration::ZERO,
             coder_free: Duration::ZERO,
             disk_free: Duration::ZERO,

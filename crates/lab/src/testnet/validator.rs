@@ -19,7 +19,7 @@ use swell_node::Builder;
 use swell_node::config::ConfigFile;
 use swell_node::{Clock, unix_ms};
 use swell_node::{Socket, UdpSocket};
-use swell_protocol::wire::Packet;
+use swell_protocol::wire::{Packet, Run};
 use swell_protocol::{Engine, Input, Offence, Output, PeerId, Purpose, Swarm, Time, live};
 use swell_store::Directory;
 use tracing_subscriber::filter::Targets;
@@ -227,17 +227,16 @@ impl Engine for Metered {
         self.engine.handle(now, input);
     }
 
-    fn on_flushed(&mut self, held: &[(PeerId, Packet)]) {
+    fn handle_run(&mut self, now: Time, peer: PeerId, run: Run) {
+        self.engine.handle_run(now, peer, run);
+    }
+
+    fn on_flushed(&mut self) {
         let sent = &self.engine.swarm().counters().sent_bytes;
         let counted: u64 = self.earlier.iter().map(|&(of, bytes)| bytes + sent.get(of)).sum();
-        let held: u64 = held.iter().map(|(_, packet)| packet.wire_bytes() as u64).sum();
         let offered = [Count::EgressBytes, Count::UplinkDropBytes];
         let offered: u64 = offered.map(|count| self.board.count(self.index, count)).iter().sum();
-        self.board.set(
-            self.index,
-            Count::CountedBeyondEgress,
-            counted.wrapping_sub(offered + held),
-        );
+        self.board.set(self.index, Count::CountedBeyondEgress, counted.wrapping_sub(offered));
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {

@@ -21,6 +21,9 @@ const MIN_BYTES: usize = 100_000;
 /// Acknowledgements give delays in whole milliseconds, rounded down.
 const RESOLUTION: Duration = Duration::from_millis(1);
 
+/// Real traffic is read over spans of this length.
+const PEAK_SPAN: Duration = Duration::from_millis(16);
+
 /// What has arrived of one burst.
 pub(super) struct BurstMeter {
     /// When the first packet reached the link. A sender knows that from the start.
@@ -56,5 +59,59 @@ impl BurstMeter {
         });
         let rates = rates.skip(self.paths.len() / 2).filter(|&(bytes, _)| bytes >= MIN_BYTES);
         rates.map(|(bytes, span)| bytes as f64 / span.as_secs_f64()).reduce(f64::max)
+    }
+}
+
+/// Reads real traffic as a burst. A block can cross a fast link in a tenth of a period, so the mean over a period
+/// says little of that link.
+#[derive(Default)]
+pub(super) struct PeakMeter {
+    /// When the earliest packet of this span reached the link, and when the span's first and last came.
+    began_at: Time,
+    first_at: Time,
+    last_at: Time,
+    bytes: usize,
+}
+
+impl PeakMeter {
+    /// Counts a sample. If that ends a span with the bytes of a burst, this gives the span's rate in bytes a second.
+    pub fn observe(&mut self, sample: Sample) -> Option<f64> {
+        let (at, mut rate) = (sample.sent_at + sample.queue, None);
+        if at - self.first_at > PEAK_SPAN {
+            let span = (self.last_at - self.began_at + RESOLUTION).max(PEAK_SPAN / 2);
+            rate =
+                (self.bytes as f64 >= BURST_BYTES).then(|| self.bytes as f64 / span.as_secs_f64());
+            *self = Self { began_at: sample.sent_at, first_at: at, last_at: at, bytes: 0 };
+        }
+        self.began_at = self.began_at.min(sample.sent_at);
+        self.last_at = self.last_at.max(at);
+        self.bytes += sample.bytes;
+        rate
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{START, ms};
+
+    /// The highest rate that is read from 40 MB, of which one leaves in each millisecond.
+    fn peak(queue_ms: impl Fn(u64) -> u64) -> f64 {
+        let mut meter = PeakMeter::default();
+        let sample = |at, queue| Sample {
+            bytes: 1_000_000,
+            arrived: 700,
+            sent_at: START + ms(at),
+            queue,
+            ..Sample::default()
+        };
+        let samples = (0..40).map(|at| sample(at, ms(queue_ms(at)))).chain([sample(1000, ms(0))]);
+        samples.filter_map(|it| meter.observe(it)).fold(0.0, f64::max)
+    }
+
+    #[test]
+    fn a_short_flow_shows_its_rate_and_a_stalled_reader_does_not_raise_that() {
+        assert!((0.9e9..=1.001e9).contains(&peak(|_| 0)));
+        assert!(peak(|at| 40 - at) <= 1e9);
     }
 }

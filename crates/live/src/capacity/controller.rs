@@ -402,6 +402,13 @@ impl Controller {
         }
     }
 
+    /// Real traffic has reached this rate for a moment. That counts while the link has never been full.
+    pub fn on_peak(&mut self, rate: f64) {
+        if matches!(self.state, State::Startup { .. }) && rate > self.rate {
+            self.step(Event::Carried(rate));
+        }
+    }
+
     fn end_probe(&mut self) {
         (self.probe, self.proven) = (None, Some(self.rate));
         if matches!(self.state, State::Confirm { .. }) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::burst::BurstMeter;
+use super::burst::{BurstMeter, PeakMeter};
 use super::controller::{Controller, Flow};
 use super::meter::{Meter, Reading, median};
 use super::{PERIOD, STANDING_QUEUE, Sample};
@@ -15,6 +15,7 @@ pub(super) struct Gauge {
     pub meter: Meter,
     /// Present while a burst is under way.
     pub burst: Option<BurstMeter>,
+    peak: PeakMeter,
     pub controller: Controller,
     /// The bytes that have arrived, or been acknowledged, since the period began.
     delivered_bytes: usize,
@@ -35,6 +36,7 @@ impl Gauge {
         Self {
             meter: Meter::new(),
             burst: None,
+            peak: PeakMeter::default(),
             controller,
             delivered_bytes: 0,
             began_at: now,
@@ -50,6 +52,15 @@ impl Gauge {
         self.meter.observe(peer, sample);
         if let Some(burst) = &mut self.burst {
             burst.observe(peer, sample);
+        }
+    }
+
+    /// Lets pieces raise the estimate by the rate that they reached for a moment.
+    pub fn read_peak(&mut self, sample: Sample) {
+        if sample.arrived > 0
+            && let Some(rate) = self.peak.observe(sample)
+        {
+            self.controller.on_peak(rate);
         }
     }
 

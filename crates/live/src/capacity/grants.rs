@@ -175,17 +175,17 @@ impl Grants {
         }
     }
 
-    /// A piece has taken up the downlink.
-    pub fn charge(&mut self, peer: PeerId) {
+    /// So many pieces have taken up the downlink.
+    pub fn charge(&mut self, peer: PeerId, pieces: usize) {
         let most = MAX_DEBT * self.allowed_debt();
         let debt = self.debts.entry(peer).or_default();
-        *debt = (*debt + 1.0).min(most);
+        *debt = (*debt + pieces as f64).min(most);
     }
 
-    /// A piece has been checked, and was new.
-    pub fn repay(&mut self, now: Time, peer: PeerId) {
+    /// So many pieces have been checked, and were new.
+    pub fn repay(&mut self, now: Time, peer: PeerId, pieces: usize) {
         self.shares.entry(peer).and_modify(|shares| shares.flows_until = now + FLOWS_FOR);
-        self.debts.entry(peer).and_modify(|debt| *debt = (*debt - REPAID).max(0.0));
+        self.debts.entry(peer).and_modify(|debt| *debt = (*debt - REPAID * pieces as f64).max(0.0));
     }
 
     /// When a peer last sent a piece that was of use.

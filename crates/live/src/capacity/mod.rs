@@ -76,6 +76,8 @@ tunable! {
     start_spread_ms = 2000.0;
 }
 
+/// From this rate on, in bytes a second, the CPU for each packet matters, and chunks leave in runs.
+pub const FAST_LINK: f64 = 600.0 * crate::BYTES_PER_MBIT;
 /// Real traffic is read this often.
 const PERIOD: Duration = Duration::from_millis(200);
 /// A reading of it needs this many paths, or two thirds of the contacts if that is fewer.
@@ -186,6 +188,8 @@ pub(crate) struct Capacity {
     is_reserved: bool,
     /// Whether a backlog looks for more room in the place of trains.
     is_reaching: bool,
+    /// True if every contact is within [`LOCAL_RTT`].
+    is_local: bool,
     /// Until when the uplink's readings tell of this node's own seeds. Later ones tell of relaying.
     own_until: Time,
     /// By direction.
@@ -206,6 +210,11 @@ impl Capacity {
     /// What the uplink is believed to carry.
     pub fn uplink(&self) -> f64 {
         self.up().controller.rate()
+    }
+
+    /// True if every contact is near and the link is fast. The hosts' CPUs are then the limit, and not the paths.
+    pub fn is_fast_and_local(&self) -> bool {
+        self.is_local && self.uplink() >= FAST_LINK
     }
 
     /// What the scavenger takes it to carry.
@@ -338,6 +347,7 @@ impl Capacity {
             received_bytes: 0,
             is_reserved: false,
             is_reaching: false,
+            is_local: false,
             own_until: Time::ZERO,
             delays: [Duration::ZERO; 2],
             read_at: cx.now,
@@ -366,13 +376,13 @@ impl Capacity {
         self.grants.on_demand(now, peer, demand);
     }
 
-    /// A piece has come. It counts against its sender until it is repaid.
-    pub fn charge(&mut self, peer: PeerId) {
-        self.grants.charge(peer);
+    /// So many pieces have come. They count against their sender until they are repaid.
+    pub fn charge(&mut self, peer: PeerId, pieces: usize) {
+        self.grants.charge(peer, pieces);
     }
 
-    pub fn repay(&mut self, now: Time, peer: PeerId) {
-        self.grants.repay(now, peer);
+    pub fn repay(&mut self, now: Time, peer: PeerId, pieces: usize) {
+        self.grants.repay(now, peer, pieces);
     }
 
     pub fn forgive(&mut self, peer: PeerId) {
@@ -411,6 +421,9 @@ impl Capacity {
 
     /// An acknowledgement has told of packets that this node sent.
     pub fn on_delivered(&mut self, peer: PeerId, sample: Sample) {
+        if sample.has_pieces && self.is_fast_and_local() {
+            self.gauges[Direction::Up as usize].read_peak(sample);
+        }
         let gauge = &mut self.gauges[Direction::Up as usize];
         gauge.observe(peer, sample);
         if sample.has_pieces {
@@ -434,6 +447,9 @@ impl Capacity {
     pub fn on_useful_piece(&mut self, peer: PeerId, sample: Sample) {
         self.gauges[Direction::Down as usize].on_pieces(peer, sample);
         self.grants.on_piece(peer, sample.queue);
+        if self.is_fast_and_local() {
+            self.gauges[Direction::Down as usize].read_peak(sample);
+        }
     }
 
     /// A peer asks for a train of this rate, after this wait and for this long. This node has
@@ -474,9 +490,9 @@ impl Capacity {
             self.own_until = now + 2 * PERIOD;
         }
         let farthest = view.contacts.iter().filter_map(|contact| contact.rtt).max();
-        let is_local = farthest.is_some_and(|rtt| rtt < LOCAL_RTT);
+        self.is_local = farthest.is_some_and(|rtt| rtt < LOCAL_RTT);
         for gauge in &mut self.gauges {
-            gauge.controller.on_block(view.live_block_bytes, is_local);
+            gauge.controller.on_block(view.live_block_bytes, self.is_local);
         }
         // Live blocks that are longer than a train, or that load the link, are probe enough, and a
         // train would delay them. Others may never pause, so trains do not wait for them.

@@ -132,6 +132,20 @@ impl Egress {
         free_at - now < most
     }
 
+    /// The bytes of a live block that may go now at this pace. The end of an allowance goes piece by piece.
+    pub fn room_bytes(&self, now: Time, block: Alias, pace: Pace) -> usize {
+        let room = self.queue.room(now, self.queue_of(pace).1);
+        match self.limits(now, block) {
+            true => room.min(
+                self.left_bytes(block)
+                    .unwrap_or(0)
+                    .saturating_sub(self.sent_bytes(block) as usize / FRAGMENT_PART)
+                    / 2,
+            ),
+            false => room,
+        }
+    }
+
     /// When it is worth waking up for a piece, since a burst of them can go.
     pub fn room_at(&self, pace: Pace) -> Time {
         let (free_at, most) = self.queue_of(pace);

@@ -101,16 +101,16 @@ struct Flow {
 }
 
 impl Flow {
-    fn add(&mut self, now: Time, peer: PeerId) {
+    fn add(&mut self, now: Time, peer: PeerId, count: u32) {
         if self.chunks == 0 {
             self.first_at = now;
         }
-        self.chunks += 1;
+        self.chunks += count;
         self.last_at = now;
         if let Some((_, chunks)) = self.peers.iter_mut().find(|(known, _)| *known == peer) {
-            *chunks += 1;
+            *chunks += count;
         } else if self.peers.len() < MAX_PEERS {
-            self.peers.push((peer, 1));
+            self.peers.push((peer, count));
         }
     }
 }
@@ -229,12 +229,13 @@ impl Records {
         now: Time,
         id: BlockId,
         from: (PeerId, Option<usize>),
+        chunks: u32,
         wire_bytes: u64,
     ) {
         if let Some(record) =
             self.get_mut(id).filter(|it| it.origin != Origin::Own && !it.has_verdict)
         {
-            record.count(now, from, wire_bytes);
+            record.count(now, from, chunks, wire_bytes);
         }
     }
 
@@ -244,10 +245,11 @@ impl Records {
         now: Time,
         id: BlockId,
         to: (PeerId, Option<usize>),
+        chunks: u32,
         wire_bytes: u64,
     ) {
         if let Some(record) = self.get_mut(id).filter(|it| it.origin == Origin::Own) {
-            record.count(now, to, wire_bytes);
+            record.count(now, to, chunks, wire_bytes);
         }
     }
 
@@ -323,14 +325,22 @@ impl Record {
         }
     }
 
-    fn count(&mut self, now: Time, (peer, lane): (PeerId, Option<usize>), wire_bytes: u64) {
+    fn count(
+        &mut self,
+        now: Time,
+        (peer, lane): (PeerId, Option<usize>),
+        chunks: u32,
+        wire_bytes: u64,
+    ) {
         let gap = now - self.last.0;
         if self.first.is_some() && gap > STALL {
             self.stalled += gap;
         }
         self.last = (now, wire_bytes);
         self.first.get_or_insert(self.last);
-        lane.and_then(|at| self.lanes.get_mut(at)).unwrap_or(&mut self.by_name).add(now, peer);
+        lane.and_then(|at| self.lanes.get_mut(at))
+            .unwrap_or(&mut self.by_name)
+            .add(now, peer, chunks);
     }
 
     /// What follows a receiver's verdict is of no interest, but for the save. Only repairs and the

@@ -270,6 +270,7 @@ impl Follower {
                     cx.now,
                     arrival.id,
                     (from, None),
+                    1,
                     cx.counters.received_bytes.total(),
                 );
                 if arrival.is_gathered() {

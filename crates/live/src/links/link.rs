@@ -21,7 +21,7 @@ use crate::Time;
 use crate::bucket::Bucket;
 use crate::capacity::{Intake, PADDED_BYTES, Sample};
 use crate::signal::{Alias, Shipment};
-use crate::wire::{Ack, FRAMING_BYTES, Hop, Message, Packet, Piece, Stamp, ticks};
+use crate::wire::{Ack, FRAMING_BYTES, Hop, Message, Packet, Piece, Run, Stamp, ticks};
 
 /// A grant that has changed by this factor is not kept waiting for the next acknowledgement.
 const GRANT_STEP: f64 = 1.12;
@@ -44,6 +44,8 @@ const GRANT_LEAP: f64 = 4.0;
 const MIN_GRANT: f64 = 1_000.0;
 /// Unused grant is saved up for this long, since pieces reach a provider in bursts.
 const GRANT_CREDIT: Duration = Duration::from_millis(50);
+/// A run takes no longer than this at the granted rate, so a slow receiver gets short ones.
+const RUN_TIME: Duration = Duration::from_millis(2);
 /// Acknowledgements free a proposer's allowance, so its seeds ask for a prompt one this often.
 const PROMPT_GAP: Duration = Duration::from_millis(20);
 /// Where blocks are many, routine messages are gathered for a quarter of the round trip, and this long at most.
@@ -326,6 +328,35 @@ impl Link {
         let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment), urgent);
         self.grant.spend(now, wire_bytes);
         packet
+    }
+
+    /// How many more packets of this length the window and the grant allow now, in one run.
+    pub fn room_packets(&self, now: Time, wire_bytes: usize) -> usize {
+        let granted = self.grant.room(now, Duration::ZERO).min(self.grant.earned_in(RUN_TIME));
+        let window = if self.is_open() { self.window } else { 0 };
+        (granted / wire_bytes).min(window.saturating_sub(self.outbound.in_flight()))
+    }
+
+    /// Puts a piece in a packet by itself, and gives that with its wire bytes.
+    pub fn carry_bare(&mut self, now: Time, piece: Piece) -> (Packet, usize) {
+        let shipment = Shipment { alias: piece.alias, id: piece.id, hop: piece.hop };
+        let mut packet = Packet { piece: Some(piece), ..Packet::default() };
+        let wire_bytes = self.stamp(now, &mut packet, Cargo::Piece(shipment), false);
+        self.grant.spend(now, wire_bytes);
+        (packet, wire_bytes)
+    }
+
+    /// Takes in the packets of a run, and returns what they show together.
+    pub fn receive_run(&mut self, now: Time, run: &Run) -> Sample {
+        self.heard_at = now;
+        let each = run.wire_bytes_each();
+        let samples = run.stamps().map(|stamp| self.inbound.receive(now, stamp, each));
+        samples.fold(Sample::default(), |sum, it| Sample {
+            bytes: sum.bytes + it.bytes,
+            arrived: sum.arrived + it.arrived,
+            lost: sum.lost + it.lost,
+            ..it
+        })
     }
 
     /// A packet of padding, unless the link takes none at present. It is held to neither grant nor window.

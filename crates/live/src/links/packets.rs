@@ -8,7 +8,7 @@ use super::{Link, Links, MAX_BACKLOG, MAX_BACKLOG_BYTES, arm, report_lost};
 use crate::capacity::{Intake, Sample};
 use crate::cx::Cx;
 use crate::signal::Signal;
-use crate::wire::{Ack, Message, Packet, Piece, Stamp};
+use crate::wire::{Ack, Message, Packet, Piece, Run, Stamp};
 use crate::{Dropped, Incident, PeerId, Time};
 
 impl Links {
@@ -90,6 +90,37 @@ impl Links {
             packet
         });
         packet.expect("a piece is chosen only for a connected peer")
+    }
+
+    /// Puts each piece in a packet for `queue`, and gives their wire bytes. This node has sent `link_bytes` before them.
+    pub fn carry_run(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        pieces: impl Iterator<Item = Piece>,
+        link_bytes: u64,
+        mut queue: impl FnMut(Packet),
+    ) -> usize {
+        let mut sum = 0;
+        self.with_link(peer, |link| {
+            for piece in pieces {
+                let (packet, wire_bytes) = link.carry_bare(now, piece);
+                link.set_link_bytes(link_bytes + sum as u64);
+                sum += wire_bytes;
+                queue(packet);
+            }
+        });
+        sum
+    }
+
+    /// Takes in a connected peer's run, and returns what it shows of the downlink.
+    pub fn on_run(&mut self, now: Time, peer: PeerId, run: &Run) -> Sample {
+        let session = self.sessions.get_mut(&peer).expect("the peer is connected");
+        // The packets may pay for their acknowledgement.
+        session.held_until = Time::ZERO;
+        let sample = session.link.receive_run(now, run);
+        arm(&mut self.timers, peer, session);
+        sample
     }
 
     /// A packet of padding, if the peer is connected and answers.

@@ -6,6 +6,7 @@
 //! | module | what it routes |
 //! |---|---|
 //! | [`packets`], [`headers`], [`blobs`], [`requests`] | what validators send |
+//! | [`runs`] | several packets of a fast link at once, in both directions |
 //! | [`followers`], [`upstreams`] | what followers send, and at a follower what its upstreams send |
 //! | [`deputies`] | requests to send a validator's own blocks to its followers |
 //! | [`commands`], [`roots`] | what custody and signing ask |
@@ -19,7 +20,7 @@
 //! | [`timers`] | the timers, and the choice of the next packet |
 //! | [`report`] | questions, which change nothing |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tracing::debug;
@@ -47,6 +48,7 @@ use crate::streams::Streams;
 use crate::timing::{HOUSEKEEPING, TICK};
 use crate::transfers::Transfers;
 use crate::watchers::Watchers;
+use crate::wire::Packet;
 use crate::{
     Config, Dropped, Epoch, Event, FollowerId, Input, LinkRates, Membership, Offence, Output,
     PeerId, Slot, Time, Tuning,
@@ -86,6 +88,8 @@ pub struct Live {
     /// The validator whose message custody or signing was last given, and when. It pays for the answers.
     last_asker: Option<(PeerId, Time)>,
     timers: timers::Timers,
+    /// The rest of the last run that was chosen. It is numbered and paid for, and leaves before any other packet.
+    unsent: VecDeque<(PeerId, Packet)>,
 }
 
 /// The read-only view of the other parts. It is a macro so that it borrows only those.
@@ -114,6 +118,7 @@ mod publishing;
 mod report;
 mod requests;
 mod roots;
+mod runs;
 mod signals;
 mod streams;
 mod subjects;
@@ -172,6 +177,7 @@ impl Live {
             waiting_dials: BTreeMap::new(),
             last_asker: None,
             timers: timers::Timers::new(now),
+            unsent: VecDeque::new(),
             peers,
             config,
         };
@@ -214,6 +220,7 @@ impl Live {
         let cx = &mut self.cx;
         match input {
             Input::Packet(peer, packet) => self.on_packet(peer, packet),
+            Input::Run(peer, run) => self.on_run(peer, run),
             Input::Malformed(peer) => cx.raise(Signal::Offence(peer, Offence::Malformed)),
             Input::Connected { peer, packet_bytes, version } => {
                 debug!(?peer, key = ?self.peers.members.key_of(peer), version, "a peer has connected");

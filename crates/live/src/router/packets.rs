@@ -44,10 +44,7 @@ impl Live {
             } else {
                 Meaning::Unknown
             };
-            // A node that is behind refuses good pieces.
-            if !self.transfers.is_trailing(now, meaning) && !self.standing.is_behind {
-                self.peers.capacity.charge(peer);
-            }
+            self.charge_debt(peer, meaning, 1);
             let is_deferred = messages.is_empty() && self.can_defer(peer, piece);
             if !is_deferred && !self.transfers.can_take(peer, meaning, piece) {
                 return self.cx.count_drop(Dropped::UncheckablePiece);
@@ -67,9 +64,14 @@ impl Live {
         self.egress.set_provoker(None);
         if let Some(piece) = piece.filter(|_| self.peers.links.get(peer).is_some()) {
             self.on_piece(peer, piece, sample);
-            self.route();
-            self.egress.set_provoker(None);
-            self.review_grant(peer);
+        }
+    }
+
+    /// Counts pieces against their sender, until they prove to be of use.
+    pub(super) fn charge_debt(&mut self, peer: PeerId, meaning: Meaning, pieces: usize) {
+        // A node that is behind refuses good pieces.
+        if !self.transfers.is_trailing(self.cx.now, meaning) && !self.standing.is_behind {
+            self.peers.capacity.charge(peer, pieces);
         }
     }
 
@@ -102,6 +104,18 @@ impl Live {
         } else {
             self.transfers.on_piece(cx, peer, meaning, piece, env!(self))
         };
+        self.count_pieces(peer, meaning, purpose, sample);
+    }
+
+    /// Accounts for the pieces that a `sample` tells of. They have no `purpose` if their block is not in memory.
+    pub(super) fn count_pieces(
+        &mut self,
+        peer: PeerId,
+        meaning: Meaning,
+        purpose: Option<Purpose>,
+        sample: capacity::Sample,
+    ) {
+        let cx = &mut self.cx;
         cx.counters.received_bytes.add(purpose.unwrap_or(Purpose::Surplus), sample.bytes);
         if self.transfers.is_proposer(peer, meaning) {
             cx.raise(Signal::Grant(peer, Demand::Seeds));
@@ -129,6 +143,9 @@ impl Live {
             self.egress.prepay(cx.now, peer, alias, 0);
         }
         self.wake();
+        self.route();
+        self.egress.set_provoker(None);
+        self.review_grant(peer);
     }
 
     pub(super) fn on_message(&mut self, peer: PeerId, message: Message) {

@@ -71,7 +71,7 @@ impl Live {
             Signal::Tell(peer, message) => self.send_to_any(peer, message),
             Signal::Ban(peer, offence) => self.ban(peer, offence),
             Signal::Forgive(peer) => self.peers.capacity.forgive(peer),
-            Signal::Useful(peer) => self.peers.capacity.repay(now, peer),
+            Signal::Useful(peer, pieces) => self.peers.capacity.repay(now, peer, pieces),
             Signal::Probe(peer) => self.peers.links.probe(now, peer),
             Signal::Keep(peer, span) => self.peers.links.keep(now, peer, span),
             Signal::Connect(peer, span) => self.peers.links.connect(cx, peer, span),
@@ -168,6 +168,7 @@ impl Live {
     }
 
     fn on_link_down(&mut self, peer: PeerId) {
+        self.unsent.retain(|&(to, _)| to != peer);
         self.peers.capacity.on_link_down(peer);
         self.overlays.on_link_down(peer);
         self.announcements.on_link_down(peer);

@@ -26,6 +26,7 @@ mod publishing;
 mod rates;
 mod relaying;
 mod roots;
+mod runs;
 mod scripted;
 mod seam;
 mod seeking;

@@ -47,6 +47,9 @@ impl Timers {
 impl Live {
     /// When to call [`run_timers`](Self::run_timers) and [`poll_transmit`](Self::poll_transmit) if nothing happens.
     pub fn deadline(&self) -> Time {
+        if !self.unsent.is_empty() {
+            return Time::ZERO;
+        }
         let (now, egress) = (self.cx.now, &self.egress);
         let piece_at = self.transfers.deadline(|block, pace| {
             egress.open_at(now, block).max(egress.room_at(egress.pace_of(now, block, pace)))
@@ -218,6 +221,9 @@ impl Live {
     /// The next packet to send now. Consecutive packets tend to be for one peer and of one size.
     pub fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
         self.cx.now = now;
+        if !self.unsent.is_empty() {
+            return self.unsent.pop_front();
+        }
         let next = self.next_for_upstream().or_else(|| self.next_control()).or_else(|| {
             let has_room = self.egress.has_room(now, self.egress.lowest_pace(now));
             let is_due = has_room && self.serving.take_turn();
@@ -266,8 +272,9 @@ impl Live {
         if pace == Pace::Scavenger && matches!(purpose, Purpose::Repair | Purpose::Proof) {
             self.serving.on_passed();
         }
-        self.egress.charge_piece(&mut self.cx, peer, block, purpose, packet.wire_bytes());
-        self.count_draw(block, (peer, hop), packet.wire_bytes());
+        let wire_bytes = packet.wire_bytes() + self.extend_run(peer, &packet, purpose, pace);
+        self.egress.charge_piece(&mut self.cx, peer, block, purpose, wire_bytes);
+        self.count_draw(block, (peer, hop), wire_bytes);
         if let Some(id) = self.catalog.id_of(block).filter(|_| hop != Hop::Seed)
             && self.refuses(id, peer)
         {

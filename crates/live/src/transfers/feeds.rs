@@ -43,7 +43,7 @@ tunable! {
 
 /// A piece that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Pick {
+pub(crate) struct Pick {
     pub peer: PeerId,
     pub id: PieceId,
     pub hop: Hop,

@@ -102,7 +102,7 @@ pub(super) fn accept(
     let is_needed = transfer.fetcher().is_some();
     let checked = transfer.accept(cx, peer, &piece, env);
     if checked == Ok(Checked::New) && transfer.is_wanted_of(peer, piece.id) {
-        cx.raise(Signal::Useful(peer));
+        cx.raise(Signal::Useful(peer, 1));
     }
     match (checked, piece.id) {
         (Err(offence), _) => {

@@ -69,6 +69,15 @@ impl Quota {
         Self { relays: times(tuning.margin), seeds: times(tuning.seed_margin_for(lanes)) }
     }
 
+    /// The quota on a fast local network. No lane is nearer than another there, so a surplus wins no race, and takes
+    /// the CPU from the chunks that are needed. One lane needs no margin, and its receivers then decode nothing.
+    pub fn when_local(conditions: &Conditions, tuning: Tuning) -> Self {
+        let margin = if conditions.lanes == 1 { 0.0 } else { tuning.margin };
+        let times =
+            |per_loss: f64| Some((1.0 + margin + per_loss * conditions.loss).min(ALL_CHUNKS));
+        Self { relays: times(tuning.per_loss), seeds: times(tuning.seeds_per_loss) }
+    }
+
     /// The quota of a block that was to be pushed until Stop, once another has queued behind it.
     pub fn when_followed(loss: f64, tuning: Tuning) -> Self {
         Self { relays: Some(1.0 + tuning.followed_margin + tuning.per_loss * loss), seeds: None }

@@ -62,6 +62,8 @@ impl Tuning {
 const MAX_LOOKS: usize = 16;
 /// A block that is pushed until Stop brings about this many times the chunks that are needed.
 const LOOSE_COST: f64 = 1.2;
+/// The surplus of a shorter block costs a local network less than a millisecond.
+const LOCAL_QUOTA_BYTES: u64 = 500_000;
 /// A live block is late after this long.
 pub(super) const DEADLINE: Duration = Duration::from_secs(2);
 
@@ -224,11 +226,15 @@ impl Transfers {
             has_withholders: env.peers.scores.has_withholders(now),
             is_backlogged,
         };
-        let quota = if is_exception {
-            Quota::default()
-        } else {
-            self.load.quota(&conditions, self.tuning.quota)
-        };
+        let is_long = transfer.held().layout().block_bytes() >= LOCAL_QUOTA_BYTES;
+        let quota =
+            if is_long && env.peers.capacity.is_fast_and_local() && !conditions.has_withholders {
+                Quota::when_local(&conditions, self.tuning.quota)
+            } else if is_exception {
+                Quota::default()
+            } else {
+                self.load.quota(&conditions, self.tuning.quota)
+            };
         let cost = quota.relays.map_or(LOOSE_COST, |times| times.min(LOOSE_COST));
         self.budget.on_live_block(cost * transfer.inflow().missing);
         transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));

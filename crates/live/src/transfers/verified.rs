@@ -126,17 +126,37 @@ impl Verified {
                 let proof = self.commitment.check_proof(group, bytes.clone()).or(Err(offence))?;
                 self.add_proof(proof);
             }
-            PieceId::Chunk(index) => {
+            PieceId::Chunk(_) => {
                 let Content::Partial { proofs, .. } = &self.content else { return Err(offence) };
                 let Some(proof) = &proofs[group as usize] else { return Ok(Checked::Uncheckable) };
-                let chunk = match piece.hashed.clone() {
-                    Some(hashed) => proof.check_hashed(index.into(), hashed),
-                    None => proof.check_chunk(index.into(), bytes.clone()),
-                };
-                self.add_chunk(chunk.or(Err(offence))?);
+                self.add_chunk(check_chunk(proof, piece).ok_or(offence)?);
             }
         }
         Ok(Checked::New)
+    }
+
+    /// Checks chunks of one group, and gives those that are new. It gives `None` unless the proof is held, all are
+    /// good, and all are new or all held. The k-th chunk must be the last.
+    pub fn check_run(&self, pieces: &[Piece]) -> Option<Vec<Chunk>> {
+        let group = self.group_of(pieces.first()?.id)?;
+        let proof = match &self.content {
+            Content::Whole(encoded) => &encoded.proof(group),
+            Content::Partial { proofs, .. } => proofs[group as usize].as_ref()?,
+        };
+        let mut new = Vec::with_capacity(pieces.len());
+        for piece in pieces {
+            let chunk = check_chunk(proof, piece)?;
+            new.extend(Some(chunk).filter(|it| !self.chunks.contains(it.index())));
+        }
+        let passes_k = (self.count + 1..self.count + new.len() as u32).contains(&self.layout().k());
+        (new.is_empty() || (new.len() == pieces.len() && !passes_k)).then_some(new)
+    }
+
+    /// Keeps the chunks that [`check_run`](Self::check_run) gave.
+    pub fn add_run(&mut self, new: Vec<Chunk>) -> Checked {
+        let checked = if new.is_empty() { Checked::Held } else { Checked::New };
+        new.into_iter().for_each(|chunk| self.add_chunk(chunk));
+        checked
     }
 
     fn add_proof(&mut self, proof: Proof) {
@@ -251,6 +271,14 @@ impl Verified {
         assert!(
             self.chunks.end() <= self.layout().n() && self.proofs.end() <= self.layout().groups()
         );
+    }
+}
+
+fn check_chunk(proof: &Proof, piece: &Piece) -> Option<Chunk> {
+    let PieceId::Chunk(index) = piece.id else { return None };
+    match piece.hashed.clone() {
+        Some(hashed) => proof.check_hashed(index.into(), hashed).ok(),
+        None => proof.check_chunk(index.into(), piece.bytes.clone()).ok(),
     }
 }
 

@@ -21,7 +21,7 @@ use crate::prints::Settings;
 use crate::random::random_bytes;
 use crate::socket::{Socket, UdpSocket};
 use crate::start_error::StartError;
-use crate::transport::{Helpers, Kind, Transport};
+use crate::transport::{Kind, Transport};
 use crate::validators::ValidatorSet;
 
 impl Builder {
@@ -64,8 +64,7 @@ impl Builder {
         self.following.check_addresses(&in_use);
         let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
         let mut transport = Transport::new(&config.chain, &config.key, kind, socket);
-        let helpers = Helpers::for_cores(cores());
-        transport.helpers = helpers.clone();
+        transport.lending.set_cores(cores());
         transport.seats = self.following.seats();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
         addresses.upstreams = self.following.upstreams;
@@ -90,9 +89,6 @@ impl Builder {
         let driver = Driver {
             engine,
             transport,
-            helpers,
-            is_heavy: false,
-            outgoing: Vec::new(),
             addresses,
             sets,
             disk,

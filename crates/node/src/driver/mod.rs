@@ -10,7 +10,6 @@ mod crew;
 mod disk;
 pub mod inbox;
 mod items;
-mod pipeline;
 mod prepare;
 pub mod sets;
 mod snapshot;
@@ -37,7 +36,7 @@ use crate::error::Error;
 use crate::items::Hint;
 use crate::log::Log;
 use crate::publication::Publication;
-use crate::transport::{Helpers, Transport};
+use crate::transport::Transport;
 use crate::turn::{self, Host};
 pub use addresses::AddressBook;
 use clients::MAX_WAITING;
@@ -45,13 +44,18 @@ pub use clients::{Clients, FETCH_LEASE, Holding};
 pub use disk::DiskThreads;
 use inbox::Inbox;
 pub use items::{Items, SharedStock};
-use pipeline::TURN_PACKETS;
 pub use prepare::Preparation;
 use sets::Sets;
 pub use workers::Workers;
 
 /// On a fast link the tick is cut to the time in which this much can arrive: 128 packets.
 const BATCH_BYTES: f64 = 190_000.0;
+
+/// Where there are helpers, about this many packets are read or chosen at a time, so that their work begins early.
+const TURN_PACKETS: usize = 512;
+
+/// The longest tick while helpers work. It is about one of their steps.
+const LENDING_TICK: Duration = Duration::from_micros(200);
 
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,11 +69,6 @@ const STOP_POLL: Duration = Duration::from_millis(2);
 pub struct Driver {
     pub engine: Box<dyn Engine>,
     pub transport: Transport,
-    pub helpers: Helpers,
-    /// True if the load is so heavy that the next turn should be [pipelined](pipeline).
-    pub is_heavy: bool,
-    /// The packets of a pipelined turn, which leave in the next.
-    pub outgoing: Vec<(PeerId, Packet)>,
     pub addresses: AddressBook,
     pub sets: Sets,
     pub disk: DiskThreads,
@@ -115,7 +114,6 @@ impl Driver {
         }
         self.now = self.clock.now();
         self.disk.submit(self.now.time, DiskJob::Age(Duration::ZERO));
-        self.release_outgoing();
         self.transport.close_all(self.now);
         let mut store = self.disk.store().clone();
         let refusal = self.refusal.take();
@@ -144,7 +142,10 @@ impl Driver {
             errand(self);
             errands += 1;
         }
-        let more = self.exchange();
+        let more = turn::exchange(self);
+        if !more && !self.transport.lending.is_active() {
+            self.engine.on_flushed();
+        }
         self.start_work();
         self.transport.socket().flush(self.now.real);
         more || errands == inbox::CAPACITY
@@ -229,7 +230,10 @@ impl Driver {
     /// Sleeps until there is work. While traffic is `flowing`, only an errand cuts the tick short.
     fn sleep(&mut self, inbox: &Inbox, flowing: bool) {
         let Now { real, time } = self.now;
-        let until = if flowing {
+        let is_lending = self.transport.lending.is_active();
+        let until = if is_lending {
+            real + self.tick.min(LENDING_TICK)
+        } else if flowing {
             let batch = Duration::from_secs_f64(BATCH_BYTES / self.swarm().live().downlink());
             real + self.tick.min(self.clock.real(batch))
         } else {
@@ -239,11 +243,12 @@ impl Driver {
             held.unwrap_or(timer).min(timer).min(self.next_chores)
         };
         let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
-        let socket = self.transport.socket();
-        let mut fds =
-            [inbox.fd(), socket.fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        // Helpers may share the socket's lock.
+        let socket = (!flowing && !is_lending).then(|| self.transport.socket());
+        let fds = std::iter::once(inbox.fd()).chain(socket.as_ref().map(|socket| socket.fd()));
+        let mut fds = Vec::from_iter(fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
         // An interrupted sleep is only an early turn.
-        poll(&mut fds[..if flowing { 1 } else { 2 }], timeout.as_ref()).ok();
+        poll(&mut fds, timeout.as_ref()).ok();
         if !fds[0].revents().is_empty() {
             inbox.silence();
         }
@@ -274,16 +279,17 @@ impl Host for Driver {
     }
 
     fn send_room(&self) -> usize {
-        if self.helpers.count() > 0 { TURN_PACKETS } else { usize::MAX }
+        if self.transport.lending.has_helpers() { TURN_PACKETS } else { usize::MAX }
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {
-        self.release_outgoing();
         self.transport.send(peer, packet);
     }
 
     fn flush(&mut self) {
         self.transport.set_standby(self.now, self.swarm().is_standby());
+        // A helper reports its overhead late, which the end of a block's allowance cannot afford.
+        self.transport.lending.forbid(self.swarm().live().safe_packets() < TURN_PACKETS);
         self.transport.flush(self.now);
     }
 
@@ -346,7 +352,6 @@ impl Driver {
                 self.addresses.dial(self.engine.swarm().slot(), peer, &mut self.transport)
             }
             Close(peer) => {
-                self.release_outgoing();
                 self.transport.close(self.now, peer);
             }
             live::Output::Assign(peer, key) => match swell_protocol::FollowerId::of(peer) {

@@ -131,6 +131,7 @@ impl Transport {
 
     /// Decides whether a finished handshake becomes its peer's connection.
     pub(super) fn connected(&mut self, now: Now, handle: ConnectionHandle) {
+        self.recall();
         let Some(session) = &mut self.sessions[handle.0] else { return };
         let remote = session.remote();
         let Some(kind) = quic::kind(&session.connection) else {

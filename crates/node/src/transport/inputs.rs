@@ -2,7 +2,7 @@
 //!
 //! Packets with messages wait as they came, and are decoded one at a time. One of under 1 kB can name sets
 //! that take 256 kB, and one turn may read thousands. Other packets are decoded at once, so that their
-//! chunks can be hashed side by side.
+//! chunks can be joined into runs and hashed side by side.
 
 use std::collections::VecDeque;
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use swell_codec::Hashed;
 use swell_protocol::PeerId;
 use swell_protocol::live::Input;
-use swell_protocol::wire::{Packet, Piece, PieceId};
+use swell_protocol::wire::{Packet, Piece, PieceId, Run};
 
 use super::endpoint::MAX_DATAGRAM_BYTES;
 
@@ -22,58 +22,77 @@ enum Entry {
     Packet(PeerId, Bytes),
 }
 
+impl Entry {
+    fn pieces_mut(&mut self) -> &mut [Piece] {
+        match self {
+            Self::Ready(Input::Run(_, run)) => run.pieces_mut(),
+            Self::Ready(Input::Packet(_, packet)) => packet.piece.as_mut_slice(),
+            _ => &mut [],
+        }
+    }
+}
+
 #[derive(Default)]
-pub struct Inputs(VecDeque<Entry>);
+pub struct Inputs {
+    entries: VecDeque<Entry>,
+    /// The latest packets, which have yet to be [hashed](Self::hash_chunks), and how many they are.
+    fresh: Vec<Entry>,
+    fresh_packets: usize,
+}
 
 impl Inputs {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn push_back(&mut self, input: Input) {
-        self.0.push_back(Entry::Ready(input));
+        self.fresh.push(Entry::Ready(input));
+        self.fresh_packets += 1;
     }
 
     pub fn push_packet(&mut self, peer: PeerId, bytes: Bytes) {
-        self.0.push_back(match Packet::has_messages(&bytes) {
-            true => Entry::Packet(peer, bytes),
-            false => Entry::Ready(decode(peer, bytes)),
-        });
+        let entry = if Packet::has_messages(&bytes) {
+            Some(Entry::Packet(peer, bytes))
+        } else if let Some(Entry::Ready(last)) = self.fresh.last_mut() {
+            last.coalesce(decode(peer, bytes)).map(Entry::Ready)
+        } else {
+            Some(Entry::Ready(decode(peer, bytes)))
+        };
+        // The chunks are still in the processor's cache.
+        if entry.is_some() && self.fresh_packets >= Run::MAX_CHUNKS {
+            self.hash_chunks();
+        }
+        self.fresh.extend(entry);
+        self.fresh_packets += 1;
     }
 
     /// Moves all of `other` to the back.
     pub fn append(&mut self, other: &mut Self) {
-        match self.0.is_empty() {
-            true => std::mem::swap(self, other),
-            false => self.0.append(&mut other.0),
-        }
+        self.hash_chunks();
+        other.hash_chunks();
+        self.entries.append(&mut other.entries);
     }
 
-    /// Hashes the chunks of the packets that are decoded.
+    /// Hashes the chunks of the latest packets.
     pub fn hash_chunks(&mut self) {
-        let pieces = self.0.iter_mut().filter_map(|entry| match entry {
-            Entry::Ready(Input::Packet(_, packet)) => packet.piece.as_mut(),
-            _ => None,
-        });
-        let chunks: Vec<&mut Piece> =
-            pieces.filter(|piece| matches!(piece.id, PieceId::Chunk(_))).collect();
+        if self.fresh.is_empty() {
+            return;
+        }
+        let mut chunks = Vec::with_capacity(self.fresh_packets);
+        let pieces = self.fresh.iter_mut().flat_map(Entry::pieces_mut);
+        chunks.extend(pieces.filter(|piece| matches!(piece.id, PieceId::Chunk(_))));
         let hashes = Hashed::all(chunks.iter().map(|piece| piece.bytes.clone()).collect());
         chunks.into_iter().zip(hashes).for_each(|(piece, hashed)| piece.hashed = Some(hashed));
-    }
-
-    pub fn are_packets(&self) -> bool {
-        self.0.iter().all(|it| matches!(it, Entry::Packet(..) | Entry::Ready(Input::Packet(..))))
+        self.entries.extend(self.fresh.drain(..));
+        self.fresh_packets = 0;
     }
 
     /// True if the protocol has yet to hear that this peer has connected.
     pub fn has_connected(&self, peer: PeerId) -> bool {
         let is_news =
             |it: &_| matches!(it, Entry::Ready(Input::Connected { peer: p, .. }) if *p == peer);
-        self.0.iter().any(is_news)
+        self.entries.iter().chain(&self.fresh).any(is_news)
     }
 
     pub fn pop_front(&mut self) -> Option<Input> {
-        Some(match self.0.pop_front()? {
+        self.hash_chunks();
+        Some(match self.entries.pop_front()? {
             Entry::Ready(input) => input,
             Entry::Packet(peer, bytes) => decode(peer, bytes),
         })

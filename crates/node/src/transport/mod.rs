@@ -15,8 +15,8 @@
 //! | `allowance` | what one key may make us send and do |
 //! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
-//! | `shards` | which thread does the work for each packet |
-//! | `helpers` | how many such threads there are |
+//! | `lending` | which thread does the work for each packet |
+//! | `helpers` | how another thread works on a session |
 //! | `window` | how many packets may be unacknowledged |
 //! | `frame` | what a DATAGRAM frame holds |
 //! | `path` | whether a path's MTU is too small for whole packets |
@@ -36,12 +36,12 @@ mod gauge;
 mod handshake;
 mod helpers;
 mod inputs;
+mod lending;
 mod pass;
 mod path;
 mod probe;
 mod quic;
 mod session;
-mod shards;
 #[cfg(test)]
 mod tests;
 mod twins;
@@ -69,14 +69,13 @@ use endpoint::Endpoint;
 use gate::Gate;
 use gauge::BufferGauge;
 use handshake::Dial;
-pub use helpers::Helpers;
-pub use inputs::Inputs;
+use inputs::Inputs;
+use lending::Lending;
 use pass::Passes;
 pub use probe::{Probed, probe};
 use quic::QuicClock;
 pub use quic::QuicSettings;
 use session::{Session, Stage};
-use shards::Shard;
 use twins::Twins;
 pub use version::Kind;
 use wire::Wire;
@@ -99,6 +98,9 @@ const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
 /// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
 /// before its timers judge a peer.
 const READS_PER_TURN: usize = 4;
+
+/// The socket is not read while so many datagrams wait for helpers. They take 6 MB.
+const MAX_LENT_ARRIVALS: usize = 4096;
 
 pub struct Transport {
     key: PublicKey,
@@ -134,9 +136,9 @@ pub struct Transport {
     /// The driver empties it after every batch.
     inputs: Inputs,
     batch: Vec<(Route, BytesMut)>,
-    pub helpers: Helpers,
-    /// There is always a first.
-    shards: Vec<Shard>,
+    pub lending: Lending,
+    /// Sessions that have come back from helpers, and have yet to be looked at.
+    returned: Vec<ConnectionHandle>,
     warnings: Budget,
 }
 
@@ -156,7 +158,6 @@ impl Transport {
             passes: settings.passes(),
             settings,
             clock: QuicClock::new(Instant::now()),
-            shards: vec![Shard::new(wire.clone())],
             wire,
             gate: Gate::default(),
             gauge: BufferGauge::default(),
@@ -172,7 +173,8 @@ impl Transport {
             deadline: Time::NEVER,
             inputs: Inputs::default(),
             batch: Vec::new(),
-            helpers: Helpers::for_cores(1),
+            lending: Lending::default(),
+            returned: Vec::new(),
             warnings: Budget::default(),
         }
     }
@@ -190,6 +192,7 @@ impl Transport {
 
     /// Says who may follow this node, and ends the connections of those who no longer may.
     pub fn set_followers(&mut self, now: Now, listed: &[PublicKey], others: usize) {
+        self.recall();
         let unseated = self.seats.assign(listed, others, |seat| self.by_peer.contains_key(&seat));
         for handle in (0..self.sessions.len()).map(ConnectionHandle) {
             if let Some(session) = &self.sessions[handle.0]
@@ -229,11 +232,15 @@ impl Transport {
     /// How many connections are up, and how many of those have narrow paths.
     pub fn connections(&self) -> (usize, usize) {
         let open = self.sessions.iter().flatten().filter(|s| !s.connection.is_handshaking());
-        (open.clone().count(), open.filter(|session| session.path.is_narrow()).count())
+        let paths = open.map(|it| it.path.is_narrow()).chain(self.lending.narrow_paths());
+        (paths.clone().count(), paths.filter(|&is_narrow| is_narrow).count())
     }
 
     /// When [`flush`](Self::flush) must be called at the latest.
     pub fn deadline(&self) -> Time {
+        if !self.returned.is_empty() {
+            return Time::ZERO;
+        }
         let deadline = self.deadline.min(self.twins.deadline());
         let has_dials = !self.dials.is_empty() && !self.twins.is_standby();
         if has_dials { deadline.min(self.next_dials) } else { deadline }
@@ -249,21 +256,6 @@ impl Transport {
             session.is_announced = is_open && !self.inputs.has_connected(peer);
         }
         input
-    }
-
-    /// How many inputs and beacons wait for the protocol.
-    pub fn waiting_inputs(&self) -> usize {
-        self.inputs.len() + self.twins.beacons()
-    }
-
-    /// True if the protocol has yet to hear of no connection and no beacon.
-    pub fn has_only_packets(&self) -> bool {
-        self.twins.beacons() == 0 && self.inputs.are_packets()
-    }
-
-    /// Takes all the inputs, which must be [packets](Self::has_only_packets).
-    pub fn take_packets(&mut self) -> Inputs {
-        std::mem::take(&mut self.inputs)
     }
 
     /// Closes the connection that the protocol knows of, but not a newer one.
@@ -287,6 +279,9 @@ impl Transport {
 
     /// Queues a packet. It leaves with the next [`flush`](Self::flush), or sooner.
     pub fn send(&mut self, peer: PeerId, packet: Packet) {
+        if let Some(backlog) = self.by_peer.get(&peer).and_then(|&it| self.lending.backlog(it)) {
+            return backlog.outgoing.push_back(packet);
+        }
         let open = self.by_peer.get(&peer).and_then(|&handle| {
             Some((handle, self.sessions[handle.0].as_mut().filter(|it| it.is_announced)?))
         });
@@ -294,7 +289,7 @@ impl Transport {
             self.wire.counters().dropped.unsendable += 1;
             return;
         };
-        session.outgoing.push(packet);
+        session.backlog.outgoing.push_back(packet);
         self.activate(handle);
     }
 
@@ -310,17 +305,9 @@ impl Transport {
         }
         let mut active = std::mem::take(&mut self.active);
         for handle in active.drain(..) {
+            self.check_limits(now, handle);
             let Some(session) = &mut self.sessions[handle.0] else { continue };
             session.listed = false;
-            if session.charge_quic_frames(now.time).is_err() {
-                self.cut_off(now, handle);
-                continue;
-            }
-            if session.check_acknowledgements(now.time).is_err() {
-                // It may only be cut off from the network, which is nothing to warn of.
-                self.lose(now, handle, OVER_ALLOWANCE);
-                continue;
-            }
             session.flush(now, &mut self.wire);
             if session.is_runaway() {
                 self.cut_off(now, handle);
@@ -331,6 +318,17 @@ impl Transport {
         self.active = active;
     }
 
+    /// Ends a session whose peer has passed a limit.
+    fn check_limits(&mut self, now: Now, handle: ConnectionHandle) {
+        let Some(session) = &mut self.sessions[handle.0] else { return };
+        if session.charge_quic_frames(now.time).is_err() {
+            self.cut_off(now, handle);
+        } else if session.check_acknowledgements(now.time).is_err() {
+            // It may only be cut off from the network, which is nothing to warn of.
+            self.lose(now, handle, OVER_ALLOWANCE);
+        }
+    }
+
     /// What has been sent beyond the protocol's count. It must hear all of this after each
     /// [`flush`](Self::flush), before it gives more packets.
     pub fn poll_overhead(&mut self) -> Option<Input> {
@@ -339,13 +337,14 @@ impl Transport {
 
     /// Takes in what the socket has, up to about `limit` datagrams, and says whether more may be waiting.
     pub fn receive(&mut self, now: Now, limit: usize) -> bool {
-        let more = self.read(now, limit);
+        let room = MAX_LENT_ARRIVALS.saturating_sub(self.lending.arrivals());
+        let more = self.read(now, if self.lending.is_active() { limit.min(room) } else { limit });
         self.work(now);
-        more
+        more && room > 0
     }
 
-    /// Like [`receive`](Self::receive), but leaves open sessions' datagrams for the next [`flush`](Self::flush).
-    pub fn read(&mut self, now: Now, limit: usize) -> bool {
+    /// Reads the socket, and leaves open sessions' datagrams in their backlogs.
+    fn read(&mut self, now: Now, limit: usize) -> bool {
         let mut batch = std::mem::take(&mut self.batch);
         let mut reads = 0..READS_PER_TURN;
         let mut more = true;
@@ -366,10 +365,13 @@ impl Transport {
         let (quic_now, is_retry) = (self.clock.instant(now.time), endpoint::is_retry(&datagram));
         match self.endpoint.handle(quic_now, route, datagram, &mut self.wire.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                if let Some(backlog) = self.lending.backlog(handle).filter(|_| !is_retry) {
+                    return backlog.arrivals.push_back(event);
+                }
                 let Some(session) = &mut self.sessions[handle.0] else { return };
                 match session.stage {
                     Stage::Settled(_) if !is_retry => {
-                        session.arrivals.push(event);
+                        session.backlog.arrivals.push_back(event);
                         self.activate(handle);
                     }
                     stage if !is_retry || matches!(stage, Stage::Dialling(..)) => {
@@ -479,6 +481,7 @@ impl Transport {
 
     /// Removes a session that the protocol did not ask to be rid of, and tells it so.
     fn lose(&mut self, now: Now, handle: ConnectionHandle, reason: u32) {
+        self.end_loan(handle);
         let stage = self.sessions[handle.0].as_ref().map(|session| session.stage);
         self.remove(now, handle, reason);
         match stage {
@@ -493,6 +496,7 @@ impl Transport {
     /// Says goodbye once and forgets the session. If that is lost, the peer's next packet is
     /// answered with a stateless reset.
     fn remove(&mut self, now: Now, handle: ConnectionHandle, reason: u32) {
+        self.end_loan(handle);
         let Some(mut session) = self.sessions[handle.0].take() else { return };
         if session.stage == Stage::Accepting {
             self.gate.finished(session.origin);

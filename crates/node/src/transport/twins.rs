@@ -63,11 +63,6 @@ impl Twins {
         self.is_standby
     }
 
-    /// How many beacons and requests for them wait for the signer.
-    pub fn beacons(&self) -> usize {
-        self.heard.len()
-    }
-
     pub fn deadline(&self) -> Time {
         self.aside.iter().map(|aside| aside.due).min().unwrap_or(Time::NEVER)
     }
@@ -105,6 +100,7 @@ impl Transport {
         if std::mem::replace(&mut self.twins.is_standby, is_standby) == is_standby {
             return;
         }
+        self.recall();
         for handle in self.twins.handles(|_| true) {
             self.remove(now, handle, DONE);
         }
@@ -161,6 +157,7 @@ impl Transport {
         peer: PeerId,
         frame: &TwinFrame,
     ) {
+        self.recall();
         match *frame {
             TwinFrame::Prompt => self.twins.heard.push_back((peer, None)),
             TwinFrame::Relayed { beacon } => {
@@ -194,6 +191,7 @@ impl Transport {
         while let Some(aside) = self.twins.aside.iter_mut().find(|aside| aside.due <= now.time) {
             let Aside { handle, peer, role, .. } = *aside;
             aside.due = now.time + if role == Role::Waiting { BEACON_GAP } else { STANDBY_GAP };
+            self.recall();
             match role {
                 Role::Spare => {}
                 Role::Waiting if self.is_link_free(now.time, peer) => {
@@ -223,6 +221,7 @@ impl Transport {
     }
 
     fn send_twin_frame(&mut self, now: Now, handles: Vec<ConnectionHandle>, frame: &TwinFrame) {
+        self.recall();
         for handle in handles {
             if let Some(session) = &mut self.sessions[handle.0] {
                 session.send_twin_frame(now, &mut self.wire, frame);

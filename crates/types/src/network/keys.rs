@@ -1,9 +1,32 @@
 //! Ed25519 keys and signatures, written as hex in files and JSON.
 
+use std::cell::Cell;
 use std::fmt;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
+
+thread_local! {
+    static WORK: Cell<SignatureWork> = Cell::default();
+}
+
+/// A count of signatures, by which the simulator charges a node for their CPU time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SignatureWork {
+    /// How many were made.
+    pub made: u32,
+    /// How many were checked.
+    pub checked: u32,
+}
+
+impl SignatureWork {
+    /// Counts the signatures that `work` makes and checks on this thread. An enclosing call does not count them.
+    pub fn during(work: impl FnOnce()) -> Self {
+        let outer = WORK.take();
+        work();
+        WORK.replace(outer)
+    }
+}
 
 /// A validator's identity.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -43,6 +66,7 @@ impl SecretKey {
 
     /// Signs a statement, which must begin with its own domain.
     pub fn sign(&self, statement: &[u8]) -> Signature {
+        WORK.with(|it| it.update(|it| SignatureWork { made: it.made.wrapping_add(1), ..it }));
         Signature(self.0.sign(statement).to_bytes())
     }
 }
@@ -62,6 +86,7 @@ impl PublicKey {
 
     /// True if this key has signed the statement.
     pub fn signed(&self, statement: &[u8], signature: &Signature) -> bool {
+        WORK.with(|it| it.update(|it| SignatureWork { checked: it.checked.wrapping_add(1), ..it }));
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)
             .is_ok_and(|key| key.verify_strict(statement, &signature).is_ok())

@@ -16,7 +16,7 @@ pub use bls::{BlsKey, BlsSecret, BlsSignature};
 pub use entry::{Entries, Entry};
 pub use epoch::{Epoch, FollowerId, PeerId};
 pub use key_text::{BadKey, decode_key};
-pub use keys::{PublicKey, SecretKey, Signature};
+pub use keys::{PublicKey, SecretKey, Signature, SignatureWork};
 pub use lanes::Lanes;
 pub use lanes::Seat;
 pub use roster::{BYTES_PER_MBIT, BadEntry, Roster, RosterError, Validator};

@@ -12,6 +12,7 @@ mod format;
 pub mod lookup;
 mod primitives;
 pub mod repair;
+mod run;
 pub mod signing;
 
 use std::ops::RangeInclusive;
@@ -32,6 +33,7 @@ pub use deputy::Deputy;
 pub use derive::List;
 pub(crate) use derive::{wire_enum, wire_struct};
 pub use primitives::{Field, Malformed, Sink};
+pub use run::Run;
 
 /// A node's short name for a block. Its pieces carry it on the wire.
 pub type Alias = u16;

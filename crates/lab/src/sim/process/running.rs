@@ -1,5 +1,6 @@
 //! One turn of a simulated process, and the calls of its client.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +9,10 @@ use swell_codec::Encoded;
 use swell_node::items::Hint;
 use swell_node::turn::{self, Host};
 use swell_protocol::custody::{self};
-use swell_protocol::wire::Packet;
-use swell_protocol::{BlockId, Engine, Input, Output, PeerId, PublishError, Slot, Time, live};
+use swell_protocol::wire::{FRAMING_BYTES, Packet};
+use swell_protocol::{
+    BlockId, Engine, Input, Output, PeerId, PublishError, SignatureWork, Slot, Time, live,
+};
 
 use super::{CHECK_TURNS, Parts, Process};
 use crate::chain::Chain;
@@ -57,7 +60,7 @@ impl Running<'_> {
             turn::handle(self, custody::Input::Fetch(root, until).into());
             turn::handle(self, custody::Input::Asked(root, slot).into());
         }
-        turn::exchange(self);
+        let signatures = SignatureWork::during(|| _ = turn::exchange(self));
         if !self.process.transport.twin_frames.is_empty() {
             self.process.take_twin_frames(now, stage);
             turn::exchange(self);
@@ -68,7 +71,10 @@ impl Running<'_> {
         process.start_writes(now, stage);
         process.reserve_ahead(now, stage);
         process.record_state(now, &mut self.parts);
-        process.network_free = now + cost::CHECK.of(std::mem::take(&mut process.checked_bytes));
+        process.network_free = now
+            + cost::with_helpers(std::mem::take(&mut process.packet_cpu))
+            + cost::SIGN * signatures.made
+            + cost::VERIFY * signatures.checked;
         process.turns += 1;
         if process.turns.is_multiple_of(if stage.is_exact { CHECK_TURNS } else { 16 * CHECK_TURNS })
         {
@@ -157,9 +163,16 @@ impl Host for Running<'_> {
         self.process.transport.affordable_handshakes = affordable;
     }
 
-    /// Datagrams are taken from the socket only as their inputs are needed, which saves copying them.
+    /// On a slow link, datagrams are taken from the socket only as their inputs are needed, which saves copying them.
     fn receive(&mut self) -> bool {
-        self.process.transport.run_timers(self.now);
+        let Process { transport, engine, .. } = &mut *self.process;
+        transport.run_timers(self.now);
+        if engine.swarm().live().downlink() >= live::FAST_LINK {
+            while let Some(flight) = self.parts.wire.receive(self.now) {
+                transport.receive(self.now, flight.from.into(), flight.frame);
+            }
+            transport.inputs = coalesced(std::mem::take(&mut transport.inputs));
+        }
         false
     }
 
@@ -169,17 +182,26 @@ impl Host for Running<'_> {
             let flight = self.parts.wire.receive(self.now)?;
             transport.receive(self.now, flight.from.into(), flight.frame);
         }
-        let input = transport.inputs.pop_front();
-        if let Some(live::Input::Packet(from, Packet { piece: Some(piece), .. })) = &input {
-            if let Some(arrivals) = &mut self.parts.client.arrivals {
-                arrivals.note(self.now, *from, piece.hop);
+        let input = transport.inputs.pop_front()?;
+        let (from, pieces, cpu) = match &input {
+            live::Input::Packet(from, packet) => {
+                (from, packet.piece.as_slice(), cost::RECEIVE.of(packet.encoded_len()))
             }
-            self.process.checked_bytes += piece.bytes.len();
+            live::Input::Run(from, run) => {
+                let each = cost::RECEIVE.of(run.wire_bytes_each() - FRAMING_BYTES);
+                (from, run.pieces(), each * run.pieces().len() as u32)
+            }
+            _ => return Some(input.into()),
+        };
+        if let Some(arrivals) = &mut self.parts.client.arrivals {
+            pieces.iter().for_each(|piece| arrivals.note(self.now, *from, piece.hop));
         }
-        input.map(Input::Live)
+        self.process.packet_cpu += cpu;
+        Some(input.into())
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {
+        self.process.packet_cpu += cost::SEND.of(packet.encoded_len());
         self.process.transport.send(peer, packet);
     }
 
@@ -199,4 +221,25 @@ impl Host for Running<'_> {
         self.process.obey(self.now, output, &mut self.parts);
         answer
     }
+}
+
+/// Joins each peer's packets into runs, as a node's transport does.
+fn coalesced(inputs: VecDeque<live::Input>) -> VecDeque<live::Input> {
+    let (mut joined, mut latest) = (VecDeque::<live::Input>::new(), BTreeMap::new());
+    for input in inputs {
+        let live::Input::Packet(peer, _) = input else {
+            latest.clear();
+            joined.push_back(input);
+            continue;
+        };
+        let unjoined = match latest.get(&peer).and_then(|&at| joined.get_mut(at)) {
+            Some(last) => last.coalesce(input),
+            None => Some(input),
+        };
+        if let Some(input) = unjoined {
+            latest.insert(peer, joined.len());
+            joined.push_back(input);
+        }
+    }
+    joined
 }

@@ -45,7 +45,7 @@ impl Downlink {
         self.now += span;
         self.bytes += (load * RATE * span.as_secs_f64()).round() as u64;
         self.grants.tick(self.now, self.bytes, RATE, is_dropping, |peer| peer != STRANGER);
-        self.grants.repay(self.now, SMALL);
+        self.grants.repay(self.now, SMALL, 1);
         self.share(SMALL) / SMALL_SHARE
     }
 
@@ -266,7 +266,7 @@ fn only_a_peer_that_delivers_gains_from_dry_lanes() {
     link.grants.on_demand(link.now, PEER, Demand::Request(0.1, Time::NEVER));
     assert_near(link.hold(0.2, Duration::ZERO), MAX_BOOST * first_level());
     assert_near(link.share(PEER), 0.1 * first_level());
-    link.grants.repay(link.now, PEER);
+    link.grants.repay(link.now, PEER, 1);
     assert_near(link.share(PEER), 0.1 * MAX_BOOST * first_level());
 }
 
@@ -274,8 +274,8 @@ fn only_a_peer_that_delivers_gains_from_dry_lanes() {
 fn part_after(link: &mut Downlink, rounds: usize, useless: usize, useful: usize) -> f64 {
     link.grants.on_demand(link.now, PEER, Demand::Request(0.1, Time::NEVER));
     for _ in 0..rounds {
-        (0..useless + useful).for_each(|_| link.grants.charge(PEER));
-        (0..useful).for_each(|_| link.grants.repay(link.now, PEER));
+        (0..useless + useful).for_each(|_| link.grants.charge(PEER, 1));
+        (0..useful).for_each(|_| link.grants.repay(link.now, PEER, 1));
     }
     link.share(PEER) / (0.1 * first_level())
 }
@@ -294,7 +294,7 @@ fn a_peer_loses_its_grant_if_over_a_third_of_its_pieces_are_useless_and_can_earn
 fn a_debt_outlasts_the_link_and_fades_slowly_however_slowly_it_was_run_up() {
     let mut link = Downlink::new();
     for _ in 0..100 {
-        link.grants.charge(PEER);
+        link.grants.charge(PEER, 1);
         link.pass(STEP, 1.0, false);
     }
     link.grants.forget(PEER);

@@ -198,7 +198,7 @@ fn peers_cannot_make_a_record_grow_or_crowd_out_its_verdict() {
     for peer in (0..1000).map(PeerId) {
         cx.note(block.id(), Step::HolderLate { peer });
         cx.note(block.id(), Step::Drafted { parity: peer.0 });
-        cx.records.on_chunk(START, block.id(), (peer, None), 0);
+        cx.records.on_chunk(START, block.id(), (peer, None), 1, 0);
     }
     cx.note(block.id(), Step::Verdict);
     let status = node.swarm().explain_root(block.id().root).remove(0).block;

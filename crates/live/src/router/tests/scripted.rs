@@ -287,6 +287,23 @@ impl Scripted {
         self.handle(Input::Packet(peer, packet));
     }
 
+    /// Sends pieces at one instant. The node's transport joins them into runs, if it `coalesces`.
+    pub fn send_together(&mut self, peer: PeerId, pieces: Vec<Piece>, coalesces: bool) {
+        let mut inputs = Vec::<Input>::new();
+        for piece in pieces {
+            let input = Input::Packet(
+                peer,
+                self.links.get_mut(&peer).unwrap().carry(self.now, piece, intake),
+            );
+            let unjoined = match inputs.last_mut().filter(|_| coalesces) {
+                Some(last) => last.coalesce(input),
+                None => Some(input),
+            };
+            inputs.extend(unjoined);
+        }
+        inputs.into_iter().for_each(|input| self.handle(input));
+    }
+
     /// Sends these chunks, each group's after its proof.
     pub fn send_chunks(&mut self, peer: PeerId, block: &Sample, chunks: &IndexSet, hop: Hop) {
         let mut proofs = IndexSet::EMPTY;

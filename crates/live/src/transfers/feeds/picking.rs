@@ -98,6 +98,33 @@ impl Feeds {
         }
     }
 
+    /// Picks these chunks for the feed that has just been served from its log, as far as they are its next and
+    /// go unasked. Returns how many that is.
+    pub fn extend_burst(&mut self, peer: PeerId, wanted: impl Iterator<Item = u16>) -> u32 {
+        let Some(feed) = self.feeds.get_mut(&peer) else { return 0 };
+        let unasked = feed.limit(self.relay_limit).min(self.relay_limit);
+        let (log, position, most) = match &mut feed.cursor {
+            Some((Hop::Copy, position)) => (&self.seeds, position, u32::MAX),
+            Some((_, position)) => (&self.lane, position, unasked.saturating_sub(feed.relayed)),
+            None => return 0,
+        };
+        let pairs = wanted.zip(&log.order[*position..]).take(most as usize);
+        let count = pairs.take_while(|&(index, &id)| id == PieceId::Chunk(index)).count();
+        *position += count;
+        feed.relayed += count as u32;
+        feed.drawn += count as u32;
+        // The feed's turn ends with its run, and it is queued at the level that it has reached.
+        if count > 0 {
+            let mut queues = self.ready.iter_mut();
+            let place = queues.find_map(|it| Some((it.iter().position(|it| it.1 == peer)?, it)));
+            let (at, queue) = place.expect("a feed that has just been served is ready");
+            queue.remove(at);
+            self.sent_in_burst = 0;
+            self.enqueue(peer);
+        }
+        count as u32
+    }
+
     /// A feed's next piece: what was lost, then what was asked for, then its log. If there is none
     /// the feed goes idle.
     fn take(&mut self, peer: PeerId, held: &Verified) -> Option<Pick> {
@@ -115,14 +142,7 @@ impl Feeds {
             }
             return pick(id, Hop::Relay, Purpose::Repair);
         }
-        let is_at_limit = match (feed.is_rationed, feed.wants_more) {
-            (true, _) => feed.relayed >= self.relay_limit,
-            (false, true) => false,
-            (false, false) => {
-                feed.relayed
-                    >= self.relay_limit.min(feed.own_limit).saturating_add_signed(feed.extra)
-            }
-        };
+        let is_at_limit = feed.relayed >= feed.limit(self.relay_limit);
         let may_go_on = |(hop, _): &&mut (Hop, usize)| *hop == Hop::Copy || !is_at_limit;
         if let Some((hop, position)) = feed.cursor.as_mut().filter(may_go_on) {
             let (log, purpose) = match hop {
@@ -145,6 +165,15 @@ impl Feeds {
 }
 
 impl Feed {
+    /// How many chunks of the lane it may be sent, if a subscriber is sent `relay_limit` unasked.
+    fn limit(&self, relay_limit: u32) -> u32 {
+        match (self.is_rationed, self.wants_more) {
+            (true, _) => relay_limit,
+            (false, true) => u32::MAX,
+            (false, false) => relay_limit.min(self.own_limit).saturating_add_signed(self.extra),
+        }
+    }
+
     /// The next piece that was asked for and is held. Proofs go first.
     fn take_wanted(
         &mut self,

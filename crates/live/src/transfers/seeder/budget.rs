@@ -168,8 +168,12 @@ impl Budget {
             let per_s = (1.0 / ROUND_TRIP.as_secs_f64()).max(MAX_LEAD * pace / at_once);
             self.bucket.correct_rate(now, per_s * free);
         }
-        let paced_at = if self.spent < self.limit { self.bucket.free_at() } else { Time::NEVER };
-        paced_at.min(self.review_at)
+        self.paced_at().min(self.review_at)
+    }
+
+    /// When the next piece may go, by the last review.
+    pub fn paced_at(&self) -> Time {
+        if self.spent < self.limit { self.bucket.free_at() } else { Time::NEVER }
     }
 
     pub fn spend(&mut self, now: Time, id: PieceId) {

@@ -82,6 +82,34 @@ impl Seeder {
             let lane = &mut self.lanes[burst.lane];
             lane.lost.pop_front().or_else(|| lane.queue.pop_front());
         }
+        self.give(now, burst, id, purpose);
+        Pick { peer, id, hop: Hop::Seed, purpose }
+    }
+
+    /// Picks these chunks for the burst that has just given a new seed, as far as they are its next and the budget
+    /// allows. Returns how many that is.
+    pub fn extend_burst(&mut self, now: Time, wanted: impl Iterator<Item = u16>) -> u32 {
+        let Some(mut burst) = self.burst else { return 0 };
+        let mut count = 0;
+        for index in wanted {
+            let id = PieceId::Chunk(index);
+            let may_go = burst.chunks_left > 0
+                && !self.is_at_limit()
+                && self.budget.paced_at() <= now
+                && !self.entries.has_had(burst.entry, index);
+            if self.lanes[burst.lane].queue.pop_front_if(|next| may_go && *next == id).is_none() {
+                break;
+            }
+            self.give(now, &mut burst, id, Purpose::Seed);
+            count += 1;
+        }
+        self.burst = Some(burst);
+        count
+    }
+
+    /// Notes that a piece of a burst goes to its entry.
+    fn give(&mut self, now: Time, burst: &mut Burst, id: PieceId, purpose: Purpose) {
+        let peer = burst.entry;
         self.budget.spend(now, id);
         match id {
             PieceId::Proof(group) => self.entries.give_proof(peer, group),
@@ -97,7 +125,6 @@ impl Seeder {
                 }
             }
         }
-        Pick { peer, id, hop: Hop::Seed, purpose }
     }
 
     /// Whether an entry has a group's proof, or can count on a lane-mate for it.

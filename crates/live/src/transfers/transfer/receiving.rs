@@ -1,5 +1,7 @@
 //! The pieces that come in: each is checked, and then offered to the peers that are owed it.
 
+use swell_codec::Chunk;
+
 use super::{State, Transfer};
 use crate::cx::Cx;
 use crate::transfers::env::Env;
@@ -23,17 +25,43 @@ impl Transfer {
         piece: &Piece,
         env: &Env,
     ) -> Result<Checked, Offence> {
-        let live = self.live.as_ref();
-        let is_from_proposer = self.is_proposer(peer);
-        let is_seed = piece.hop == Hop::Seed && is_from_proposer && !self.is_whole();
-        if self.is_serving() && !is_seed {
+        if self.is_serving() && !self.is_seed(peer, piece) {
             self.turn_away(cx, peer);
             return Ok(Checked::Held);
         }
         let checked = self.held.check(piece)?;
-        if checked == Checked::Uncheckable {
-            return Ok(checked);
+        if checked != Checked::Uncheckable {
+            self.on_checked(cx, peer, std::slice::from_ref(piece), checked, env);
         }
+        Ok(checked)
+    }
+
+    /// Keeps the `new` chunks of a run that has been checked, and offers them likewise.
+    pub fn accept_run(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        pieces: &[Piece],
+        new: Vec<Chunk>,
+        env: &Env,
+    ) -> Checked {
+        let checked = self.held.add_run(new);
+        self.on_checked(cx, peer, pieces, checked, env);
+        checked
+    }
+
+    /// Acts on good pieces of one group, kind and hop.
+    fn on_checked(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        pieces: &[Piece],
+        checked: Checked,
+        env: &Env,
+    ) {
+        let (piece, live) = (&pieces[0], self.live.as_ref());
+        let is_from_proposer = self.is_proposer(peer);
+        let is_seed = self.is_seed(peer, piece);
         let group = self.held.group_of(piece.id).expect("a checked piece has a group");
         let lane = live.map(|live| live.epoch.lanes().lane_of_group(group));
         let is_my_lane = live.is_some_and(|live| Some(live.my_lane) == lane);
@@ -50,7 +78,7 @@ impl Transfer {
             _ => self.turn_away(cx, peer),
         }
         if is_seed && is_my_lane {
-            self.copy_to_mates(cx, piece.id, env);
+            self.copy_to_mates(cx, pieces, env);
         } else if !is_from_proposer {
             self.end_lone();
         }
@@ -59,22 +87,31 @@ impl Transfer {
             self.feeds.on_new_pieces();
             if is_my_lane {
                 self.feeds.add_to_lane(PieceId::Proof(group as u16));
-                self.feeds.add_to_lane(piece.id);
+                pieces.iter().for_each(|piece| self.feeds.add_to_lane(piece.id));
             }
             if let (PieceId::Chunk(_), State::Fetching(fetcher)) = (piece.id, &mut self.state) {
                 self.gained_at = cx.now;
                 self.first_chunk_at.get_or_insert(cx.now);
-                fetcher.on_chunk(cx.now, peer, lane);
+                pieces.iter().for_each(|_| fetcher.on_chunk(cx.now, peer, lane));
                 let is_by_name = !fetcher.follows_lanes() && piece.hop == Hop::Relay;
                 let source = (peer, lane.filter(|_| !is_by_name));
-                cx.records.on_chunk(cx.now, self.id(), source, cx.counters.received_bytes.total());
+                cx.records.on_chunk(
+                    cx.now,
+                    self.id(),
+                    source,
+                    pieces.len() as u32,
+                    cx.counters.received_bytes.total(),
+                );
                 if is_seed {
                     self.report_first_seed(cx, env);
                 }
                 self.decode_if_ready(cx, env);
             }
         }
-        Ok(checked)
+    }
+
+    fn is_seed(&self, peer: PeerId, piece: &Piece) -> bool {
+        piece.hop == Hop::Seed && self.is_proposer(peer) && !self.is_whole()
     }
 
     fn turn_away(&mut self, cx: &mut Cx, peer: PeerId) {
@@ -83,7 +120,7 @@ impl Transfer {
         }
     }
 
-    fn copy_to_mates(&mut self, cx: &mut Cx, id: PieceId, env: &Env) {
+    fn copy_to_mates(&mut self, cx: &mut Cx, seeds: &[Piece], env: &Env) {
         self.used_at = cx.now;
         if let Some(live) = self.live.as_ref().filter(|_| !self.feeds.has_seeds()) {
             let mates = env.overlays.of(&live.epoch).contacts().of_lane(live.my_lane);
@@ -91,8 +128,10 @@ impl Transfer {
                 self.open_copy(cx, mate);
             }
         }
-        if !self.keeps_seed(id, env) {
-            self.feeds.add_seed(id);
+        for &Piece { id, .. } in seeds {
+            if !self.keeps_seed(id, env) {
+                self.feeds.add_seed(id);
+            }
         }
     }
 

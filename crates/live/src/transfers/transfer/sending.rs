@@ -3,6 +3,8 @@
 //! Seeds come from the block's seeder, and every other piece from its feeds. The scheduler says
 //! which rank is served.
 
+use std::ops::Range;
+
 use super::limit::PATIENCE;
 use super::{Live, State, Transfer};
 use crate::cx::Cx;
@@ -10,7 +12,7 @@ use crate::transfers::env::Env;
 use crate::transfers::feeds::{Pick, Quotas};
 use crate::transfers::scheduler::{Priority, Rank};
 use crate::wire::{Hop, Message, Piece, PieceId};
-use crate::{Dropped, IndexSet, PeerId, Time};
+use crate::{Dropped, IndexSet, PeerId, Purpose, Time};
 
 impl Transfer {
     pub fn is_proposer(&self, peer: PeerId) -> bool {
@@ -259,6 +261,33 @@ impl Transfer {
         self.is_own() && self.announced.is_empty()
     }
 
+    /// Picks up to `most` chunks that directly follow one which has just been picked, within its group.
+    pub fn rest_of_run(&mut self, cx: &mut Cx, after: Pick, most: usize) -> Range<u32> {
+        let (PieceId::Chunk(index), layout) = (after.id, self.held.layout()) else { return 0..0 };
+        let start = u32::from(index) + 1;
+        let wanted = (start..layout.chunks_of(layout.group_of(index.into())).end).take(most);
+        let wanted = wanted.map(|index| index as u16);
+        let count = match (&mut self.state, after.purpose) {
+            (State::Publishing(seeder), Purpose::Seed) => seeder.extend_burst(cx.now, wanted),
+            (State::Publishing(_), _) => 0,
+            (_, Purpose::Copy | Purpose::Relay)
+                if self.ration.is_none() && !self.feeds.was_asked_for(after) =>
+            {
+                self.feeds.extend_burst(after.peer, wanted)
+            }
+            _ => 0,
+        };
+        self.record_seeds(cx, after, count);
+        start..start + count
+    }
+
+    fn record_seeds(&self, cx: &mut Cx, pick: Pick, chunks: u32) {
+        if let (Hop::Seed, PieceId::Chunk(_), Some(epoch)) = (pick.hop, pick.id, self.epoch()) {
+            let entry = (pick.peer, epoch.lanes().lane_of(pick.peer));
+            cx.records.on_seed(cx.now, self.id(), entry, chunks, cx.counters.sent_bytes.total());
+        }
+    }
+
     /// Its next piece for a peer of this rank, on whose link it need not wait for another transfer.
     /// The header follows at once if the peer lacks it.
     pub fn next(
@@ -280,10 +309,7 @@ impl Transfer {
             ration.charge(pick.peer);
             self.hold_back(cx, pick.peer);
         }
-        if let (Hop::Seed, PieceId::Chunk(_), Some(epoch)) = (pick.hop, pick.id, self.epoch()) {
-            let entry = (pick.peer, epoch.lanes().lane_of(pick.peer));
-            cx.records.on_seed(cx.now, self.id(), entry, cx.counters.sent_bytes.total());
-        }
+        self.record_seeds(cx, pick, 1);
         self.used_at = cx.now;
         self.announce(cx, pick.peer);
         let bytes = self.held.get(pick.id).expect("only what is held is picked");

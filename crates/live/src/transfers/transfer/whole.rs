@@ -215,7 +215,7 @@ impl Transfer {
         if segments.insert(index, piece.bytes).is_some() {
             return false;
         }
-        cx.raise(Signal::Useful(peer));
+        cx.raise(Signal::Useful(peer, 1));
         let first_at = *self.first_chunk_at.get_or_insert(cx.now);
         if segments.len() == self.held.segments().count() {
             let bytes = Vec::from_iter(segments.values().map(|it| &it[..])).concat();

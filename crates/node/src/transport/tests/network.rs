@@ -286,6 +286,11 @@ impl Network {
                 }
                 transport.receive(self.now, usize::MAX);
                 transport.flush(self.now);
+                // Virtual time stands still while helpers work.
+                while transport.lending.is_active() {
+                    std::thread::yield_now();
+                    transport.flush(self.now);
+                }
                 while let Some(input) = transport.poll_overhead().or_else(|| transport.poll_input())
                 {
                     match input {
@@ -297,6 +302,12 @@ impl Network {
                         Input::Packet(peer, mut packet) => {
                             packet.piece.iter_mut().for_each(|piece| piece.hashed = None);
                             heard.push(Heard::Packet(peer.index(), packet))
+                        }
+                        Input::Run(peer, mut run) => {
+                            run.pieces_mut().iter_mut().for_each(|piece| piece.hashed = None);
+                            heard.extend(
+                                run.into_packets().map(|it| Heard::Packet(peer.index(), it)),
+                            );
                         }
                         Input::Overhead { peer, wire_bytes } => {
                             self.peer_overhead_bytes += peer.map_or(0, |_| wire_bytes as u64);

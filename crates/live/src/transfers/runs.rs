@@ -1,0 +1,64 @@
+//! The chunks of a [run](crate::wire::Run), which come and go together.
+
+use swell_codec::Chunk;
+
+use super::{Checked, Env, Pick, Transfers, purpose_of};
+use crate::catalog::Meaning;
+use crate::cx::Cx;
+use crate::signal::{Alias, Signal};
+use crate::wire::{Piece, PieceId};
+use crate::{PeerId, Purpose};
+
+/// A run whose chunks are all good, and are all new or all held.
+pub(crate) struct CheckedRun {
+    alias: Alias,
+    new: Vec<Chunk>,
+}
+
+impl Transfers {
+    /// Checks a run, if it is for one transfer alone and that takes pieces from anybody.
+    pub fn check_run(&self, meaning: Meaning, pieces: &[Piece]) -> Option<CheckedRun> {
+        let Meaning::Block(alias) = meaning else { return None };
+        let transfer = self.memory.by_alias(alias).filter(|it| !it.is_serving())?;
+        if self.memory.of_root(transfer.id().root).nth(1).is_some() {
+            return None;
+        }
+        Some(CheckedRun { alias, new: transfer.held().check_run(pieces)? })
+    }
+
+    /// Takes in a run that has just been checked, and returns what its bytes are to be counted as.
+    pub fn on_run(
+        &mut self,
+        cx: &mut Cx,
+        peer: PeerId,
+        pieces: &[Piece],
+        run: CheckedRun,
+        env: &Env,
+    ) -> Purpose {
+        let transfer = self.memory.by_alias_mut(run.alias).expect("it has just been checked");
+        let is_needed = transfer.fetcher().is_some();
+        pieces.iter().for_each(|piece| transfer.on_arrival(cx.now, peer, piece.id));
+        let is_new = transfer.accept_run(cx, peer, pieces, run.new, env) == Checked::New;
+        if is_new && transfer.is_wanted_of(peer, pieces[0].id) {
+            cx.raise(Signal::Useful(peer, pieces.len()));
+        }
+        if is_new && is_needed { purpose_of(&pieces[0]) } else { Purpose::Surplus }
+    }
+
+    /// Up to `most` chunks that directly follow one which has just been picked, for the same peer.
+    pub fn rest_of_run(
+        &mut self,
+        cx: &mut Cx,
+        alias: Alias,
+        after: Pick,
+        most: usize,
+    ) -> impl Iterator<Item = Piece> + use<'_> {
+        let transfer = self.memory.by_alias_mut(alias).expect("it has just given a piece");
+        let indexes = transfer.rest_of_run(cx, after, most);
+        indexes.map(move |index| {
+            let id = PieceId::Chunk(index as u16);
+            let bytes = transfer.held().get(id).expect("only what is held is picked");
+            Piece { alias, id, hop: after.hop, bytes, hashed: None }
+        })
+    }
+}
