@@ -31,6 +31,8 @@ const REMEMBERED: usize = 128;
 const REPLAYS: usize = 8;
 /// How many of the latest blobs it testifies about, leeches and asks for: a second's worth.
 const FRESH_BLOBS: usize = 4;
+/// How many of the latest blocks it asks for beyond their quotas.
+const FRESH_BLOCKS: usize = 2;
 /// Under this alias attackers tell each other of headers. Their swarms never see it.
 const GOSSIP_ALIAS: u16 = u16::MAX;
 /// A Want for this proof tells a fellow which chunks attackers have captured, this often at most.
@@ -415,6 +417,7 @@ impl Pest {
                 self.headers().filter(|header| header.slot + 2 <= role.slot()).choose(rng)
             }
             Request::LiveBlock | Request::Lane | Request::Refusal => self.headers().next(),
+            Request::Deficit | Request::NoQuota => self.headers().take(FRESH_BLOCKS).choose(rng),
             _ => self.headers().choose(rng),
         };
         match (kind, header) {
@@ -427,6 +430,8 @@ impl Pest {
                 let proofs = chunks.iter().map(|index| layout.group_of(index)).collect();
                 Message::Want { block: header.id(), proofs, chunks }
             }
+            (Request::Deficit, Some(header)) => Message::Extra(header.id(), i16::MAX),
+            (Request::NoQuota, Some(header)) => Message::More(header.id()),
             (Request::Refusal, Some(header)) => Message::Refuse(header.id()),
             (Request::Receipt, Some(header)) => {
                 Message::WantReceipts { block: header.id(), lane: true }

@@ -33,8 +33,16 @@ pub struct History {
 
 impl History {
     /// Puts records in order of time. Those of the same instant keep their order.
-    pub fn new(run: Run, mut records: Vec<Record>) -> Self {
+    /// A block that was cut to the advice gets its true length in the plan.
+    pub fn new(mut run: Run, mut records: Vec<Record>) -> Self {
         records.sort_by(|a, b| a.t_s.total_cmp(&b.t_s));
+        for record in &records {
+            if let Event::Advised { block, size_bytes } = record.event
+                && let Some(planned) = run.plan.blocks.get_mut(block)
+            {
+                planned.size_bytes = planned.size_bytes.min(size_bytes);
+            }
+        }
         Self { run, records }
     }
 }
@@ -129,6 +137,8 @@ pub enum Event {
     /// `unused_bytes`. The node took them, or refused with `error`. Opening a stream is recorded
     /// likewise: its `unused_bytes` are what a slow stream's cap counts beyond the block.
     Ahead { block: usize, item_bytes: u64, unused_bytes: u64, error: Option<String> },
+    /// The proposer's client cut its block to `size_bytes`, as its node advised.
+    Advised { block: usize, size_bytes: usize },
     /// The proposer's client began its publish call. Latency counts from here.
     PubStart { block: usize },
     /// The proposer signed `root` for that variant of the block, whose bytes have `digest`.

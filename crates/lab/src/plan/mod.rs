@@ -73,6 +73,9 @@ pub struct Plan {
     /// How many proposers each slot has.
     #[serde(default = "one")]
     pub proposers_per_slot: usize,
+    /// True if honest proposers cut their plain blocks to what their nodes advise.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub heeds_advice: bool,
     /// The proposers of every slot, from 0 until after the end. [`Plan::turns`] gives a slot's positions here.
     pub schedule: Vec<usize>,
     /// The blocks, in order of time.
@@ -311,6 +314,7 @@ impl Plan {
             expect: scenario.expect.clone(),
             first_slot: (warm_up_s(scenario) / scenario.node.slot_s).ceil() as u64,
             epochs: Vec::new(),
+            heeds_advice: scenario.blocks.heed_advice,
             proposers_per_slot: scenario.blocks.proposers_per_slot,
             schedule: Vec::new(),
             blocks: Vec::new(),

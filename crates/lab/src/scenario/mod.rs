@@ -227,6 +227,8 @@ pub struct Blocks {
     pub late: f64,
     /// How late. The default, five sixths of a slot, makes the block overlap the next.
     pub late_by_s: Option<f64>,
+    /// Has each honest proposer cut its plain block to what its node advises.
+    pub heed_advice: bool,
     /// Single slots, spelt out.
     pub list: Vec<Block>,
 }
@@ -247,6 +249,7 @@ impl Default for Blocks {
             skip: 0.0,
             late: 0.0,
             late_by_s: None,
+            heed_advice: false,
             list: Vec::new(),
         }
     }

@@ -133,6 +133,10 @@ pub enum Request {
     LiveBlock,
     /// The victim's own lane of the newest block, as a subscriber asks when it moves that lane.
     Lane,
+    /// All that is beyond the quota of one of the newest blocks, as a receiver asks for its deficit.
+    Deficit,
+    /// That one of the newest blocks be seeded and relayed with no quota.
+    NoQuota,
     /// The header of the newest block again, by refusing it.
     Refusal,
     /// A receipt for a known block.

@@ -384,8 +384,23 @@ impl World {
         }
     }
 
+    /// A planned block, cut to its proposer's advice if the chain heeds that.
+    fn advised(&mut self, now: Duration, index: usize) -> crate::plan::Block {
+        let mut block = self.stage.plan.blocks[index].clone();
+        let proposer = &mut self.machines[block.proposer];
+        let is_plain = block.items.is_none() && block.stream.is_none();
+        if self.stage.plan.heeds_advice && is_plain && self.honest[block.proposer] {
+            let node = proposer.call(&self.stage, now, self.ticker.post());
+            let advised = node.map(|it| it.process.engine.swarm().live().advised_block_bytes());
+            let size_bytes = block.size_bytes.min(advised.unwrap_or(u64::MAX) as usize);
+            proposer.client.record(now, Event::Advised { block: index, size_bytes });
+            block.size_bytes = size_bytes;
+        }
+        block
+    }
+
     fn begin(&mut self, now: Duration, index: usize) {
-        let block = self.stage.plan.blocks[index].clone();
+        let block = self.advised(now, index);
         self.end_arrivals(now);
         if index == 0 {
             for machine in &mut self.machines {

@@ -159,6 +159,10 @@ impl Args {
             "only the simulator has `bulk` and `clock_drift_ppm`; remove them, or use `swell sim`"
         );
         ensure!(
+            !plan.heeds_advice,
+            "only the simulator has `blocks.heed_advice`; remove it, or use `swell sim`"
+        );
+        ensure!(
             plan.node.tuning.is_empty(),
             "only the simulator has `node.tuning`; remove it, or use `swell sim`"
         );

@@ -14,6 +14,7 @@ mod harness;
 mod incidents;
 mod items;
 mod links;
+mod overload;
 mod planted;
 mod proposers;
 mod rates;

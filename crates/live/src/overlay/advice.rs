@@ -22,8 +22,11 @@ const DRAINING: Duration = Duration::from_secs(2);
 /// The advice is never less than this share of what an empty network could take.
 const LEAST_SHARE: f64 = 0.05;
 /// A block is refused if it would wait and travel for longer than this. The rest of the promised 12 s is for
-/// reports to arrive, and for links that carry less than their rate.
-const MAX_DELAY: Duration = Duration::from_secs(7);
+/// reports to arrive, and for the slowest receivers.
+const MAX_DELAY: Duration = Duration::from_millis(9500);
+/// A block counts for this many times its bare bytes. Full links carry less than their rate, and the block
+/// before it may not be in the reports yet.
+const BLOCK_WEIGHT: u32 = 2;
 /// No block is refused for a shorter backlog, however long it is itself.
 const LEAST_BACKLOG: Duration = Duration::from_secs(2);
 
@@ -31,7 +34,7 @@ const LEAST_BACKLOG: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Advice {
     /// The rate of its links, in bytes a second.
-    rate: f64,
+    pub rate: f64,
     pub backlog: Duration,
 }
 
@@ -42,10 +45,15 @@ impl Advice {
         (ADVISED_LOAD * self.rate * slot.as_secs_f64() * share.max(LEAST_SHARE)) as u64
     }
 
+    /// True if the backlog is so long that some blocks are refused.
+    pub fn may_refuse(&self) -> bool {
+        self.backlog > LEAST_BACKLOG
+    }
+
     /// True if a block of this length would be too late behind the backlog.
     pub fn refuses(&self, block_bytes: u64) -> bool {
         let takes = Duration::from_secs_f64(block_bytes as f64 / self.rate);
-        self.backlog > LEAST_BACKLOG && self.backlog + takes > MAX_DELAY
+        self.may_refuse() && self.backlog + BLOCK_WEIGHT * takes > MAX_DELAY
     }
 }
 

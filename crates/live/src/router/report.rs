@@ -91,9 +91,13 @@ impl Live {
             .unwrap_or(0.0)
     }
 
-    fn advice(&self) -> Advice {
+    pub(super) fn advice(&self) -> Advice {
         let contacts = self.overlays.of(self.peers.members.current_epoch()).contacts();
-        contacts.advice(self.cx.now, &self.peers.for_overlay())
+        let mut advice = contacts.advice(self.cx.now, &self.peers.for_overlay());
+        let rate = advice.rate.min(self.peers.capacity.uplink());
+        let own_backlog = self.transfers.own_backlog(self.cx.now, rate, env!(self));
+        advice.backlog = advice.backlog.max(own_backlog);
+        advice
     }
 
     /// The length of the block that the network can now take from each proposer of a slot.

@@ -60,7 +60,12 @@ impl Live {
                 self.ahead.on_taken(now, slot, 0, now);
                 self.egress.on_streamed(now, slot, unpaid, self.peers.members.end_of(slot));
             }
-            let room = if may_go { self.room_for_slice(slot) } else { Room::default() };
+            // Slices would gain nothing behind a backlog, and would add to it even if their block were then refused.
+            let room = if may_go && !self.advice().may_refuse() {
+                self.room_for_slice(slot)
+            } else {
+                Room::default()
+            };
             self.streams.review(&mut self.cx, slot, room);
         }
     }

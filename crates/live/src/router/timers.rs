@@ -169,13 +169,17 @@ impl Live {
         let is_short = self.peers.members.slot_duration() < AMPLE_SLOT
             && self.transfers.is_loaded(now, env!(self));
         let takes_s = self.transfers.seeding_bytes() as f64 / self.peers.capacity.uplink();
-        let sheds = !is_short || takes_s > AMPLE_SLOT.as_secs_f64() / 2.0;
+        // In a backlog its seeds wait for no subscriber, and each move brings some chunks twice.
+        let is_long =
+            takes_s > AMPLE_SLOT.as_secs_f64() / 2.0 && self.transfers.lag(env!(self)).is_zero();
+        let sheds = !is_short || is_long;
         let is_used = |slot| self.catalog.signed_here(slot).is_some();
         let members = &self.peers.members;
         let turn = |epoch| {
             let turn = if is_seeding { Turn::Next } else { members.turn(now, epoch, is_used) };
             members.is_active(epoch).then_some(if sheds { turn } else { turn.min(Turn::Near) })
         };
+        self.transfers.review_presence(now, env!(self));
         self.overlays.set_backlog(self.transfers.backlog(env!(self)));
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.evidence.tend(&mut self.cx, &self.peers);

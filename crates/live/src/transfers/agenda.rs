@@ -43,7 +43,9 @@ impl Agenda {
                 let standing = order.standing(transfer);
                 let ties = [serial, ((position + ticks) % count) as u64];
                 for rank in transfer.ready_ranks(order.now) {
-                    entry.ready[rank as usize] = Some(Candidate::new(alias, standing, rank, ties));
+                    let level = transfer.first_level(rank);
+                    entry.ready[rank as usize] =
+                        Some(Candidate::new(alias, standing, (rank, level), ties));
                 }
                 let wakes_at = Some(transfer.wakes_at(order.now)).filter(|&at| at < Time::NEVER);
                 entry.waking = wakes_at.map(|at| (at, alias));

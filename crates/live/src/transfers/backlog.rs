@@ -3,48 +3,107 @@
 //! Peers add these up to [advise](crate::overlay::Advice) their chains. A header costs a liar nothing, so the bytes that are
 //! missing count only as far as real blocks have lately waited. As in CoDel that is the least delay of several, since a
 //! liar can make its own block slow.
+//!
+//! That hides a backlog which one proposer has made for itself, and so does a proposer's slow uplink. So a proposer also
+//! counts what its monitors lack of its own blocks.
 
 use std::time::Duration;
 
+use super::inflow::missing;
 use super::quota::WIRE_COST;
+use super::scheduler::Tier;
 use super::transfer::Transfer;
 use super::{Env, Transfers};
+use crate::Time;
 
 /// A block that comes within this long, or within its slot, has met no backlog.
 const USUAL_DELAY: Duration = Duration::from_millis(500);
 /// A growing backlog is up to this many times the delay of the blocks that have just come.
 const GROWTH: u32 = 2;
+/// A proposer's own is up to this many times the age of its oldest block.
+const OWN_GROWTH: u32 = 3;
+/// A delay is believed once so many blocks in a row have had it.
+const WITNESSES: usize = 3;
 
-/// The time from header to verdict of the last live blocks.
+/// How long live blocks take from header to verdict.
 #[derive(Default)]
-pub(super) struct Delays([Duration; 3]);
+pub(super) struct Delays {
+    last: [Duration; WITNESSES],
+    /// When the header came of the newest block that has its verdict.
+    newest_at: Time,
+    /// How long the blocks after that one have waited so far.
+    waiting: Duration,
+}
 
 impl Delays {
-    pub fn add(&mut self, delay: Duration) {
-        self.0.rotate_right(1);
-        self.0[0] = delay;
+    pub fn add(&mut self, now: Time, delay: Duration) {
+        self.last.rotate_right(1);
+        self.last[0] = delay;
+        self.newest_at = self.newest_at.max(now.before(delay));
+        self.waiting = self.waiting.min(delay);
+    }
+
+    /// Takes in the `ages` of the blocks that have no verdict. Where each needs several slots, a queue grows
+    /// long before any comes.
+    fn review(&mut self, now: Time, usual: Duration, ages: impl Iterator<Item = Duration>) {
+        let late = ages.filter(|&age| usual < age && age < now - self.newest_at);
+        let (count, oldest) =
+            late.fold((0, Duration::ZERO), |(count, oldest), age| (count + 1, age.max(oldest)));
+        self.waiting = if count >= WITNESSES { oldest } else { Duration::ZERO };
+    }
+
+    fn least(&self) -> Duration {
+        self.last.into_iter().min().unwrap_or_default().max(self.waiting)
     }
 }
 
 impl Transfers {
-    /// How much longer than usual the last live blocks have taken. Timers that look for faults wait for that as well.
-    pub(super) fn lag(&self, env: &Env) -> Duration {
-        self.delays.0.into_iter().min().unwrap_or_default().saturating_sub(usual_delay(env))
+    /// How much longer than usual live blocks take. Timers that look for faults wait for that as well.
+    pub fn lag(&self, env: &Env) -> Duration {
+        self.delays.least().saturating_sub(usual_delay(env))
+    }
+
+    pub(super) fn review_delays(&mut self, now: Time, env: &Env) {
+        let is_awaited = |it: &&Transfer| it.tier() == Tier::Live && it.fetcher().is_some();
+        self.delays.review(
+            now,
+            usual_delay(env),
+            self.memory.iter().filter(is_awaited).map(|it| it.age(now)),
+        );
+    }
+
+    /// How long this node's own blocks need to reach most validators, at `rate` bytes a second. That rate may be
+    /// far too low, so the result is also bounded by how long those blocks have taken so far.
+    pub fn own_backlog(&self, now: Time, rate: f64, env: &Env) -> Duration {
+        let (mut bytes, mut oldest) = (0, Duration::ZERO);
+        // Blocks from an outage may never leave, and go last.
+        for transfer in self.memory.iter().filter(|it| self.presence.covers(it.id().slot)) {
+            if let Some(chunks @ 1..) = transfer.seeder().map(|it| it.undelivered_chunks()) {
+                bytes += chunks as usize * transfer.held().layout().chunk_bytes();
+                oldest = oldest.max(transfer.age(now));
+            }
+        }
+        let needs = Duration::from_secs_f64(WIRE_COST * bytes as f64 / rate.max(1.0));
+        if oldest > usual_delay(env) { needs.min(OWN_GROWTH * oldest) } else { Duration::ZERO }
     }
 
     pub fn backlog(&self, env: &Env) -> Duration {
         let downlink = env.peers.capacity.downlink();
         let coming = self.memory.iter().map(Transfer::inflow).filter(|it| it.is_coming(downlink));
-        let bytes = WIRE_COST * coming.map(|it| it.missing).sum::<f64>();
+        // A block that has been queued for too long is fetched as an old one.
+        let old = self.memory.iter().filter(|it| !it.is_live() && it.is_overdue());
+        let bytes = WIRE_COST
+            * (coming.map(|it| it.missing).sum::<f64>()
+                + old.map(|it| missing(it.held())).sum::<f64>());
         let rate = downlink
             .min(env.overlays.of(env.peers.members.current_epoch()).contacts().cost().mean_uplink);
         let (needs, lag) = (Duration::from_secs_f64(bytes / rate.max(1.0)), self.lag(env));
         // Full links carry less than their rates, which shows in the delay.
         let backlog = needs.saturating_sub(usual_delay(env));
-        backlog.max(lag.min(GROWTH * backlog)).min(GROWTH * lag)
+        backlog.max(lag.min(needs.max(GROWTH * backlog))).min(GROWTH * lag)
     }
 }
 
-fn usual_delay(env: &Env) -> Duration {
+pub(super) fn usual_delay(env: &Env) -> Duration {
     USUAL_DELAY.max(env.peers.members.slot_duration())
 }

@@ -10,11 +10,13 @@ use std::time::Duration;
 use swell_codec::Root;
 
 use super::Transfers;
+use super::downlink::Room;
 use super::env::Env;
 use super::fetcher::Fetcher;
-use super::scheduler::{pace, time_at};
+use super::scheduler::{DEADLINE, pace, time_at};
 use super::transfer::Transfer;
 use crate::Time;
+use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::signal::Alias;
 use crate::timing::OVERDUE;
@@ -23,7 +25,7 @@ use crate::timing::OVERDUE;
 const TIME_LEFT_S: f64 = 3.0;
 /// While nothing queues or is dropped in front of the downlink, they may have this many times what it is
 /// believed to have to spare. What then arrives corrects an estimate that is too low.
-const PROBING_GAIN: f64 = 2.0;
+pub(super) const PROBING_GAIN: f64 = 2.0;
 const NO_QUEUE: Duration = Duration::from_millis(25);
 /// A live block is not overdue for this long after earlier ones have stopped filling the link.
 const QUEUE_MEMORY: Duration = Duration::from_millis(600);
@@ -33,6 +35,11 @@ const TURN_TIMES: u32 = 3;
 const LEAST_RATE: f64 = 64e3;
 /// So many old blocks share the window in equal parts. If all did, a backlog on a slow link would be fetched all at once.
 const MAX_SHARING: usize = 4;
+
+/// True if nothing queues or is dropped in front of the downlink.
+pub(super) fn is_clear(capacity: &Capacity) -> bool {
+    capacity.downlink_delay() < NO_QUEUE && !capacity.is_downlink_full()
+}
 
 impl Transfer {
     /// Whether it is overdue, and is not giving way.
@@ -67,7 +74,7 @@ impl Transfers {
 
     /// Whether one more overdue block could be fetched without slowing those under way.
     pub fn has_window_for_overdue(&self) -> bool {
-        self.has_overdue_window
+        self.room >= Room::ForOverdue
     }
 
     /// The overdue blocks that share the window in equal parts: the live ones, and old ones that
@@ -89,14 +96,13 @@ impl Transfers {
         let capacity = &env.peers.capacity;
         let overdue = self.memory.iter().filter(|transfer| transfer.has_backstop());
         let bytes: u64 = overdue.map(|transfer| transfer.held().layout().block_bytes()).sum();
-        let is_clear = capacity.downlink_delay() < NO_QUEUE && !capacity.is_downlink_full();
-        let gain = match is_clear {
+        let gain = match is_clear(capacity) {
             true if self.is_flowing(now) => 1.0,
             true => PROBING_GAIN,
             false => 0.5,
         };
         let most = (gain * spare * capacity.downlink()).max(self.least_rate(now, env));
-        (bytes as f64 / TIME_LEFT_S).min(most).max(LEAST_RATE)
+        if bytes == 0 { 0.0 } else { (bytes as f64 / TIME_LEFT_S).min(most).max(LEAST_RATE) }
     }
 
     /// The share of the downlink that live blocks with a verdict have lately taken.
@@ -104,11 +110,23 @@ impl Transfers {
         self.delivered.load(now, env.peers.members.slot_duration(), self.tuning.quota)
     }
 
+    /// True if a live block is past its deadline, and few others have arrived. Live blocks may then be a liar's decoys, so
+    /// overdue blocks are bounded only by their grants, and not by the budget.
+    pub(super) fn may_have_decoys(&self, now: Time, env: &Env) -> bool {
+        let is_late =
+            |it: &Transfer| it.is_live() && it.fetcher().is_some() && it.age(now) > DEADLINE;
+        self.delivered_load(now, env) <= self.tuning.downlink.usual_share
+            && self.memory.iter().any(is_late)
+    }
+
     /// The rate that overdue blocks have whatever live ones take.
     pub(super) fn least_rate(&self, now: Time, env: &Env) -> f64 {
         let tuning = self.tuning.downlink;
-        let left = tuning.fill - self.delivered_load(now, env);
-        let share = left.min(tuning.usual_share).max(tuning.least_share);
-        LEAST_RATE.max(share * env.peers.capacity.downlink())
+        let load = self.delivered_load(now, env);
+        let share =
+            (tuning.fill - tuning.headroom * load).min(tuning.usual_share).max(tuning.least_share);
+        // Live blocks that load the link also show that its estimate is not far too low.
+        let least = if load > tuning.usual_share { 0.0 } else { LEAST_RATE };
+        least.max(share * env.peers.capacity.downlink())
     }
 }

@@ -1,92 +1,99 @@
-//! The downlink's token bucket, from which old blocks get what live ones leave.
+//! The downlink's one budget: a token bucket that paces all requests for old blocks.
 //!
-//! It fills a little slower than the downlink. A live block pays at its header, and old chunks when they are asked
-//! for. So the sum of all requests is bounded, however many fetches there are.
+//! It fills at the rate that live blocks leave at this moment, and saves next to nothing, since a link's idle time cannot be used
+//! later. So the sum of all requests is bounded however many fetches there are, and a live block meets no queue.
 //!
-//! Neither a header nor a request need be followed by chunks, and liars must not empty the bucket for nothing. So it never owes
-//! more than the live blocks that are really coming still need, and it fills faster while the link is seen to be idle.
+//! Two things keep it from starving old blocks. Overdue ones have a *least rate*, on average over a live block's deadline.
+//! And while no live block needs protecting, the rate doubles as in slow start, so that neither a low estimate nor
+//! holders that send nothing can leave the link idle.
 
 use std::time::Duration;
 
+use super::FLOWING;
 use super::scheduler::DEADLINE;
 use crate::Time;
 
-/// The bucket saves up for this long, in seconds. More would arrive as a burst in front of the next live block.
-const SAVED_S: f64 = 0.1;
+/// The bucket saves up for this long, in seconds: the two ticks in which the next fetch starts, and one more.
+const SAVED_S: f64 = 0.075;
 /// Arrivals are averaged over about this long.
 const AVERAGING_S: f64 = 0.2;
-/// The bucket fills so many times faster while arrivals take less than this share of the link.
-const IDLE_GAIN: f64 = 4.0;
+/// The link is idle while less than this share of it is taken.
 const IDLE_SHARE: f64 = 0.4;
-/// Overdue blocks save up their least rate for this long.
-const LEAST_SAVED_S: f64 = 0.6;
+/// The rate doubles so often at most. The bucket then holds more than any window.
+const MAX_DOUBLINGS: u32 = 6;
+/// Old blocks call off their requests for a live one once they are this far ahead of their least rate.
+const WORTH_CALLING_OFF: Duration = Duration::from_millis(1500);
 
-/// Amounts are bytes of blocks, and rates are bytes a second.
+/// How the downlink is shared at one moment. Rates are wire bytes a second.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rates {
+    /// What all blocks together may take.
+    pub link: f64,
+    /// What live blocks are about to take, if any is on the wire.
+    pub live: Option<f64>,
+    /// What overdue blocks have in any case.
+    pub least: f64,
+}
+
+/// Amounts are wire bytes.
 #[derive(Default)]
 pub(super) struct Budget {
+    rates: Rates,
     tokens: f64,
-    /// The debt that requests for old chunks have made, and that time has not paid off.
-    asked: f64,
-    /// What overdue blocks may ask for although the bucket is empty.
-    least: f64,
-    /// For how long they have had that in advance.
-    advance: Duration,
-    is_drawn_on: bool,
+    /// How far all requests are behind the least rate. It is negative while they are ahead.
+    arrears: f64,
+    is_calling_off: bool,
     /// The rate of all arrivals; when that was last counted, and all the bytes that had arrived by then.
     arriving: f64,
     counted: (Time, u64),
+    /// When a live block last flowed on a link that was not idle.
+    contended_at: Time,
 }
 
 impl Budget {
-    pub fn on_live_block(&mut self, bytes: f64) {
-        self.tokens -= bytes;
-    }
-
-    /// Brings the bucket up to date. So many bytes have `arrived` in all, and live blocks still `need` so many.
-    pub fn refill(&mut self, now: Time, [rate, least_rate]: [f64; 2], arrived: u64, need: f64) {
+    /// Brings the bucket up to date. So many bytes have `arrived` in all.
+    pub fn refill(&mut self, now: Time, rates: Rates, arrived: u64) {
         let (then, before) = std::mem::replace(&mut self.counted, (now, arrived));
         let elapsed_s = (now - then).as_secs_f64();
+        self.rates = rates;
         self.arriving =
             (self.arriving * AVERAGING_S + (arrived - before) as f64) / (AVERAGING_S + elapsed_s);
-        let is_idle = need == 0.0 && self.arriving < IDLE_SHARE * rate;
-        let gained = rate * elapsed_s * if is_idle { IDLE_GAIN } else { 1.0 };
-        self.asked = (self.asked - gained).max(0.0);
-        let most_debt = need + self.asked + SAVED_S * rate;
-        self.tokens = (self.tokens + gained).clamp(-most_debt, SAVED_S * rate);
-        self.least = (self.least + least_rate * elapsed_s).min(LEAST_SAVED_S * least_rate);
+        if rates.live.is_some_and(|live| live.max(self.arriving) > IDLE_SHARE * rates.link) {
+            self.contended_at = now;
+        }
+        let doublings = (now - self.contended_at).div_duration_f64(FLOWING) as u32;
+        let left = (rates.link - rates.live.unwrap_or(0.0)).max(0.0);
+        let rate = match doublings.min(MAX_DOUBLINGS) {
+            0 => left,
+            doublings => left.max(rates.least) * f64::from(1 << doublings),
+        };
+        // What is asked for at the least rate is no debt for later.
+        let most_debt = rates.link.max(rates.least) * FLOWING.as_secs_f64();
+        self.tokens = (self.tokens + rate * elapsed_s).clamp(-most_debt, SAVED_S * rate);
+        self.arrears = (self.arrears + rates.least * elapsed_s)
+            .clamp(-DEADLINE.as_secs_f64() * rates.least, SAVED_S * rates.least);
     }
 
-    /// Old blocks have had the whole link in a pause, which stands in for their least rate for this `span`.
-    pub fn earn_advance(&mut self, span: Duration) {
-        self.advance = (self.advance + span).min(DEADLINE);
+    /// True if old blocks have had their least rate for over this `span` in advance.
+    fn is_ahead_by(&self, span: Duration) -> bool {
+        -self.arrears > self.rates.least * span.as_secs_f64()
     }
 
-    pub fn spend_advance(&mut self, span: Duration) {
-        self.advance = self.advance.saturating_sub(span);
-    }
-
-    /// True if old blocks are to call off their requests, since a live one `is_needy`. That is not worth it for a moment.
-    pub fn draw_on_advance(&mut self, is_needy: bool) -> bool {
-        let least = if self.is_drawn_on { Duration::ZERO } else { DEADLINE * 3 / 4 };
-        self.is_drawn_on = is_needy && self.advance > least;
-        self.is_drawn_on
-    }
-
-    pub fn has_advance(&self) -> bool {
-        !self.advance.is_zero()
+    /// True if even overdue blocks are to call off their requests, since a live one `is_needy`.
+    pub fn calls_off(&mut self, is_needy: bool) -> bool {
+        let least = if self.is_calling_off { Duration::ZERO } else { WORTH_CALLING_OFF };
+        self.is_calling_off = is_needy && self.is_ahead_by(least);
+        self.is_calling_off
     }
 
     /// What an old block may ask for now.
     pub fn tokens(&self, is_overdue: bool) -> f64 {
-        if is_overdue && !self.has_advance() { self.tokens.max(self.least) } else { self.tokens }
+        if is_overdue { self.tokens.max(self.arrears) } else { self.tokens }
     }
 
     pub fn on_asked(&mut self, bytes: f64) {
         self.tokens -= bytes;
-        self.asked += bytes;
-        if self.least > 0.0 {
-            self.least -= bytes;
-        }
+        self.arrears -= bytes;
     }
 }
 
@@ -95,40 +102,49 @@ mod tests {
     use super::*;
     use crate::fixture::{START, ms};
 
-    const RATES: [f64; 2] = [1e6, 1e5];
-
-    /// The bytes that an old block is let ask for in 10 s, beside a live block of this length in each 100 ms.
-    fn asked_for(live_bytes: f64, is_overdue: bool) -> f64 {
-        let (mut budget, mut asked) = (Budget::default(), 0.0);
-        for step in 0..100 {
-            budget.on_live_block(live_bytes);
-            budget.refill(START + ms(100 * step), RATES, 100_000 * step, live_bytes);
+    /// The bytes that an old block is let ask for at each tick of 10 s, on a full link of 1 MB a second.
+    fn asked_for(live: impl Fn(u64) -> Option<f64>, is_overdue: bool) -> Vec<f64> {
+        let mut budget = Budget { counted: (START, 0), contended_at: START, ..Budget::default() };
+        Vec::from_iter((1..=400).map(|tick| {
+            let rates = Rates { link: 1e6, live: live(tick), least: 1e5 };
+            budget.refill(START + ms(25 * tick), rates, 25_000 * tick);
             let bytes = budget.tokens(is_overdue).max(0.0);
             budget.on_asked(bytes);
-            asked += bytes;
-        }
-        asked
+            bytes
+        }))
+    }
+
+    fn total(live: f64, is_overdue: bool) -> f64 {
+        asked_for(|_| Some(live), is_overdue).iter().sum()
     }
 
     #[test]
-    fn old_blocks_get_what_live_ones_leave() {
-        assert!((2.9e6..3.2e6).contains(&asked_for(70e3, false)));
+    fn old_blocks_get_what_live_ones_leave_and_no_more_for_being_overdue() {
+        assert!([false, true].iter().all(|&it| (2.9e6..3.1e6).contains(&total(7e5, it))));
     }
 
     #[test]
     fn an_overdue_block_has_its_least_rate_though_live_ones_leave_nothing() {
-        assert!(asked_for(100e3, false) < 0.2e6);
-        assert!((0.9e6..1.3e6).contains(&asked_for(100e3, true)));
+        assert_eq!(total(1e6, false), 0.0);
+        assert!((0.9e6..1.1e6).contains(&total(1e6, true)));
     }
 
     #[test]
-    fn a_header_whose_block_does_not_come_leaves_little_debt() {
-        let mut budget = Budget::default();
-        budget.refill(START, RATES, 0, 0.0);
-        budget.on_live_block(1e9);
-        for step in 1..=3 {
-            budget.refill(START + ms(25 * step), RATES, 0, 0.0);
-        }
-        assert!(budget.tokens(false) > 0.0);
+    fn pauses_pay_for_the_least_rate_so_that_live_blocks_have_the_whole_link() {
+        let is_pause = |tick| tick % 40 < 12;
+        let asked = asked_for(|tick| Some(if is_pause(tick) { 0.0 } else { 1e6 }), true);
+        assert!((1..).zip(asked).all(|(tick, bytes)| (bytes > 0.0) == is_pause(tick)));
+    }
+
+    #[test]
+    fn a_header_whose_block_does_not_come_leaves_no_debt() {
+        let asked = asked_for(|tick| Some(if tick == 1 { 1e9 } else { 0.0 }), false);
+        assert!(asked[0] == 0.0 && asked[1] > 0.0);
+    }
+
+    #[test]
+    fn the_rate_grows_in_a_long_pause_and_falls_back_with_the_next_block() {
+        let asked = asked_for(|tick| (tick > 100).then_some(5e5), false);
+        assert!(asked[99] > 1e6 && asked[101] < 13e3);
     }
 }

@@ -9,20 +9,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swell_codec::Root;
+use swell_codec::{Layout, Root};
 
+use super::backstop::{PROBING_GAIN, is_clear};
+use super::budget::Rates;
 use super::env::Env;
 use super::fetcher::{Fetcher, Window};
-use super::inflow::trickle;
+use super::inflow::{Inflow, trickle};
 use super::memory::Memory;
-use super::quota::WIRE_COST;
 use super::scheduler::{DEADLINE, Order, Tier, pace};
+use super::seeder::chunk_cost;
 use super::transfer::Transfer;
 use super::{FLOWING, Transfers};
 use crate::catalog::Meaning;
 use crate::cx::Cx;
 use crate::signal::{Alias, Demand, Signal};
-use crate::timing::TICK;
 use crate::tunable::{millis, tunable};
 use crate::wire::PieceId;
 use crate::{IndexSet, PeerId, Time};
@@ -30,7 +31,11 @@ use crate::{IndexSet, PeerId, Time};
 tunable! {
     /// While live blocks flow, the bucket fills at this share of the downlink.
     fill = 0.92;
-    /// Live transfers are left this many times what they use, so that they can speed up, and meet no queue.
+    /// It leaves live blocks this many times the rate of their new chunks, since some chunks come twice.
+    live_margin = 1.1;
+    /// A live block that will be in after this long leaves its rate already. A request takes as long to be answered.
+    lead_ms = 50.0, at least 1.0;
+    /// In grants, live transfers are left this many times what they use, so that they can speed up, and meet no queue.
     headroom = 1.5;
     /// Beside short live blocks, old ones are granted this share of the downlink at least. The bucket bounds their rate.
     least_grant = 0.4;
@@ -92,6 +97,14 @@ impl Transfers {
         held_up
     }
 
+    /// The rate at which old blocks try the downlink. Loss can leave the estimate far too low, and only more traffic
+    /// corrects it. So a clear link that has been faster is tried above its estimate, unless live blocks load it.
+    fn tried_downlink(&self, now: Time, env: &Env) -> f64 {
+        let capacity = &env.peers.capacity;
+        let gain = if is_clear(capacity) && !self.is_loaded(now, env) { PROBING_GAIN } else { 1.0 };
+        capacity.best_downlink().clamp(capacity.downlink(), gain * capacity.downlink())
+    }
+
     /// Fills the bucket. Gives the share of the downlink that old blocks' holders are granted, or `None` while
     /// live blocks need it all.
     pub(super) fn spare_share(&mut self, now: Time, env: &Env) -> Option<f64> {
@@ -100,15 +113,16 @@ impl Transfers {
         let inflows = || self.memory.iter().map(Transfer::inflow);
         let need: f64 = inflows().filter(|it| it.is_coming(downlink)).map(|it| it.missing).sum();
         let rate: f64 = inflows().map(|it| it.rate).sum();
-        let rates = [tuning.fill * downlink / WIRE_COST, self.least_rate(now, env)];
-        self.budget.refill(now, rates, capacity.received_bytes(), need);
-        match self.is_flowing(now) {
-            true => self.budget.spend_advance(TICK),
-            false if self.is_fetching_old() => {
-                self.budget.earn_advance(TICK.mul_f64(1.0 / tuning.usual_share - 1.0))
-            }
-            false => {}
-        }
+        let on_wire = |figure: fn(Inflow) -> f64| {
+            let receiving = self.memory.iter().filter(|it| it.fetcher().is_some());
+            receiving.map(|it| wire_cost(it.held().layout()) * figure(it.inflow())).sum::<f64>()
+        };
+        let last_rate = on_wire(|it| it.missing) / millis(tuning.lead_ms).as_secs_f64();
+        let live =
+            self.is_flowing(now).then(|| last_rate.min(tuning.live_margin * on_wire(|it| it.rate)));
+        let link = tuning.fill * self.tried_downlink(now, env);
+        let least = self.least_rate(now, env);
+        self.budget.refill(now, Rates { link, live, least }, capacity.received_bytes());
         let spare = 1.0 - tuning.headroom * rate / downlink;
         let is_long = need > downlink * millis(self.tuning.fetcher.window_ms).as_secs_f64();
         match is_long {
@@ -140,29 +154,34 @@ impl Transfers {
         self.ledbat.update(now, delay);
         let last =
             Vec::from_iter(self.memory.iter().filter(|t| t.goes_last(env)).map(Transfer::alias));
-        let is_asking = |t: &Transfer| t.fetcher().is_some_and(|f| f.requests().next().is_some());
+        // A fetch has no request open for a moment after each batch, and while it waits for the budget.
+        let is_asking = |t: &Transfer| {
+            t.fetcher().is_some_and(|f| {
+                f.requests().next().is_some()
+                    || (t.held().count() > 0 && now - t.gained_at().min(t.used_at()) < WINDOW_IDLE)
+            })
+        };
         let is_awaited = |t: &&Transfer| !t.is_live() && is_asking(t) && is_requested(t.id().root);
         let are_passed = self.memory.iter().filter(is_awaited).any(|t| !last.contains(&t.alias()));
         let passed = if are_passed { &last[..] } else { &[] };
+        let is_rationed = !self.may_have_decoys(now, env);
         // Old blocks that have had their least rate in advance call off their requests for a live one that needs the link.
-        let is_drawn_on = self.budget.draw_on_advance(is_paused);
+        let calls_off = self.budget.calls_off(is_paused && is_rationed);
         for transfer in self.memory.iter_mut() {
             transfer.give_way(
                 now,
-                passed.contains(&transfer.alias()) || (is_drawn_on && !transfer.is_live()),
+                passed.contains(&transfer.alias()) || (calls_off && !transfer.is_live()),
             );
         }
         let overdue_rate = self.overdue_rate(now, spare, env);
         let spare = spare * self.ledbat.share();
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let full = downlink * window_s;
-        let mut overdue_bytes = (overdue_rate * window_s) as usize;
+        let old_bytes =
+            ((spare * self.tried_downlink(now, env)).max(overdue_rate) * window_s) as usize;
         let starved = self.longest_overdue(now, &last);
-        let starved_part = overdue_bytes / starved.len().max(1);
+        let starved_part = old_bytes / starved.len().max(1);
         let served = starved.get(self.ticks / TURN_TICKS % starved.len().max(1)).copied();
-        // Live blocks that never arrive may be decoys, so the bucket holds overdue blocks back only for real ones.
-        let is_rationed = self.budget.has_advance()
-            || self.delivered_load(now, env) > self.tuning.downlink.usual_share;
         let fetchers = self.memory.iter().filter_map(Transfer::fetcher);
         let slow: IndexSet = fetchers.flat_map(Fetcher::slow_holders).map(|peer| peer.0).collect();
         let full_window = Window {
@@ -174,7 +193,7 @@ impl Transfers {
         };
         let mut live_window = Window { ..full_window };
         let mut old_window = Window {
-            bytes: (spare * full) as usize,
+            bytes: old_bytes,
             is_yielding: self.is_flowing(now),
             may_hedge: now - self.window_full_at >= WINDOW_IDLE,
             ..full_window
@@ -191,8 +210,9 @@ impl Transfers {
             for transfer in self.memory.iter_mut().filter(|it| turn_of(it.alias()) == turn) {
                 let alias = transfer.alias();
                 let window = match transfer.tier() {
+                    Tier::Old if transfer.has_backstop() => Some(&mut old_window),
                     Tier::Old if clients_wait && !is_requested(transfer.id().root) => None,
-                    Tier::Old if passed.contains(&alias) && !transfer.has_backstop() => None,
+                    Tier::Old if passed.contains(&alias) => None,
                     Tier::Old => (!is_paused).then_some(&mut old_window),
                     Tier::Items => items_in_turn.contains(alias.into()).then_some(&mut live_window),
                     _ if held_up.contains(alias.into()) => {
@@ -201,11 +221,9 @@ impl Transfers {
                     }
                     _ => Some(&mut live_window),
                 };
-                // An overdue block has its usual window or the least one, whichever is larger, and takes from both.
-                let least = transfer.has_backstop().then_some(match turn {
-                    WindowTurn::Starved => starved_part,
-                    _ => overdue_bytes,
-                });
+                // One that has been overdue longest has its part of the window, whatever goes before it.
+                let least = (turn == WindowTurn::Starved && transfer.has_backstop())
+                    .then_some(starved_part);
                 let mut none = Window { bytes: 0, is_yielding, ..full_window };
                 let Some(usual) = window.or(least.map(|_| &mut none)) else {
                     if transfer.fetcher().is_some() {
@@ -214,37 +232,51 @@ impl Transfers {
                     transfer.tick(cx, None, env);
                     continue;
                 };
-                let pays = is_yielding && !transfer.is_live();
                 let is_served = turn != WindowTurn::Starved || served == Some(alias);
-                let tokens = match least {
-                    _ if !pays => f64::INFINITY,
-                    Some(_) if !is_rationed => f64::INFINITY,
-                    _ => self.budget.tokens(least.is_some() && is_served),
+                let tokens = match transfer.has_backstop() {
+                    _ if transfer.is_live() => f64::INFINITY,
+                    true if !is_rationed => f64::INFINITY,
+                    is_overdue => self.budget.tokens(is_overdue && is_served),
                 };
                 let bytes = if tokens > 0.0 { usual.bytes.max(least.unwrap_or(0)) } else { 0 };
                 let mut own = Window { bytes, tokens, ..*usual };
                 transfer.tick(cx, Some(&mut own), env);
                 usual.bytes = usual.bytes.saturating_sub(bytes - own.bytes);
-                if least.is_some() && turn != WindowTurn::Starved {
-                    overdue_bytes = overdue_bytes.saturating_sub(bytes - own.bytes);
-                }
                 if tokens.is_finite() {
-                    self.budget.on_asked(tokens - own.tokens);
+                    self.budget
+                        .on_asked(wire_cost(transfer.held().layout()) * (tokens - own.tokens));
                 }
             }
-            if turn == WindowTurn::Usual {
-                let has_tokens = |is_overdue| !is_yielding || self.budget.tokens(is_overdue) > 0.0;
-                self.has_spare_window =
-                    has_tokens(false) && old_window.bytes as f64 > spare * full / 4.0;
-                self.has_overdue_window = (!is_rationed || has_tokens(true))
-                    && overdue_bytes as f64 > overdue_rate * window_s / 4.0;
+            if turn == WindowTurn::Starved {
+                // Those may all be decoys, so they take from the budget, and not from the others' window.
+                old_window.bytes = old_bytes;
+            } else if turn == WindowTurn::Usual {
+                let has_tokens = |is_overdue| self.budget.tokens(is_overdue) > 0.0;
+                self.room = match old_window.bytes >= old_bytes / 4 {
+                    true if has_tokens(false) && !is_paused => Room::ForAny,
+                    true if has_tokens(true) || !is_rationed => Room::ForOverdue,
+                    _ => Room::None,
+                };
             }
         }
-        if !self.has_spare_window {
+        if self.room < Room::ForAny {
             self.window_full_at = now;
         }
         grant_requests(cx, &self.memory, spare, overdue_rate / downlink, env);
     }
+}
+
+/// The wire bytes for each byte of such a block. Proofs take more of a short one.
+fn wire_cost(layout: Layout) -> f64 {
+    chunk_cost(layout) / layout.chunk_bytes() as f64
+}
+
+/// Which further old block could be fetched without slowing those under way, or a live one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Room {
+    None,
+    ForOverdue,
+    ForAny,
 }
 
 /// The order in which fetches take from the window.

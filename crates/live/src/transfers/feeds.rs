@@ -216,7 +216,12 @@ impl Feeds {
 
     /// A subscriber wants so many more chunks than the limit, or fewer.
     pub fn on_extra(&mut self, peer: PeerId, chunks: i16) {
-        self.feeds.entry(peer).and_modify(|it| it.extra = it.extra.saturating_add(chunks.into()));
+        if let Some(feed) = self.feeds.get_mut(&peer) {
+            // Chunks that had gone before they were called off still count.
+            let unsent = self.relay_limit.min(feed.own_limit).saturating_sub(feed.relayed);
+            let least = 0_i32.saturating_sub_unsigned(unsent);
+            feed.extra = feed.extra.saturating_add(chunks.into()).max(least);
+        }
         self.wake([peer]);
     }
 

@@ -63,7 +63,8 @@ impl Inflow {
     }
 }
 
-fn missing(held: &Verified) -> f64 {
+/// The bytes that a block still needs.
+pub(super) fn missing(held: &Verified) -> f64 {
     f64::from(held.layout().k().saturating_sub(held.count())) * held.layout().chunk_bytes() as f64
 }
 

@@ -421,7 +421,7 @@ impl Memory {
             let is_stalled = now - transfer.gained_at() > patience;
             if transfer.is_live() && transfer.fetcher().is_some() {
                 let is_coming =
-                    transfer.awaits_quota() && !is_stalled && transfer.age(now) < LIVE_GIVE_UP;
+                    transfer.may_outlast_slot() && !is_stalled && transfer.age(now) < LIVE_GIVE_UP;
                 let is_over = (transfer.id().slot < first_live && !is_coming)
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)

@@ -26,6 +26,7 @@ mod fetcher;
 mod inflow;
 mod loans;
 mod memory;
+mod outage;
 mod pieces;
 mod queries;
 mod quota;
@@ -48,12 +49,14 @@ use swell_codec::{Encoded, Pieces, Root, Verdict};
 use self::agenda::Agenda;
 use self::backlog::Delays;
 use self::budget::Budget;
+use self::downlink::Room;
 pub(crate) use self::downlink::Tuning as DownlinkTuning;
 pub(crate) use self::env::Env;
 pub(crate) use self::feeds::{Pick, Tuning as FeedTuning};
 pub(crate) use self::fetcher::{Tuning as FetcherTuning, is_slow_for};
 pub(crate) use self::memory::{Applicant, Place, Places};
 use self::memory::{LIVE_FOR, Memory, Use};
+use self::outage::Presence;
 use self::pieces::accept;
 pub(crate) use self::pieces::purpose_of;
 use self::quota::LoadMeter;
@@ -97,15 +100,13 @@ pub(crate) struct Transfers {
     agenda: Agenda,
     /// Steers the window of old blocks by the queue in front of the downlink.
     ledbat: Ledbat,
-    /// Whether the old blocks left some of the window unused at the last tick.
-    has_spare_window: bool,
-    /// When they last did not.
+    /// What old blocks left of the downlink at the last tick, and when they last left too little for any other.
+    room: Room,
     window_full_at: Time,
-    /// Whether the overdue blocks left some of their least window unused.
-    has_overdue_window: bool,
     budget: Budget,
     reservations: Reservations,
     delays: Delays,
+    presence: Presence,
     /// The share of this node's downlink that live blocks with a verdict have taken.
     delivered: LoadMeter,
     /// Counts the ticks. Old blocks take turns by it.
@@ -128,12 +129,12 @@ impl Transfers {
             turns: Turns::default(),
             agenda: Agenda::default(),
             ledbat: Ledbat::new(millis(tuning.downlink.old_delay_ms)),
-            has_spare_window: true,
+            room: Room::ForAny,
             window_full_at: Time::ZERO,
-            has_overdue_window: true,
             budget: Budget::default(),
             reservations: Reservations::default(),
             delays: Delays::default(),
+            presence: Presence::default(),
             delivered: LoadMeter::default(),
             ticks: 0,
         }
@@ -217,7 +218,7 @@ impl Transfers {
 
     /// Starts a fetch, for which [`Places`] has found room.
     pub fn fetch(&mut self, cx: &mut Cx, record: &Record, goal: Goal, env: &Env) {
-        (self.has_spare_window, self.has_overdue_window) = (false, false);
+        self.room = Room::None;
         let place = Place::new(record.label.commitment(), &goal, env);
         if let Some(transfer) = self.memory.open_in(cx.now, record.named(), place) {
             transfer.relabel(record.label.clone());
@@ -374,7 +375,7 @@ impl Transfers {
     pub fn on_verdict(&mut self, cx: &mut Cx, id: BlockId, verdict: &Verdict, env: &Env) {
         if let Some(transfer) = self.memory.get_mut(id) {
             if transfer.tier() == scheduler::Tier::Live && transfer.is_decoding() {
-                self.delays.add(transfer.age(cx.now));
+                self.delays.add(cx.now, transfer.age(cx.now));
                 let takes = scheduler::time_at(transfer, env.peers.capacity.downlink());
                 self.delivered.add(
                     cx.now,
@@ -443,8 +444,10 @@ impl Transfers {
     pub fn tick(&mut self, cx: &mut Cx, is_requested: impl Fn(Root) -> bool, env: &Env) -> bool {
         self.ticks += 1;
         self.turns.on_tick();
+        self.retire_missed(cx, env);
         self.memory.tend(cx, env);
         self.finish_items_first(cx.now);
+        self.review_delays(cx.now, env);
         self.share_downlink(cx, is_requested, env);
         let is_reading = self.read_for_askers(cx, env);
         self.tend_waiting(cx, env);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 
+use super::downlink::Room;
 use super::transfer::Transfer;
 use super::{FLOWING, Places, Transfers, scheduler};
 use crate::catalog::Meaning;
@@ -138,7 +139,7 @@ impl Transfers {
 
     /// Whether one more old block could be fetched from peers without slowing those under way.
     pub fn has_window_to_fetch(&self) -> bool {
-        self.has_spare_window || !self.is_fetching_old()
+        self.room == Room::ForAny || !self.is_fetching_old()
     }
 
     /// How many holders a fetch of a whole block looks for.

@@ -162,9 +162,11 @@ impl LoadMeter {
         let seeds = affordable(self.load, relay_margin).map(|it| it + seed_margin - relay_margin);
         // A receiver's own lane brings all of its seeds, so the other lanes need bring less.
         let own = (seed_margin - relay_margin) / (conditions.lanes.max(2) - 1) as f64;
+        // In a backlog, busy providers pass for withholders.
+        let needs_all = conditions.has_withholders && !conditions.is_backlogged;
         Quota {
             relays: affordable(self.load.max(expected), relay_margin).map(|it| (it - own).max(1.0)),
-            seeds: seeds.filter(|&it| it < ALL_CHUNKS && !conditions.has_withholders),
+            seeds: seeds.filter(|&it| it < ALL_CHUNKS && !needs_all),
         }
     }
 }

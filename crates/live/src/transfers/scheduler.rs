@@ -60,8 +60,6 @@ impl Tuning {
 
 /// Transfers of one priority open together, but for the few that have caps. So only so many are asked when.
 const MAX_LOOKS: usize = 16;
-/// A block that is pushed until Stop brings about this many times the chunks that are needed.
-const LOOSE_COST: f64 = 1.2;
 /// The surplus of a shorter block costs a local network less than a millisecond.
 const LOCAL_QUOTA_BYTES: u64 = 500_000;
 /// A live block is late after this long.
@@ -137,6 +135,8 @@ pub(super) struct Ticket {
     through_at: Time,
     /// How long it waits behind its proposer's earlier blocks, if those are in excess.
     pub debt: Duration,
+    /// True if the slowest links need longer for it than the deadline.
+    pub is_oversized: bool,
 }
 
 impl Ticket {
@@ -145,6 +145,7 @@ impl Ticket {
             position: Position { is_excess: false, place: now },
             through_at: now,
             debt: Duration::ZERO,
+            is_oversized: false,
         }
     }
 }
@@ -175,7 +176,9 @@ impl Order {
             None => Turn::Any,
             Some(_) if slot > self.slot => Turn::Early(slot, part),
             Some(ticket) if ticket.position.is_excess => Turn::Queued(ticket.position, part),
-            Some(_) if slot < self.first_live && !transfer.has_quota() && !is_just_published => {
+            Some(_)
+                if slot < self.first_live && !transfer.may_outlast_slot() && !is_just_published =>
+            {
                 Turn::Stale(Reverse(slot), part)
             }
             // An own block's first seed goes at once, and gives it its place at the peers.
@@ -235,8 +238,6 @@ impl Transfers {
             } else {
                 self.load.quota(&conditions, self.tuning.quota)
             };
-        let cost = quota.relays.map_or(LOOSE_COST, |times| times.min(LOOSE_COST));
-        self.budget.on_live_block(cost * transfer.inflow().missing);
         transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
         let pace = pace(env);
         let quota_of = |rate: f64| {
@@ -290,11 +291,15 @@ impl Transfers {
             self.shares.on_block(now, (id, WIRE_COST * bytes as f64), pace(env), members);
         let debt =
             (position.place - (now + takes * (proposers(env) - 1))) * position.is_excess.into();
-        let ticket = Ticket { position, through_at: now + takes, debt };
+        let ticket =
+            Ticket { position, through_at: now + takes, debt, is_oversized: takes > DEADLINE };
 
         let patience = self.tuning.scheduler.patience(takes);
+        // Blocks of one length that will be late anyway gain nothing by passing each other.
+        let could_be_on_time = !ticket.is_oversized && self.lag(env).is_zero();
         let is_in_the_way = |it: &Transfer| {
             it.ticket().is_some_and(|it| it.position <= position && it.through_at > now + patience)
+                && (could_be_on_time || time_at(it, pace(env)) > 2 * takes)
         };
         let is_shared = members.has_several_proposers(id.slot);
         let is_its_own = |it: &Transfer| {
@@ -316,7 +321,9 @@ impl Transfers {
         let is_long = takes >= millis(self.tuning.scheduler.long_block_ms);
         for &long in self.long.iter().filter(|_| is_long) {
             if let Some(long) = self.memory.get_mut(long)
-                && long.ticket().is_some_and(|it| it.position < position && now < it.through_at)
+                && long.ticket().is_some_and(|it| {
+                    it.position < position && now < it.through_at + takes.saturating_sub(DEADLINE)
+                })
             {
                 long.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
             }
@@ -451,6 +458,8 @@ pub(super) struct Candidate {
     tier: Tier,
     is_excess: bool,
     rank: Rank,
+    /// Subscribers that draw more than their share of earlier blocks must not hold up those that do not.
+    level: u32,
     turn: Turn,
     tie: u64,
     alias: Alias,
@@ -462,13 +471,13 @@ impl Candidate {
     pub fn new(
         alias: Alias,
         Standing(own_tier, turn): Standing,
-        rank: Rank,
+        (rank, level): (Rank, u32),
         ties: [u64; 2],
     ) -> Self {
         let Priority(tier, _) = Priority::of(own_tier, rank);
         let is_excess = matches!(turn, Turn::Queued(position, _) if position.is_excess);
         let tie = ties[usize::from(tier == Tier::Old)];
-        Self { tier, is_excess, rank, turn, tie, alias, is_old: own_tier == Tier::Old }
+        Self { tier, is_excess, rank, level, turn, tie, alias, is_old: own_tier == Tier::Old }
     }
 
     fn priority(&self) -> Priority {

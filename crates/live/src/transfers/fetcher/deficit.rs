@@ -134,7 +134,7 @@ impl Deficit {
         let is_long = self
             .flowing_since
             .is_some_and(|it| now - it >= millis(self.tuning.rate_span_ms) + self.lag);
-        let expected = self.expected(now, deficit, (quiet, is_long), view);
+        let mut expected = self.expected(now, deficit, (quiet, is_long), view);
         let Some(lacking @ 1..) = deficit.checked_sub(expected.iter().sum()) else { return };
         if now < self.ask_at {
             return;
@@ -156,6 +156,7 @@ impl Deficit {
                 // A lane that has brought more than its share is taken to have had a larger one.
                 account.extra += (count + account.received.saturating_sub(owed)) as i32;
                 account.due_at = now + rtt;
+                expected[lane] += count;
                 unasked = unasked.saturating_sub(count);
             }
         }
@@ -166,6 +167,26 @@ impl Deficit {
             && !std::mem::replace(&mut self.has_told_proposer, true)
         {
             cx.send(proposer, Message::More(monitor.block));
+        }
+    }
+
+    /// In a backlog, calls off all that the lanes owe beyond the deficit, from those that owe most. A margin
+    /// saves no time there, and every later block waits for it.
+    pub fn trim(&mut self, cx: &mut Cx, monitor: &LaneMonitor, held: &Verified, view: &View) {
+        let deficit = held.layout().k().saturating_sub(held.count());
+        if self.lag.is_zero() || deficit > held.count() {
+            return;
+        }
+        let left = |lane| self.owed(lane, view.share(lane)).1;
+        let lanes = (0..self.lanes.len()).filter(|&it| !self.lanes[it].is_written_off);
+        let provided = lanes.filter_map(|lane| Some((left(lane), lane, monitor.provider(lane)?)));
+        let coming: u32 = provided.clone().map(|(left, ..)| left).sum();
+        if let Some((left, lane, peer)) = provided.max()
+            && let count = coming.saturating_sub(deficit + SPARE_CHUNKS).min(left)
+            && count > 2 * SPARE_CHUNKS
+        {
+            cx.send(peer, Message::Extra(monitor.block, -(count as i16)));
+            self.lanes[lane].extra -= count as i32;
         }
     }
 

@@ -181,6 +181,10 @@ impl Fetcher {
         self.rescue.as_ref().is_some_and(|rescue| !rescue.is_giving_way())
     }
 
+    fn is_rescued(&self) -> bool {
+        self.has_backstop() && self.rescue.as_ref().is_some_and(Rescue::has_begun)
+    }
+
     pub fn give_way(&mut self, now: Time, is_asked_to: bool) {
         self.rescue.iter_mut().for_each(|rescue| rescue.give_way(now, is_asked_to));
     }
@@ -214,6 +218,7 @@ impl Fetcher {
             true => deficit.on_queued(cx.now),
             false => deficit.tick(cx, lanes, held, &view),
         }
+        deficit.trim(cx, lanes, held, &view);
         lanes.follow_quota(cx.now, deficit, &view);
     }
 
@@ -388,12 +393,10 @@ impl Fetcher {
             return lanes.tick(cx, held, &view_for(lanes, env));
         }
         self.rescue.iter_mut().for_each(|rescue| rescue.review(cx.now, held, window));
-        // A rescue waits for nobody, so it can leave a busy holder its time.
-        let is_rescued = self.has_backstop() && self.rescue.as_ref().is_some_and(Rescue::has_begun);
-        self.check_deadlines(cx, held, window.is_yielding || is_rescued, env);
+        self.check_deadlines(cx, held, window, env);
         let lookup = env.holders.get(self.id().root);
         let is_short = match lookup {
-            Some(lookup) if is_rescued => {
+            Some(lookup) if self.is_rescued() => {
                 self.ask_side_by_side(cx, lookup, held, window, env);
                 self.is_starved()
             }

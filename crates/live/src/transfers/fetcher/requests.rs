@@ -30,9 +30,11 @@ impl Fetcher {
         &mut self,
         cx: &mut Cx,
         held: &Verified,
-        is_yielding: bool,
+        window: &Window,
         env: &Env,
     ) {
+        // A rescue waits for nobody, so it can leave a busy holder its time.
+        let is_yielding = window.is_yielding || self.is_rescued();
         let id = self.id();
         let slow_after = millis(self.tuning.slow_ms);
         self.requests.retain(|&peer, request| {
@@ -51,7 +53,11 @@ impl Fetcher {
             if is_late {
                 debug!(block = ?id, ?peer, "a holder is late");
                 cx.send(peer, Message::Stop(id));
-                cx.raise(Signal::Service(peer, Service::Late));
+                // A holder that is sending other blocks is busy, which is no fault.
+                let sent_at = env.peers.capacity.useful_at(peer).filter(|_| window.is_yielding);
+                if sent_at.is_none_or(|at| cx.now - at > BATCH_TIME) {
+                    cx.raise(Signal::Service(peer, Service::Late));
+                }
                 cx.raise(Signal::ClaimFailed(id, peer));
             }
             !is_late

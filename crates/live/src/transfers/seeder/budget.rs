@@ -79,7 +79,7 @@ fn piece_bytes(layout: Layout, id: PieceId) -> usize {
 }
 
 /// What a chunk costs, with its share of a proof.
-fn chunk_cost(layout: Layout) -> f64 {
+pub(crate) fn chunk_cost(layout: Layout) -> f64 {
     let proof = piece_bytes(layout, PieceId::Proof(0)) as f64 / f64::from(layout.group_size());
     piece_bytes(layout, PieceId::Chunk(0)) as f64 + proof
 }

@@ -32,6 +32,7 @@ use swell_codec::Layout;
 use tracing::debug;
 
 use self::budget::Budget;
+pub(super) use self::budget::chunk_cost;
 use self::entries::Entries;
 pub(super) use self::findings::Findings;
 use self::monitors::Monitors;
@@ -289,6 +290,12 @@ impl Seeder {
     /// When the last seed went, if only the limit holds the next one back.
     pub fn at_limit_since(&self) -> Option<Time> {
         (!self.is_stopped && self.is_at_limit() && !self.has_enough()).then_some(self.last_seed_at)
+    }
+
+    /// How many more chunks most monitors need.
+    pub fn undelivered_chunks(&self) -> u32 {
+        let needed = if self.is_stopped { return 0 } else { self.limit.min(self.layout.k()) };
+        needed.saturating_sub(self.monitors.held_by_most())
     }
 
     /// The least rate at which to try the uplink, in bytes a second.

@@ -65,7 +65,14 @@ impl Monitors {
         2 * self.reported.values().filter(|held| held.len() >= chunks).count() as u32 > self.all
     }
 
-    /// The same, and none has reported fewer.
+    /// The greatest number of chunks that most of the monitors hold.
+    pub fn held_by_most(&self) -> u32 {
+        let mut counts = Vec::from_iter(self.reported.values().map(IndexSet::len));
+        counts.sort_unstable();
+        counts.into_iter().nth_back(self.all as usize / 2).unwrap_or(0)
+    }
+
+    /// True if most monitors hold so many chunks, and none has reported fewer.
     pub fn have_enough(&self, chunks: u32) -> bool {
         self.most_hold(chunks) && self.reported.values().all(|held| held.len() >= chunks)
     }

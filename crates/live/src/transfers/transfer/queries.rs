@@ -52,6 +52,11 @@ impl Transfer {
         self.live.as_ref().map(|live| live.ticket)
     }
 
+    /// True if load or its own length, and not an outage, may be why it is still travelling when its slot is long over.
+    pub fn may_outlast_slot(&self) -> bool {
+        self.has_quota() || self.ticket().is_some_and(|it| it.is_oversized)
+    }
+
     pub fn proposer(&self) -> Option<PeerId> {
         self.live.as_ref()?.proposer
     }
@@ -79,6 +84,13 @@ impl Transfer {
     pub fn fetcher(&self) -> Option<&Fetcher> {
         match &self.state {
             State::Fetching(fetcher) => Some(fetcher),
+            _ => None,
+        }
+    }
+
+    pub fn seeder(&self) -> Option<&Seeder> {
+        match &self.state {
+            State::Publishing(seeder) => Some(seeder),
             _ => None,
         }
     }

@@ -235,6 +235,11 @@ impl Transfer {
         seeds.into_iter().chain(feeds.into_iter().flatten())
     }
 
+    /// The level with which this rank competes against other blocks.
+    pub fn first_level(&self, rank: Rank) -> u32 {
+        self.feeds.first_level(rank)
+    }
+
     /// The peers that have asked for chunks that they have not been sent, in no order.
     pub fn askers(&self) -> impl Iterator<Item = PeerId> {
         self.feeds.askers()

@@ -147,6 +147,15 @@ impl Outbound {
     ) -> Option<Input> {
         let (_, state) = self.own.get_mut(&slot).filter(|(own, _)| Arc::ptr_eq(&own.0, &tape.0))?;
         let bytes = tape.written();
+        // Slices wait for room. What has not gone in them will join the network's queue at once, as a block does.
+        if matches!(state, State::Open(_))
+            && cut != Cut::Abandon
+            && let unsent = bytes.saturating_sub(swarm.live().streamed_bytes(slot))
+            && let Err(refusal) = swarm.live().may_add_block(unsent)
+        {
+            tape.fail(refusal);
+            return self.on_written(swarm, slot, tape, Cut::Abandon);
+        }
         *state = match (&state, cut) {
             (State::Abandoned, _) => return None,
             (_, Cut::Abandon) => State::Abandoned,

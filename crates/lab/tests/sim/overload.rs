@@ -1,0 +1,88 @@
+//! More load than links carry, and catching up under load. The links are thin, so that the runs are short.
+
+use swell_lab::history::Event;
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
+
+use crate::harness::{Outcome, run};
+
+/// Runs slots of 1 s among `count` validators, whose links carry 250 kB in each.
+fn on_thin_links(count: usize, rest: &str) -> Outcome {
+    let text = format!(
+        "seed = 1
+         warm_up_s = 12
+         tail_s = 16
+         validators = {{ count = {count}, classes = [{{ name = 'all', mbps = 2 }}] }}
+         network = {{ regions = 'world' }}
+         node = {{ slot_s = 1 }}
+         {rest}"
+    );
+    run(Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap())
+}
+
+/// The blocks that were refused for the backlog.
+fn refused(outcome: &Outcome) -> Vec<usize> {
+    Vec::from_iter(outcome.history.records.iter().filter_map(|record| match &record.event {
+        Event::PubDone { block, error: Some(error) } if error.contains("earlier blocks") => {
+            Some(*block)
+        }
+        _ => None,
+    }))
+}
+
+/// The worst time of the blocks that are `chosen`.
+fn slowest_s(outcome: &Outcome, chosen: impl Fn(usize) -> bool) -> f64 {
+    let blocks = outcome.summary.per_block.iter().enumerate().filter(|&(at, _)| chosen(at));
+    blocks.map(|(_, block)| block.p99_s.unwrap_or(f64::INFINITY)).fold(0.0, f64::max)
+}
+
+/// One proposer has so many slots, and each of its blocks needs over three.
+fn one_proposer(slots: usize, more: &str) -> Outcome {
+    let list = Vec::from_iter((0..slots).map(|slot| format!("{{ slot = {slot}, proposer = 0 }}")));
+    on_thin_links(4, &format!("blocks = {{ size_mb = 0.8, list = [{}]{more} }}", list.join(", ")))
+}
+
+#[test]
+fn a_proposer_that_outruns_the_links_is_refused_and_its_other_blocks_come_in_time() {
+    for more in ["", ", stream = { over_s = 0.5 }"] {
+        let outcome = one_proposer(30, more);
+        let refused = refused(&outcome);
+        assert!((15..25).contains(&refused.len()), "{refused:?}{more}");
+        let slowest_s = slowest_s(&outcome, |block| !refused.contains(&block));
+        assert!(slowest_s < 12.0, "{slowest_s} s{more}");
+    }
+}
+
+#[test]
+fn memory_does_not_grow_while_an_overload_lasts() {
+    let [short, long] = [20, 80].map(|slots| one_proposer(slots, "").most_heap_bytes());
+    assert!(long < short + 2_000_000, "{short} bytes, and then {long}");
+}
+
+#[test]
+fn every_accepted_block_arrives_under_lasting_overload() {
+    let outcome = on_thin_links(16, "blocks = { count = 40, size_mb = 0.4 }");
+    let refused = refused(&outcome);
+    assert!((10..30).contains(&refused.len()), "{refused:?}");
+    assert!(slowest_s(&outcome, |block| !refused.contains(&block)).is_finite());
+}
+
+#[test]
+fn a_chain_that_heeds_the_advice_builds_no_backlog() {
+    let outcome = on_thin_links(16, "blocks = { count = 25, size_mb = 0.5, heed_advice = true }");
+    let sizes = outcome.history.run.plan.blocks.iter().map(|block| block.size_bytes);
+    assert!((150_000..200_000).contains(&(sizes.sum::<usize>() / 25)));
+    let slowest_s = slowest_s(&outcome, |_| true);
+    assert!(slowest_s < 3.0, "{slowest_s} s");
+}
+
+#[test]
+fn live_blocks_are_on_time_while_a_healed_partition_catches_up() {
+    let outcome = on_thin_links(
+        16,
+        "blocks = { count = 45, size_mb = 0.125 }
+         events = [{ at_s = 3, do = 'partition', who = { share = 0.25 }, for_s = 20 }]",
+    );
+    let slowest_s = slowest_s(&outcome, |block| block >= 28);
+    assert!(slowest_s < 2.0, "{slowest_s} s");
+}
