@@ -74,6 +74,13 @@ impl Fetches {
         }
     }
 
+    /// True if most contacts seek this root too, and one peer at most claims all of it. That peer may lie, or else
+    /// its uplink is shared by all of them.
+    pub fn is_scarce(&self, now: Time, root: Root, env: &Env) -> bool {
+        env.holders.get(root).is_none_or(|it| it.whole_holders().nth(1).is_none())
+            && self.orders.get(&root).is_some_and(|order| order.is_shared(now, env))
+    }
+
     /// The roots that no transfer is bringing, in the order in which they may start.
     fn waiting(&self, transfers: &Transfers, env: &Env) -> Vec<Root> {
         let is_coming = |id: &BlockId| transfers.is_under_way(*id, self.is_requested(id.root));

@@ -105,6 +105,12 @@ impl Transfers {
         capacity.best_downlink().clamp(capacity.downlink(), gain * capacity.downlink())
     }
 
+    /// Notes which of the overdue blocks are scarce.
+    pub fn review_scarce(&mut self, is_scarce: impl Fn(Root) -> bool) {
+        let overdue = self.memory.iter().filter(|it| it.is_overdue()).map(|it| it.id().root);
+        self.scarce = overdue.filter(|&root| is_scarce(root)).collect();
+    }
+
     /// Fills the bucket. Gives the share of the downlink that old blocks' holders are granted, or `None` while
     /// live blocks need it all.
     pub(super) fn spare_share(&mut self, now: Time, env: &Env) -> Option<f64> {
@@ -152,8 +158,12 @@ impl Transfers {
         let is_ours = spare > 0.5 && self.is_fetching_old();
         let delay = if is_ours { env.peers.capacity.downlink_delay() } else { Duration::ZERO };
         self.ledbat.update(now, delay);
-        let last =
-            Vec::from_iter(self.memory.iter().filter(|t| t.goes_last(env)).map(Transfer::alias));
+        let last = Vec::from_iter(
+            self.memory
+                .iter()
+                .filter(|t| t.goes_last(self.scarce.contains(&t.id().root), env))
+                .map(Transfer::alias),
+        );
         // A fetch has no request open for a moment after each batch, and while it waits for the budget.
         let is_asking = |t: &Transfer| {
             t.fetcher().is_some_and(|f| {
@@ -304,8 +314,8 @@ impl Transfers {
 
 impl Transfer {
     /// Whether it has only what others leave of the windows, and keeps none from starting. That is a block which
-    /// is carried for a peer, and an old one of which too little is on offer.
-    fn goes_last(&self, env: &Env) -> bool {
+    /// is carried for a peer, and an old one that `is_scarce`, or of which too little is on offer.
+    fn goes_last(&self, is_scarce: bool, env: &Env) -> bool {
         let is_short = || {
             let lookup = env.holders.get(self.id().root);
             let mut chunks = lookup.map(|it| it.offered().clone()).unwrap_or_default();
@@ -313,7 +323,10 @@ impl Transfer {
             chunks.len() < self.held().layout().k()
         };
         self.borrower().is_some()
-            || (!self.is_live() && self.is_overdue() && self.has_read() && is_short())
+            || (!self.is_live()
+                && self.is_overdue()
+                && self.has_read()
+                && (is_scarce || is_short()))
     }
 
     /// Whether this group is awaited from a member of another lane than this node's.

@@ -104,6 +104,8 @@ pub(crate) struct Transfers {
     room: Room,
     window_full_at: Time,
     budget: Budget,
+    /// The overdue blocks that everybody seeks, and that only one peer claims.
+    scarce: Vec<Root>,
     reservations: Reservations,
     delays: Delays,
     presence: Presence,
@@ -132,6 +134,7 @@ impl Transfers {
             room: Room::ForAny,
             window_full_at: Time::ZERO,
             budget: Budget::default(),
+            scarce: Vec::new(),
             reservations: Reservations::default(),
             delays: Delays::default(),
             presence: Presence::default(),
