@@ -171,7 +171,7 @@ fn gauges(status: &Status) -> [(&'static str, &'static str, f64); 32] {
         ("uplink_bytes_per_second", "What the uplink is believed to carry", swarm.up_mbps * BYTES_PER_MBIT),
         ("downlink_bytes_per_second", "What the downlink is believed to carry", swarm.down_mbps * BYTES_PER_MBIT),
         ("advised_block_bytes", "The length of the block that the network can take in a slot now", swarm.advised_block_bytes as f64),
-        ("backlog_seconds", "How long over a third of the stake needs for the blocks that are queued for it", swarm.backlog_s),
+        ("backlog_seconds", "How long over a third of the stake needs for the blocks that are queued for it, or this node for its own", swarm.backlog_s),
         ("known_blocks", "Blocks of the retained slots", swarm.blocks.len() as f64),
         ("cache_limit_bytes", "The size of the cache of items", items.cache.cache_bytes as f64),
         ("cache_known_bytes", "What known items take of it", items.cache.known_bytes as f64),

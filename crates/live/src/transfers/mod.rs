@@ -12,7 +12,7 @@
 //!
 //! This module also shares out what the blocks compete for: their order on each link, in the [`scheduler`], the
 //! [`downlink`], the [`quota`] of each, the [`turns`] of those who ask for old ones, and [`memory`]. Blocks that have the same root are [`twins`].
-//! Above all that stands the [`backstop`], for a block that a client has waited too long for.
+//! What a node has missed in an [`outage`] becomes old. Above all that stands the [`backstop`], for a block that a client has waited too long for.
 
 mod agenda;
 mod backlog;

@@ -56,7 +56,7 @@ impl StreamWriter {
     /// Appends to the block, and returns at once. The node cuts a slice when enough bytes wait, or when they
     /// have waited for 150 ms.
     ///
-    /// After an error the stream is abandoned: the block is too long, its slot is over, or it was left open for 30 s.
+    /// After an error the stream is abandoned: the block is too long for the limit or the backlog, its slot is over, or it was left open for 30 s.
     pub fn write(&mut self, bytes: &[u8]) -> Result<(), Error> {
         let appended = self.tape.append(bytes);
         self.tell(if appended.is_ok() { Cut::WhenDue } else { Cut::Abandon });

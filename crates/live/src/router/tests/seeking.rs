@@ -315,8 +315,7 @@ fn a_block_passes_those_of_which_too_little_is_on_offer() {
 }
 
 #[test]
-#[should_panic(expected = "it is late behind hopeless blocks")]
-fn known_issue_n_fetch24_a_block_is_late_behind_blocks_whose_last_chunk_is_falsely_claimed() {
+fn a_block_passes_those_whose_last_chunk_is_falsely_claimed() {
     assert!(wait_behind_hopeless_blocks(0, 2048, false, 130) < ms(3000));
     let wait = wait_behind_hopeless_blocks(16, 2048, true, 130);
     assert!(wait < LIMIT, "it is late behind hopeless blocks: {wait:?}");
