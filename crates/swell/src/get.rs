@@ -6,7 +6,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use swell_codec::{Evidence, Root};
 
 use crate::client::{Client, Target, refusal};
@@ -40,19 +39,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let Args { root, timeout_ms, .. } = args;
     let client = Client::new(args.target, Duration::from_millis(timeout_ms))?;
     let part = if args.evidence { "/evidence" } else { "" };
-    let bytes = match client.get(&format!("/v1/blocks/{root}{part}?timeout_ms={timeout_ms}"))? {
-        Ok(bytes) => bytes,
-        Err(problem) => {
-            let code = match problem.error.as_str() {
-                "missing" | "expired" => MISSING,
-                "invalid" => INVALID,
-                _ => return Err(refusal(problem)),
-            };
-            eprintln!("{}: {}", problem.error, problem.message);
-            return Ok(code.into());
-        }
-    };
-    let bytes = Bytes::from(bytes);
+    let bytes =
+        match client.get_block(&format!("/v1/blocks/{root}{part}?timeout_ms={timeout_ms}"))? {
+            Ok(bytes) => bytes,
+            Err(problem) => {
+                let code = match problem.error.as_str() {
+                    "missing" | "expired" => MISSING,
+                    "invalid" => INVALID,
+                    _ => return Err(refusal(problem)),
+                };
+                eprintln!("{}: {}", problem.error, problem.message);
+                return Ok(code.into());
+            }
+        };
     let commitment = match args.evidence {
         true => Evidence::verify(bytes.clone()).ok().map(|evidence| evidence.commitment()),
         false => swell_codec::encode(bytes.clone()).ok().map(|encoded| encoded.commitment()),

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
+use swell_codec::{Buffer, MAX_BLOCK_BYTES};
 use swell_node::http::model::Problem;
 use swell_node::{ConfigFile, Status, config};
 use ureq::http::{Response, StatusCode};
@@ -24,6 +26,8 @@ const QUICK: Duration = Duration::from_secs(5);
 
 /// A node gets this long to tell its status, however little time its caller has left.
 const LAST_CALL: Duration = Duration::from_secs(2);
+
+const CUT_SHORT: &str = "the validator's answer was cut short; check that it is still running";
 
 /// Which validator to ask.
 #[derive(clap::Args)]
@@ -87,10 +91,28 @@ impl Client {
         self.get_within(path, self.agent.config().timeouts().global)
     }
 
+    /// Gets a block, or evidence. An answer of a block's length goes straight into memory in which it can be coded.
+    pub fn get_block(&self, path: &str) -> Result<Result<Bytes, Problem>> {
+        let response = self.call(path, self.agent.config().timeouts().global);
+        let success = response.as_ref().ok().filter(|it| it.status() == StatusCode::OK);
+        match success.and_then(|it| it.body().content_length()) {
+            Some(length @ ..=MAX_BLOCK_BYTES) => {
+                let mut block = Buffer::for_overwriting(length as usize);
+                response?.into_body().into_reader().read_exact(&mut block).context(CUT_SHORT)?;
+                Ok(Ok(block.freeze()))
+            }
+            _ => Ok(self.read(response, StatusCode::OK)?.map(Bytes::from)),
+        }
+    }
+
     fn get_within(&self, path: &str, timeout: Option<Duration>) -> Result<Reply> {
+        self.read(self.call(path, timeout), StatusCode::OK)
+    }
+
+    fn call(&self, path: &str, timeout: Option<Duration>) -> Result<Response<Body>, ureq::Error> {
         let request = self.agent.get(self.api.url(path));
         let request = request.config().timeout_global(timeout).build();
-        self.read(request.header("Authorization", &self.authorization).call(), StatusCode::OK)
+        request.header("Authorization", &self.authorization).call()
     }
 
     pub fn post(&self, path: &str, body: &[u8]) -> Result<Reply> {
@@ -168,8 +190,7 @@ impl Client {
         })?;
         let succeeded = response.status() == success;
         let mut body = Vec::new();
-        (response.into_body().into_reader().read_to_end(&mut body))
-            .context("the validator's answer was cut short; check that it is still running")?;
+        (response.into_body().into_reader().read_to_end(&mut body)).context(CUT_SHORT)?;
         if succeeded {
             return Ok(Ok(body));
         }
