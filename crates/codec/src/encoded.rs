@@ -73,7 +73,7 @@ pub(crate) fn complete(codeword: Codeword, checked: &[Chunk]) -> Vec<Hash> {
 }
 
 /// Fills in the leaves of a run of chunks, of which the first has the index `first`.
-fn hash_run(first: usize, run: &[&[u8]], leaves: &mut [Hash], checked: &[Chunk]) {
+pub(crate) fn hash_run(first: usize, run: &[&[u8]], leaves: &mut [Hash], checked: &[Chunk]) {
     let earlier = checked.partition_point(|chunk| (chunk.index() as usize) < first);
     let mut checked = checked[earlier..].iter().peekable();
     let (mut unhashed, mut places) = (Vec::with_capacity(run.len()), Vec::with_capacity(run.len()));
@@ -107,7 +107,7 @@ impl Encoded {
     }
 
     /// Builds the tree over the `leaves` of `chunks`.
-    fn commit(layout: Layout, block: Bytes, chunks: Chunks, leaves: Vec<Hash>) -> Self {
+    pub(crate) fn commit(layout: Layout, block: Bytes, chunks: Chunks, leaves: Vec<Hash>) -> Self {
         let tree = Tree::new(layout, leaves);
         let (commitment, proofs) = Commitment::with_proofs(layout, &tree);
         Self { commitment, block, chunks, proofs }

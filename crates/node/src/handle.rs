@@ -13,6 +13,7 @@ mod jobs;
 mod publish;
 mod reader;
 mod slots;
+pub(crate) mod upload;
 mod writer;
 
 use std::net::SocketAddr;

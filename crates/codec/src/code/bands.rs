@@ -26,7 +26,7 @@ use super::{
 use crate::layout::COLUMN_BYTES;
 
 /// 180 kB, in blocks of up to 46 MB. Half as many make the second pass slower than they make the others faster.
-const BAND_CHUNKS: usize = 128;
+pub(crate) const BAND_CHUNKS: usize = 128;
 
 /// A block up to this long stays on one thread. More saved a millisecond of waiting at most, and cost
 /// a third more processor time.
@@ -70,19 +70,54 @@ impl Codeword<'_> {
     ) {
         let coder = Coder::new(self.known);
         let mut slots = coder.assign(self, notes);
-        let grain = if coder.is_serial() { usize::MAX } else { 1 };
-        slots.par_iter_mut().with_min_len(grain).for_each_init(kernel, |kernel, slot| {
-            coder.interpolate(&**kernel, slot);
+        coder.for_each(kernel, &mut slots, |kernel, slot| {
+            coder.interpolate(kernel, slot);
             if let Some((band, place)) = &mut slot.guest {
                 band.finish(place.as_deref_mut(), coder.width, &visit);
             }
         });
-        coder.combine(kernel, &mut slots);
-        slots.par_iter_mut().with_min_len(grain).for_each_init(kernel, |kernel, slot| {
-            coder.evaluate(&**kernel, slot);
-            slot.owner.finish(Some(slot.rows), coder.width, &visit);
-        });
+        coder.end(kernel, &mut slots, visit);
     }
+
+    /// Does what is left of [`complete`](Self::complete), once all originals have been through [`begin_encoding`].
+    pub(crate) fn end_encoding<T: Send>(
+        self,
+        notes: &mut [T],
+        visit: impl Fn(usize, &[&[u8]], &mut [T]) + Sync,
+    ) {
+        let coder = Coder::new(self.known);
+        coder.end(choice::fastest, &mut coder.assign(self, notes), visit);
+    }
+}
+
+/// Does an encoding's first pass for some of its `k` originals, and visits them. They are whole bands from
+/// the index `first` on, and `parity` is the memory of the parity from as far on.
+pub(crate) fn begin_encoding<T>(
+    k: usize,
+    first: usize,
+    originals: &[Option<&[u8]>],
+    parity: &mut [u8],
+    notes: &mut [T],
+    visit: impl Fn(usize, &[&[u8]], &mut [T]),
+) {
+    let (band_chunks, width, kernel) = (band_chunks(k), width(originals), choice::fastest());
+    let coder = Coder { method: Method::Encode, k, band_chunks, width };
+    let bands = originals.chunks(band_chunks).zip(notes.chunks_mut(band_chunks));
+    let places = parity.as_chunks_mut().0.chunks_exact_mut(band_chunks * width);
+    for (((known, notes), rows), first_index) in
+        bands.zip(places).zip((first..).step_by(band_chunks))
+    {
+        let owner =
+            Band { first_index, first_point: k.next_power_of_two() + first_index, known, notes };
+        let mut slot = Slot { rows, owner, guest: None };
+        coder.interpolate(&*kernel, &mut slot);
+        slot.owner.finish(None, width, &visit);
+    }
+}
+
+/// The columns of a chunk.
+fn width(known: &[Option<&[u8]>]) -> usize {
+    known.iter().flatten().next().map_or(0, |chunk| chunk.len() / COLUMN_BYTES)
 }
 
 struct Band<'a, T> {
@@ -153,15 +188,48 @@ impl Coder {
         let m = k.next_power_of_two();
         let points = (0..k).zip(&known[k..]).chain((m..m + k).zip(&known[..k]));
         let missing = points.filter(|(_, chunk)| chunk.is_none()).map(|(point, _)| point);
-        let width = known.iter().flatten().next().map_or(0, |chunk| chunk.len() / COLUMN_BYTES);
-        Self { method: Method::new(k, missing), k, band_chunks: band_chunks(k), width }
+        Self {
+            method: Method::new(k, missing),
+            k,
+            band_chunks: band_chunks(k),
+            width: width(known),
+        }
     }
 
     fn is_serial(&self) -> bool {
         self.k * self.width * COLUMN_BYTES <= MAX_SERIAL_BYTES || rayon::current_num_threads() == 1
     }
 
-    /// Makes each band the owner or the guest of one slot.
+    /// Each slot is a task of its own, so that all threads end together, and none sleeps between the passes.
+    fn for_each<T: Send>(
+        &self,
+        kernel: fn() -> Box<dyn Kernel>,
+        slots: &mut [Slot<T>],
+        work: impl Fn(&dyn Kernel, &mut Slot<T>) + Sync,
+    ) {
+        let count = if self.is_serial() { slots.len() } else { 1 };
+        slots.par_chunks_mut(count).with_max_len(1).for_each(|slots| {
+            let kernel = kernel();
+            slots.iter_mut().for_each(|slot| work(&*kernel, slot));
+        });
+    }
+
+    /// The second and the third pass.
+    fn end<T: Send>(
+        &self,
+        kernel: fn() -> Box<dyn Kernel>,
+        slots: &mut [Slot<T>],
+        visit: impl Fn(usize, &[&[u8]], &mut [T]) + Sync,
+    ) {
+        self.combine(kernel, slots);
+        self.for_each(kernel, slots, |kernel, slot| {
+            self.evaluate(kernel, slot);
+            slot.owner.finish(Some(slot.rows), self.width, &visit);
+        });
+    }
+
+    /// Makes each band the owner or the guest of one slot. In an encoding, each band of originals is the guest
+    /// of the band of parity in the same place.
     fn assign<'a, T>(&self, codeword: Codeword<'a>, notes: &'a mut [T]) -> Vec<Slot<'a, T>> {
         let Self { k, band_chunks, width, .. } = *self;
         let (mut slots, mut whole) = (Vec::new(), Vec::new());

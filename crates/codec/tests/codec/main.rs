@@ -2,6 +2,7 @@
 
 mod checking;
 mod draft;
+mod encoder;
 mod evidence;
 mod golden;
 mod layout;

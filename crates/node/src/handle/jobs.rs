@@ -20,6 +20,7 @@ pub(crate) const MAX_BLOCKING_JOBS: usize = MAX_PUBLISHING + MAX_READING + 6;
 /// A job cannot be cancelled, so it keeps its permit even if its caller has gone.
 pub(crate) struct BlockingJobs {
     pub publishing: Arc<Semaphore>,
+    pub uploading: Arc<Semaphore>,
     pub reading: Arc<Semaphore>,
     pub caching: Arc<Semaphore>,
     pub comparing: Arc<Semaphore>,
@@ -34,6 +35,7 @@ impl Default for BlockingJobs {
         let permits = |count| Arc::new(Semaphore::new(count));
         Self {
             publishing: permits(MAX_PUBLISHING),
+            uploading: permits(1),
             reading: permits(MAX_READING),
             caching: permits(1),
             comparing: permits(1),

@@ -11,6 +11,7 @@ use swell_store::Store;
 
 use super::Node;
 use super::jobs::{Permit, permit};
+use super::upload::Block;
 use crate::driver::{Driver, SharedStock};
 use crate::error::Error;
 use crate::items::Hint;
@@ -27,11 +28,18 @@ impl Node {
     /// Other bytes for the same slot are refused, even after a restart. Items that are
     /// [`known`](Self::known) or went [`ahead`](Self::ahead) are found in it, and do not travel again.
     pub async fn publish(&self, slot: Slot, block: impl Into<Bytes>) -> Result<Publication, Error> {
-        let block = block.into();
+        self.publish_block(slot, Block::Bytes(block.into())).await
+    }
+
+    pub(crate) async fn publish_block(
+        &self,
+        slot: Slot,
+        block: Block,
+    ) -> Result<Publication, Error> {
         self.unattended(async move |node| node.sign_and_send(slot, block).await).await
     }
 
-    async fn sign_and_send(&self, slot: Slot, block: Bytes) -> Result<Publication, Error> {
+    async fn sign_and_send(&self, slot: Slot, block: Block) -> Result<Publication, Error> {
         let _running = self.begin_publishing()?;
         let bytes = block.len() as u64;
         let begin = move |driver: &mut Driver| {
@@ -104,15 +112,16 @@ pub(super) fn encode_and_reserve(
     stock: &SharedStock,
     store: &Store,
     slot: Slot,
-    block: Bytes,
+    block: Block,
     link_bytes_per_s: f64,
 ) -> Result<(Encoded, Hint), Error> {
+    let (block, encode) = block.into_job();
     let (mut encoded, mut hint) = (None, Hint::default());
     // With threads to spare, a recipe costs little time, so faster links are priced as 500 Mbps to save their bytes.
     let most = if coding.current_num_threads() > 1 { 62.5e6 } else { f64::INFINITY };
     let link_bytes_per_s = link_bytes_per_s.min(most);
     coding.in_place_scope(|scope| {
-        scope.spawn(|_| encoded = Some(swell_codec::encode(block.clone())));
+        scope.spawn(|_| encoded = Some(encode()));
         let (stock, salt) = (stock.lock(), crate::random::random_bytes());
         let salt = *salt.first_chunk().expect("a salt is shorter than a key");
         let (block, hint) = (&block, &mut hint);

@@ -10,6 +10,7 @@ use swell_protocol::live::Cut;
 use super::Node;
 use super::jobs::{permit, run_blocking};
 use super::publish::encode_and_reserve;
+use super::upload::Block;
 use crate::driver::Driver;
 use crate::error::Error;
 use crate::items::streams::{self, Tape};
@@ -91,8 +92,9 @@ impl StreamWriter {
         let (coding, stock) = (node.0.coding.clone(), node.0.stock.clone());
         let (encoded, hint) = if streamed == 0 {
             let rate = node.ask(|driver| driver.swarm().live().slow_downlink()).await?;
-            let encode =
-                move |store: &_| encode_and_reserve(&coding, &stock, store, slot, block, rate);
+            let encode = move |store: &_| {
+                encode_and_reserve(&coding, &stock, store, slot, Block::Bytes(block), rate)
+            };
             node.on_disk(&permit, encode).await??
         } else {
             let encode = move || {

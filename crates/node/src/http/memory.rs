@@ -9,10 +9,11 @@
 //! the supply that came last, so that the queue still moves, and only when none is left a publish that waits.
 
 use std::collections::HashMap;
+use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -103,44 +104,78 @@ impl Budget {
         turn: Turn,
         too_large: impl Fn(u64) -> Failure,
     ) -> Result<(Bytes, Hold), Failure> {
+        self.begin_receiving(body, from, max, turn, too_large).await?.into_bytes().await
+    }
+
+    /// Does as [`receive`](Self::receive), until the body has ended or has earned its declared length.
+    pub async fn begin_receiving(
+        self: &Arc<Self>,
+        body: Body,
+        from: Arc<Connection>,
+        max: u64,
+        turn: Turn,
+        too_large: impl Fn(u64) -> Failure,
+    ) -> Result<Receiving, Failure> {
         let check = |bytes| if bytes > max { Err(too_large(bytes)) } else { Ok(bytes as usize) };
         let declared = body.size_hint().exact().map(check).transpose()?;
         let hold = self.hold(from.id(), from, turn);
-        let mut parts = body.into_data_stream();
-        let mut next_part = async || {
-            let part = unless_stalled(parts.next()).await.ok_or_else(|| {
-                self.shed.count(Shed::SlowUpload);
-                let advice = "the body stopped arriving; send it again";
-                Failure::new(StatusCode::REQUEST_TIMEOUT, "timeout", advice)
-            })?;
-            let cut_short = |_| Failure::bad_request("the body was cut short; send it again");
-            part.transpose().map_err(cut_short)
-        };
-
-        let mut start = Vec::new();
-        let length = loop {
-            if let Some(length) = declared.filter(|length| start.len() >= length / EARNEST_PART) {
-                break length;
+        let mut body =
+            Receiving { parts: body.into_data_stream(), start: Vec::new(), length: None, hold };
+        loop {
+            body.length = declared.filter(|length| body.start.len() >= length / EARNEST_PART);
+            if let Some(length) = body.length {
+                body.hold.grow_to(length)?;
+                return Ok(body);
             }
-            let Some(part) = next_part().await? else { return Ok((start.into(), hold.whole())) };
-            hold.grow_to(check((start.len() + part.len()) as u64)?)?;
-            start.extend_from_slice(&part);
-        };
-
-        // This is where a block will be coded. The server holds a body to its declared length.
-        hold.grow_to(length)?;
-        let mut whole = Buffer::for_overwriting(length);
-        let mut filled = 0;
-        let mut next = Some(Bytes::from(start));
-        while let Some(part) = next {
-            let place = whole.get_mut(filled..filled + part.len());
-            place.ok_or_else(|| too_large(max + 1))?.copy_from_slice(&part);
-            filled += part.len();
-            drop(part);
-            next = next_part().await?;
+            let Some(part) = body.next_part().await? else { return Ok(body) };
+            body.hold.grow_to(check((body.start.len() + part.len()) as u64)?)?;
+            body.start.extend_from_slice(&part);
         }
-        Ok((whole.freeze().slice(..filled), hold.whole()))
     }
+}
+
+/// A body whose whole length the budget has been charged for.
+pub struct Receiving {
+    parts: BodyDataStream,
+    start: Vec<u8>,
+    /// The declared length. With none, `start` is the whole body.
+    pub length: Option<usize>,
+    hold: Hold,
+}
+
+impl Receiving {
+    async fn next_part(&mut self) -> Result<Option<Bytes>, Failure> {
+        let part = unless_stalled(self.parts.next()).await.ok_or_else(|| {
+            self.hold.budget.shed.count(Shed::SlowUpload);
+            let advice = "the body stopped arriving; send it again";
+            Failure::new(StatusCode::REQUEST_TIMEOUT, "timeout", advice)
+        })?;
+        part.transpose().map_err(|_| cut_short())
+    }
+
+    /// Reads the rest, into memory in which a block can be coded.
+    pub async fn into_bytes(self) -> Result<(Bytes, Hold), Failure> {
+        let Some(length) = self.length else { return Ok((self.start.into(), self.hold.whole())) };
+        let mut whole = Buffer::for_overwriting(length);
+        let hold = self.copy_to(&mut whole[..]).await?;
+        Ok((whole.freeze(), hold))
+    }
+
+    /// Gives `sink` the whole body, which must have its declared length. The sink must not block.
+    pub async fn copy_to(mut self, mut sink: impl Write) -> Result<Hold, Failure> {
+        let (mut next, mut copied) = (Some(Bytes::from(std::mem::take(&mut self.start))), 0);
+        while let Some(part) = next {
+            sink.write_all(&part).map_err(|_| cut_short())?;
+            copied += part.len();
+            drop(part);
+            next = self.next_part().await?;
+        }
+        if Some(copied) == self.length { Ok(self.hold.whole()) } else { Err(cut_short()) }
+    }
+}
+
+fn cut_short() -> Failure {
+    Failure::bad_request("the body was cut short; send it again")
 }
 
 impl Hold {

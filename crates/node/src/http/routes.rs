@@ -23,6 +23,7 @@ use super::memory::{Hold, Turn};
 use super::model::{Custody, Problem, Proposer, ProvenChunk, Published, Supplied};
 use super::{Shared, range};
 use crate::error::Error;
+use crate::handle::upload::Block;
 use crate::handle::{Node, Outcome};
 use crate::items::Batch;
 use crate::publication::Publication;
@@ -109,8 +110,15 @@ pub async fn publish(
     let (Path(slot), Query(query)) = (slot?, query?);
     let max = node.max_block_bytes();
     let too_large = |bytes| Error::from(PublishError::TooLarge { bytes, max }).into();
-    let (block, hold) = uploads.receive(body, client, max, Turn::First, too_large).await?;
-    let publication = node.publish(slot, block).await?;
+    let body = uploads.begin_receiving(body, client, max, Turn::First, too_large).await?;
+    let (block, hold) = match body.length.and_then(|length| node.begin_upload(length)) {
+        Some(mut upload) => {
+            let hold = body.copy_to(&mut upload.encoder).await?;
+            (Block::Uploaded(Box::new(upload)), hold)
+        }
+        None => body.into_bytes().await.map(|(bytes, hold)| (Block::Bytes(bytes), hold))?,
+    };
+    let publication = node.publish_block(slot, block).await?;
     drop(hold);
     published(&node, slot, publication, query).await
 }
