@@ -15,7 +15,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 - [Two hops or three](two-hops-or-three.md), and how many lanes.
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
-- [The coding engine and the hash](coding-engine-and-hash.md).
+- [The coding engine and the hash](coding-engine-and-hash.md), and [coding in bands](coding-in-bands.md).
 - [Recipes](recipes.md): not sending what a validator already has. [Blobs](blobs.md): how they travel.
 - [Streams of slices](streams-of-slices.md), which end as a plain block.
 - [Keeping the proposer under its cap](the-upload-cap.md), and [a first hop that corrects itself](the-first-hop.md).

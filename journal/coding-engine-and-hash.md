@@ -88,6 +88,8 @@ codec's feature `batch-hashing`, off by default. The `swell` program turns it on
 which binds nobody else. The roots are the same: CI checks the test vectors both ways, and a test
 compares batches with `keyed_hash` at every length in use.
 
+`swell-node` later turned it on by default, and holds `blake3` to 1.8 for that. Once coding was [in bands](coding-in-bands.md), single hashes were the largest cost of an embedded node's coding.
+
 ## Memory
 
 Processor milliseconds (and page faults) to rebuild from random groups on one thread. Huge pages were

@@ -141,6 +141,37 @@ fn a_block_goes_in_at_one_node_and_comes_out_at_another() {
 }
 
 #[test]
+fn a_long_upload_that_stalls_or_is_cut_short_holds_up_no_other_and_signs_nothing() {
+    let Served { apis, nodes, runtime, .. } = &serve(1);
+    let (api, blocks) = (apis[0], [1, 2].map(|seed| block(seed, 2_500_000)));
+    let roots =
+        blocks.clone().map(|it| swell_codec::encode(it).unwrap().commitment().root().to_string());
+    let (most, rest) = blocks[0].split_at(2_000_000);
+    let begin = |slot: u64| {
+        let mut stream = TcpStream::connect(api.0).unwrap();
+        let head = format!(
+            "POST /v1/slots/{slot}/block HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {TOKEN}\r\n\
+             Connection: close\r\nContent-Length: 2500000\r\n\r\n",
+            api.0
+        );
+        stream.write_all(&[head.as_bytes(), most].concat()).unwrap();
+        stream
+    };
+
+    let mut stalled = begin(1);
+    assert_eq!(api.json("POST", "/v1/slots/0/block", &blocks[1])["root"], roots[1]);
+    runtime.block_on(advance(nodes, 1));
+    stalled.write_all(rest).unwrap();
+    assert!(std::io::read_to_string(stalled).unwrap().contains(&roots[0]));
+
+    runtime.block_on(advance(nodes, 2));
+    let cut_short = begin(2);
+    cut_short.shutdown(std::net::Shutdown::Write).unwrap();
+    assert!(!std::io::read_to_string(cut_short).unwrap_or_default().contains("200 OK"));
+    assert_eq!(api.json("POST", "/v1/slots/2/block", &blocks[1])["root"], roots[1]);
+}
+
+#[test]
 fn bad_requests_are_refused_with_a_word_and_advice() {
     let served = serve(2);
     let api = served.apis[0];
