@@ -18,7 +18,7 @@ use rayon::prelude::*;
 
 use super::{
     choice,
-    kernel::{Column, Kernel, MAX_PARTS, Term},
+    kernel::{Column, Kernel, MAX_PARTS, Term, prefetch},
     method::Method,
     transform::{Evaluation, Interpolation},
     upper::{Part, Place, UpperLevels},
@@ -27,6 +27,9 @@ use crate::layout::COLUMN_BYTES;
 
 /// 180 kB, in blocks of up to 46 MB. Half as many make the second pass slower than they make the others faster.
 pub(crate) const BAND_CHUNKS: usize = 128;
+
+/// A copy asks for its memory so many chunks ahead, which is over a page.
+const PREFETCH_ROWS: usize = 3;
 
 /// A block up to this long stays on one thread. More saved a millisecond of waiting at most, and cost
 /// a third more processor time.
@@ -146,11 +149,14 @@ impl<T> Band<'_, T> {
         let chunks = match place {
             None => Vec::from_iter(self.known.iter().flatten().copied()),
             Some(place) => {
-                let rows = place.chunks_exact_mut(width).map(<[_]>::as_flattened_mut);
-                Vec::from_iter(rows.zip(self.known).map(|(row, known)| {
-                    known.inspect(|chunk| row.copy_from_slice(chunk));
-                    &*row
-                }))
+                for (row, chunk) in self.known.iter().enumerate() {
+                    let Some(chunk) = chunk else { continue };
+                    prefetch(
+                        place.chunks_exact(width).nth(row + PREFETCH_ROWS).unwrap_or_default(),
+                    );
+                    place[row * width..][..width].as_flattened_mut().copy_from_slice(chunk);
+                }
+                place.chunks_exact(width).take(self.known.len()).map(<[_]>::as_flattened).collect()
             }
         };
         visit(self.first_index, &chunks, self.notes);

@@ -80,6 +80,28 @@ impl Gfni {
         for_each_column(work, |rows| butterflies::<PARTS, INVERSE, false>(rows, &multipliers));
     }
 
+    /// A transform of eight rows, from one place to another.
+    #[target_feature(enable = "avx512f,avx512bw,gfni")]
+    fn butterflies_between<const INVERSE: bool>(
+        &self,
+        from: [&[Column]; 8],
+        mut to: [&mut [Column]; 8],
+        coset: usize,
+    ) {
+        let (multipliers, len) = (self.multipliers(coset), from[0].len());
+        assert!(from.iter().zip(&to).all(|(from, to)| from.len() == len && to.len() == len));
+        for column in 0..len {
+            let mut rows = [cast([0u64; 8]); 8];
+            for (row, part) in rows.iter_mut().zip(&from) {
+                *row = cast(part[column]);
+            }
+            butterflies::<8, INVERSE, false>(&mut rows, &multipliers);
+            for (row, part) in rows.iter().zip(&mut to) {
+                part[column] = cast(*row);
+            }
+        }
+    }
+
     #[target_feature(enable = "avx512f,avx512bw,gfni")]
     fn encode_parts(&self, work: &mut [Column]) {
         let (low, high) = (self.multipliers(0), self.multipliers(1));
@@ -188,6 +210,36 @@ impl Kernel for Gfni {
         unsafe { self.scatter(work, terms, columns) }
     }
 
+    fn read_and_ifft(
+        &self,
+        work: &mut [Column],
+        terms: &[Known],
+        columns: Range<usize>,
+        coset: usize,
+    ) {
+        if !are_eight_unscaled(terms) {
+            return kernel::read_and_ifft(self, work, terms, columns, coset);
+        }
+        let from = std::array::from_fn(|part| &terms[part].columns[columns.clone()]);
+        // SAFETY: as in `fft`.
+        unsafe { self.butterflies_between::<true>(from, cut(work), coset) }
+    }
+
+    fn fft_and_write(
+        &self,
+        work: &mut [Column],
+        terms: &mut [Missing],
+        columns: Range<usize>,
+        coset: usize,
+    ) {
+        if !are_eight_unscaled(terms) {
+            return kernel::fft_and_write(self, work, terms, columns, coset);
+        }
+        let to = terms.as_chunks_mut().0[0].each_mut().map(|it| &mut it.columns[columns.clone()]);
+        // SAFETY: as in `fft`.
+        unsafe { self.butterflies_between::<false>(cut(work).map(|part| &*part), to, coset) }
+    }
+
     fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize) {
         // SAFETY: as in `fft`.
         unsafe { self.scale_rows(work, terms, width) }
@@ -219,17 +271,29 @@ impl Kernel for Gfni {
     }
 }
 
+fn are_eight_unscaled<T>(terms: &[Term<T>]) -> bool {
+    terms.len() == 8 && terms.iter().all(|term| term.factor == 1)
+}
+
+/// Cuts `work` into equal parts.
+#[inline(always)]
+fn cut<const PARTS: usize>(work: &mut [Column]) -> [&mut [Column]; PARTS] {
+    let (len, mut rest) = (work.len() / PARTS, work);
+    let mut parts: [&mut [Column]; PARTS] = std::array::from_fn(|_| Default::default());
+    for part in &mut parts {
+        (*part, rest) = rest.split_at_mut(len);
+    }
+    parts
+}
+
 /// Cuts `work` into equal parts, and lets `change` have the same column of each.
 #[inline(always)]
 fn for_each_column<const PARTS: usize>(
     work: &mut [Column],
     change: impl Fn(&mut [__m512i; PARTS]),
 ) {
-    let (len, mut rest) = (work.len() / PARTS, work);
-    let mut parts: [&mut [Column]; PARTS] = std::array::from_fn(|_| Default::default());
-    for part in &mut parts {
-        (*part, rest) = rest.split_at_mut(len);
-    }
+    let len = work.len() / PARTS;
+    let mut parts = cut::<PARTS>(work);
     for column in 0..len {
         let mut rows = [cast([0u64; 8]); PARTS];
         for (row, part) in rows.iter_mut().zip(&parts) {

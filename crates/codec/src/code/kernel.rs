@@ -59,6 +59,30 @@ pub(super) trait Kernel {
     /// See [`write`].
     fn write(&self, work: &[Column], terms: &mut [Missing], columns: Range<usize>);
 
+    /// [Reads](Self::read) the terms of a `coset`, with zeros for the others, and
+    /// does [`ifft`](Self::ifft). A kernel may do that in one step.
+    fn read_and_ifft(
+        &self,
+        work: &mut [Column],
+        terms: &[Known],
+        columns: Range<usize>,
+        coset: usize,
+    ) {
+        read_and_ifft(self, work, terms, columns, coset);
+    }
+
+    /// Does [`fft`](Self::fft) on the rows of `work`, and [writes](Self::write) the terms. A kernel may do
+    /// that in one step, and leave `work` as it was.
+    fn fft_and_write(
+        &self,
+        work: &mut [Column],
+        terms: &mut [Missing],
+        columns: Range<usize>,
+        coset: usize,
+    ) {
+        fft_and_write(self, work, terms, columns, coset);
+    }
+
     /// See [`rescale`].
     fn rescale(&self, work: &mut [Column], terms: &[Term<()>], width: usize);
 
@@ -110,6 +134,36 @@ impl Portable {
         to.copy_from_slice(from);
         self.0.mul(to, field::log(factor));
     }
+}
+
+/// Does [`Kernel::read_and_ifft`] in two steps.
+#[inline(always)]
+pub(super) fn read_and_ifft(
+    kernel: &(impl Kernel + ?Sized),
+    work: &mut [Column],
+    terms: &[Known],
+    columns: Range<usize>,
+    coset: usize,
+) {
+    let parts = work.len() / columns.len();
+    if terms.len() < parts {
+        work.fill([0; _]);
+    }
+    kernel.read(work, terms, columns);
+    kernel.ifft(work, parts, coset);
+}
+
+/// Does [`Kernel::fft_and_write`] in two steps.
+#[inline(always)]
+pub(super) fn fft_and_write(
+    kernel: &(impl Kernel + ?Sized),
+    work: &mut [Column],
+    terms: &mut [Missing],
+    columns: Range<usize>,
+    coset: usize,
+) {
+    kernel.fft(work, work.len() / columns.len(), coset);
+    kernel.write(work, terms, columns);
 }
 
 /// Puts these columns of each chunk, times its factor, in its row of `work`, which has 1, 2, 4 or 8.

@@ -36,45 +36,46 @@ impl Interpolation<'_> {
             }
             let terms;
             (terms, self.known) = self.known.split_at(count);
-            if count < parts {
-                work.fill([0; _]);
-            }
-            self.kernel.read(work, terms, self.columns.clone());
+            self.kernel.read_and_ifft(work, terms, self.columns.clone(), coset(&points));
         } else {
             let rows = work.chunks_exact_mut(part_points * self.columns.len());
             for (rows, start) in rows.zip(points.clone().step_by(part_points)) {
                 self.run(rows, start..start + part_points);
             }
+            self.kernel.ifft(work, parts, coset(&points));
         }
-        self.kernel.ifft(work, parts, coset(&points));
     }
 }
 
 /// A missing chunk, which takes its value from its row of the work area.
 pub(super) trait Target: Sized {
-    /// Finishes the first `count` of `terms`, whose rows are in `work`.
+    /// Hints that these columns will be written soon.
+    fn prefetch(&self, _columns: Range<usize>) {}
+
+    /// Does the last levels of the transform, on a `coset` that has these terms.
     fn finish(
         kernel: &dyn Kernel,
         work: &mut [Column],
         terms: &mut [Term<Self>],
-        count: usize,
         columns: Range<usize>,
+        coset: usize,
     );
 }
 
 /// The chunk lies outside the work area.
 impl<'a> Target for &'a mut [Column] {
+    fn prefetch(&self, columns: Range<usize>) {
+        prefetch(&self[columns]);
+    }
+
     fn finish(
         kernel: &dyn Kernel,
         work: &mut [Column],
         terms: &mut [Missing<'a>],
-        count: usize,
         columns: Range<usize>,
+        coset: usize,
     ) {
-        for later in terms.iter().skip(PREFETCH_CHUNKS).take(count) {
-            prefetch(&later.columns[columns.clone()]);
-        }
-        kernel.write(work, &mut terms[..count], columns);
+        kernel.fft_and_write(work, terms, columns, coset);
     }
 }
 
@@ -84,10 +85,11 @@ impl Target for () {
         kernel: &dyn Kernel,
         work: &mut [Column],
         terms: &mut [Term<()>],
-        count: usize,
         columns: Range<usize>,
+        coset: usize,
     ) {
-        kernel.rescale(work, &terms[..count], columns.len());
+        kernel.fft(work, work.len() / columns.len(), coset);
+        kernel.rescale(work, terms, columns.len());
     }
 }
 
@@ -106,12 +108,15 @@ impl<T: Target> Evaluation<'_, T> {
             return;
         }
         let (parts, part_points) = split(&points);
-        self.kernel.fft(work, parts, coset(&points));
         if part_points == 1 {
             let count = self.missing.iter().take_while(|term| term.point < points.end).count();
-            T::finish(self.kernel, work, self.missing, count, self.columns.clone());
-            self.missing = &mut std::mem::take(&mut self.missing)[count..];
+            for later in self.missing.iter().skip(PREFETCH_CHUNKS).take(count) {
+                later.columns.prefetch(self.columns.clone());
+            }
+            let terms = self.missing.split_off_mut(..count).expect("they have been counted");
+            T::finish(self.kernel, work, terms, self.columns.clone(), coset(&points));
         } else {
+            self.kernel.fft(work, parts, coset(&points));
             let rows = work.chunks_exact_mut(part_points * self.columns.len());
             for (rows, start) in rows.zip(points.step_by(part_points)) {
                 self.run(rows, start..start + part_points);
