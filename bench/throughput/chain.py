@@ -90,7 +90,7 @@ class Chain:
 
     def fetch(self, api: Api, slot: int, root: str, buffer: bytearray) -> bytearray:
         """Gives `buffer` with the block in it, unless the block has another length."""
-        return api.call("GET", f"/v1/blocks/{root}?slot={slot}&timeout_ms=30000", into=buffer)
+        return api.call("GET", f"/v1/blocks/{root}?timeout_ms=30000", into=buffer)
 
     def follow(self, node: int) -> None:
         api, first_unnamed = self.cluster.api(node), 1

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import time
 from collections import Counter
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
@@ -77,11 +78,12 @@ class Cluster:
         self.folders = [folder / f"validator-{node}" for node in range(count)]
         self.processes: list[subprocess.Popen[bytes]] = []
 
-    def start(self, options: list[str]) -> None:
+    def start(self, options: list[str], one_core: bool) -> None:
         environment = {"SWELL_LOG": "error", **os.environ}
-        for folder in self.folders:
+        for folder, core in zip(self.folders, cycle(sorted(os.sched_getaffinity(0)))):
             command = [self.swell, "run", "--config", str(folder / "config.toml"), *options]
-            self.processes.append(subprocess.Popen(command, env=environment))
+            pinning = ["taskset", "-c", str(core)] if one_core else []
+            self.processes.append(subprocess.Popen(pinning + command, env=environment))
 
     def stop(self) -> None:
         for process in self.processes:

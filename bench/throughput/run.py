@@ -42,6 +42,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--run", default="", help="more options for `swell run`")
     parser.add_argument("--data", help="where the nodes' folders go")
     parser.add_argument("--cli", action="store_true", help="use `swell publish` and `swell get`")
+    parser.add_argument("--one-core", action="store_true", help="give each node a single core")
     return parser.parse_args()
 
 
@@ -127,7 +128,7 @@ def main() -> None:
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
         cluster = Cluster(swell, Path(folder), args.validators)
         try:
-            cluster.start(args.run.split())
+            cluster.start(args.run.split(), args.one_core)
             measure(cluster, args)
         except OSError as error:
             sys.exit(f"FAILED: {error}")
