@@ -5,6 +5,7 @@ mod events;
 mod faults;
 mod model;
 mod pins;
+mod proposers;
 mod rig;
 
 use std::sync::Arc;

@@ -237,7 +237,12 @@ impl Net {
 
     /// Publishes a block in the current slot. The live path brings it to these nodes only.
     pub fn publish(&mut self, root: Root, to: impl IntoIterator<Item = usize>) {
-        let header = Checked::sign(&self.config(0), self.slot, self.blocks[&root].commitment());
+        self.publish_by(0, root, to);
+    }
+
+    pub fn publish_by(&mut self, proposer: usize, root: Root, to: impl IntoIterator<Item = usize>) {
+        let header =
+            Checked::sign(&self.config(proposer), self.slot, self.blocks[&root].commitment());
         for node in to {
             self.mail.push_back((node, Report::Header(Box::new(header))));
             self.mail.push_back((node, self.verdict(root)));

@@ -1,0 +1,75 @@
+//! Chains in which every validator proposes in every slot.
+
+use std::time::{Duration, Instant};
+
+use swell_types::ProposersPerSlot;
+use swell_types::seam::{Link, Links};
+
+use super::*;
+use crate::Input;
+
+fn everybody(count: usize, configure: fn(&mut Config)) -> Net {
+    let mut net = Net::new(count, 0, configure);
+    let first = Epoch::first(0, net.epoch.roster().clone(), [1; 32], Arc::new(Listed(vec![0])));
+    net.sets = vec![first.with_proposers_per_slot(ProposersPerSlot::All).into()];
+    (0..count).for_each(|node| net.restart(node));
+    net.run(1);
+    net
+}
+
+/// Runs nodes 0 and 1 for so many ticks, with 2,000 blocks a second that reach both. Fetches bring nothing.
+/// Prints the times for both nodes together, which include the rig's coding and signing.
+fn measure(net: &mut Net, ticks: u32, what: &str) {
+    let [mut for_blocks, mut for_slots, mut for_ticks] = [Duration::ZERO; 3];
+    let timed = |total: &mut Duration, work: &mut dyn FnMut()| {
+        let start = Instant::now();
+        work();
+        *total += start.elapsed();
+    };
+    for _ in 0..ticks {
+        for _ in 0..5 {
+            net.pause(Duration::from_millis(50));
+            timed(&mut for_slots, &mut || net.advance(1));
+            for proposer in 0..100 {
+                let root = net.block(100);
+                timed(&mut for_blocks, &mut || net.publish_by(proposer, root, 0..2));
+            }
+        }
+        for node in 0..2 {
+            let (peer, rtt) = (PeerId(1 - node as u32), Some(Duration::from_millis(1)));
+            let all = vec![Link { peer, is_live: true, is_contact: true, rtt, backlog: 0 }];
+            let links = Links { all, ..Links::default() };
+            timed(&mut for_ticks, &mut || net.report(node, Report::Tick(links.clone())));
+            net.nodes[node].events.clear();
+        }
+    }
+    let [block, slot, tick] = [for_blocks / 500, for_slots / 5, for_ticks].map(|it| it / ticks);
+    let (roots, jobs) = (net.nodes[0].disk.roots.len(), net.keeper(1).status().to_fetch);
+    println!(
+        "{what}: {roots} roots, {jobs} to fetch; block {block:.0?}, slot {slot:.0?}, tick {tick:.1?}"
+    );
+    net.keeper(0).check_invariants();
+    net.keeper(1).check_invariants();
+}
+
+#[test]
+#[ignore = "a benchmark, whose figures are in journal/a-ledger-of-many-blocks.md"]
+fn work_does_not_grow_with_the_ledger() {
+    fn retaining<const SLOTS: u64>(config: &mut Config) {
+        (config.slots_follow_clock, config.earliest_slot) = (true, None);
+        (config.retained_slots, config.slot_duration) = (Some(SLOTS), Duration::from_millis(50));
+    }
+    for (slots, configure) in
+        [(100, retaining::<100> as fn(&mut Config)), (1000, retaining::<1000>)]
+    {
+        let mut net = everybody(100, configure);
+        (2..100).for_each(|node| net.stop(node));
+        measure(&mut net, slots / 5 + 20, "filling");
+        measure(&mut net, 12, "steady");
+        net.input(0, Input::Drain(true));
+        measure(&mut net, 8, "draining");
+        net.input(0, Input::Drain(false));
+        net.delete_directory(1);
+        measure(&mut net, 8, "refilling");
+    }
+}
