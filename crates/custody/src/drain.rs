@@ -9,19 +9,14 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_types::{IndexSet, PeerId, Term, Time};
 
-use crate::ledger::{Lease, Ledger};
+use crate::ledger::{Lease, Ledger, in_turn};
 
 /// After a pass through the open roots, a peer gets the next offer this much later.
 const OFFER_AGAIN: Duration = Duration::from_millis(500);
+/// So many roots are checked in each tick, in turn, for whether they are still owed.
+const CHECKS_PER_TICK: usize = 2048;
 
 pub type Nonce = [u8; 16];
-
-#[derive(Clone, Debug)]
-enum Handover {
-    /// These peers have confirmed the root, and they are too few.
-    Open(IndexSet),
-    Done,
-}
 
 #[derive(Clone, Debug, Default)]
 pub struct Drain {
@@ -29,7 +24,10 @@ pub struct Drain {
     pub nonce: Option<Nonce>,
     pub began_at: Time,
     /// With each root, the time up to which its claims count. The node confirms no later one.
-    roots: BTreeMap<Root, (Time, Handover)>,
+    roots: BTreeMap<Root, Time>,
+    /// The roots that too few peers have confirmed, with those peers.
+    open: BTreeMap<Root, IndexSet>,
+    last_checked: Option<Root>,
     /// The last root that was offered to each peer, and when the next offer is due.
     offered: BTreeMap<PeerId, (Option<Root>, Time)>,
 }
@@ -46,7 +44,8 @@ impl Drain {
     /// Adds a root with all the claims that it has now, if a drain is on. Its earlier confirmations no longer count.
     pub fn add(&mut self, now: Time, root: Root) {
         if self.is_on() {
-            self.roots.insert(root, (now, Handover::Open(IndexSet::EMPTY)));
+            self.roots.insert(root, now);
+            self.open.insert(root, IndexSet::EMPTY);
         }
     }
 
@@ -57,22 +56,24 @@ impl Drain {
 
     /// What is left of the promises that were made for a root before it was added.
     pub fn promised(&self, now: Time, ledger: &Ledger, root: Root) -> Option<Term> {
-        let &(added_at, _) = self.roots.get(&root)?;
+        let &added_at = self.roots.get(&root)?;
         let counts = |lease: &Lease| lease.since <= added_at || lease.claim.signed().is_none();
         ledger.get(root)?.term(now, &ledger.retention, counts)
     }
 
     /// Forgets the roots whose promises are over, and those that fail a test.
     pub fn retain(&mut self, now: Time, ledger: &Ledger, is_owed: impl Fn(Root) -> bool) {
-        let has_ended = |&root: &Root| !is_owed(root) || self.promised(now, ledger, root).is_none();
-        for root in Vec::from_iter(self.roots.keys().copied().filter(has_ended)) {
-            self.roots.remove(&root);
+        for root in Vec::from_iter(in_turn(&self.roots, self.last_checked).take(CHECKS_PER_TICK)) {
+            self.last_checked = Some(root);
+            if !is_owed(root) || self.promised(now, ledger, root).is_none() {
+                self.roots.remove(&root);
+                self.open.remove(&root);
+            }
         }
     }
 
-    pub fn open(&self) -> impl Iterator<Item = Root> {
-        let open = self.roots.iter().filter(|(_, (_, state))| matches!(state, Handover::Open(_)));
-        open.map(|(&root, _)| root)
+    pub fn open(&self) -> impl ExactSizeIterator<Item = Root> {
+        self.open.keys().copied()
     }
 
     /// The next roots to offer to a peer, `most` at most.
@@ -81,10 +82,9 @@ impl Drain {
         if now < *due_at {
             return Vec::new();
         }
-        let later = self.roots.range(after.unwrap_or(Root::from_bytes([0; 32]))..);
-        let lacking = later.filter_map(|(&root, (_, state))| {
-            let is_lacking = matches!(state, Handover::Open(peers) if !peers.contains(peer.0));
-            (is_lacking && Some(root) != *after).then_some(root)
+        let later = self.open.range(after.unwrap_or(Root::from_bytes([0; 32]))..);
+        let lacking = later.filter_map(|(&root, peers)| {
+            (!peers.contains(peer.0) && Some(root) != *after).then_some(root)
         });
         let roots = Vec::from_iter(lacking.take(most));
         match roots.get(most - 1) {
@@ -96,22 +96,14 @@ impl Drain {
 
     /// Counts a peer's checked confirmation of a root.
     pub fn on_confirmed(&mut self, root: Root, peer: PeerId, suffice: impl Fn(&IndexSet) -> bool) {
-        if let Some((_, state)) = self.roots.get_mut(&root)
-            && let Handover::Open(peers) = state
-            && peers.insert(peer.0)
-            && suffice(peers)
-        {
-            *state = Handover::Done;
+        if self.open.get_mut(&root).is_some_and(|peers| peers.insert(peer.0) && suffice(peers)) {
+            self.open.remove(&root);
         }
     }
 
     /// A peer may come back with an empty disk, so it must confirm the open roots again.
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.offered.remove(&peer);
-        for (_, state) in self.roots.values_mut() {
-            if let Handover::Open(peers) = state {
-                peers.remove(peer.0);
-            }
-        }
+        self.open.values_mut().for_each(|peers| _ = peers.remove(peer.0));
     }
 }

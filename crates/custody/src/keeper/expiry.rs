@@ -1,16 +1,15 @@
 //! Follows the slot: gives pins their slots, deletes what has ended, and says which validator sets stay.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use swell_types::{Config, Membership, Slot, Time};
+use swell_types::{BlockId, Config, Membership, Slot, Time};
 
 use super::Keeper;
 use crate::cx::Cx;
-use crate::ledger::OnDisk;
+use crate::ledger::{Blocks, OnDisk};
 use crate::{DiskJob, Output};
 
-/// Ages are written, and claims are checked against their running time, this often.
+/// Ages are written, and false slots are looked for, this often.
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// An unread file may hide custody for two retentions, and for this long at least.
 const UNREAD_MATTERS: Duration = Duration::from_secs(1200);
@@ -113,13 +112,14 @@ impl Keeper {
         if is_slot_guessed(cx) {
             return;
         }
-        let (slot, retention) = (cx.members.slot(), &mut self.ledger.retention);
-        let (previous, mut first_to_sweep) = (retention.slot(), retention.oldest());
-        retention.on_slot(cx.now, cx.members.expiry_slot(slot));
+        let (slot, retention) = (cx.members.slot(), &self.ledger.retention);
+        let (previous, mut first_to_review) = (retention.slot(), retention.oldest());
+        let is_jump = retention.is_jump(previous, cx.members.expiry_slot(slot));
+        self.ledger.on_slot(cx.now, cx.members.expiry_slot(slot));
         if std::mem::replace(&mut self.expiry.scan, Scan::NewSteps) == Scan::AllClaims {
             self.ledger.find_jumps(cx.now, None);
-            first_to_sweep = 0;
-        } else if retention.is_jump(previous, retention.slot()) {
+            first_to_review = 0;
+        } else if is_jump {
             self.ledger.find_jumps(cx.now, Some(previous));
         }
         let (calendar, (started_at, first_slot)) = (cx.members.calendar(), self.expiry.started);
@@ -128,8 +128,8 @@ impl Keeper {
         if slot > self.expiry.reached {
             self.set_reached(cx, slot);
         }
-        let expired = first_to_sweep..self.ledger.retention.oldest();
-        self.delete_ended(cx, expired.clone());
+        self.delete_ended(cx, None);
+        let expired = first_to_review..self.ledger.retention.oldest();
         // What a jump keeps on the disk may no longer be served.
         let kept = self.ledger.in_slots(expired).map(|(entry, _)| entry.commitment.root());
         Vec::from_iter(kept).into_iter().for_each(|root| self.review(cx, root));
@@ -149,10 +149,12 @@ impl Keeper {
             cx.disk(DiskJob::Age(elapsed));
             self.candidates.forget_old(cx.now);
             if !is_slot_guessed(cx) {
-                self.delete_ended(cx, 0..self.ledger.retention.oldest());
                 match self.ledger.retention.first_false_slot() {
                     Some(_) if !cx.members.has_set(cx.members.slot()) => {}
-                    Some(first) => self.delete_ended(cx, first..Slot::MAX),
+                    Some(first) => {
+                        self.ledger.look_at_slots(first..Slot::MAX);
+                        self.delete_ended(cx, Some(first));
+                    }
                     None => self.forget_false_slot(cx),
                 }
                 self.outlive_unread(cx);
@@ -161,9 +163,9 @@ impl Keeper {
         self.keep_sets(cx);
     }
 
-    fn delete_ended(&mut self, cx: &mut Cx, slots: Range<Slot>) {
-        for deleted in self.ledger.delete_ended(cx.now, slots, |root| self.saving.writes.has(root))
-        {
+    fn delete_ended(&mut self, cx: &mut Cx, first_false: Option<Slot>) {
+        let is_saving = |root| self.saving.writes.has(root);
+        for deleted in self.ledger.delete_ended(cx.now, first_false, is_saving) {
             let root = deleted.commitment.root();
             if !deleted.on_disk.is_empty() {
                 cx.disk(DiskJob::Delete(root, deleted.on_disk));
@@ -248,7 +250,6 @@ impl Keeper {
         let (now, calendar, retention) = (cx.now, cx.members.calendar(), &self.ledger.retention);
         let expired = || self.ledger.in_slots(0..retention.oldest()).map(|(_, lease)| lease);
         let saved = || expired().filter(|it| it.on_disk != OnDisk::Absent);
-        let first_owed = saved().find(|lease| lease.is_owed(now, retention));
         let is_needed =
             || self.is_refilling() || self.requests.values().any(|it| now - it.since >= LONG_WAIT);
         let mut held =
@@ -267,9 +268,11 @@ impl Keeper {
             let floor = epochs.rev().nth(MAX_OUTRUN_SETS - 1).map_or(0, |epoch| epoch.first_slot());
             held = held.min(aged.unwrap_or(0).max(floor));
             let first = aged.unwrap_or_else(|| if is_needed() { 0 } else { self.expiry.started.1 });
-            outrun = Some(
-                first_owed.and_then(|it| it.claim.slot()).unwrap_or(first).min(first).max(floor),
-            );
+            let is_held = |block: &BlockId| !self.servable(block.root).is_empty();
+            let lists = [self.ledger.list(Blocks::Served), self.ledger.pins()];
+            let owed = lists.into_iter().filter_map(|list| Some(list.items(0).find(is_held)?.slot));
+            let outlived = owed.filter(|&slot| slot < retention.oldest());
+            outrun = Some(outlived.fold(first, Slot::min).max(floor));
         }
         let held = held.min(outrun.unwrap_or(held));
         let sets = Some((held, outrun, cx.members.epochs().len()));

@@ -11,6 +11,7 @@ use swell_types::wire::repair::Repair;
 
 use super::Keeper;
 use super::repairing::{DIALS_PER_TICK, PAUSE};
+use super::saving::owner;
 use crate::cx::{Cx, LINGER};
 use crate::ledger::Entry;
 use crate::repair::Need;
@@ -76,9 +77,11 @@ impl Keeper {
         }
         let writes = &self.saving.writes;
         let is_disk_ready = !writes.has_failed(cx.now) && !writes.is_busy(cx.now);
-        let is_due = |root| self.ledger.get(root).is_some_and(|entry| entry.is_verdict_due);
-        let has_room = !self.saving.buffer.is_half_full();
-        self.jobs.start_fetches(cx, |root| has_room && (is_disk_ready || is_due(root)));
+        let may_start = |entry: &Entry| {
+            (is_disk_ready || entry.is_verdict_due)
+                && self.saving.buffer.has_spare_room(owner(cx, entry))
+        };
+        self.jobs.start_fetches(cx, |root| self.ledger.get(root).is_some_and(may_start));
         if is_connected && is_disk_ready {
             self.count_holders(cx, elapsed);
         }

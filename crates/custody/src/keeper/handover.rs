@@ -13,6 +13,7 @@ use swell_types::{
 };
 
 use super::saving::AfterLook;
+use super::supplies::weight;
 use super::{Keeper, validator_key};
 use crate::DiskJob;
 use crate::cx::{Cx, LINGER, PRICE_PER_TICK};
@@ -194,7 +195,10 @@ impl Keeper {
                 || (room > 0 && commitment.layout().block_bytes() <= cx.config.max_block_bytes);
             room -= usize::from(fits && entry.is_none());
             if !is_covered {
-                if !fits || self.is_full(cx) || !self.take_on_trust(cx, key, root) {
+                if !fits
+                    || self.is_full(cx)
+                    || !self.take_on_trust(cx, key, root, weight(cx, commitment))
+                {
                     continue;
                 }
                 let last_live = *cx.members.calendar().live(cx.frontier()).end();

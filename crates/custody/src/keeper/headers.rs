@@ -73,14 +73,6 @@ impl Keeper {
         self.ledger.claim_count() >= MAX_CLAIMS.max(3 * blocks)
     }
 
-    /// The accepted headers that the same key has signed for the same slot.
-    fn rivals(&self, header: &Header) -> Vec<Header> {
-        let key = ClaimKey::Published(header.slot, header.proposer);
-        let in_slot = self.ledger.in_slots(header.slot..header.slot.saturating_add(1));
-        let claims = in_slot.map(|(_, lease)| &lease.claim).filter(|claim| claim.key() == key);
-        claims.filter_map(Claim::header).copied().collect()
-    }
-
     /// The reason why a header cannot be accepted on its signature alone.
     pub(super) fn objection(&self, cx: &Cx, header: &Header) -> Option<Dropped> {
         let live = cx.members.live_slots();
@@ -98,7 +90,9 @@ impl Keeper {
             Some(Dropped::FutureHeader)
         } else if self.is_full(cx) && !live.contains(&header.slot) {
             Some(Dropped::BareHeader)
-        } else if !is_asked_for && self.rivals(header).len() >= ROOTS_PER_SLOT {
+        } else if !is_asked_for
+            && self.ledger.headers_of(header.slot, header.proposer).len() >= ROOTS_PER_SLOT
+        {
             Some(Dropped::ExtraRoot)
         } else {
             None
@@ -106,18 +100,15 @@ impl Keeper {
     }
 
     pub(super) fn accept(&mut self, cx: &mut Cx, header: Header) {
-        let (root, rivals) = (header.commitment.root(), self.rivals(&header));
+        let (root, rivals) =
+            (header.commitment.root(), self.ledger.headers_of(header.slot, header.proposer));
         self.candidates.remove(&header);
         cx.report(Event::Announced(Box::new(header), header.proposer));
         if let [first] = rivals[..] {
             cx.command(Command::Incident(Incident::Equivocation));
             cx.report(Event::Equivocation(Box::new([first, header])));
         }
-        let lease = self.ledger.claim(cx.now, header.commitment, Claim::Published { header });
-        if cx.config.slots_follow_clock {
-            // Nothing is promised before the first save, and a clock's slots already stand for the time.
-            lease.owed_until = cx.now;
-        }
+        self.ledger.claim(cx.now, header.commitment, Claim::Published { header });
         let epoch = cx.members.epoch_of(header.slot);
         let takes_part =
             cx.is_follower() || epoch.is_some_and(|it| it.find(&cx.members.key()).is_some());
@@ -125,7 +116,6 @@ impl Keeper {
         entry.unreported.retain(|block| block.slot >= cx.members.oldest_slot());
         entry.unreported.insert(header.id());
         entry.is_verdict_due |= takes_part && header.slot >= self.repairing.first_attended_slot;
-        self.repairing.on_ledger_changed();
         if header.proposer == cx.members.key() {
             self.drain.add(cx.now, root);
         }

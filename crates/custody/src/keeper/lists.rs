@@ -14,15 +14,15 @@ use swell_types::wire::repair::{
     HEADERS_PER_PAGE, Items, MAX_PAGES, ROOTS_PER_MESSAGE, Ranges, Repair, Sequel, Topic,
 };
 use swell_types::{
-    BlockId, Checked, Claim, ClaimKey, Dropped, Epoch, Header, Offence, PeerId, Slot, Time,
+    BlockId, Checked, Claim, ClaimKey, Dropped, Epoch, Header, Offence, PeerId, Slot,
 };
 
 use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
-
+use crate::ledger::{Blocks, Digests};
 use crate::pins;
-use crate::repair::{Candidate, Digests};
+use crate::repair::Candidate;
 
 /// A block of an expired slot is not worth a fetch with less than this left.
 const LEAST_LEFT: Duration = Duration::from_secs(1);
@@ -51,37 +51,13 @@ fn may_lack_set(cx: &Cx, slot: Slot, listers: impl IntoIterator<Item = PeerId>) 
 }
 
 impl Keeper {
-    /// The blocks that this node owes under a header, and that pass a test.
-    fn list(&self, now: Time, counts: impl Fn(BlockId) -> bool) -> Digests {
-        let leases = self.ledger.in_slots(0..Slot::MAX).map(|(_, lease)| lease);
-        let owed = leases.filter(|lease| lease.is_owed(now, &self.ledger.retention));
-        let blocks = owed.filter_map(|lease| lease.claim.signed()).map(Header::id);
-        Digests::new(blocks.filter(|&block| counts(block)).collect())
-    }
-
     /// Sends the questions of the passes that are due.
     pub(super) fn ask_for_lists(&mut self, cx: &mut Cx) {
-        if self.repairing.blocks.has_due(cx.now) {
-            // A block is left out if this node wants to hear again who holds it.
-            let is_listing = self.repairing.round == Round::Listing;
-            let is_settled = |block: BlockId| match is_listing {
-                true => !self.jobs.is_unawaited(block.root),
-                false => !self.jobs.lacks_holders(block.root),
-            };
-            let known =
-                self.repairing.known.take().unwrap_or_else(|| self.list(cx.now, is_settled));
-            self.repairing.blocks.ask(cx, Topic::Blocks, &known);
-            self.repairing.known = Some(known);
+        for (root, wants) in self.jobs.want_listers(self.repairing.round == Round::Listing) {
+            self.ledger.set_listed(root, Blocks::Known, !wants);
         }
-        if self.repairing.pins.has_due(cx.now) {
-            let records = self.ledger.entries().filter_map(|entry| {
-                let slot =
-                    entry.pin_term(cx.now, &self.ledger.retention)?.slot.unwrap_or(Slot::MAX);
-                Some(BlockId::unsigned(slot, entry.commitment.root()))
-            });
-            let known = Digests::new(records.collect());
-            self.repairing.pins.ask(cx, Topic::Pins, &known);
-        }
+        self.repairing.blocks.ask(cx, Topic::Blocks, self.ledger.list(Blocks::Known));
+        self.repairing.pins.ask(cx, Topic::Pins, self.ledger.pins());
     }
 
     pub(super) fn on_compare(
@@ -98,18 +74,14 @@ impl Keeper {
         let (now, owner) = (cx.now, validator_key(cx, peer));
         let pages = usize::from(if cx.links.is_capped { 1 } else { pages.clamp(1, MAX_PAGES) });
         let per_page = if topic == Topic::Blocks { HEADERS_PER_PAGE } else { ROOTS_PER_MESSAGE };
-        let key = (topic == Topic::Pins).then_some(peer);
-        if !self.repairing.served.contains_key(&key) {
-            let list = match (topic, owner) {
-                (Topic::Blocks, _) => self.list(now, |it| !self.servable(it.root).is_empty()),
-                (Topic::Pins, Some(owner)) => {
-                    Digests::new(self.records.list(now, owner, &self.ledger.retention))
-                }
-                (Topic::Pins, None) => Digests::new(Vec::new()),
-            };
-            self.repairing.served.insert(key, list);
-        }
-        let differing = self.repairing.served[&key].differing(id, ranges);
+        let list = match topic {
+            Topic::Blocks => self.ledger.list(Blocks::Served),
+            Topic::Pins => self.repairing.served_pins.entry(peer).or_insert_with(|| {
+                let places = owner.map(|it| self.records.list(now, it, &self.ledger.retention));
+                Digests::new(places.unwrap_or_default())
+            }),
+        };
+        let differing = list.differing(id, ranges);
         let found = Vec::from_iter(differing.take(pages * per_page + 1));
         let count = found.len().div_ceil(per_page).clamp(1, pages);
         for number in 0..count {
@@ -137,15 +109,8 @@ impl Keeper {
 
     /// A block's header, and the milliseconds for which it is still owed.
     fn item(&self, cx: &Cx, block: BlockId) -> Option<(Header, u64)> {
-        let (entry, BlockId { slot, proposer, .. }) = (self.ledger.get(block.root)?, block);
-        let keys = [
-            ClaimKey::Published(slot, proposer),
-            ClaimKey::Copied(slot, proposer),
-            ClaimKey::Certified,
-        ];
-        let leases = keys.into_iter().filter_map(|key| entry.lease(key));
-        let items = leases.filter_map(|it| Some((*it.claim.signed()?, it.term(cx.now).left_ms)));
-        items.filter(|(header, _)| header.id() == block).max_by_key(|&(_, left_ms)| left_ms)
+        let lease = self.ledger.get(block.root)?.leases_of(block).max_by_key(|it| it.owed_until)?;
+        Some((*lease.claim.signed()?, lease.term(cx.now).left_ms))
     }
 
     pub(super) fn on_page(
@@ -220,10 +185,6 @@ impl Keeper {
             entry.is_verdict_due = true;
             self.review(cx, root);
         }
-        if self.jobs.is_unawaited(root) {
-            self.repairing.known = None;
-        }
-
         self.jobs.on_listed(cx.now, root, peer, is_awaited);
         if is_awaited && self.servable(root).is_empty() {
             // An earlier disk may have confirmed this block.
@@ -298,14 +259,13 @@ impl Keeper {
             Support::IncludesHonest => true,
             Support::Likely if objection != Some(Dropped::OversizedHeader) => {
                 cx.members.held_keys().any(|&key| key == header.proposer)
-                    && self.take_on_trust(cx, header.proposer, root)
+                    && self.take_on_trust(cx, header.proposer, root, cx.config.max_block_bytes)
             }
             _ => false,
         };
         if is_justified {
             let claim = Claim::Copied { header, left_ms: left.as_millis() as u64 };
             self.ledger.claim(cx.now, header.commitment, claim);
-            self.repairing.on_ledger_changed();
             self.review(cx, root);
         }
         is_justified

@@ -25,7 +25,7 @@ mod repairing;
 mod saving;
 mod supplies;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use swell_codec::Root;
 use swell_types::seam::Report;
@@ -44,7 +44,7 @@ use crate::DiskNews;
 use crate::cx::Cx;
 use crate::drain::{Drain, Nonce};
 use crate::ledger::{Ledger, Retention};
-use crate::pins::{Outbox, Records};
+use crate::pins::{OnTrust, Outbox, Records};
 use crate::repair::{Candidates, Jobs, Locator};
 
 /// A root for which a client waits.
@@ -69,8 +69,7 @@ pub struct Keeper {
 
     /// The pins that take room: all but those of blocks that had just been published. Each has the slot of its supply.
     supplied: BTreeMap<Root, Slot>,
-    /// The roots that are kept only on a peer's word, by that peer's key.
-    on_trust: BTreeMap<PublicKey, BTreeSet<Root>>,
+    on_trust: OnTrust,
     outbox: Outbox,
     records: Records,
     drain: Drain,
@@ -98,7 +97,7 @@ impl Keeper {
             repairing: Repairing::new(config, members, now),
 
             supplied: BTreeMap::new(),
-            on_trust: BTreeMap::new(),
+            on_trust: OnTrust::default(),
             outbox: Outbox::new(u32::from_le_bytes(*session.first_chunk().expect("32 bytes"))),
             records: Records::default(),
             drain: Drain::default(),

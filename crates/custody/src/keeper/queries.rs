@@ -158,7 +158,11 @@ impl Keeper {
         members: &Membership,
     ) -> Vec<(Option<Header>, BlockStatus)> {
         let first = if root.is_some() { 0 } else { members.oldest_slot() };
-        let slots = slot.map_or(first..Slot::MAX, |slot| slot..slot.saturating_add(1));
+        let mut slots = slot.map_or(first..Slot::MAX, |slot| slot..slot.saturating_add(1));
+        if let Some(root) = root {
+            let own = self.ledger.get(root).map_or(0..0, Entry::slots);
+            slots = slots.start.max(own.start)..slots.end.min(own.end);
+        }
         let claims = self.ledger.undated().chain(self.ledger.in_slots(slots).rev());
         let claims = claims.filter(|(it, _)| root.is_none_or(|root| it.commitment.root() == root));
         let rows = claims.filter_map(|(entry, lease)| {
@@ -180,7 +184,7 @@ impl Keeper {
             to_fetch: self.jobs.to_fetch(),
             unobtainable: self.jobs.unobtainable().count(),
             draining: self.drain.is_on(),
-            to_hand_over: self.drain.open().count(),
+            to_hand_over: self.drain.open().len(),
         }
     }
 

@@ -18,8 +18,9 @@ use swell_types::{BlockId, Config, Epoch, FollowerId, Membership, PeerId, Slot, 
 use super::Keeper;
 use super::expiry::is_slot_guessed;
 use crate::cx::{Cx, Env, LINGER};
+use crate::ledger::Digests;
 use crate::pins;
-use crate::repair::{Digests, Passes};
+use crate::repair::Passes;
 
 /// The pause between routine comparisons.
 const COMPARE_EVERY: Duration = Duration::from_millis(1500);
@@ -71,10 +72,8 @@ pub(super) struct Repairing {
 
     /// From this slot on the node has been running and in step, so it owes each block a verdict event.
     pub first_attended_slot: Slot,
-    /// Snapshots of the lists that peers get: that of blocks, and that of each peer's pins.
-    pub served: BTreeMap<Option<PeerId>, Digests>,
-    /// A snapshot of the list of blocks as this node describes it when it asks.
-    pub known: Option<Digests>,
+    /// This tick's snapshot of the list of each peer's pins.
+    pub served_pins: BTreeMap<PeerId, Digests>,
     /// When a peer last answered a comparison.
     pub answered_at: Option<Time>,
     /// For how long readiness has been waiting for fetches that could run.
@@ -120,11 +119,6 @@ impl Repairing {
             compare_at: now + COMPARE_EVERY,
             ..Self::default()
         }
-    }
-
-    pub fn on_ledger_changed(&mut self) {
-        self.served.remove(&None);
-        self.known = None;
     }
 
     pub fn on_link_down(&mut self, peer: PeerId) {
@@ -324,8 +318,7 @@ impl Keeper {
         if elapsed >= PAUSE || (was_partitioned && (has_new_links || !state.is_partitioned)) {
             state.stale_before = now;
         }
-        state.on_ledger_changed();
-        state.served.clear();
+        state.served_pins.clear();
         state.blocks.on_tick();
         let is_away = now - state.linked_at >= PAUSE;
         if live_links > 0 || quorum::is_own(cx.members) {

@@ -1,6 +1,6 @@
 //! Saves what is owed, reads it back for the live path, and signs receipts for what is synced.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::seq::IteratorRandom;
 use swell_codec::{Chunk, Commitment, Pieces, Root, Verdict};
@@ -13,10 +13,10 @@ use swell_types::{
 
 use super::Keeper;
 use crate::DiskJob;
-use crate::buffer::{Buffer, Source};
+use crate::buffer::{Buffer, Owner, Source};
 use crate::cx::Cx;
 use crate::drain::Nonce;
-use crate::ledger::Entry;
+use crate::ledger::{Blocks, Entry};
 use crate::writes::{Supply, Write, Writes};
 
 /// No save begins while those under way hold this many times the largest block. A block in memory takes
@@ -41,8 +41,8 @@ pub(super) enum AfterLook {
 pub(super) struct Saving {
     pub buffer: Buffer,
     pub writes: Writes,
-    /// The roots that wait for room among the writes.
-    queued: VecDeque<Root>,
+    /// The roots that wait for room among the writes, and have no turn in the buffer.
+    queued: BTreeSet<Root>,
     /// The roots whose last save has failed.
     failed: VecDeque<Root>,
     /// What the live path has been told that it can read.
@@ -64,6 +64,11 @@ impl Saving {
     pub fn given_verdict(&self, root: Root) -> Option<&Verdict> {
         self.buffer.verdict(root).filter(|_| !self.buffer.is_withheld(root))
     }
+}
+
+pub(super) fn owner(cx: &Cx, entry: &Entry) -> Owner {
+    let header = entry.latest().find_map(|lease| lease.claim.signed())?;
+    (cx.members.proposers_per_slot(header.slot) > 1).then_some(header.proposer)
 }
 
 /// The chunks of a source that are owed and not held.
@@ -91,7 +96,7 @@ impl Keeper {
         let missing = entry.owed_chunks(cx.config, cx.members, has_block).difference(entry.held());
         let is_last = !missing.is_empty() && missing.is_subset(&new);
         if !new.is_empty() && (is_last || entry.saves() < MAX_PARTIAL_SAVES) {
-            self.saving.buffer.add_pieces(commitment, source.take(&new));
+            self.saving.buffer.add_pieces(commitment, owner(cx, entry), source.take(&new));
             self.jobs.on_gain(commitment.root());
             self.review(cx, commitment.root());
         }
@@ -105,8 +110,9 @@ impl Keeper {
         timing: Timing,
     ) {
         let (root, source) = (commitment.root(), Source::Verdict(verdict.clone()));
-        if self.ledger.get(root).is_some_and(|entry| !unsaved(cx, entry, &source).is_empty()) {
-            self.saving.buffer.add_verdict(commitment, verdict.clone(), timing);
+        if let Some(entry) = self.ledger.get(root).filter(|it| !unsaved(cx, it, &source).is_empty())
+        {
+            self.saving.buffer.add_verdict(commitment, owner(cx, entry), verdict.clone(), timing);
             self.release_verdicts(cx);
         }
         if self.saving.buffer.is_withheld(root) {
@@ -174,8 +180,10 @@ impl Keeper {
         if writes.has_room() {
             let source = buffer.get(root).cloned().unwrap_or(Source::Pieces(Pieces::default()));
             self.write(cx, entry.commitment, (&source, chunks), None);
-        } else if !queued.contains(&root) {
-            queued.push_back(root);
+        } else if chunks.is_empty() {
+            queued.insert(root);
+        } else {
+            buffer.queue(root);
         }
     }
 
@@ -222,7 +230,7 @@ impl Keeper {
             self.ledger.on_saved(cx.now, root, &write.claims, &write.chunks);
             self.record_saved_pins(cx, root, &write.claims);
             self.acknowledge(cx, root, &write.claims, has_gained);
-            self.saving.queued.append(&mut self.saving.failed);
+            self.saving.queued.extend(self.saving.failed.drain(..));
         } else {
             cx.command(Command::Incident(Incident::SaveFailed));
             if self.ledger.get(root).is_some() && !self.saving.failed.contains(&root) {
@@ -233,10 +241,11 @@ impl Keeper {
         if let Some(supply) = write.supply {
             self.end_supply(cx, supply, is_synced);
         }
-        while self.saving.writes.has_room()
-            && let Some(next) = self.saving.queued.pop_front()
-        {
-            self.review(cx, next);
+        while self.saving.writes.has_room() {
+            match [self.saving.queued.pop_first(), self.saving.buffer.next_turn()] {
+                [None, None] => break,
+                roots => roots.into_iter().flatten().for_each(|next| self.review(cx, next)),
+            }
         }
         self.release_verdicts(cx);
     }
@@ -332,7 +341,6 @@ impl Keeper {
         }
         self.release_verdicts(cx);
         self.saving.failed.retain(|&root| self.ledger.get(root).is_some());
-        self.saving.queued.retain(|&root| self.ledger.get(root).is_some());
         while self.saving.writes.is_retry_due(cx.now)
             && let Some(root) = self.saving.failed.pop_front()
         {
@@ -370,7 +378,7 @@ impl Keeper {
                 true => self.saving.offered.remove(&root),
                 false => self.saving.offered.insert(root, (commitment, chunks.clone())),
             };
-            self.repairing.on_ledger_changed();
+            self.ledger.set_listed(root, Blocks::Served, !chunks.is_empty());
             cx.command(Command::Stored(commitment, chunks));
         }
     }
@@ -429,7 +437,6 @@ impl Keeper {
         self.expiry.on_restored();
         self.on_pin_restored(cx, root);
         self.drain.add(cx.now, root);
-        self.repairing.on_ledger_changed();
         self.review(cx, root);
         // Checking a signature takes 50 microseconds, and the live path has no use for others' old headers.
         let first_live = *cx.members.live_slots().start();

@@ -20,6 +20,8 @@ use crate::{DiskJob, Output};
 /// The room for supplied blocks: so many for each retained slot, and so many at most.
 const SUPPLIED_PER_SLOT: u64 = 4;
 const MAX_SUPPLIED: u64 = 4096;
+/// So many small pins fill the room for one key's word.
+const MAX_TRUSTED: u64 = 32_768;
 /// So many keepers stay linked at all times, so that a new pin's record leaves at once.
 const STANDING_KEEPERS: usize = 3;
 const KEEPER_DIALS_PER_TICK: usize = 4;
@@ -43,6 +45,18 @@ pub enum SupplyError {
 
 fn supplied_room(cx: &Cx) -> u64 {
     (SUPPLIED_PER_SLOT * cx.members.calendar().retained()).min(MAX_SUPPLIED)
+}
+
+/// The number of the largest blocks that are kept on one key's word. It is twice what a node takes on by itself.
+fn trusted_room(cx: &Cx) -> u64 {
+    2 * (supplied_room(cx) + cx.members.calendar().kept())
+}
+
+/// The bytes of that room which a pin takes. A roll of drains gathers many nodes' pins, so small ones take little.
+pub(super) fn weight(cx: &Cx, block: Commitment) -> u64 {
+    let largest = cx.config.max_block_bytes;
+    let least = largest.div_ceil((MAX_TRUSTED / trusted_room(cx)).max(1));
+    block.layout().block_bytes().clamp(least, largest)
 }
 
 impl Keeper {
@@ -150,10 +164,11 @@ impl Keeper {
         if let Some(pin) = entry.and_then(|entry| entry.lease(ClaimKey::Pinned)) {
             self.supplied.entry(root).or_insert(pin.claim.slot().unwrap_or(self.expiry.reached));
         }
-        for lease in self.ledger.get(root).into_iter().flat_map(Entry::latest) {
-            if let Claim::Adopted { from, .. } = lease.claim {
-                self.on_trust.entry(from).or_default().insert(root);
-            }
+        if let Some(entry) = self.ledger.get(root)
+            && let Some(&Claim::Adopted { from, .. }) =
+                entry.lease(ClaimKey::Adopted).map(|it| &it.claim)
+        {
+            self.on_trust.insert(from, root, weight(cx, entry.commitment));
         }
         if self.repairing.round != Round::Listing {
             self.record_pin(cx, root);
@@ -162,7 +177,7 @@ impl Keeper {
 
     /// Records the pins that were on the disk. That waits for the keepers' lists, since the disk may be old.
     pub(super) fn record_restored_pins(&mut self, cx: &mut Cx) {
-        let roots = self.ledger.entries().map(|entry| entry.commitment.root());
+        let roots = self.ledger.pins().items(0).map(|place| place.root);
         for root in Vec::from_iter(roots.filter(|&root| !self.outbox.contains(root))) {
             self.record_pin(cx, root);
         }
@@ -182,18 +197,24 @@ impl Keeper {
             self.outbox.remove(root);
         }
         if entry.is_none() {
-            self.on_trust.retain(|_, roots| !(roots.remove(&root) && roots.is_empty()));
+            self.on_trust.remove(root);
         }
     }
 
-    /// Takes room for a root that is kept on one key's word, and says whether there was any. A key's room
-    /// holds all that an honest node can owe. Once all keys have two such rooms, each has only a sixteenth.
-    pub(super) fn take_on_trust(&mut self, cx: &Cx, key: PublicKey, root: Root) -> bool {
-        let room = (2 * supplied_room(cx) + 2 * cx.members.calendar().kept()) as usize;
-        let total: usize = self.on_trust.values().map(|roots| roots.len()).sum();
-        let roots = self.on_trust.entry(key).or_default();
-        let limit = if total < 2 * room { room } else { room / 16 };
-        roots.contains(&root) || (roots.len() < limit && roots.insert(root))
+    /// Takes so many bytes of room for a root that is kept on one key's word, and says whether there was any.
+    pub(super) fn take_on_trust(
+        &mut self,
+        cx: &Cx,
+        key: PublicKey,
+        root: Root,
+        bytes: u64,
+    ) -> bool {
+        let has_room =
+            self.on_trust.has_room(key, root, trusted_room(cx), cx.config.max_block_bytes);
+        if has_room {
+            self.on_trust.insert(key, root, bytes);
+        }
+        has_room
     }
 
     /// Sends records without waiting for the tick. In a burst of supplies the keepers take turns.
@@ -260,7 +281,7 @@ impl Keeper {
         let records = Vec::from_iter(records.iter().map(|&record| (owner, record)));
         self.keep_records(cx, &records);
         // A record's place depends on its slot. Sent from its old place, it would make the owner skip the rest of the list.
-        self.repairing.served.remove(&Some(peer));
+        self.repairing.served_pins.remove(&peer);
         if !records.is_empty() {
             cx.disk(DiskJob::Pins { records, is_all: false });
         }
@@ -293,7 +314,7 @@ impl Keeper {
         }
         // Only a slot that is still retained proves that the keeper is not replaying an old record.
         let is_proven = term.slot.is_some() && !is_expired;
-        if is_proven || self.take_on_trust(cx, keeper, root) {
+        if is_proven || self.take_on_trust(cx, keeper, root, weight(cx, record.commitment)) {
             self.adopt(cx, record.commitment, keeper, term);
             self.repairing.pins.on_learnt(cx.now);
             self.jobs.wait_for(root);

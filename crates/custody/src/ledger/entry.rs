@@ -1,6 +1,7 @@
 //! The ledger's entry for one root: its chunks and its claims.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use swell_codec::Commitment;
@@ -38,6 +39,8 @@ pub struct Lease {
     pub owed_until: Time,
     /// The end of the running time for which the claim is really kept.
     pub kept_until: Time,
+    /// When the ledger next looks at the claim, once its slot has expired.
+    pub(super) due_at: Option<Time>,
 }
 
 impl Lease {
@@ -54,6 +57,7 @@ impl Lease {
             since: now,
             owed_until: now + owed.saturating_sub(age),
             kept_until: now + retention.kept().saturating_sub(age),
+            due_at: None,
         }
     }
 
@@ -116,7 +120,11 @@ impl Synced<'_> {
 #[derive(Clone, Debug)]
 pub struct Entry {
     pub commitment: Commitment,
-    pub(super) leases: BTreeMap<ClaimKey, Lease>,
+    /// They are boxed, since a map's smallest node has room for eleven.
+    pub(super) leases: BTreeMap<ClaimKey, Box<Lease>>,
+    /// Whether the root belongs in each list of [`Blocks`](super::Blocks), and its slot in the list of pins.
+    pub(super) is_listed: [bool; 2],
+    pub(super) pin_slot: Option<Slot>,
     /// The claims that are not synced.
     pub(super) unsaved: BTreeSet<ClaimKey>,
     /// The synced chunks.
@@ -143,6 +151,8 @@ impl Entry {
         Self {
             commitment,
             leases: BTreeMap::new(),
+            is_listed: [false, true],
+            pin_slot: None,
             unsaved: BTreeSet::new(),
             held: IndexSet::EMPTY,
             unsynced: IndexSet::EMPTY,
@@ -199,7 +209,19 @@ impl Entry {
     }
 
     pub fn lease(&self, key: ClaimKey) -> Option<&Lease> {
-        self.leases.get(&key)
+        self.leases.get(&key).map(|lease| &**lease)
+    }
+
+    /// The claims that have this block's header.
+    pub fn leases_of(&self, block: BlockId) -> impl Iterator<Item = &Lease> {
+        let BlockId { slot, proposer, .. } = block;
+        let keys = [
+            ClaimKey::Published(slot, proposer),
+            ClaimKey::Copied(slot, proposer),
+            ClaimKey::Certified,
+        ];
+        let leases = keys.into_iter().filter_map(|key| self.lease(key));
+        leases.filter(move |lease| lease.claim.signed().map(Header::id) == Some(block))
     }
 
     pub fn synced(&self, key: ClaimKey) -> Option<Synced<'_>> {
@@ -209,7 +231,7 @@ impl Entry {
 
     fn of_kind(&self, kind: fn(Slot, PublicKey) -> ClaimKey) -> impl Iterator<Item = &Lease> {
         let keys = kind(0, PublicKey([0; 32]))..=kind(Slot::MAX, PublicKey([u8::MAX; 32]));
-        self.leases.range(keys).rev().take(LATEST_HEADERS).map(|(_, lease)| lease)
+        self.leases.range(keys).rev().take(LATEST_HEADERS).map(|(_, lease)| &**lease)
     }
 
     /// The latest claims of each kind.
@@ -231,6 +253,12 @@ impl Entry {
         let headers =
             self.latest().filter_map(|it| it.claim.signed().filter(|header| counts(it, header)));
         headers.max_by_key(|header| header.slot).copied()
+    }
+
+    /// The slots from the first claim's to the last one's.
+    pub fn slots(&self) -> Range<Slot> {
+        let slots = self.leases.values().filter_map(|lease| lease.claim.slot());
+        slots.clone().min().unwrap_or(0)..slots.max().map_or(0, |last| last.saturating_add(1))
     }
 
     pub fn latest_slot(&self) -> Option<Slot> {

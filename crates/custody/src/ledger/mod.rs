@@ -2,8 +2,13 @@
 //!
 //! A claim begins in memory, and is saved with the root's first chunks. The ledger changes its record of the
 //! disk only on the disk's news. [`Ledger::delete_ended`] is the only function that deletes.
+//!
+//! A ledger may have a million claims, so nothing that recurs reads them all. A claim is looked at when its slot
+//! expires, and then again at each time at which it can end.
 
+mod digests;
 mod entry;
+mod lists;
 mod retention;
 mod tombstones;
 
@@ -13,14 +18,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
-use swell_types::{Claim, ClaimKey, IndexSet, PublicKey, Restored, Slot, Time};
+use swell_types::{Claim, ClaimKey, Header, IndexSet, PublicKey, Restored, Slot, Time};
 
+pub use self::digests::Digests;
 pub use self::entry::{Entry, Lease, OnDisk, PINS, longer};
+pub use self::lists::Blocks;
+use self::lists::Lists;
 pub use self::retention::Retention;
 pub use self::tombstones::{Tombstone, Tombstones};
 
 /// The store takes 1,000 claims in one save, and a supply adds its pin.
 const MAX_CLAIMS_PER_SAVE: usize = 999;
+/// A claim that has ended, and waits for a save, is looked at this often.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Ledger {
@@ -28,7 +38,12 @@ pub struct Ledger {
     pub tombstones: Tombstones,
     entries: BTreeMap<Root, Entry>,
     /// Every claim by its slot. Those with no slot come first.
-    by_slot: BTreeSet<(Option<Slot>, Root, ClaimKey)>,
+    by_slot: BTreeSet<(Option<Slot>, ClaimKey, Root)>,
+    /// The claims of expired slots, by the time at which each is next looked at.
+    by_time: BTreeSet<(Time, ClaimKey, Root)>,
+    lists: Lists,
+    /// The lists have what was owed at this time.
+    swept_at: Time,
 }
 
 /// What [`Ledger::delete_ended`] has done to one root.
@@ -38,14 +53,20 @@ pub struct Deleted {
     pub on_disk: Vec<ClaimKey>,
 }
 
-fn first_in(slot: Option<Slot>) -> (Option<Slot>, Root, ClaimKey) {
-    (slot, Root::from_bytes([0; 32]), ClaimKey::Published(0, PublicKey([0; 32])))
+fn first_in(slot: Option<Slot>) -> (Option<Slot>, ClaimKey, Root) {
+    (slot, ClaimKey::Published(0, PublicKey([0; 32])), Root::from_bytes([0; 32]))
+}
+
+/// A map's roots after `last`, and then the others.
+pub fn in_turn<T>(map: &BTreeMap<Root, T>, last: Option<Root>) -> impl Iterator<Item = Root> {
+    let later = map.range((last.map_or(Unbounded, Excluded), Unbounded));
+    later.chain(map).map(|(&root, _)| root).take(map.len())
 }
 
 impl Ledger {
     pub fn new(retention: Retention) -> Self {
-        let tombstones = Tombstones::default();
-        Self { retention, tombstones, entries: BTreeMap::new(), by_slot: BTreeSet::new() }
+        let (tombstones, entries, by_slot, by_time, lists, swept_at) = Default::default();
+        Self { retention, tombstones, entries, by_slot, by_time, lists, swept_at }
     }
 
     pub fn get(&self, root: Root) -> Option<&Entry> {
@@ -62,8 +83,7 @@ impl Ledger {
 
     /// The roots after `root`, and then the others.
     pub fn roots_after(&self, root: Option<Root>) -> impl Iterator<Item = Root> {
-        let later = self.entries.range((root.map_or(Unbounded, Excluded), Unbounded));
-        later.chain(&self.entries).map(|(&root, _)| root).take(self.entries.len())
+        in_turn(&self.entries, root)
     }
 
     /// The entries whose roots begin with these bytes.
@@ -82,15 +102,24 @@ impl Ledger {
         slots: Range<Option<Slot>>,
     ) -> impl DoubleEndedIterator<Item = (&Entry, &Lease)> {
         let keys = self.by_slot.range(first_in(slots.start)..first_in(slots.end.max(slots.start)));
-        keys.map(|(_, root, key)| (&self.entries[root], key)).map(|(it, key)| (it, &it.leases[key]))
+        keys.map(|(_, key, root)| (&self.entries[root], key))
+            .map(|(it, key)| (it, &*it.leases[key]))
     }
 
-    /// The claims of these slots, sorted by slot and root.
+    /// The claims of these slots, sorted by slot.
     pub fn in_slots(
         &self,
         slots: Range<Slot>,
     ) -> impl DoubleEndedIterator<Item = (&Entry, &Lease)> {
         self.between(Some(slots.start)..Some(slots.end))
+    }
+
+    /// The accepted headers that one key has signed for one slot.
+    pub fn headers_of(&self, slot: Slot, proposer: PublicKey) -> Vec<Header> {
+        let key = ClaimKey::Published(slot, proposer);
+        let edge = |byte| (Some(slot), key, Root::from_bytes([byte; 32]));
+        let roots = self.by_slot.range(edge(0)..=edge(u8::MAX)).map(|(.., root)| root);
+        roots.filter_map(|root| self.entries[root].leases[&key].claim.header()).copied().collect()
     }
 
     /// The claims that have no slot yet.
@@ -106,27 +135,73 @@ impl Ledger {
     }
 
     /// Adds a claim, in place of the one with the same key. It has yet to be saved.
-    pub fn claim(&mut self, now: Time, commitment: Commitment, claim: Claim) -> &mut Lease {
-        self.insert(commitment, Lease::new(now, claim, Duration::ZERO, &self.retention))
+    pub fn claim(&mut self, now: Time, commitment: Commitment, claim: Claim) {
+        let mut lease = Lease::new(now, claim, Duration::ZERO, &self.retention);
+        if self.retention.follows_clock && matches!(lease.claim, Claim::Published { .. }) {
+            // Nothing is promised before the first save, and a clock's slots already stand for the time.
+            lease.owed_until = now;
+        }
+        self.insert(commitment, lease);
     }
 
-    fn insert(&mut self, commitment: Commitment, mut lease: Lease) -> &mut Lease {
-        let (root, key) = (commitment.root(), lease.claim.key());
+    fn insert(&mut self, commitment: Commitment, mut lease: Lease) {
+        let (root, key, claim) = (commitment.root(), lease.claim.key(), lease.claim.clone());
+        let replaced = self.remove(root, key).and_then(|old| old.saved_slot());
+        if let (Some(slot), OnDisk::Absent) = (replaced, lease.on_disk) {
+            lease.on_disk = OnDisk::Stale(slot);
+        }
         let entry = self.entries.entry(root).or_insert_with(|| {
             Entry::new(commitment, self.tombstones.get(root).and_then(|it| it.is_valid))
         });
-        if let Some(old) = entry.leases.remove(&key) {
-            self.by_slot.remove(&(old.claim.slot(), root, key));
-            if let (Some(slot), OnDisk::Absent) = (old.saved_slot(), lease.on_disk) {
-                lease.on_disk = OnDisk::Stale(slot);
-            }
+        entry.unsaved.extend((lease.on_disk != OnDisk::Synced).then_some(key));
+        entry.leases.insert(key, Box::new(lease));
+        self.by_slot.insert((claim.slot(), key, root));
+        let has_expired = claim.slot().is_some_and(|slot| slot < self.retention.oldest_owed());
+        self.look_at(root, key, has_expired.then_some(Time::ZERO));
+        self.relist(root, &claim);
+    }
+
+    /// Takes a claim out of its entry and the indexes. The caller must see to the lists.
+    fn remove(&mut self, root: Root, key: ClaimKey) -> Option<Box<Lease>> {
+        self.look_at(root, key, None);
+        let entry = self.entries.get_mut(&root)?;
+        if entry.unsaved.remove(&key) && entry.unsaved.is_empty() {
+            // An emptied set would keep its node.
+            entry.unsaved = BTreeSet::new();
         }
-        match lease.on_disk {
-            OnDisk::Synced => entry.unsaved.remove(&key),
-            _ => entry.unsaved.insert(key),
-        };
-        self.by_slot.insert((lease.claim.slot(), root, key));
-        entry.leases.entry(key).or_insert(lease)
+        entry
+            .leases
+            .remove(&key)
+            .inspect(|it| _ = self.by_slot.remove(&(it.claim.slot(), key, root)))
+    }
+
+    /// Sets the time at which a claim is next looked at.
+    fn look_at(&mut self, root: Root, key: ClaimKey, at: Option<Time>) {
+        if let Some(lease) = self.entries.get_mut(&root).and_then(|it| it.leases.get_mut(&key)) {
+            if let Some(earlier) = std::mem::replace(&mut lease.due_at, at) {
+                self.by_time.remove(&(earlier, key, root));
+            }
+            self.by_time.extend(at.map(|at| (at, key, root)));
+        }
+    }
+
+    /// Has the next [`delete_ended`](Self::delete_ended) look at the claims of these slots.
+    pub fn look_at_slots(&mut self, slots: Range<Slot>) {
+        let claims =
+            self.in_slots(slots).map(|(entry, it)| (entry.commitment.root(), it.claim.key()));
+        for (root, key) in Vec::from_iter(claims) {
+            self.look_at(root, key, Some(Time::ZERO));
+        }
+    }
+
+    /// Moves to a slot that is not a guess. [`delete_ended`](Self::delete_ended) must follow.
+    pub fn on_slot(&mut self, now: Time, slot: Slot) {
+        let edges = |retention: &Retention| [retention.oldest(), retention.oldest_owed()];
+        let before = edges(&self.retention);
+        self.retention.on_slot(now, slot);
+        for (old, new) in before.into_iter().zip(edges(&self.retention)) {
+            self.look_at_slots(old.min(new)..old.max(new));
+        }
     }
 
     /// Sets the slot of a claim that has none from a signature.
@@ -171,16 +246,16 @@ impl Ledger {
         entry.held.add_all(chunks);
         entry.unsynced = entry.unsynced.difference(chunks);
         entry.lost = entry.lost.difference(chunks);
+        let commitment = entry.commitment;
         for claim in claims {
-            let Some(lease) = entry.leases.get_mut(&claim.key()) else { continue };
-            if lease.claim == *claim {
+            let Some(lease) = self.entries[&root].lease(claim.key()) else { continue };
+            let lease = if lease.claim == *claim {
                 let fresh = Lease::new(now, claim.clone(), Duration::ZERO, &self.retention);
-                *lease = Lease { on_disk: OnDisk::Synced, since: lease.since, ..fresh };
-                entry.unsaved.remove(&claim.key());
+                Lease { on_disk: OnDisk::Synced, since: lease.since, ..fresh }
             } else {
-                lease.on_disk = OnDisk::Stale(claim.slot());
-                entry.unsaved.insert(claim.key());
-            }
+                Lease { on_disk: OnDisk::Stale(claim.slot()), ..lease.clone() }
+            };
+            self.insert(commitment, lease);
         }
     }
 
@@ -247,34 +322,48 @@ impl Ledger {
         }
     }
 
-    fn has_ended(&self, now: Time, entry: &Entry, lease: &Lease) -> bool {
-        let Some(slot) = lease.claim.slot() else { return false };
-        let is_signed = lease.claim.signed().is_some();
+    /// When a claim ends, if its slot no longer keeps it.
+    fn ends_at(&self, entry: &Entry, lease: &Lease, first_false: Option<Slot>) -> Option<Time> {
+        let (slot, is_signed) = (lease.claim.slot()?, lease.claim.signed().is_some());
         let until = if entry.is_bare() || (is_signed && self.retention.promised().is_zero()) {
             lease.owed_until
         } else {
             lease.kept_until
         };
+        if slot < self.retention.oldest() {
+            return Some(until.max(self.retention.stands_at(slot)));
+        }
         // A pin that took its slot from a clock that was ahead does not wait for that slot.
-        let is_false = self.retention.first_false_slot().is_some_and(|first| slot >= first);
-        self.retention.has_ended(now, slot, until) || (!is_signed && is_false && now >= until)
+        (!is_signed && slot >= first_false?).then_some(until)
     }
 
-    /// Deletes the claims of these slots that have ended, and each entry that has no claim left.
-    /// `is_saving` is true of a root that has a save under way.
+    /// Looks at the claims that are due. It deletes those that have ended, and each entry that has no claim left.
+    /// Slots from `first_false` on keep no pin. `is_saving` is true of a root that has a save under way.
     pub fn delete_ended(
         &mut self,
         now: Time,
-        slots: Range<Slot>,
+        first_false: Option<Slot>,
         is_saving: impl Fn(Root) -> bool,
     ) -> Vec<Deleted> {
+        self.swept_at = now;
         let mut ended = BTreeMap::<Root, Vec<ClaimKey>>::new();
-        for (entry, lease) in self.in_slots(slots).filter(|it| self.has_ended(now, it.0, it.1)) {
-            ended.entry(entry.commitment.root()).or_default().push(lease.claim.key());
+        for (_, key, root) in
+            Vec::from_iter(self.by_time.iter().copied().take_while(|it| it.0 <= now))
+        {
+            let (entry, lease) = (&self.entries[&root], &self.entries[&root].leases[&key]);
+            let (claim, ends_at) = (lease.claim.clone(), self.ends_at(entry, lease, first_false));
+            let next = if ends_at.is_some_and(|at| at <= now) {
+                ended.entry(root).or_default().push(key);
+                Some(now + LOOK_AGAIN)
+            } else {
+                ends_at.into_iter().chain([lease.owed_until]).filter(|&at| at > now).min()
+            };
+            self.look_at(root, key, next);
+            self.relist(root, &claim);
         }
         let mut deleted = Vec::new();
         for (root, mut keys) in ended.into_iter().filter(|(root, _)| !is_saving(*root)) {
-            let entry = self.entries.get_mut(&root).expect("its claims have just been listed");
+            let entry = &self.entries[&root];
             let is_on_disk = |key: &ClaimKey| entry.leases[key].on_disk != OnDisk::Absent;
             let mut on_disk = Vec::from_iter(keys.iter().copied().filter(is_on_disk));
             // The store deletes the chunks with their last claim, so one stays until its successor is saved.
@@ -286,10 +375,10 @@ impl Ledger {
             let tombstone =
                 Tombstone { is_valid: entry.is_valid, latest_slot: entry.latest_slot() };
             for key in keys {
-                let lease = entry.leases.remove(&key).expect("it has just been listed");
-                entry.unsaved.remove(&key);
-                self.by_slot.remove(&(lease.claim.slot(), root, key));
+                let lease = self.remove(root, key).expect("it has just been listed");
+                self.relist(root, &lease.claim);
             }
+            let entry = &self.entries[&root];
             deleted.push(Deleted { commitment: entry.commitment, on_disk });
             if entry.leases.is_empty() {
                 if !entry.is_bare() {
@@ -302,13 +391,16 @@ impl Ledger {
     }
 
     pub fn check_invariants(&self) {
+        self.check_lists();
         assert_eq!(self.by_slot.len(), self.entries().map(|it| it.leases.len()).sum::<usize>());
         for (&root, entry) in &self.entries {
             assert!(!entry.leases.is_empty(), "an entry has no claim");
             assert!(entry.held.end() <= entry.commitment.layout().n());
             assert!(entry.held.first_common(&entry.lost).is_none());
             for (&key, lease) in &entry.leases {
-                assert!(self.by_slot.contains(&(lease.claim.slot(), root, key)));
+                assert!(self.by_slot.contains(&(lease.claim.slot(), key, root)));
+                assert!(lease.due_at.is_none_or(|at| self.by_time.contains(&(at, key, root))));
+                assert!(lease.due_at.is_some() || self.ends_at(entry, lease, None).is_none());
                 assert_eq!(entry.unsaved.contains(&key), lease.on_disk != OnDisk::Synced);
             }
         }

@@ -26,7 +26,7 @@ struct Jump {
 #[derive(Clone, Debug)]
 pub struct Retention {
     calendar: Calendar,
-    follows_clock: bool,
+    pub(super) follows_clock: bool,
     /// The running time for which a block is promised. It is zero if only slots count.
     promised: Duration,
     /// The running time of one retention, with a margin.
@@ -77,13 +77,18 @@ impl Retention {
         self.calendar.oldest(self.slot)
     }
 
+    /// The first slot that is owed whatever the time.
+    pub fn oldest_owed(&self) -> Slot {
+        self.calendar.oldest_listed(self.slot)
+    }
+
     /// The first slot that a wall clock has not reached. Told slots have none, since a chain may replay.
     pub fn first_false_slot(&self) -> Option<Slot> {
         self.follows_clock.then(|| self.calendar.live(self.slot).end().saturating_add(1))
     }
 
     /// Moves to a slot that is not a guess.
-    pub fn on_slot(&mut self, now: Time, slot: Slot) {
+    pub(super) fn on_slot(&mut self, now: Time, slot: Slot) {
         if slot < self.slot {
             self.jumps.retain(|jump| jump.passed.start < self.calendar.oldest(slot));
             self.history.iter_mut().for_each(|sample| sample.1 = sample.1.min(slot));
@@ -124,12 +129,17 @@ impl Retention {
 
     /// True while a promise with this slot and this end in running time is in force.
     pub fn is_owed(&self, now: Time, slot: Option<Slot>, until: Time) -> bool {
-        now < until || slot.is_none_or(|slot| slot >= self.calendar.oldest_listed(self.slot))
+        now < until || slot.is_none_or(|slot| slot >= self.oldest_owed())
     }
 
     /// True if something with this slot and this end in running time may be deleted.
     pub fn has_ended(&self, now: Time, slot: Slot, until: Time) -> bool {
-        let is_kept = |jump: &Jump| now < jump.stands_at && jump.passed.contains(&slot);
-        now >= until && slot < self.oldest() && !self.jumps.iter().any(is_kept)
+        slot < self.oldest() && now >= until.max(self.stands_at(slot))
+    }
+
+    /// When the last jump that has passed this slot counts.
+    pub fn stands_at(&self, slot: Slot) -> Time {
+        let jumps = self.jumps.iter().filter(|jump| jump.passed.contains(&slot));
+        jumps.map(|jump| jump.stands_at).max().unwrap_or_default()
     }
 }

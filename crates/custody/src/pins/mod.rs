@@ -5,11 +5,13 @@
 
 mod outbox;
 mod records;
+mod trust;
 
 pub use outbox::{Outbox, Reach};
 pub use records::Records;
 use swell_codec::Commitment;
 use swell_types::{BlockId, Config, Epoch, PeerId, PinRecord, PublicKey, Slot, Term};
+pub use trust::OnTrust;
 
 const MAX_KEEPERS: usize = 32;
 

@@ -51,7 +51,9 @@ struct Cursor {
 pub struct Outbox {
     session: u32,
     last: u64,
-    log: BTreeMap<u64, (Root, Reach)>,
+    /// Every pin by its number, and those whose reach is [`Reach::All`].
+    log: BTreeMap<u64, Root>,
+    log_for_all: BTreeMap<u64, Root>,
     numbers: BTreeMap<Root, u64>,
     /// In the order of the draw.
     keepers: Vec<Cursor>,
@@ -100,8 +102,7 @@ impl Outbox {
 
     /// The keepers that may lack a record.
     pub fn lagging(&self) -> impl Iterator<Item = PeerId> {
-        let last_for_all = self.log.iter().rev().find(|(_, (_, reach))| *reach == Reach::All);
-        let lasts = [self.log.last_key_value(), last_for_all].map(|last| last.map(|it| *it.0));
+        let lasts = [&self.log, &self.log_for_all].map(|log| log.keys().next_back().copied());
         self.keepers.iter().enumerate().filter_map(move |(rank, cursor)| {
             let last = lasts[usize::from(rank >= FEW_KEEPERS)]?;
             (cursor.acknowledged < last || cursor.retry_at.is_some()).then_some(cursor.peer)
@@ -116,13 +117,13 @@ impl Outbox {
         self.remove(root);
         self.last += 1;
         self.numbers.insert(root, self.last);
-        self.log.insert(self.last, (root, reach));
+        self.log.insert(self.last, root);
+        self.log_for_all.extend((reach == Reach::All).then_some((self.last, root)));
     }
 
     /// The pins that would be forgotten with this disk.
     fn unrecorded(&self) -> impl Iterator<Item = Root> {
-        let later = self.log.range(self.recorded + 1..);
-        later.filter_map(|(_, &(root, reach))| (reach == Reach::All).then_some(root))
+        self.log_for_all.range(self.recorded + 1..).map(|(_, &root)| root)
     }
 
     /// True if a pin that has been confirmed to somebody is not recorded.
@@ -159,7 +160,7 @@ impl Outbox {
         let has_hope = by_live.is_some() && cx.now - self.waiting_since < PATIENCE;
         let is_over = |root: &Root| {
             let number = self.numbers.get(root).filter(|&&it| has_hope && it > self.recorded);
-            number.is_none_or(|number| self.log[number].1 == Reach::Few)
+            number.is_none_or(|number| !self.log_for_all.contains_key(number))
         };
         let (over, waiting) = self.supplies.iter().partition(|root| is_over(root));
         self.supplies = waiting;
@@ -172,7 +173,10 @@ impl Outbox {
     }
 
     pub fn remove(&mut self, root: Root) {
-        self.numbers.remove(&root).and_then(|number| self.log.remove(&number));
+        if let Some(number) = self.numbers.remove(&root) {
+            self.log.remove(&number);
+            self.log_for_all.remove(&number);
+        }
     }
 
     /// The keeper may have lost its records, so it is asked where it stands.
@@ -228,14 +232,13 @@ impl Outbox {
     ) {
         let Some(rank) = self.keepers().position(|keeper| keeper == peer) else { return };
         let cursor = &mut self.keepers[rank];
+        let log = if rank < FEW_KEEPERS { &self.log } else { &self.log_for_all };
         for _ in 0..messages {
             let is_retry = cursor.retry_at.is_some_and(|at| cx.now >= at);
             let after = if is_retry { cursor.acknowledged } else { cursor.sent };
-            let due = self.log.range(after + 1..);
-            let due = due.filter(|(_, (_, reach))| *reach == Reach::All || rank < FEW_KEEPERS);
-            let due = Vec::from_iter(due.take(ROOTS_PER_MESSAGE));
+            let due = Vec::from_iter(log.range(after + 1..).take(ROOTS_PER_MESSAGE));
             let upto = due.last().map_or(after, |(number, _)| **number);
-            let records = List(due.iter().filter_map(|(_, (root, _))| record_of(*root)).collect());
+            let records = List(due.iter().filter_map(|(_, root)| record_of(**root)).collect());
             let message = Repair::Pins { session: self.session, after, upto, records };
             if (due.is_empty() && !is_retry) || !cx.request(peer, message) {
                 return;

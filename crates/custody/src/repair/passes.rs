@@ -10,8 +10,8 @@ use rand::Rng;
 use swell_types::wire::repair::{MAX_PAGES, Repair, Sequel, Topic};
 use swell_types::{BlockId, PeerId, Time};
 
-use super::Digests;
 use crate::cx::Cx;
+use crate::ledger::Digests;
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 /// While lists bring news, only so many peers are read at once, since all would send the same items.
@@ -99,10 +99,6 @@ impl Passes {
             Step::Due(at) => now >= at,
             Step::Asked { at, .. } => now - at >= ASK_AGAIN,
         }
-    }
-
-    pub fn has_due(&self, now: Time) -> bool {
-        self.running.values().any(|pass| Self::is_due(now, pass))
     }
 
     /// Sends the questions that are due. `own` is this node's list.

@@ -99,3 +99,35 @@ fn a_sole_validator_is_safe_to_wipe_once_its_blocks_have_expired() {
     net.advance(105);
     assert!(drains(&mut net, 0));
 }
+
+#[test]
+fn a_roll_of_drains_gathers_the_small_pins_of_every_node() {
+    let mut net = Net::new(7, 0, by_default);
+    let roots = Vec::from_iter((0..7 * 395).map(|nth| supplied(&mut net, [nth % 7])));
+    for node in 0..7 {
+        assert!(
+            drains(&mut net, node),
+            "{node} has {} left",
+            net.keeper(node).to_hand_over().len()
+        );
+        net.wipe(node);
+        net.wait_until_ready(node);
+    }
+    assert!(roots.iter().all(|&root| net.hold(0..7, root)));
+}
+
+#[test]
+fn one_key_has_room_for_about_a_thousand_of_the_largest_blocks() {
+    let mut net = Net::new(2, 0, |config| config.max_block_bytes = 100);
+    let term = Term { slot: Some(1), left_ms: u64::MAX };
+    for _ in 0..1100 {
+        let root = net.block(100);
+        net.send(
+            1,
+            0,
+            Repair::Offer { nonce: [0; 16], blocks: List(vec![(net.commitment(root), term)]) },
+        );
+        net.report(0, net.verdict(root));
+    }
+    assert!((1000..1020).contains(&net.nodes[0].disk.roots.len()));
+}

@@ -6,7 +6,7 @@ use swell_types::ProposersPerSlot;
 use swell_types::seam::{Link, Links};
 
 use super::*;
-use crate::Input;
+use crate::{DiskJob, Input};
 
 fn everybody(count: usize, configure: fn(&mut Config)) -> Net {
     let mut net = Net::new(count, 0, configure);
@@ -17,8 +17,41 @@ fn everybody(count: usize, configure: fn(&mut Config)) -> Net {
     net
 }
 
+#[test]
+fn proposers_that_flood_a_slow_disk_delay_only_their_own_blocks() {
+    for (flooders, bytes) in [(1, 200_000), (3, 200_000), (3, 1000)] {
+        let mut net = everybody(9, |config| config.max_block_bytes = 200_000);
+        (1..9).for_each(|node| net.stop(node));
+        net.nodes[0].stalled_jobs = Some(Vec::new());
+        for _ in 0..3 {
+            for _ in 0..4_000_000 / bytes.max(16_000) / flooders {
+                net.advance(1);
+                for flooder in 1..=flooders {
+                    let root = net.block(bytes);
+                    net.publish_by(flooder, root, [0]);
+                }
+            }
+            let (before, roots) =
+                (available(&net, 0), [4, 5, 6, 7, 8].map(|it| (it, net.block(20_000))));
+            roots.iter().for_each(|&(proposer, root)| net.publish_by(proposer, root, [0]));
+            assert_eq!(available(&net, 0) - before, roots.len(), "{flooders} with {bytes} bytes");
+            net.step_disk(0);
+            let saves = net.nodes[0].stalled_jobs.iter().flatten().filter_map(|job| match job {
+                DiskJob::Save(save) => Some(save.commitment.layout().block_bytes() == 20_000),
+                _ => None,
+            });
+            let last = Vec::from_iter(saves).iter().rposition(|&is_honest| is_honest);
+            assert!(last < Some(roots.len() + 4 * flooders), "the last was save {last:?}");
+            net.step_disk(0);
+            assert!(roots.iter().all(|&(_, root)| net.hold([0], root)));
+            net.keeper(0).check_invariants();
+        }
+    }
+}
+
 /// Runs nodes 0 and 1 for so many ticks, with 2,000 blocks a second that reach both. Fetches bring nothing.
 /// Prints the times for both nodes together, which include the rig's coding and signing.
+#[expect(clippy::disallowed_methods, reason = "it measures real time")]
 fn measure(net: &mut Net, ticks: u32, what: &str) {
     let [mut for_blocks, mut for_slots, mut for_ticks] = [Duration::ZERO; 3];
     let timed = |total: &mut Duration, work: &mut dyn FnMut()| {

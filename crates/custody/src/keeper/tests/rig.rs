@@ -250,7 +250,7 @@ impl Net {
         self.deliver();
     }
 
-    fn verdict(&self, root: Root) -> Report {
+    pub fn verdict(&self, root: Root) -> Report {
         let block = self.blocks[&root].clone();
         Report::Verdict(block.commitment(), Verdict::Available(block), Timing::default())
     }
@@ -366,6 +366,13 @@ impl Net {
             self.mail.push_back((node, Report::Message(peer(from), message)));
         }
         self.deliver();
+    }
+
+    /// Lets a stalled disk do the jobs that it has been given so far.
+    pub fn step_disk(&mut self, node: usize) {
+        for job in self.nodes[node].stalled_jobs.replace(Vec::new()).into_iter().flatten() {
+            self.perform(node, job);
+        }
     }
 
     pub fn tick(&mut self) {
@@ -502,9 +509,13 @@ impl Net {
     }
 
     fn write(&mut self, node: usize, job: DiskJob) {
-        if let Some(jobs) = &mut self.nodes[node].stalled_jobs {
-            return jobs.push(job);
+        match &mut self.nodes[node].stalled_jobs {
+            Some(jobs) => jobs.push(job),
+            None => self.perform(node, job),
         }
+    }
+
+    fn perform(&mut self, node: usize, job: DiskJob) {
         let disk = &mut self.nodes[node].disk;
         let news = match job {
             DiskJob::Save(save) if disk.is_full => DiskNews::Saved(save.id, Err(DiskError)),
