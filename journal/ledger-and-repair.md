@@ -70,10 +70,11 @@ Each record left in a message of its own, and a link allows 24 messages in a tic
 |---|---|---|
 | send the records on SIGTERM | a planned stop | nothing |
 | not ready while a record is unsent | an operator who looks before the first wipe | readiness flaps with every supply |
-| **answer once over a third of the keepers have the record** | a failed disk too | a round trip; calls that follow each other make about 100 a second |
+| **answer once most keepers have the record** | a failed disk too | a round trip; calls that follow each other make about 100 a second |
 
 We took the first and the third, and the second only at the end of a round, for pins from an outage. A block of a live slot does not wait, since a vote may follow the call and every validator has the block.
-The reader has the matching rule: it keeps its short patience only once it has read two thirds of the keepers. Before, one empty list was enough.
+The reader has the matching rule: it keeps its short patience only once it has read half of the keepers. Before, one empty list was enough.
+We first wrote to a third and read two thirds. But with 30% liars, over a third of 32 keepers lie in one draw of three, and a replacement among 150 then took 30.1 s, against a bound of 30 (simulated).
 
 Among 132 nodes that were starved of CPU, one emptied node had also called five pins unobtainable while their holder was up. No log was kept, so we read the code for every way to that state, and
 reproduced three in the unit network:

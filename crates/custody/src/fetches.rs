@@ -50,10 +50,10 @@ impl Fetches {
         self.decided.clear();
     }
 
-    /// A verdict ends the root's order.
-    pub fn on_verdict(&mut self, root: Root) {
-        self.standing.remove(&root);
+    /// A verdict ends the root's order. Returns true if it had one.
+    pub fn on_verdict(&mut self, root: Root) -> bool {
         self.decided.insert(root);
+        self.standing.remove(&root).is_some()
     }
 
     /// Brings one root's order up to date. `sought` is its search, with what the ledger knows of it.

@@ -12,7 +12,7 @@ use crate::keeper::{Facts, Keeper};
 use crate::search::{self, Search, Wanted};
 use crate::view::{Local, Monitor};
 use crate::writes::Supply;
-use crate::{DiskNews, Input, Output};
+use crate::{Input, Output};
 
 #[derive(Clone, Debug)]
 pub struct Parts {
@@ -73,9 +73,9 @@ impl Parts {
             }
             Input::Drain(is_draining) => self.keeper.set_draining(cx, is_draining),
             Input::Disk(news) => {
-                let is_save = matches!(news, DiskNews::Saved(..));
+                let running = self.keeper.fetch_count();
                 self.keeper.on_disk(cx, news);
-                if is_save {
+                if self.keeper.fetch_count() != running {
                     self.update_fetches(cx);
                 }
             }
@@ -134,10 +134,12 @@ impl Parts {
                 self.update_fetch(cx, header.id().root);
             }
             Report::Verdict(commitment, ..) => {
-                self.fetches.on_verdict(commitment.root());
+                let was_ordered = self.fetches.on_verdict(commitment.root());
                 self.end_client(commitment.root());
                 self.announce_block(cx, commitment);
-                self.update_fetches(cx);
+                if was_ordered {
+                    self.update_fetches(cx);
+                }
             }
             Report::Progress(root, progress) => {
                 if let Some(query) = self.search.get_mut(root) {

@@ -52,6 +52,10 @@ impl Keeper {
         self.jobs.fetches().collect()
     }
 
+    pub(crate) fn fetch_count(&self) -> usize {
+        self.jobs.fetch_count()
+    }
+
     /// What the ledger knows of a root.
     pub fn facts(&self, root: Root, members: &Membership) -> Facts {
         let Some(entry) = self.ledger.get(root) else {

@@ -422,11 +422,11 @@ impl Keeper {
                 self.ledger.retention.is_owed(cx.now, Some(it.header.slot), it.owed_until);
             is_owed && !it.listers.is_empty() && self.ledger.get(it.header.id().root).is_none()
         });
-        // Two thirds of the keepers include one that has each recorded pin.
+        // Half of the keepers include one that has each recorded pin.
         let (read, mut unread): (Vec<_>, Vec<_>) =
             self.outbox.current_keepers().partition(|it| state.pins.completed().contains_key(it));
         unread.retain(|&peer| cx.is_live(peer) || !cx.members.is_hidden(peer));
-        let knows_pins = read.len() >= 2 * unread.len();
+        let knows_pins = read.len() >= unread.len();
         let for_dial = match () {
             _ if state.pins.learnt_at().is_some() || (has_quorum && !knows_pins) => {
                 DIAL_PATIENCE_AFTER_LOSS

@@ -221,7 +221,7 @@ impl Keeper {
     fn send_new_records(&mut self, cx: &mut Cx) {
         let mut linked = Vec::from_iter(self.outbox.lagging().filter(|&peer| cx.is_live(peer)));
         linked.sort_by_key(|&peer| Reverse(cx.budget(peer)));
-        let enough = self.outbox.current_keepers().count() / 3 + 1;
+        let enough = self.outbox.current_keepers().count() / 2 + 1;
         let at_once = if linked.len() >= enough { enough } else { 1 };
         for (nth, peer) in linked.into_iter().enumerate() {
             if nth < at_once || cx.budget(peer) > PRICE_PER_TICK / 2 {

@@ -3,8 +3,8 @@
 //! Each change to a pin gets the next number. A keeper acknowledges the number up to which it has all
 //! records. One that has restarted acknowledges 0, and so gets them all again.
 //!
-//! A pin is *recorded* once over a third of the current set's keepers have acknowledged it, since an emptied node
-//! reads two thirds of them. A small set links to every keeper that is up, so there all live keepers are enough too.
+//! A pin is *recorded* once most of the current set's keepers have acknowledged it, since an emptied node
+//! reads half of them. A small set links to every keeper that is up, so there all live keepers are enough too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -150,10 +150,10 @@ impl Outbox {
         let current = &self.keepers[..self.current];
         let mut numbers = Vec::from_iter(current.iter().map(|it| it.acknowledged));
         numbers.sort_unstable();
-        let by_third = numbers.iter().rev().nth(current.len() / 3).copied();
+        let by_most = numbers.iter().rev().nth(current.len() / 2).copied();
         let by_live =
             current.iter().filter(|it| cx.is_live(it.peer)).map(|it| it.acknowledged).min();
-        let recorded = by_third.max(by_live.filter(|_| !quorum::is_large(cx.quorum.epoch())));
+        let recorded = by_most.max(by_live.filter(|_| !quorum::is_large(cx.quorum.epoch())));
         if let Some(recorded) = recorded.filter(|&it| it > self.recorded) {
             (self.recorded, self.waiting_since) = (recorded, cx.now);
         }

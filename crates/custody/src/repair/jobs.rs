@@ -324,6 +324,10 @@ impl Jobs {
         }
     }
 
+    pub fn fetch_count(&self) -> usize {
+        self.fetching.len()
+    }
+
     /// The fetches that should run, each with `true` if its holders must be sought beyond the links.
     pub fn fetches(&self) -> impl Iterator<Item = (Fetch, bool)> {
         self.running().map(|job| {
