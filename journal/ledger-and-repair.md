@@ -74,7 +74,7 @@ Each record left in a message of its own, and a link allows 24 messages in a tic
 
 We took the first and the third, and the second only at the end of a round, for pins from an outage. A block of a live slot does not wait, since a vote may follow the call and every validator has the block.
 The reader has the matching rule: it keeps its short patience only once it has read half of the keepers. Before, one empty list was enough.
-We first wrote to a third and read two thirds. But with 30% liars, over a third of 32 keepers lie in one draw of three, and a replacement among 150 then took 30.1 s, against a bound of 30 (simulated).
+We first wrote to a third and read two thirds. But with 30% liars, over a third of 32 keepers lie in one draw of three, and the reader would then wait 20 s.
 
 Among 132 nodes that were starved of CPU, one emptied node had also called five pins unobtainable while their holder was up. No log was kept, so we read the code for every way to that state, and
 reproduced three in the unit network:

@@ -54,6 +54,8 @@ within 6 s, on real processes.
   form of that scenario: the search's mend left 171; letting a link go once it is read, 147; reading the signer's sample first and more slowly, 128; and
   halving the dials while no block is known, just under 120. The whole scenario still had 123, and over 200 at the richest validators, which are in most
   samples. So a node that knows no block now dials four a second, and a new chain of over 128 validators is ready after about 14 s.
+  We later kept that pace only above 256 validators. The last node's first round then ended after 2.5 s and not 7.3 among 132, and after 3.0 s and not 10.0 among 250, for 15 and 19 more links at the peak (simulated, one seed).
+  Among 400 the full pace gained about 5 s and took 134 links. A pace that falls as links rise took 122.
 - That was not the whole cause. A search kept every link whose peer had a part, so a block that nobody had whole gathered two links a second for as long as a client asked.
   A part now keeps its link for 1.5 s, unless the fetch draws on it. The scenario has 113 links on average.
 - An emptied node used to dial everybody, and so happened to be linked to a block's proposer when the other holders proved slow. With short links it was not, and

@@ -35,7 +35,9 @@ const SETS_WITH_KEEPERS: usize = 3;
 /// So many of a large set's sample are asked at first. Each that stays silent is replaced by two.
 const FIRST_SAMPLE: usize = 24;
 pub(super) const DIALS_PER_TICK: usize = 4;
-/// While no block is known, the chain may be new, and then every node is dialling at once.
+/// While no block is known, the chain may be new, and then every node is dialling at once. In a set with more
+/// validators than this, that would open too many links, so dials are slower.
+const MAX_VALIDATORS_AT_FULL_PACE: usize = 2 * quorum::SMALL_SET;
 const FIRST_DIALS_PER_TICK: usize = 1;
 /// A round renews its links at each tick, and lets each go once it is read. All nodes may start at once.
 const ROUND_LINGER: Duration = Duration::from_millis(300);
@@ -350,7 +352,9 @@ impl Keeper {
     fn read_round(&mut self, cx: &mut Cx) {
         let state = &mut self.repairing;
         let is_large = quorum::is_large(cx.quorum.epoch());
-        let pace = self.ledger.entries().next().map_or(FIRST_DIALS_PER_TICK, |_| DIALS_PER_TICK);
+        let is_crowded = self.ledger.entries().next().is_none()
+            && cx.quorum.candidates().len() >= MAX_VALIDATORS_AT_FULL_PACE;
+        let pace = if is_crowded { FIRST_DIALS_PER_TICK } else { DIALS_PER_TICK };
         let mut budget = cx.links.dial_budget.min(if is_large { pace } else { usize::MAX });
         for peer in state.unread(cx) {
             if cx.is_live(peer) {

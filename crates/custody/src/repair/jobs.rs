@@ -32,6 +32,15 @@ const PATIENCE_PER_VALIDATOR: Duration = Duration::from_millis(100);
 /// the time for which none of the blocks that it has listed may gain a chunk.
 pub const LONG_PATIENCE: Duration = Duration::from_secs(60);
 
+impl Job {
+    /// Offers come afresh in each turn and on each link, so readiness has most of its patience again.
+    fn expect_offer(&mut self) {
+        if self.wait == Wait::Awaited {
+            self.stalled = self.stalled.min(PATIENCE / 4);
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Jobs {
     all: Table,
@@ -152,12 +161,11 @@ impl Jobs {
         for root in Vec::from_iter(rested.chain(self.fetching.iter().copied())) {
             self.all.edit(root, |job| {
                 let is_lister = job.listers.contains(&peer);
-                match &mut job.phase {
-                    Phase::Fetching { idle } if is_lister && job.wait == Wait::Awaited => {
-                        *idle = Duration::ZERO
-                    }
-                    _ if is_lister || job.need.header.is_none() => job.wake(now),
-                    _ => {}
+                if is_lister {
+                    job.expect_offer();
+                }
+                if is_lister || job.need.header.is_none() {
+                    job.wake(now);
                 }
             });
         }
@@ -234,8 +242,7 @@ impl Jobs {
                 None if job.listers.is_empty() => {
                     [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into()
                 }
-                // Offers come afresh in each turn and on each link.
-                _ if idle >= PATIENCE && job.listers.iter().all(is_live) => (TURN, PATIENCE),
+                _ if job.listers.iter().all(is_live) => (TURN, PATIENCE),
                 _ => (TURN, LONG_PATIENCE),
             };
             if job.wait == Wait::Awaited && self.idle >= PATIENCE / 4 {
@@ -251,6 +258,9 @@ impl Jobs {
             }
             if let Wait::Offered(peer) = job.wait {
                 *self.failed_offers.entry(peer).or_default() += 1;
+            }
+            if is_offered && !job.listers.is_empty() {
+                job.expect_offer();
             }
             let rest = FIRST_REST * (1 << job.turns.min(MAX_REST_DOUBLINGS));
             (job.phase, job.turns) = (Phase::Resting { until: cx.now + rest }, job.turns + 1);
