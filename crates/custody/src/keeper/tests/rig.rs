@@ -368,6 +368,15 @@ impl Net {
         self.deliver();
     }
 
+    /// Gives a node the messages that wait from one peer. Those that they cause wait again.
+    pub fn pass(&mut self, from: usize, node: usize) {
+        let mail = self.nodes[node].delayed_mail.iter_mut();
+        for (_, message) in mail.flat_map(|mail| mail.extract_if(.., |it| it.0 == from)) {
+            self.mail.push_back((node, Report::Message(peer(from), message)));
+        }
+        self.deliver();
+    }
+
     /// Lets a stalled disk do the jobs that it has been given so far.
     pub fn step_disk(&mut self, node: usize) {
         for job in self.nodes[node].stalled_jobs.replace(Vec::new()).into_iter().flatten() {

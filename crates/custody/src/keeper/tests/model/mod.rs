@@ -88,6 +88,15 @@ fn an_outage_after_any_message_of_a_repair() {
 }
 
 #[test]
+fn round_trips_with_each_peer_in_any_order() {
+    let actions = [Pass(0, 1), Pass(2, 1), Pass(3, 1), Tick];
+    let wiped =
+        &[Supply(1), Supply(2), Publish(&[0, 1, 3]), Wait, Advance, Wipe(1), Delay(1), Tick];
+    let draining = &[Supply(1), Publish(&[0, 1, 3]), Wait, Delay(1), Drain(1), Wait];
+    check(&[Chain::Told], &[wiped, draining], &actions, 5);
+}
+
+#[test]
 fn disks_that_fail_under_running_nodes() {
     let actions =
         [Wait, Erase(1), Erase(2), Fill(1), Stall(1), Mend(1), Supply(1), Restart(1), Drain(2)];

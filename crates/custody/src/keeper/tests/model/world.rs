@@ -68,6 +68,8 @@ pub enum Action {
     Cut(usize, u32),
     /// Messages to the node wait.
     Delay(usize),
+    /// The messages that wait from the first node reach the second.
+    Pass(usize, usize),
     /// The node's disk does nothing.
     Stall(usize),
     /// The node's disk refuses every save.
@@ -203,6 +205,7 @@ impl Facts {
                 runs(node) && nodes[node].cut_after.is_none() && !nodes[node].is_cut_off
             }
             Delay(node) => runs(node) && nodes[node].delayed_mail.is_none(),
+            Pass(from, node) => nodes[node].delayed_mail.iter().flatten().any(|it| it.0 == from),
             Stall(node) => runs(node) && nodes[node].stalled_jobs.is_none(),
             Erase(node) | Fill(node) => self.is_well(node),
             Mend(node) => runs(node) && (!self.is_well(node) || nodes[node].cut_after.is_some()),
@@ -255,6 +258,7 @@ impl Facts {
             }
             Cut(node, messages) => self.net.nodes[node].cut_after = Some(messages),
             Delay(node) => self.net.nodes[node].delayed_mail = Some(Vec::new()),
+            Pass(from, node) => self.net.pass(from, node),
             Stall(node) => self.net.nodes[node].stalled_jobs = Some(Vec::new()),
             Mend(node) => {
                 self.net.end_links();
