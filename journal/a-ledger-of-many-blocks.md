@@ -20,7 +20,12 @@ The times are for both nodes together, from one run of the dev profile on a busy
 
 | a tick, ms | 16,000 roots, before | after | 106,000 roots, before | after |
 |---|--:|--:|--:|--:|
-TABLE
+| steady | 35 | 0.6 | 154 | 0.8 |
+| draining | 50 | 5.3 | 296 | 5.3 |
+| refilling | 74 | 9.3 | 566 | 13 |
+
+A block takes 0.2 to 0.3 ms at both sizes, before and after, including the rig's work and three signatures. During a refill it took 0.57 ms and takes 0.32, since a block that nobody had ordered no longer has all 128 orders compared.
+A change of slot, which deletes 100 roots at each node, takes 6 ms at both sizes. During a refill it took 28 and 152 ms, and takes 11 and 22.
 
 ## Choices
 

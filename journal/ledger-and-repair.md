@@ -82,3 +82,9 @@ reproduced three in the unit network:
 - A linked validator that had not answered Locate for 15 s counted as gone.
 - A holder that had named the pin was given 12 s to offer it, and not a slow holder's 60 s.
 - The time in which a lister had no link counted against the 12 s for an offer. So the node gave up in the very tick in which the link came back.
+
+A fourth showed in the simulator, among 150 validators with 45 liars. The holder named a pin after 1.2 s, and the live path first asked it 44 s later. Repair's questions went first to the lookups
+with the fewest waves, and false offers kept making new ones. A lookup now goes first while a peer that has named its root has not been asked.
+
+That scenario had never been seen to end, and we suspected a loop. Its profile is flat, and over a third is signatures: each liar sends seven messages to every link four times a second.
+`aimed-liars-150` has them lie only to the nodes that are replaced.

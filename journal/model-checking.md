@@ -31,6 +31,7 @@ No search finds a breach. The tests run the left column, in 83 s of one core of 
 |---|--:|--:|
 | crashes, wipes and rollbacks | 3: 8,591 | 4: 65,711 † |
 | an outage after any of 24 messages of a repair | 3: 845 | 4: 3,129 † |
+| round trips of a repair or a drain with each peer, in any order | 5: 1,749 | |
 | disks that are emptied, full or stalled under running nodes | 3: 1,294 | 4: 6,164 |
 | drains | 3: 4,405 | 4: 24,457 † |
 | a drain to a node that is behind | 3: 1,300 | 4: 4,738 † |
@@ -42,7 +43,7 @@ No search finds a breach. The tests run the left column, in 83 s of one core of 
 
 † Run before the last two fixes below, and before a pause began a round.
 
-The searches are bounded. Messages arrive in order and at once, unless an action delays them or cuts a link, so not every interleaving is tried.
+The searches are bounded. Messages arrive in order and at once, unless an action delays them, passes one link's or cuts a link, so not every interleaving is tried.
 The live path, the store and the transport are stand-ins. Sets never change, nobody is behind NAT, and no set is large enough to be sampled.
 A node whose false slot has stood for a retention is excused, as it is in the guarantees. The observer first lacked that excuse for answers, and the deeper search showed it.
 

@@ -166,6 +166,12 @@ impl HolderLookup {
         self.waves
     }
 
+    /// Whether a live link has told custody that it has the root, and has yet to be asked.
+    pub fn has_unasked_lead(&self, peers: &Peers) -> bool {
+        let mut leads = self.leads.iter().map(PeerId);
+        leads.any(|peer| !self.asked.contains_key(&peer) && peers.links.is_live(peer))
+    }
+
     /// If its wave has been passed over, its place among those: the lowest goes first.
     pub fn place_in_line(&self) -> Option<(bool, Time)> {
         self.passed_over_at.map(|at| (self.is_exhausted, at))

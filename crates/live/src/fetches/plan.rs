@@ -93,11 +93,14 @@ impl Fetches {
             // A client's fetch that has failed goes to the end of the line, and moves up as any other.
             let turn = since.map(|since| since.max(attempts.last_at));
             // Repair has few questions to spend, and roots that nobody has must not take them all.
-            let waves =
-                env.holders.get(root).filter(|_| since.is_none()).map_or(0, |it| it.waves());
+            let lookup = env.holders.get(root).filter(|_| since.is_none());
+            let waves = match lookup {
+                Some(lookup) if lookup.has_unasked_lead(env.peers) => None,
+                _ => Some(lookup.map_or(0, |lookup| lookup.waves() / 2)),
+            };
             let (is_remote, slot) =
                 (!env.stock.can_rebuild(root), order.fetch.header.map(|it| it.slot));
-            (since.is_none(), is_remote, waves / 2, turn, attempts.count, Reverse(slot))
+            (since.is_none(), is_remote, waves, turn, attempts.count, Reverse(slot))
         });
         waiting.into_iter().map(Order::root).collect()
     }

@@ -67,15 +67,8 @@ impl Live {
             .into_iter()
             .filter(|peer| earlier.as_ref().is_none_or(|it| !it.holders.contains(peer)))
         {
-            if self.peers.links.get(peer).is_some() {
-                self.holders.on_lead(
-                    &mut self.cx,
-                    peer,
-                    &label,
-                    priority != Priority::Repair,
-                    &mut self.peers,
-                );
-            }
+            let is_urgent = priority != Priority::Repair;
+            self.holders.on_lead(&mut self.cx, peer, &label, is_urgent, &mut self.peers);
         }
     }
 
