@@ -78,3 +78,4 @@ Reading alone found that a witness which was killed within 30 s of a header forg
 We wanted 8,000 lines without tests, and have about 9,000, or 7,150 without comments and blank lines. One context for all parts, one quorum, one budget
 for requests and one type for a drain took out about 350, and fixes added about 200. What still repeats is the shape of lists of constants. By our estimate, having keepers
 pull records and simplifying the locator and the jobs would save 400 more, and change the wire. Going further would cost relays past NAT, followers or large sets.
+Recorded supplies, the indexes of [a large ledger](a-ledger-of-many-blocks.md) and the shares of the disk have since added about 500.
