@@ -64,7 +64,7 @@ pub(crate) struct Link {
     announcing: Vec<Alias>,
     reports: VecDeque<Message>,
     grant: Bucket,
-    /// No piece goes while this many packets are in flight: those that the grant keeps on the path, and `queued`.
+    /// No piece goes while this many datagrams are in flight: those that the grant keeps on the path, and `queued`.
     window: usize,
     queued: ReceiveWindow,
     heard_at: Time,
@@ -283,7 +283,7 @@ impl Link {
 
     /// True if the next piece must wait for an acknowledgement.
     pub fn is_window_full(&self) -> bool {
-        self.outbound.in_flight() >= self.window
+        self.outbound.datagrams_in_flight() >= self.window
     }
 
     /// Takes the peer's receive window. It applies from the next acknowledgement on.
@@ -334,7 +334,9 @@ impl Link {
     pub fn room_packets(&self, now: Time, wire_bytes: usize) -> usize {
         let granted = self.grant.room(now, Duration::ZERO).min(self.grant.earned_in(RUN_TIME));
         let window = if self.is_open() { self.window } else { 0 };
-        (granted / wire_bytes).min(window.saturating_sub(self.outbound.in_flight()))
+        (granted / wire_bytes)
+            .min(MAX_IN_FLIGHT.saturating_sub(self.outbound.in_flight()))
+            .min(window.saturating_sub(self.outbound.datagrams_in_flight()))
     }
 
     /// Puts a piece in a packet by itself, and gives that with its wire bytes.
@@ -418,8 +420,7 @@ impl Link {
             }
         });
         let on_path_bytes = grant * self.rtt().unwrap_or_default().as_secs_f64();
-        self.window = MAX_IN_FLIGHT
-            .min(self.queued.packets(now) + on_path_bytes as usize / PACKET_CHUNK_BYTES);
+        self.window = self.queued.packets(now) + on_path_bytes as usize / PACKET_CHUNK_BYTES;
         if progress {
             self.unanswered = 0;
             self.silent = false;

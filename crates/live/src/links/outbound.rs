@@ -14,6 +14,8 @@ const FIRST_RTT: Duration = Duration::from_millis(300);
 const MIN_SLACK: Duration = Duration::from_millis(25);
 /// A path that reorders packets by more than this is treated as losing them.
 const MAX_REORDERING: Duration = Duration::from_millis(60);
+/// A packet takes another datagram for each so many wire bytes. One that is not split has fewer.
+const DATAGRAM_BYTES: usize = 1520;
 /// An idle link keeps room for this many packets. A train may have had thousands in flight.
 const IDLE_ROOM: usize = 32;
 
@@ -35,10 +37,18 @@ pub(super) struct Sent {
     pub cargo: Cargo,
 }
 
+impl Sent {
+    fn extra_datagrams(&self) -> usize {
+        self.wire_bytes / DATAGRAM_BYTES
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Outbound {
     next: u64,
     flight: VecDeque<Sent>,
+    /// How many more datagrams than packets that is, since long chunks are split.
+    extra_datagrams: usize,
     /// The latest packet given up for lost, in case it turns up.
     last_lost: Option<u64>,
     /// How late a packet of this path has been seen to come.
@@ -63,12 +73,18 @@ impl Outbound {
         self.flight.len()
     }
 
+    /// How many datagrams those packets take.
+    pub fn datagrams_in_flight(&self) -> usize {
+        self.flight.len() + self.extra_datagrams
+    }
+
     pub fn oldest_at(&self) -> Option<Time> {
         self.flight.front().map(|sent| sent.at)
     }
 
     pub fn push(&mut self, sent: Sent) {
         self.next = sent.number + 1;
+        self.extra_datagrams += sent.extra_datagrams();
         self.flight.push_back(sent);
     }
 
@@ -109,6 +125,10 @@ impl Outbound {
         // A packet that was sent by then has had its time to arrive. The peer counts in whole ticks.
         let overdue = (self.newest_at + held + 2 * TICK).before(self.reordering.max(REORDERING));
         let mut undecided = Vec::new();
+        let mut settle = |sent: Sent, arrived| {
+            self.extra_datagrams -= sent.extra_datagrams();
+            settle(sent, arrived);
+        };
         for sent in self.flight.drain(..covered) {
             if arrived(sent.number) {
                 settle(sent, true);
@@ -129,6 +149,7 @@ impl Outbound {
 
     /// Gives up on everything in flight.
     pub fn abandon(&mut self) -> impl Iterator<Item = Sent> {
+        self.extra_datagrams = 0;
         self.flight.drain(..)
     }
 

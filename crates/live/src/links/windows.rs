@@ -45,9 +45,12 @@ impl Links {
         let is_fast = |&peer: &PeerId| {
             self.get(peer).and_then(|link| link.burst_at()).is_some_and(|at| now - at < FAST_FOR)
         };
-        let senders = Vec::from_iter(self.linked.iter().copied().filter(is_fast));
-        let share = ReceiveWindow::new(now, room_packets / senders.len().max(1));
-        for peer in senders {
+        let senders = self.linked.iter().copied().filter(is_fast).count();
+        let Some(packets) = room_packets.checked_div(senders) else { return };
+        let share = ReceiveWindow::new(now, packets);
+        // Where one default window would overflow the buffer, a peer must be told before it first sends.
+        let is_told = |peer: &PeerId| room_packets < DEFAULT_PACKETS || is_fast(peer);
+        for peer in Vec::from_iter(self.linked.iter().copied().filter(is_told)) {
             let Some(session) = self.sessions.get_mut(&peer) else { continue };
             let given = session.link.given_window();
             if 4 * share.packets <= 3 * given.packets(now + LIFE / 2) {

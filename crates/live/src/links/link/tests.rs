@@ -238,3 +238,15 @@ fn an_announcement_overtakes_background_messages_and_has_a_packet_to_itself() {
     assert!(sent.iter().map(|(_, message)| message).eq(&background[..23]));
     assert_eq!((link.backlog(), link.live_backlog()), (302, 25));
 }
+
+#[test]
+fn a_window_counts_the_datagrams_of_a_long_chunk() {
+    let mut link = Link::new(START, PACKET_BYTES);
+    let sent =
+        (1..).find(|_| carry(&mut link, START, 5000).piece.is_some() && link.is_window_full());
+    assert_eq!(sent, Some(DEFAULT_PACKETS / 4));
+    ack(&mut link, START, Ack::default());
+    assert!(!link.is_window_full());
+    carry(&mut link, START, 5000);
+    assert!(link.is_window_full());
+}
