@@ -11,8 +11,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use swell_codec::PACKET_CHUNK_BYTES;
-
 use super::control::Control;
 use super::inbound::{ACK_DELAY, Inbound};
 use super::outbound::{Cargo, Outbound, Sent};
@@ -419,8 +417,7 @@ impl Link {
                 Cargo::Piece(_) | Cargo::Padding => {}
             }
         });
-        let on_path_bytes = grant * self.rtt().unwrap_or_default().as_secs_f64();
-        self.window = self.queued.packets(now) + on_path_bytes as usize / PACKET_CHUNK_BYTES;
+        self.window = self.queued.with_path(now, grant, self.rtt().unwrap_or_default());
         if progress {
             self.unanswered = 0;
             self.silent = false;

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use swell_codec::PACKET_CHUNK_BYTES;
+
 use super::Links;
 use crate::cx::Cx;
 use crate::wire::Message;
@@ -20,6 +22,9 @@ const LIFE: Duration = Duration::from_secs(60);
 /// A peer counts as a fast sender for this long after its last long burst, which spans several turns of proposers.
 const FAST_FOR: Duration = Duration::from_secs(10);
 
+/// This much of a round trip is spent in the two hosts. Packets are then in a socket, and not on the path.
+const HOST_TIME: Duration = Duration::from_millis(1);
+
 /// How many of a link's packets may wait in its receiver's socket.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ReceiveWindow {
@@ -30,6 +35,12 @@ pub(super) struct ReceiveWindow {
 impl ReceiveWindow {
     fn new(now: Time, packets: usize) -> Self {
         Self { packets: packets.clamp(MIN_PACKETS, DEFAULT_PACKETS), until: now + LIFE }
+    }
+
+    /// How many datagrams may be in flight: these, and those that a `grant` keeps on a path with this round trip.
+    pub fn with_path(self, now: Time, grant: f64, rtt: Duration) -> usize {
+        let on_path = if now < self.until { rtt.saturating_sub(HOST_TIME) } else { rtt };
+        self.packets(now) + (grant * on_path.as_secs_f64()) as usize / PACKET_CHUNK_BYTES
     }
 
     pub fn packets(self, now: Time) -> usize {

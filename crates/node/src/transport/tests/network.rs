@@ -51,7 +51,7 @@ pub struct Network {
     conditions: Arc<Mutex<Conditions>>,
     epoch: Arc<Epoch>,
     nodes: Vec<(Transport, Vec<Heard>)>,
-    now: Now,
+    pub now: Now,
     ipv6: bool,
     /// What the protocol would believe that all nodes have sent.
     pub accounted_bytes: u64,
