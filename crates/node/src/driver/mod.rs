@@ -104,7 +104,9 @@ impl Driver {
             let datagrams = self.datagrams();
             let more = self.turn(&mut inbox);
             let traffic = self.datagrams() > datagrams;
-            let flowing = traffic && self.now.real < last_traffic + 2 * self.tick;
+            let flowing = traffic
+                && !self.transport.is_buffer_tight(self.now.time)
+                && self.now.real < last_traffic + 2 * self.tick;
             if traffic {
                 last_traffic = self.now.real;
             }

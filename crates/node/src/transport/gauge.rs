@@ -21,6 +21,11 @@ pub struct BufferGauge {
 }
 
 impl BufferGauge {
+    /// True if the buffer has just been half full, so that it should be read as soon as anything comes.
+    pub fn is_tight(&self, now: Time) -> bool {
+        now < self.quiet_until
+    }
+
     /// How many packets the buffer holds, if it was over half full before so many `datagrams` were read.
     pub fn check(&mut self, now: Time, socket: &dyn Socket, datagrams: usize) -> Option<usize> {
         if datagrams < MIN_DATAGRAMS || now < self.quiet_until {

@@ -225,6 +225,11 @@ impl Transport {
         self.wire.socket()
     }
 
+    /// True if what arrives in a tick may not fit in the socket's buffer.
+    pub fn is_buffer_tight(&self, now: Time) -> bool {
+        self.gauge.is_tight(now)
+    }
+
     pub fn counters(&self) -> TransportCounters {
         *self.wire.counters()
     }

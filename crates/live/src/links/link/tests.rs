@@ -1,6 +1,5 @@
 use crate::fixture::control;
 use bytes::Bytes;
-use swell_codec::PACKET_CHUNK_BYTES;
 
 use super::*;
 use crate::fixture::{NANO, PACKET_BYTES, START, header, ms};
