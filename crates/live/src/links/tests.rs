@@ -445,7 +445,8 @@ fn a_filling_buffer_is_divided_once_among_the_fast_senders_which_are_then_acknow
     let mut world = World::new(4);
     world.link([PeerId(1), PEER]);
     (0..48).for_each(|nth| assert!(receive(&mut world, nth, false, None)));
-    for expected in [vec![Message::Window(40)], vec![]] {
+    // The slow peer is told too, since this buffer is less than a default window.
+    for expected in [vec![Message::Window(40); 2], vec![]] {
         world.peers.links.share_buffer(&mut world.cx, 40);
         assert_eq!(said(world.poll_links()), expected);
     }
