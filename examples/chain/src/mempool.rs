@@ -90,14 +90,16 @@ impl Mempool {
     /// A block's transactions, in order of fee, for which their first bytes stand. It is full, unless fewer bytes are `advised`.
     pub fn take(&self, advised: Option<usize>) -> Vec<Bytes> {
         let Waiting { public, private } = &mut *self.waiting.lock().unwrap();
-        let count = count_within(public.iter(), self.bytes(PUBLIC_SHARE));
-        let mut transactions = Vec::from_iter(public.drain(..count).chain(private.drain(..)));
-        let bytes: usize = transactions.iter().map(Bytes::len).sum();
-        transactions.extend(make_up(self.block_bytes.saturating_sub(bytes)));
+        let room = advised.map_or(self.block_bytes, |bytes| bytes.min(self.block_bytes));
+        let count = count_within(public.iter(), room.min(self.bytes(PUBLIC_SHARE)));
+        // Private transactions have gone ahead, so they do not count against the advice.
+        let room = if self.node.is_some() { room + length(private) } else { room };
+        let mut transactions = Vec::from_iter(public.drain(..count));
+        let count = count_within(private.iter(), room - length(&transactions));
+        transactions.extend(private.drain(..count));
+        let left = room.min(self.block_bytes).saturating_sub(length(&transactions));
+        transactions.extend(make_up(left));
         transactions.sort();
-        if let Some(bytes) = advised {
-            transactions.truncate(count_within(transactions.iter(), bytes).max(1));
-        }
         transactions
     }
 
@@ -110,6 +112,10 @@ impl Mempool {
     fn bytes(&self, share: f64) -> usize {
         (share * self.block_bytes as f64) as usize
     }
+}
+
+fn length(transactions: &[Bytes]) -> usize {
+    transactions.iter().map(Bytes::len).sum()
 }
 
 /// How many of the first transactions fit in so many bytes.
@@ -131,4 +137,20 @@ fn make_up(bytes: usize) -> Vec<Bytes> {
         transactions.push(transaction.into());
     }
     transactions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_keeps_to_the_advice_and_the_rest_waits() {
+        let (mempool, public) = (Mempool::new(None, 100_000), make_up(60_000));
+        mempool.waiting.lock().unwrap().public.clone_from(&public);
+        let (cut, full) = (mempool.take(Some(10_000)), mempool.take(None));
+        // The last transaction may cross the limit.
+        assert!((10_000..11_000).contains(&length(&cut)));
+        assert!((100_000..101_000).contains(&length(&full)));
+        assert!(public.iter().all(|it| cut.contains(it) || full.contains(it)));
+    }
 }

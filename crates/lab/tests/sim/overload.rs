@@ -1,8 +1,10 @@
 //! More load than links carry, and catching up under load. The links are thin, so that the runs are short.
 
+use swell_lab::check::check;
 use swell_lab::history::Event;
 use swell_lab::plan::{Overrides, Plan};
 use swell_lab::scenario::Scenario;
+use swell_lab::sim::Simulation;
 
 use crate::harness::{Outcome, run};
 
@@ -85,4 +87,15 @@ fn live_blocks_are_on_time_while_a_healed_partition_catches_up() {
     );
     let slowest_s = slowest_s(&outcome, |block| block >= 28);
     assert!(slowest_s < 2.0, "{slowest_s} s");
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn a_colluding_third_neither_builds_a_backlog_nor_lowers_the_advice() {
+    let text = include_str!("../../../../scenarios/overload/a-third-colludes-at-half-load.toml");
+    let plan = Plan::resolve(&Scenario::parse(text).unwrap(), Overrides::default()).unwrap();
+    let history = Simulation::new(plan.clone()).exact(false).run();
+    let verdicts = check(&history);
+    assert!(!verdicts.broken(), "{verdicts}");
+    assert!(history.run.plan.blocks == plan.blocks, "a block was cut");
 }
