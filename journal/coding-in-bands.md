@@ -49,12 +49,15 @@ A rebuild nearly in order, on one core of the Xeon, as the sum of each pass's be
 | three passes, with the whole derivative in the second | 24.2 (median 26 to 29) |
 | the derivative only within sections that have both known and missing chunks, and the top levels in registers | 20.9 |
 
+The GFNI kernel then took to transforming eight chunks on their way in and out, and the copy to asking for its memory early. Side by side on a busy host, the medians
+went from 30.2 to 27.9, and with all the originals from 23.7 to 20.5. Encoding did not change.
+
 The derivative mixes every level of the transform, and so seemed to need a second copy of the block. It does not. In characteristic 2, the part within a band
 can be moved to both sides of the rest, as a shear that is its own inverse. That costs 1.5 ms, and saves up to 32 MB.
 
 ## What did not help
 
-[`passes.patch`](../bench/experiments/coding/passes.patch) has the timers for each pass, and the first three.
+[`passes.patch`](../bench/experiments/coding/passes.patch) has the timers for each pass, and the first three, on `a321ceae`.
 
 | tried | result |
 |---|---|
@@ -66,4 +69,4 @@ can be moved to both sides of the rest, as a shear that is its own inverse. That
 | a tower basis, for cheaper products in the subfield | by count 5% of the AVX2 kernel. Not built |
 | transforming bands while chunks arrive | by count 1.5 ms of waiting on eight threads, and no processor time. Not built |
 
-With all the originals a rebuild is an encoding, and takes a quarter less. Only a receiver that gets no parity before its last original has that.
+With all the originals a rebuild is an encoding, and takes a quarter less. A fast local network with one lane now seeds no spare parity, and so has that case.

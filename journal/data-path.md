@@ -69,7 +69,7 @@ On loopback it finds 1 to 5 Gbps, which is what the nodes' threads carry. Declar
 
 **Saving.** One lane carries all 2 k chunks, and kept them: 2.12 times the block. It now keeps 1.2 k, which is 1.27.
 The first version kept that at any size, and one zeroed page then lost a lone validator's small block. So at least 192 parity chunks are kept, and a lone validator keeps all.
-With two, three and four lanes a node still saves 1.59, 1.41 and 1.33. Keeping only the first k there was tried. A node then saves less of a block that has no verdict, and refills twice as much, and a dozen tests of those rules failed.
+With two, three and four lanes a node still saves 1.59, 1.41 and 1.33. Keeping only the first k there was tried. A node then saves less of a block that has no verdict, and refills twice as much, and a dozen tests of those rules failed. [A second try](stages-of-a-block.md#saving-13-times-the-block) worked.
 
 ## What did not help
 
@@ -79,7 +79,7 @@ With two, three and four lanes a node still saves 1.59, 1.41 and 1.33. Keeping o
 | feeds with bursts of 44 and sleeps of 0.3 ms | within the noise |
 | a buffer of 1 MB for HTTP | within the noise |
 
-Not built: encoding during the upload. Every parity chunk depends on the whole block, so only the hashes of the original chunks could be done early. That is about 2 ms of 150.
+Not built: encoding during the upload. Every parity chunk depends on the whole block, so only the hashes of the original chunks could be done early. That is about 2 ms of 150. [This was wrong](stages-of-a-block.md#what-each-change-gains-by-itself), and it was built later.
 The simulator still charges only for checking pieces, and not for each packet or signature.
 
 ## Results
