@@ -1,6 +1,8 @@
 //! The four parts that most others read, gathered to be passed as one reference. None of the four
 //! knows of this file, and neither does the overlay, which gets a narrower view.
 
+use std::time::Duration;
+
 use crate::capacity::Capacity;
 use crate::cx::Cx;
 use crate::explain::Origin;
@@ -8,6 +10,11 @@ use crate::links::Links;
 use crate::membership::Membership;
 use crate::scores::Scores;
 use crate::{BlockId, Dropped, Epoch, PeerId, Time, overlay};
+
+/// A packet goes twice if its loss would otherwise cost this long on average.
+const WORTH_REPEATING: Duration = Duration::from_micros(700);
+/// With less loss than this, the margin of a quota covers the few bursts that wait.
+const NOTABLE_LOSS: f64 = 0.01;
 
 /// What this node knows of its peers. Only the router ever has it mutably.
 pub(crate) struct Peers {
@@ -18,6 +25,13 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
+    /// True if a header or a proof should go twice to this peer. A whole burst of chunks waits for one that is lost.
+    pub fn is_worth_repeating(&self, peer: PeerId) -> bool {
+        let loss = self.capacity.usual_loss();
+        loss > NOTABLE_LOSS
+            && self.links.rtt(peer).is_some_and(|rtt| rtt.mul_f64(loss) > WORTH_REPEATING)
+    }
+
     pub fn for_overlay(&self) -> overlay::View<'_> {
         let (me, rates) = (self.members.me(), self.capacity.advertised());
         overlay::View { me, rates, links: &self.links, scores: &self.scores }

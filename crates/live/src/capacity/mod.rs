@@ -217,6 +217,11 @@ impl Capacity {
         self.is_local && self.uplink() >= FAST_LINK
     }
 
+    /// The most that real traffic has had of the uplink in the last second.
+    pub fn uplink_load(&self) -> f64 {
+        self.up().controller.load()
+    }
+
     /// What the scavenger takes it to carry.
     pub fn scavengers_uplink(&self) -> f64 {
         let gain = if self.is_reaching { REACHING_GAIN } else { 1.0 };

@@ -73,6 +73,8 @@ pub(crate) struct Link {
     unanswered: u32,
     unanswered_since: Time,
     silent: bool,
+    /// True if the next packet of messages goes twice.
+    repeats_next: bool,
 }
 
 impl Link {
@@ -94,6 +96,7 @@ impl Link {
             unanswered: 0,
             unanswered_since: now,
             silent: false,
+            repeats_next: false,
         }
     }
 
@@ -140,6 +143,11 @@ impl Link {
             _ => self.messages_at = Time::ZERO,
         }
         self.control.push(message)
+    }
+
+    /// Has the next packet of messages go twice.
+    pub fn repeat_next(&mut self) {
+        self.repeats_next = true;
     }
 
     /// Takes no piece until the messages that are queued now have been delivered.
@@ -210,6 +218,9 @@ impl Link {
             let room = self.message_room();
             if !self.silent {
                 packet.messages = self.control.fill(self.outbound.next_number(), room);
+                if std::mem::take(&mut self.repeats_next) {
+                    self.control.repeat();
+                }
                 self.gather_from(now);
             }
             self.stamp(now, &mut packet, Cargo::Messages, true);

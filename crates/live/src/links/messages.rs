@@ -22,6 +22,11 @@ const SPARE_BACKLOG: [usize; 2] = [MAX_BACKLOG / 2, MAX_BACKLOG * 3 / 4];
 const CAPPED_BACKLOG: [usize; 2] = [4, 8];
 
 impl Links {
+    /// Has the next packet of messages to a peer go twice.
+    pub fn repeat_next(&mut self, peer: PeerId) {
+        self.with_link(peer, |link| link.repeat_next());
+    }
+
     /// Queues a control message, if the peer is connected. A peer that takes none loses its link.
     pub fn send(&mut self, cx: &mut Cx, peer: PeerId, message: Message) {
         if let Some(session) = self.sessions.get_mut(&peer) {

@@ -20,6 +20,8 @@ tunable! {
     /// What a member costs that has yet to deliver, while withholders are about. Otherwise a liar's
     /// successor would be the next that claims to be idle.
     unproven_ms = 200.0;
+    /// What a member costs whose downlink is among the slowest. Its lane's pieces wait there behind all the others'.
+    queue_ms = 35.0;
     /// A subscription moves only if that gains this much.
     worth_moving_ms = 8.0;
     /// Contacts kept in each lane: a provider, and others to fall back on.
@@ -103,6 +105,12 @@ impl CostModel {
     /// The blocks that a member uploads as a provider, if it `claims` so many.
     pub fn relayed(&self, claims: f64, uplink: f64) -> f64 {
         claims.max(self.tuning.usual_load * uplink / self.mean_uplink)
+    }
+
+    /// The wait in front of a member's `downlink` while blocks flow. It falls steeply as the link has room.
+    pub fn queue_ms(&self, downlink: Option<f64>) -> f64 {
+        let busy = downlink.map_or(1.0, |rate| (self.pace / rate).min(1.0));
+        self.tuning.queue_ms * busy.powi(3) * (1.0 - self.scarcity())
     }
 
     /// How scarce uplink is: 1 where every validator must upload flat out, less where there is slack.

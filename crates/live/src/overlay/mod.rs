@@ -269,6 +269,11 @@ impl Overlay {
         self.providers.get(lane)
     }
 
+    /// When a lane's provider accepted the subscription.
+    pub fn subscribed_at(&self, lane: usize) -> Time {
+        self.providers.since(lane)
+    }
+
     /// Whether at least half of the lanes have a provider, or are this node's own.
     pub fn has_most_providers(&self) -> bool {
         let lanes = self.contacts.lane_count();

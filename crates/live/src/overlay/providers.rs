@@ -33,6 +33,8 @@ pub(super) const INSIST: u16 = u16::MAX;
 #[derive(Clone, Default)]
 struct Subscription {
     provider: Option<PeerId>,
+    /// When that provider accepted.
+    since: Time,
     asked: Option<(PeerId, Time)>,
     refusals: u32,
 }
@@ -58,6 +60,10 @@ impl Providers {
         self.lanes[lane].provider
     }
 
+    pub fn since(&self, lane: usize) -> Time {
+        self.lanes[lane].since
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         for subscription in &mut self.lanes {
             subscription.provider.take_if(|provider| *provider == peer);
@@ -79,6 +85,7 @@ impl Providers {
             return;
         }
         if accepted {
+            subscription.since = cx.now;
             subscription.refusals = subscription.refusals.min(MAX_REFUSALS);
             cx.raise(Signal::Grant(peer, Demand::Standing(contacts.share(lane))));
             if let Some(old) = subscription.provider.replace(peer) {
@@ -266,7 +273,9 @@ fn price(
         PRIORITY_STEP_MS * (contacts.priority_at(peer) + 1) as f64 * slowness
     } else {
         let blocks = cost.relayed(f64::from(subscribers) * contacts.share(lane), uplink);
-        contacts.one_way_ms(peer, view.links) + cost.load_ms(blocks, uplink)
+        contacts.one_way_ms(peer, view.links)
+            + cost.load_ms(blocks, uplink)
+            + cost.queue_ms(contacts.claimed_downlink(peer))
     };
     let ms = ms + if view.scores.is_doubted(now, peer) { cost.tuning.unproven_ms } else { 0.0 };
     Price { is_suspect: view.scores.is_avoided(now, peer) || !view.links.answers(peer), ms }

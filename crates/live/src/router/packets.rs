@@ -200,7 +200,9 @@ impl Live {
             Message::Reserve(block, is_reserved) => {
                 self.transfers.on_reserve(peer, is_reserved.then_some(block))
             }
-            Message::Extra(block, chunks) => self.transfers.on_extra(peer, block, chunks),
+            Message::Extra(block, chunks) => {
+                self.transfers.on_extra(cx, peer, block, chunks, env!(self))
+            }
             Message::Stop(block) => self.transfers.on_stop(peer, block),
             Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block, env!(self)),
             Message::Want { block, proofs, chunks } => {

@@ -44,6 +44,13 @@ impl Live {
                 if let Some(alias) = message.block().and_then(|id| self.transfers.paying_alias(id))
                 {
                     self.egress.prepay(now, peer, alias, message.wire_bytes());
+                    if matches!(message, Message::Announce(..) | Message::Extra(..))
+                        && self.peers.is_worth_repeating(peer)
+                        && self.transfers.is_hurried(alias, env!(self))
+                    {
+                        self.egress.prepay(now, peer, alias, message.wire_bytes());
+                        self.peers.links.repeat_next(peer);
+                    }
                     if let Message::AnnounceBlob(..) = message {
                         self.egress.pay_for_header(now, peer, alias);
                     }

@@ -23,7 +23,7 @@ use crate::{Output, PeerId, Purpose, Time};
 
 /// Trains end this long before this node's slot, so that the queue that they leave has drained.
 const TURN_NOTICE: Duration = Duration::from_millis(1200);
-/// In a shorter slot, and under load, a proposer keeps its subscribers, unless its block takes its uplink half as long. Moving them
+/// In a shorter slot a proposer keeps its subscribers, unless its block takes its uplink half as long. Moving them
 /// there and back would cost more than its seeds delay them.
 const AMPLE_SLOT: Duration = Duration::from_millis(1500);
 /// Control that is held back asks again after this long, since a block that spreads frees its allowance.
@@ -167,8 +167,7 @@ impl Live {
         let is_seeding = self.transfers.is_flowing(now)
             && self.transfers.is_seeding()
             && !self.peers.members.current_epoch().has_several_proposers();
-        let is_short = self.peers.members.slot_duration() < AMPLE_SLOT
-            && self.transfers.is_loaded(now, env!(self));
+        let is_short = self.peers.members.slot_duration() < AMPLE_SLOT;
         let takes_s = self.transfers.seeding_bytes() as f64 / self.peers.capacity.uplink();
         // In a backlog its seeds wait for no subscriber, and each move brings some chunks twice.
         let is_long =

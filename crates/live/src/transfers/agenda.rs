@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use super::memory::Memory;
-use super::scheduler::{Candidate, Order, Standing};
+use super::scheduler::{Candidate, Order, Rank, Standing};
 use crate::Time;
 use crate::signal::Alias;
 
@@ -25,7 +25,7 @@ pub(super) struct Agenda {
 /// What the lists have of one transfer.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Entry {
-    ready: [Option<Candidate>; 5],
+    ready: [Option<Candidate>; Rank::COUNT],
     waking: Option<(Time, Alias)>,
     busy: Option<(Standing, Alias)>,
 }

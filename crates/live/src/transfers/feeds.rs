@@ -55,6 +55,8 @@ struct Feed {
     priority: u32,
     /// Whether it takes this node's lane, as a subscriber does.
     takes_lane: bool,
+    /// True if it has a standing subscription, whose priority the overlay has already weighed.
+    is_subscribed: bool,
     /// The log that it follows and its position there, if it is a standing feed.
     cursor: Option<(Hop, usize)>,
     wanted_proofs: IndexSet,
@@ -115,13 +117,15 @@ pub(super) struct Feeds {
     /// The feeds that have asked for pieces that are not in memory.
     starved: Vec<PeerId>,
     /// The feeds that may have something to send, by rank and then by level. An entry has no feed.
-    ready: [VecDeque<(u32, PeerId)>; 5],
+    ready: [VecDeque<(u32, PeerId)>; Rank::COUNT],
     asleep: BinaryHeap<Reverse<(Time, PeerId)>>,
     burst: u32,
     sent_in_burst: u32,
     /// The peers that have subscribed or asked, and how many of them can be served side by side.
     takers: IndexSet,
     room: usize,
+    /// How many of those have subscribed for this block alone.
+    guests: usize,
     /// How many chunks of the lane a subscriber is sent unasked.
     relay_limit: u32,
     /// The chunks that a subscriber needs from this lane.
@@ -150,6 +154,7 @@ impl Feeds {
             sent_in_burst: 0,
             takers: IndexSet::EMPTY,
             room: usize::MAX,
+            guests: 0,
             relay_limit: u32::MAX,
             expected: u32::MAX,
             is_live: false,
@@ -230,6 +235,13 @@ impl Feeds {
         self.feeds.values().any(|feed| feed.cursor.is_some())
     }
 
+    pub fn owes_quota(&self, peer: PeerId) -> bool {
+        self.feeds.get(&peer).is_some_and(|feed| {
+            matches!(feed.cursor, Some((Hop::Relay, _)))
+                && feed.relayed < self.relay_limit.min(feed.own_limit)
+        })
+    }
+
     pub fn is_stopped(&self, peer: PeerId) -> bool {
         self.feeds.get(&peer).is_some_and(|feed| feed.is_stopped)
     }
@@ -238,6 +250,7 @@ impl Feeds {
         self.feeds.entry(peer).or_insert_with(|| Feed {
             priority: 0,
             takes_lane: false,
+            is_subscribed: false,
             cursor: None,
             wanted_proofs: IndexSet::EMPTY,
             wanted_chunks: IndexSet::EMPTY,

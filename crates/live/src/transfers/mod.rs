@@ -96,8 +96,12 @@ pub(crate) struct Transfers {
     shares: Shares,
     /// The live blocks that take the slowest links long.
     long: Vec<BlockId>,
+    /// The block that was last given a place in the queue.
+    last_queued: Option<Alias>,
     turns: Turns,
     agenda: Agenda,
+    /// A proof that has just gone and is to go once more, and when that was.
+    repeat: Option<(Time, Outgoing)>,
     /// Steers the window of old blocks by the queue in front of the downlink.
     ledbat: Ledbat,
     /// What old blocks left of the downlink at the last tick, and when they last left too little for any other.
@@ -130,6 +134,8 @@ impl Transfers {
             long: Vec::new(),
             turns: Turns::default(),
             agenda: Agenda::default(),
+            repeat: None,
+            last_queued: None,
             ledbat: Ledbat::new(millis(tuning.downlink.old_delay_ms)),
             room: Room::ForAny,
             window_full_at: Time::ZERO,
@@ -315,9 +321,9 @@ impl Transfers {
         }
     }
 
-    pub fn on_extra(&mut self, peer: PeerId, id: BlockId, chunks: i16) {
+    pub fn on_extra(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId, chunks: i16, env: &Env) {
         if let Some(transfer) = self.memory.get_mut(id) {
-            transfer.on_extra(peer, chunks);
+            transfer.on_extra(cx, peer, chunks, env);
         }
     }
 

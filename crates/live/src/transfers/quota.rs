@@ -23,7 +23,9 @@ tunable! {
     /// The least margin of seeds. A provider that has more than its quota need not wait for its farthest entry.
     seed_margin = 0.3;
     /// That margin rises by this many times the usual loss, since a chunk or its proof may be lost on two hops.
-    seeds_per_loss = 5.0;
+    seeds_per_loss = 3.0;
+    /// While withholders are about, they are taken to waste this share of the seeds.
+    withheld = 0.2;
     /// The margin of a long block that began on an idle network, once another has queued behind it.
     followed_margin = 0.08;
     /// The load is averaged over this long, or over a slot if that is longer.
@@ -38,7 +40,7 @@ tunable! {
 /// The wire bytes for each byte of a block, with its proofs, framing and control.
 pub(crate) const WIRE_COST: f64 = 1.11;
 /// With fewer lanes, seeds have only a part of their margin.
-const MANY_LANES: usize = 4;
+pub(super) const MANY_LANES: usize = 4;
 /// A downlink has a quota of its own if it is this many times slower than most slow ones, once so many blocks have come in a row.
 const SLOW_LINK: f64 = 1.1;
 const LASTING_BLOCKS: u32 = 4;
@@ -60,13 +62,19 @@ impl Tuning {
 pub(super) struct Quota {
     pub relays: Option<f64>,
     pub seeds: Option<f64>,
+    /// So many seeds are enough unless something goes wrong.
+    pub needed_seeds: f64,
 }
 
 impl Quota {
     /// The quota of a slice. A stream may fill the links, and its seeds are paid for as they go, so both are least.
     pub fn of_slice(loss: f64, lanes: usize, tuning: Tuning) -> Self {
         let times = |margin: f64| Some((1.0 + margin + tuning.per_loss * loss).min(ALL_CHUNKS));
-        Self { relays: times(tuning.margin), seeds: times(tuning.seed_margin_for(lanes)) }
+        Self {
+            relays: times(tuning.margin),
+            seeds: times(tuning.seed_margin_for(lanes)),
+            ..Self::default()
+        }
     }
 
     /// The quota on a fast local network. No lane is nearer than another there, so a surplus wins no race, and takes
@@ -80,7 +88,10 @@ impl Quota {
 
     /// The quota of a block that was to be pushed until Stop, once another has queued behind it.
     pub fn when_followed(loss: f64, tuning: Tuning) -> Self {
-        Self { relays: Some(1.0 + tuning.followed_margin + tuning.per_loss * loss), seeds: None }
+        Self {
+            relays: Some(1.0 + tuning.followed_margin + tuning.per_loss * loss),
+            ..Self::default()
+        }
     }
 }
 
@@ -117,14 +128,14 @@ impl LoadMeter {
         self.load = kept * self.load + takes.div_duration_f64(span);
     }
 
-    /// Counts a block that `takes` so long on the slowest links, and says whether it is an *exception*: the first for a while, or
-    /// far longer than the last on links that have room. That has no quota, so that the fastest lanes make it.
+    /// Counts a block that `takes` so long on the slowest links, and says whether it is an *exception*: the first for a while
+    /// and long, or far longer than the last on links that have room. That has no quota, so that the fastest lanes make it.
     pub fn count(&mut self, now: Time, takes: Duration, slot: Duration, tuning: Tuning) -> bool {
         let (load, last) =
             (self.load(now, slot, tuning), std::mem::replace(&mut self.last_takes, takes));
         let stands_out = load > 0.0 && load < tuning.fill / ALL_CHUNKS && takes > EXCEPTION * last;
         self.add(now, if stands_out { last } else { takes }, slot, tuning);
-        load == 0.0 || stands_out
+        (load == 0.0 && takes > slot.min(millis(tuning.rate_span_ms))) || stands_out
     }
 
     pub fn has_lasted(&self) -> bool {
@@ -158,15 +169,20 @@ impl LoadMeter {
         let loss = if conditions.is_backlogged { 0.0 } else { conditions.loss };
         let relay_margin = tuning.margin + tuning.per_loss * loss;
         let lanes = if conditions.is_backlogged { 1 } else { conditions.lanes };
+        // In a backlog, busy providers pass for withholders.
+        let is_wary = conditions.has_withholders && !conditions.is_backlogged;
+        let passed_on = if is_wary { 1.0 - tuning.withheld } else { 1.0 };
         let seed_margin = tuning.seed_margin_for(lanes) + tuning.seeds_per_loss * loss;
-        let seeds = affordable(self.load, relay_margin).map(|it| it + seed_margin - relay_margin);
+        let seeds = affordable(self.load, relay_margin)
+            .map(|it| (it + seed_margin - relay_margin) / passed_on);
         // A receiver's own lane brings all of its seeds, so the other lanes need bring less.
         let own = (seed_margin - relay_margin) / (conditions.lanes.max(2) - 1) as f64;
-        // In a backlog, busy providers pass for withholders.
-        let needs_all = conditions.has_withholders && !conditions.is_backlogged;
         Quota {
             relays: affordable(self.load.max(expected), relay_margin).map(|it| (it - own).max(1.0)),
-            seeds: seeds.filter(|&it| it < ALL_CHUNKS && !needs_all),
+            seeds: seeds.filter(|&it| {
+                it < ALL_CHUNKS && (conditions.lanes >= MANY_LANES || !is_wary)
+            }),
+            needed_seeds: (1.0 + tuning.margin + 2.0 * loss) / passed_on,
         }
     }
 }
@@ -189,7 +205,7 @@ mod tests {
 
     #[test]
     fn links_with_room_have_no_quota() {
-        assert_eq!(quota(20, 50, 0.0, false), Quota::default());
+        assert!(matches!(quota(20, 50, 0.0, false), Quota { relays: None, seeds: None, .. }));
     }
 
     #[test]
@@ -211,19 +227,19 @@ mod tests {
     }
 
     #[test]
-    fn the_first_block_is_an_exception_and_so_is_a_long_one_among_short_ones() {
+    fn a_first_block_longer_than_its_slot_is_an_exception_and_so_is_a_long_one_among_short_ones() {
         let (mut meter, mut times) = (LoadMeter::default(), (0..).map(|at| START + ms(250 * at)));
         let are_exceptions = [20, 20, 1500, 20, 1500, 1500].map(|takes_ms| {
             meter.count(times.next().unwrap(), ms(takes_ms), ms(250), Tuning::default())
         });
-        assert_eq!(are_exceptions, [true, false, true, false, true, false]);
+        assert_eq!(are_exceptions, [false, false, true, false, true, false]);
+        assert!(LoadMeter::default().count(START, ms(300), ms(250), Tuning::default()));
     }
 
     #[test]
-    fn seeds_are_limited_only_under_lasting_load_with_no_withholders() {
-        assert!(quota(20, 180, 0.0, false).seeds.is_some());
-        for quota in [quota(1, 180, 0.0, false), quota(20, 180, 0.0, true)] {
-            assert!(quota.relays.is_some() && quota.seeds.is_none());
-        }
+    fn seeds_are_limited_only_under_lasting_load_and_outlast_a_third_of_known_withholders() {
+        assert!(matches!(quota(1, 180, 0.0, false), Quota { relays: Some(_), seeds: None, .. }));
+        let [calm, wary] = [false, true].map(|it| quota(20, 180, 0.0, it).seeds.unwrap());
+        assert!(calm < 1.35 && wary * 2.0 / 3.0 > 1.05);
     }
 }

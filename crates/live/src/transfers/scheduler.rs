@@ -32,7 +32,7 @@ use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
-use crate::wire::{FRAMING_BYTES, Piece, PieceId};
+use crate::wire::{FRAMING_BYTES, Hop, Piece, PieceId};
 use crate::{BlockId, PeerId, Purpose, Slot, Time};
 
 tunable! {
@@ -49,6 +49,8 @@ tunable! {
     long_block_ms = 700.0;
     /// It has the link alone for this share of that time. Its last chunks come by few lanes, and leave room.
     hold = 0.8;
+    /// A block waits for the rest of the last one's quota for up to this share of the time that it takes the peer's downlink.
+    overlap_wait = 1.0;
 }
 
 impl Tuning {
@@ -60,6 +62,8 @@ impl Tuning {
 
 /// Transfers of one priority open together, but for the few that have caps. So only so many are asked when.
 const MAX_LOOKS: usize = 16;
+/// Two blocks' ways to a node differ by about this much at most, so neither waits longer for the other.
+const MAX_OVERLAP: Duration = Duration::from_millis(150);
 /// The surplus of a shorter block costs a local network less than a millisecond.
 const LOCAL_QUOTA_BYTES: u64 = 500_000;
 /// A live block is late after this long.
@@ -86,8 +90,14 @@ pub(crate) enum Rank {
     Subscriber,
     /// It has asked for other chunks by name.
     Asker,
+    /// It gets seeds that are of use only if earlier ones fail.
+    LateEntry,
     /// It has drawn more than an honest peer usually needs, or has a low priority among too many.
     Spare,
+}
+
+impl Rank {
+    pub const COUNT: usize = Self::Spare as usize + 1;
 }
 
 /// What a piece is sent for. The lowest goes first.
@@ -137,6 +147,8 @@ pub(super) struct Ticket {
     pub debt: Duration,
     /// True if the slowest links need longer for it than the deadline.
     pub is_oversized: bool,
+    /// The block that joined the queue just before it.
+    after: Option<Alias>,
 }
 
 impl Ticket {
@@ -146,6 +158,7 @@ impl Ticket {
             through_at: now,
             debt: Duration::ZERO,
             is_oversized: false,
+            after: None,
         }
     }
 }
@@ -207,6 +220,7 @@ pub(super) fn proposers(env: &Env) -> u32 {
 }
 
 /// A piece to send now.
+#[derive(Clone)]
 pub(crate) struct Outgoing {
     pub peer: PeerId,
     pub piece: Piece,
@@ -291,8 +305,9 @@ impl Transfers {
             self.shares.on_block(now, (id, WIRE_COST * bytes as f64), pace(env), members);
         let debt =
             (position.place - (now + takes * (proposers(env) - 1))) * position.is_excess.into();
-        let ticket =
-            Ticket { position, through_at: now + takes, debt, is_oversized: takes > DEADLINE };
+        let last = self.last_queued.replace(transfer.alias()).filter(|&it| it != transfer.alias());
+        let after = last.or(transfer.ticket().and_then(|it| it.after));
+        let ticket = Ticket { position, through_at: now + takes, debt, after, is_oversized: takes > DEADLINE };
 
         let patience = self.tuning.scheduler.patience(takes);
         // Blocks of one length that will be late anyway gain nothing by passing each other.
@@ -347,8 +362,40 @@ impl Transfers {
         ready.chain(waking).chain(changed).min().unwrap_or(Time::NEVER)
     }
 
-    /// The first piece in the order, of the transfers and priorities that are open.
+    /// True for a live block that takes the slowest links little longer than a far round trip, which a loss would add.
+    pub fn is_hurried(&self, alias: Alias, env: &Env) -> bool {
+        let long = millis(self.tuning.scheduler.long_block_ms);
+        self.memory
+            .by_alias(alias)
+            .is_some_and(|it| it.has_quota() && time_at(it, pace(env)) < long)
+    }
+
+    /// The next piece, of the transfers and priorities that are open.
     pub fn next(
+        &mut self,
+        cx: &mut Cx,
+        is_open: impl Fn(Alias, Priority) -> bool,
+        env: &Env,
+    ) -> Option<Outgoing> {
+        if let Some((at, proof)) = self.repeat.take()
+            && at == cx.now
+            && env.peers.links.is_live(proof.peer)
+            && is_open(proof.piece.alias, Priority(Tier::Live, Rank::Entry))
+        {
+            return Some(proof);
+        }
+        let next = self.first_in_order(cx, is_open, env)?;
+        if next.purpose == Purpose::Proof
+            && next.piece.hop != Hop::Relay
+            && env.peers.is_worth_repeating(next.peer)
+            && self.is_hurried(next.piece.alias, env)
+        {
+            self.repeat = Some((cx.now, next.clone()));
+        }
+        Some(next)
+    }
+
+    fn first_in_order(
         &mut self,
         cx: &mut Cx,
         is_open: impl Fn(Alias, Priority) -> bool,
@@ -383,7 +430,16 @@ impl Transfers {
             let (now, long) = (cx.now, millis(self.tuning.scheduler.long_block_ms));
             let slot = transfer.id().slot;
             let (age, bytes) = (transfer.age(now), transfer.held().layout().block_bytes() as f64);
+            let previous = transfer
+                .ticket()
+                .filter(|_| age < MAX_OVERLAP)
+                .and_then(|it| others.get(env.catalog.id_of(it.after?)?));
+            let previous = previous.filter(|it| it.awaits_quota() && is_before(it));
             let must_wait = |peer| {
+                let share = self.tuning.scheduler.overlap_wait;
+                if previous.is_some_and(|it| age < overlap_wait(it, peer, share * bytes, env)) {
+                    return true;
+                }
                 if is_excess && !self.shares.has_room_for_excess(now, peer) {
                     return true;
                 }
@@ -430,6 +486,14 @@ impl Transfers {
         }
         next
     }
+}
+
+/// How long the next block waits for the `previous` one's quota to reach a peer, which is the time of so many `bytes` on its
+/// downlink. A near proposer's block arrives with the end of a far one's, and would queue in front of it at the peer's router.
+fn overlap_wait(previous: &Transfer, peer: PeerId, bytes: f64, env: &Env) -> Duration {
+    let epoch = previous.epoch().filter(|_| previous.owes_quota(peer));
+    let rate = epoch.and_then(|epoch| env.overlays.of(epoch).contacts().claimed_downlink(peer));
+    rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(WIRE_COST * bytes / rate))
 }
 
 /// True if a block that is flowing needs all of a peer's downlink for now. It comes in bursts, and later blocks that

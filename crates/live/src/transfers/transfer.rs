@@ -466,7 +466,13 @@ impl Transfer {
         let is_reading = self.is_reading();
         let is_queued = self.inflow_queued_at() == cx.now;
         if let State::Fetching(fetcher) = &mut self.state {
+            let substitutes = fetcher.find_substitutes(cx, env);
             fetcher.ask_for_deficit(cx, (is_queued, self.lag), &self.held, env);
+            for peer in substitutes {
+                // The header goes first, or a member that has yet to hear of the block would ignore the request.
+                self.announce(cx, peer);
+                cx.send(peer, Message::Extra(self.id(), 0));
+            }
         }
         if is_queued && self.limit.is_some() {
             self.queued_until = cx.now + FLOWING + time_at(self, pace(env));

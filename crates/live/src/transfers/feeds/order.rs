@@ -32,7 +32,7 @@ impl Feeds {
             self.takers.insert(peer.0);
             let feed = self.feed(peer);
             feed.cursor = Some((Hop::Relay, 0));
-            feed.takes_lane = true;
+            (feed.takes_lane, feed.is_subscribed) = (true, true);
             feed.priority = priority.min(u16::MAX.into()) as u32;
             self.wake([peer]);
         }
@@ -44,9 +44,26 @@ impl Feeds {
         priority < self.tuning.spare_level as usize
     }
 
+    /// Opens a feed of the lane for a peer that has none, and says whether it did. It is served as one that asks by name is.
+    pub fn open_guest(&mut self, peer: PeerId, priority: usize) -> bool {
+        let is_new = !self.feeds.contains_key(&peer);
+        if is_new {
+            self.guests += usize::from(!self.takers.contains(peer.0));
+            self.admit(peer, priority, true);
+            self.feed(peer).cursor = Some((Hop::Relay, 0));
+            self.wake([peer]);
+        }
+        is_new
+    }
+
     /// How many peers have subscribed to the block, or asked for it, while it was live.
     pub fn takers(&self) -> usize {
         self.takers.len() as usize
+    }
+
+    /// The takers that could show a flood. Guests do not, since honest ones come in crowds.
+    pub fn takers_but_guests(&self) -> usize {
+        self.takers() - self.guests
     }
 
     /// Counts a peer that asks for a live block by name. Its priority counts once there is no room.
@@ -75,7 +92,7 @@ impl Feeds {
         }
         let most = if feed.takes_lane { paced(&self.lane) } else { f64::INFINITY };
         let portions = portions(most.min(portion * f64::from(self.expected)));
-        let counts = hop == Some(Hop::Relay) || self.takers() > self.room;
+        let counts = (feed.is_subscribed && hop == Some(Hop::Relay)) || self.takers() > self.room;
         let level = if counts { feed.priority } else { 0 } + portions * portion_levels as u32;
         let rank = if feed.takes_lane { Rank::Subscriber } else { Rank::Asker };
         (if level < spare_level as u32 { rank } else { Rank::Spare }, level)

@@ -130,10 +130,16 @@ impl Deficit {
         let takes =
             layout.block_bytes() as f64 / view.overlay.contacts().cost().likely_pace().max(1.0);
         let quiet = millis(self.tuning.quiet_ms)
-            .max((Duration::from_secs_f64(takes) + self.lag) / QUIET_PART);
-        let is_long = self
-            .flowing_since
-            .is_some_and(|it| now - it >= millis(self.tuning.rate_span_ms) + self.lag);
+            .max((Duration::from_secs_f64(takes) + self.lag) / QUIET_PART)
+            + view.capacity.downlink_delay();
+        let is_long = Duration::from_secs_f64(takes) + self.lag >= millis(self.tuning.rate_span_ms)
+            && self
+                .flowing_since
+                .is_some_and(|it| now - it >= millis(self.tuning.rate_span_ms) + self.lag);
+        for (lane, account) in self.lanes.iter_mut().enumerate() {
+            account.due_at =
+                account.due_at.max(monitor.answer_due_at(lane, view).before(quiet / 2));
+        }
         let mut expected = self.expected(now, deficit, (quiet, is_long), view);
         let Some(lacking @ 1..) = deficit.checked_sub(expected.iter().sum()) else { return };
         if now < self.ask_at {
@@ -141,7 +147,8 @@ impl Deficit {
         }
         self.ask_at = now + quiet / 2;
         let providers = self.providers(monitor, view);
-        let hedge = if is_long { 0 } else { lacking / providers.len().max(1) as u32 };
+        let hedge =
+            if is_long { 0 } else { lacking / providers.len().max(1) as u32 + SPARE_CHUNKS };
         let mut unasked = lacking + SPARE_CHUNKS;
         for &(lane, peer, rtt) in &providers {
             let (owed, left) = self.owed(lane, view.share(lane));
@@ -244,11 +251,11 @@ impl Deficit {
         let delivering = (0..self.lanes.len()).filter(|&lane| self.lanes[lane].received > 0);
         let mut providers = Vec::from_iter(delivering.filter_map(|lane| {
             let peer = monitor.provider(lane).filter(|&it| view.peers.links.answers(it))?;
-            Some((lane, peer, view.peers.links.rtt(peer).unwrap_or_default()))
+            Some((lane, peer, view.answer_time(peer)))
         }));
         providers.sort_by_key(|&(lane, _, rtt)| {
             let (owed, left) = self.owed(lane, view.share(lane));
-            (4 * left / owed.max(1), rtt)
+            (4 * left / owed.max(1), self.lanes[lane].extra > 0 && left > SPARE_CHUNKS, rtt)
         });
         providers
     }
@@ -274,3 +281,6 @@ impl Deficit {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,6 +8,7 @@
 //! wait: once anybody has failed the lane, challengers are tried side by side.
 
 mod race;
+mod substitute;
 
 use std::cmp::max_by;
 use std::collections::VecDeque;
@@ -90,6 +91,13 @@ impl View<'_> {
     pub fn share(&self, lane: usize) -> f64 {
         self.overlay.contacts().share(lane)
     }
+
+    /// How long a peer takes to answer a request while blocks flow.
+    pub fn answer_time(&self, peer: PeerId) -> Duration {
+        let contacts = self.overlay.contacts();
+        let queue_ms = contacts.cost().queue_ms(contacts.claimed_downlink(peer));
+        millis(2.0 * contacts.one_way_ms(peer, self.peers.links) + queue_ms)
+    }
 }
 
 pub(super) struct LaneMonitor {
@@ -139,6 +147,8 @@ struct Lane {
     has_moved: bool,
     /// The member that sends it unasked while its source sends nothing: the provider that was left as the block began.
     stand_in: Option<PeerId>,
+    /// When its source was asked for this block in particular.
+    asked_at: Option<Time>,
     /// Oldest first. Each is a contact in the lane. A silent one costs nothing, and may be honest and busy.
     challengers: Vec<Challenger>,
     count: u32,

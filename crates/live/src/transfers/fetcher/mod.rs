@@ -203,6 +203,15 @@ impl Fetcher {
         self.quota.is_some()
     }
 
+    /// The members that are to send their lanes' quotas in the place of providers that cannot. Late in a block it is
+    /// quicker to ask for the deficit.
+    pub fn find_substitutes(&mut self, cx: &mut Cx, env: &Env) -> Vec<PeerId> {
+        let bytes = self.label.commitment().layout().block_bytes();
+        let lanes =
+            self.lanes.as_mut().filter(|_| self.quota.as_ref().is_some_and(|it| !it.can_repair()));
+        lanes.map_or(Vec::new(), |lanes| lanes.substitute(cx, bytes, &view_for(lanes, env)))
+    }
+
     /// Asks for what the quotas will leave lacking, unless the block `is_queued` behind earlier ones.
     pub fn ask_for_deficit(
         &mut self,

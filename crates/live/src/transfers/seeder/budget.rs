@@ -6,7 +6,8 @@
 //!
 //! - **The uplink**, if its estimate is too high. Seeds that are lost or unacknowledged use up the
 //!   margin, and what is left of it sets the pace. So once seeds are being lost, acknowledgements set
-//!   the rate, and the estimate does not.
+//!   the rate, and the estimate does not. Until a round trip has passed, an uplink that has just carried other blocks
+//!   is taken to carry as much again. So a far proposer under load does not wait for its acknowledgements.
 //! - **The entries**, which may lose or withhold seeds. No third of them may have more than the margin
 //!   at risk. So a proposer that is fast, or in doubt, spreads its seeds evenly and need not wait.
 //!
@@ -30,6 +31,11 @@ use crate::wire::{FRAMING_BYTES, PieceId};
 const ONE_LIAR_IN: f64 = 3.0;
 /// What the safest route costs, as a multiple of what a receiver needs.
 const SAFEST: f64 = ONE_LIAR_IN / (ONE_LIAR_IN - 1.0);
+/// Where the entries are the whole set, no more than a third of them can lie. What is left when those have wasted
+/// their limits then goes to honest ones, and so many times the need is enough.
+const AFTER_LIARS: f64 = 1.2;
+/// Liars never get more than this many times k chunks, so that the block can be finished with chunks that have not gone.
+const MOST_WASTED: f64 = 0.9;
 /// With this many times the need on their way, stragglers hold nobody up.
 const ENOUGH: f64 = 1.2;
 /// This many times the need is never risked before there is news, since the uplink may lose all that is.
@@ -41,6 +47,8 @@ const ROUND_TRIP: Duration = Duration::from_millis(300);
 /// The margin may leave this many times faster than the slowest receivers take it. While their
 /// downlinks are not known, acknowledgements say how fast that is.
 const MAX_LEAD: f64 = 2.0;
+/// Seeds need not slow down below this many times the rate that the uplink has just carried. Relaying takes about a third of it.
+const CARRIED_GAIN: f64 = 3.0;
 /// Until receivers' downlinks are known, the slowest are taken to need no longer than this for a block.
 const USUAL_BLOCK_S: f64 = 1.4;
 /// What is free is reckoned again this often. The pace may be saved up for twice as long.
@@ -56,6 +64,10 @@ pub(super) struct Budget {
     slow_downlink: Option<f64>,
     allowance: f64,
     margin: f64,
+    /// What a third of the entries may have beyond the margin.
+    entries_bonus: f64,
+    /// The rate that the uplink was seen to carry just before the block.
+    carried: f64,
     /// A healthy block must not wait for news, so this much is risked in the uplink even if the margin is
     /// less. Entries get only the margin, or liars could have all of a short block.
     before_news: f64,
@@ -99,6 +111,8 @@ impl Budget {
             allowance,
             margin: allowance - SAFEST * need,
             before_news: before_news.min(ENOUGH * need).min(allowance - KEPT_BACK * need),
+            entries_bonus: 0.0,
+            carried: 0.0,
             loss: 0.0,
             spent: 0.0,
             overdraft: 0.0,
@@ -112,7 +126,21 @@ impl Budget {
     pub fn after_items(&mut self, left: f64, confirmed_bytes: f64) {
         let to_go = (1.0 - confirmed_bytes / self.layout.block_bytes() as f64).max(0.0);
         let margin = left - to_go * (self.allowance - self.margin);
+        self.entries_bonus = if margin < self.margin { 0.0 } else { self.entries_bonus };
         self.margin = margin.clamp(chunk_cost(self.layout).min(self.margin), self.margin);
+    }
+
+    /// Every validator is an entry, so chance cannot have given liars more than a third of them.
+    pub fn count_on_whole_set(&mut self) {
+        self.entries_bonus =
+            (SAFEST - AFTER_LIARS) * f64::from(self.layout.k()) * chunk_cost(self.layout);
+    }
+
+    /// Takes the `rate` that the uplink has just carried, unless seeds have gone.
+    pub fn note_carried(&mut self, rate: f64) {
+        if self.spent == 0.0 {
+            self.carried = rate;
+        }
     }
 
     pub fn is_losing(&self) -> bool {
@@ -154,7 +182,10 @@ impl Budget {
             let Fates { arrived, lost, lost_by_entries } = fates();
             self.loss = loss_share(arrived, lost);
             let at_once = self.margin.max(self.before_news);
-            let extra = (at_once - self.margin) * (1.0 - self.loss / HEAVY_LOSS).max(0.0);
+            let health = (1.0 - self.loss / HEAVY_LOSS).max(0.0);
+            let extra = (at_once - self.margin) * health;
+            let presumed =
+                health * self.carried * (now - self.started_at).min(ROUND_TRIP).as_secs_f64();
             let acknowledged = arrived * chunk_cost(self.layout);
             let freed =
                 self.tuning.ack_gain * acknowledged + lost_by_entries * chunk_cost(self.layout);
@@ -166,7 +197,9 @@ impl Budget {
             let taken = acknowledged / (now - self.started_at).max(STEP).as_secs_f64();
             let pace = self.slow_downlink.map_or(self.pace.max(taken), |_| self.pace);
             let per_s = (1.0 / ROUND_TRIP.as_secs_f64()).max(MAX_LEAD * pace / at_once);
-            self.bucket.correct_rate(now, per_s * free);
+            let steady = health * (CARRIED_GAIN * self.carried).min(self.tuning.loaded_lead * pace);
+            self.bucket.correct_rate(now, steady.max(per_s * free));
+            self.limit += (presumed - freed).max(0.0);
         }
         self.paced_at().min(self.review_at)
     }
@@ -192,7 +225,10 @@ impl Budget {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);
         // A small block has a large margin, but has only n chunks for liars to take.
         let most = f64::from(self.layout.n()) / ONE_LIAR_IN;
-        part * (self.margin / chunk_cost(self.layout)).min(most) * self.growth(now)
+        let [margin, bonus] =
+            [self.margin, self.entries_bonus].map(|it| it / chunk_cost(self.layout));
+        part * (margin.min(most) + bonus).min(MOST_WASTED * f64::from(self.layout.k()))
+            * self.growth(now)
     }
 }
 

@@ -3,11 +3,15 @@
 //! Cost decides, and liars can seem cheap. Where everybody is a contact they are a third of the entries
 //! at most, so an even spread is safe whatever anybody claims. There first bursts go by lot, and an entry
 //! wins more than its even share by having its seeds confirmed, not by what it says.
+//!
+//! A *short* block has gone before any seed can be confirmed, and has time to go again. So it goes to the entries that
+//! pass it on soonest, as far as the [budget](super::budget) lets each have seeds at risk.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::{Burst, ORPHAN_AFTER, Seeder, copy_time};
+use crate::links::Link;
 use crate::overlay::{Contacts, CostModel};
 use crate::peers::Peers;
 use crate::tunable::millis;
@@ -16,7 +20,7 @@ use crate::{PeerId, Time};
 /// An entry that offers no uplink keeps it for a block of its own, and is taken to spare this share of
 /// the pace. At a higher price any liar would be preferred to it.
 const SPARED_PACE: f64 = 0.5;
-/// An entry reports its first seed at once, which takes a round trip and this long.
+/// An entry answers a probe, or reports its first seed, at once, which takes a round trip and this long.
 const REPORT_TIME: Duration = Duration::from_millis(8);
 /// Lanes that have had their part wait this long for the entries of the others to be ready.
 const LANE_PATIENCE: Duration = Duration::from_millis(20);
@@ -33,6 +37,14 @@ enum Tier {
     Doubtful,
     /// It has failed this node lately, or is outside the core and cannot reach all of its lane.
     Poor,
+}
+
+/// An entry that can take a burst of a short block.
+struct Offer {
+    peer: PeerId,
+    cost_ms: f64,
+    /// How many more chunks it may have at risk.
+    room: f64,
 }
 
 impl Seeder {
@@ -98,7 +110,7 @@ impl Seeder {
     ) -> Option<PeerId> {
         let mut tiers: Vec<_> = (contacts.of_lane(lane))
             .filter(|&peer| self.is_usable(peer, peers) && peers.links.answers(peer))
-            .map(|peer| (tier(now, peer, contacts, peers), peer))
+            .map(|peer| (self.tier(now, peer, contacts, peers), peer))
             .collect();
         let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
         let limit = self.entry_limit(now, lane, fit, contacts, peers);
@@ -117,6 +129,15 @@ impl Seeder {
             return self.either(now, &tiers, peers);
         }
         let best = open.iter().map(|&(tier, _)| tier).min();
+        if self.is_short {
+            let open = open.iter().filter(|&&(tier, _)| Some(tier) == best);
+            let offer = |&(_, peer): &(Tier, PeerId)| Offer {
+                peer,
+                cost_ms: self.cost_ms(now, peer, lane, contacts, peers),
+                room: limit - self.at_risk(now, peer, lane),
+            };
+            return self.farthest_needed(open.map(offer).collect(), lane, contacts);
+        }
         let by_lot = open.iter().find(|&&(tier, peer)| {
             self.goes_by_lot(peer, lane, contacts)
                 && tier != Tier::Poor
@@ -129,6 +150,24 @@ impl Seeder {
             let costs = open.iter().map(|&(tier, peer)| (tier, cost_ms(peer), peer));
             costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
         })
+    }
+
+    /// Of the cheapest entries that have room for the rest of a lane's needed seeds, the dearest. The seeds with the
+    /// longest way then leave first, as in Jackson's rule for a machine whose jobs have delivery times.
+    fn farthest_needed(
+        &self,
+        mut offers: Vec<Offer>,
+        lane: usize,
+        contacts: &Contacts,
+    ) -> Option<PeerId> {
+        offers.sort_by(|a, b| a.cost_ms.total_cmp(&b.cost_ms));
+        let mut left =
+            f64::from(self.needed) * self.share(lane, contacts) - f64::from(self.lanes[lane].sent);
+        let last = offers.iter().find(|offer| {
+            left -= offer.room;
+            left <= 0.0
+        });
+        last.or(offers.last()).map(|offer| offer.peer)
     }
 
     /// How many chunks may be at risk at one of a lane's `fit` entries. In a small network all the liars
@@ -238,17 +277,24 @@ impl Seeder {
         );
         let copying = (idle_at - now) + each * self.burst_chunks / 2;
 
-        contacts.one_way_ms(peer, &peers.links)
-            + self.tuning.copy_gain * copying.as_secs_f64() * 1e3
+        let (way_ms, copying_ms) =
+            (contacts.one_way_ms(peer, &peers.links), copying.as_secs_f64() * 1e3);
+        let faults_ms = self.doubt_ms(now, peer, lane, contacts)
+            + self.tuning.loss_ms * self.entries.loss(peer).powi(2);
+        if self.is_short {
+            let queue_ms = usual.queue_ms(contacts.claimed_downlink(peer));
+            return self.tuning.detour * way_ms + queue_ms + copying_ms + faults_ms;
+        }
+        way_ms
+            + self.tuning.copy_gain * copying_ms
             + cost.load_ms(relayed + copied, uplink)
             + self.tuning.concentration_ms * part
-            + self.doubt_ms(now, peer, lane, contacts)
+            + faults_ms
             + if self.is_proven(now, peer, lane) {
                 0.0
             } else {
                 self.tuning.unproven_ms * (1.0 - usual.scarcity())
             }
-            + self.tuning.loss_ms * self.entries.loss(peer).powi(2)
             + if self.is_beyond_even(now, peer, lane, contacts, peers) {
                 self.tuning.uneven_ms
             } else {
@@ -271,14 +317,23 @@ impl Seeder {
             && self.earlier.is_empty()
             && self.at_risk(now, peer, lane) * entries() > f64::from(self.lanes[lane].spent)
     }
-}
 
-fn tier(now: Time, peer: PeerId, contacts: &Contacts, peers: &Peers) -> Tier {
-    if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
-        Tier::Poor
-    } else if peers.links.get(peer).is_some_and(|link| link.unanswered_probes() > 0) {
-        Tier::Doubtful
-    } else {
-        Tier::Good
+    /// A short block cannot wait for far entries to answer a probe. It doubts only those whose answer is overdue.
+    fn tier(&self, now: Time, peer: PeerId, contacts: &Contacts, peers: &Peers) -> Tier {
+        let is_overdue = |link: &Link| {
+            let waited = link.unacknowledged_since().map_or(Duration::MAX, |since| now - since);
+            !self.is_short || link.rtt().is_none_or(|rtt| waited > rtt + REPORT_TIME)
+        };
+        if peers.scores.is_avoided(now, peer) || !contacts.is_core(peer) {
+            Tier::Poor
+        } else if peers
+            .links
+            .get(peer)
+            .is_some_and(|it| it.unanswered_probes() > 0 && is_overdue(it))
+        {
+            Tier::Doubtful
+        } else {
+            Tier::Good
+        }
     }
 }

@@ -37,6 +37,7 @@ use self::entries::Entries;
 pub(super) use self::findings::Findings;
 use self::monitors::Monitors;
 use super::env::Env;
+use super::quota::MANY_LANES;
 use crate::cx::Cx;
 use crate::egress::WINDOW;
 use crate::label::Label;
@@ -97,6 +98,10 @@ tunable! {
     /// And always at the rate that sends the block's bare bytes in this long, which is a little under what
     /// the deadline assumes of a link.
     longest_ms = 1800.0, at least 1.0;
+    /// Under load, seeds leave up to this many times faster than the slowest receivers take them.
+    loaded_lead = 3.0;
+    /// The way to an entry of a short block counts this many times, since some receivers are back where it began.
+    detour = 1.5;
     /// Each group goes whole to one entry if there are this many for the square of the lanes.
     whole_groups = 64.0;
     /// In each lane, proofs go this share of the block's chunks ahead of their own. A proof has then
@@ -118,6 +123,8 @@ pub(super) struct Seeder {
     block: BlockId,
     /// A blob has no allowance of its own.
     is_block: bool,
+    /// True if the block has gone before monitors can speak. Its time is then mostly that of its paths.
+    is_short: bool,
     layout: Layout,
     epoch: Arc<Epoch>,
     started_at: Time,
@@ -127,6 +134,8 @@ pub(super) struct Seeder {
     earlier: Findings,
     /// The most chunks to place.
     limit: u32,
+    /// So many are enough unless something goes wrong. The rest are *spare*.
+    needed: u32,
     /// True if each lane stops at its share of that, so that every provider can fill its quota.
     is_by_lane: bool,
     /// They go out in about so many rounds of the lanes.
@@ -186,7 +195,12 @@ impl Seeder {
             let bytes = contacts.cost().pace * millis(tuning.monitor_ms).as_secs_f64();
             copyable = copyable.min((bytes / (entries * layout.chunk_bytes()) as f64) as u32);
         }
+        let takes_s = layout.block_bytes() as f64 / contacts.cost().pace;
+        let is_short = label.is_block()
+            && lanes as usize >= MANY_LANES
+            && takes_s < millis(tuning.monitor_ms).as_secs_f64();
         let mut seeder = Self {
+            is_short,
             tuning,
             block: label.id(),
             is_block: label.is_block(),
@@ -195,6 +209,7 @@ impl Seeder {
             started_at: now,
             rounds: rounds as u32,
             limit: layout.n(),
+            needed: layout.k(),
             is_by_lane: false,
             burst_chunks: 1,
             copyable,
@@ -214,6 +229,9 @@ impl Seeder {
             is_once: false,
             is_lean: false,
         };
+        if is_short && contacts.is_full_mesh() {
+            seeder.budget.count_on_whole_set();
+        }
         seeder.lay_out(0);
         seeder.limit_to(layout.n());
         seeder
@@ -264,8 +282,14 @@ impl Seeder {
         self.is_by_lane = false;
     }
 
-    /// Sets the limit, and holds each lane to its share of it.
-    pub fn limit_lanes_to(&mut self, chunks: u32) {
+    /// True once only the spare seeds of a short block with a quota are left.
+    pub fn has_only_spares(&self) -> bool {
+        self.is_short && self.is_by_lane && self.placed() >= self.needed
+    }
+
+    /// Sets the limit, of which so many chunks are `needed`, and holds each lane to its share of it.
+    pub fn limit_lanes_to(&mut self, chunks: u32, needed: u32) {
+        self.needed = needed;
         self.limit_to(chunks);
         self.is_by_lane = chunks < self.layout.n();
     }

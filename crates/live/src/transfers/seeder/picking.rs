@@ -38,6 +38,7 @@ impl Seeder {
         if self.is_at_limit() {
             return None;
         }
+        self.budget.note_carried(env.peers.capacity.uplink_load());
         self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
         if now < self.blocked_until {
             return None;

@@ -122,7 +122,9 @@ impl Transfer {
         self.feeds.limit_relays((relays * k * live.share).ceil() as u32);
         let seeds = quota.seeds.map_or(self.held.layout().n(), |times| (times * k).ceil() as u32);
         match &mut self.state {
-            State::Publishing(seeder) => seeder.limit_lanes_to(seeds),
+            State::Publishing(seeder) => {
+                seeder.limit_lanes_to(seeds, (quota.needed_seeds * k) as u32)
+            }
             State::Fetching(fetcher) => {
                 fetcher.set_quota(self.started_at, Some((relays * k, tunings.0)), &self.held)
             }

@@ -76,7 +76,15 @@ impl Transfer {
         }
     }
 
-    pub fn on_extra(&mut self, peer: PeerId, chunks: i16) {
+    /// A member of another lane that has no feed subscribes with this, for one block.
+    pub fn on_extra(&mut self, cx: &mut Cx, peer: PeerId, chunks: i16, env: &Env) {
+        if let Some(live) = self.live.as_ref().filter(|_| !self.is_own() && self.has_quota())
+            && live.proposer != Some(peer)
+            && live.epoch.lanes().lane_of(peer).is_some_and(|lane| lane != live.my_lane)
+            && self.feeds.open_guest(peer, env.overlays.of(&live.epoch).priority_of(peer))
+        {
+            self.announce(cx, peer);
+        }
         self.feeds.on_extra(peer, chunks);
     }
 
@@ -86,6 +94,11 @@ impl Transfer {
             true => !self.is_idle(),
             false => self.feeds.has_standing(),
         }
+    }
+
+    /// True if a subscriber has yet to be sent some of its quota.
+    pub fn owes_quota(&self, peer: PeerId) -> bool {
+        self.feeds.owes_quota(peer)
     }
 
     pub fn has_been_stopped_by(&self, peer: PeerId) -> bool {
@@ -103,7 +116,7 @@ impl Transfer {
 
     /// How many peers draw on it, if it is another's and live.
     pub fn takers(&self) -> usize {
-        if self.is_live() && !self.is_own() { self.feeds.takers() } else { 0 }
+        if self.is_live() && !self.is_own() { self.feeds.takers_but_guests() } else { 0 }
     }
 
     pub fn on_need_proof(&mut self, now: Time, peer: PeerId, group: u16) {
@@ -207,6 +220,13 @@ impl Transfer {
         }
     }
 
+    fn seed_rank(&self) -> Rank {
+        match &self.state {
+            State::Publishing(seeder) if seeder.has_only_spares() => Rank::LateEntry,
+            _ => Rank::Entry,
+        }
+    }
+
     fn seed_at(&self) -> Time {
         match &self.state {
             State::Publishing(seeder) => seeder.deadline(),
@@ -218,7 +238,7 @@ impl Transfer {
     pub fn deadlines(&self) -> [(Time, Priority); 3] {
         let [feeds_at, spare_at] =
             self.feeds.deadlines().map(|at| at.max(self.askers_wait_until()));
-        [(self.seed_at(), Rank::Entry), (feeds_at, Rank::Mate), (spare_at, Rank::Spare)]
+        [(self.seed_at(), self.seed_rank()), (feeds_at, Rank::Mate), (spare_at, Rank::Spare)]
             .map(|(at, rank)| (at, Priority::of(self.tier(), rank)))
     }
 
@@ -230,7 +250,7 @@ impl Transfer {
 
     /// The ranks for which it may have a piece now.
     pub fn ready_ranks(&mut self, now: Time) -> impl Iterator<Item = Rank> + use<> {
-        let seeds = (self.seed_at() <= now).then_some(Rank::Entry);
+        let seeds = (self.seed_at() <= now).then(|| self.seed_rank());
         let feeds = (self.askers_wait_until() <= now).then(|| self.feeds.ready_ranks(now));
         seeds.into_iter().chain(feeds.into_iter().flatten())
     }
@@ -303,7 +323,9 @@ impl Transfer {
         env: &Env,
     ) -> Option<(Pick, Piece)> {
         let pick = match &mut self.state {
-            State::Publishing(seeder) if rank == Rank::Entry => seeder.next(cx.now, env)?,
+            State::Publishing(seeder) if matches!(rank, Rank::Entry | Rank::LateEntry) => {
+                seeder.next(cx.now, env)?
+            }
             _ => self.feeds.next(cx.now, rank, &self.held, &env.peers.links, must_wait)?,
         };
         let was_asked_for = self.feeds.was_asked_for(pick);

@@ -176,7 +176,7 @@ impl Lane {
     }
 
     /// How often a member has been told to stop.
-    fn tries(&self, peer: PeerId) -> usize {
+    pub(super) fn tries(&self, peer: PeerId) -> usize {
         self.left.iter().filter(|&&(old, _)| old == peer).count()
     }
 }
