@@ -220,6 +220,31 @@ impl Budget {
         self.allowance / chunk_cost(self.layout) - f64::from(self.layout.n())
     }
 
+    /// True if a third of the entries can waste so much that the [nearest](Self::tiered_limit) may have all that is needed.
+    pub fn is_ample(&self) -> bool {
+        self.entries_bonus > 0.0 && self.wastable() > ENOUGH * f64::from(self.layout.k())
+    }
+
+    /// How many chunks the allowance has beyond the need.
+    fn wastable(&self) -> f64 {
+        self.allowance / chunk_cost(self.layout) - f64::from(self.layout.k())
+    }
+
+    /// The [`entry_limit`](Self::entry_limit) where a lane's `nearest` entries have a higher one than the rest. The rest can just
+    /// carry the block if a third lie, and the nearest share what that third may waste beside.
+    pub fn tiered_limit(
+        &self,
+        now: Time,
+        share: f64,
+        [nearest, entries]: [usize; 2],
+        is_near: bool,
+    ) -> f64 {
+        let (nearest, entries) = (nearest as f64, entries.max(1) as f64);
+        let far = SAFEST * f64::from(self.layout.k()) / entries;
+        let near = (self.wastable() - (entries / ONE_LIAR_IN - nearest).max(0.0) * far) / nearest;
+        share * self.growth(now) * if is_near { near } else { far }
+    }
+
     /// How many chunks may be at risk at one of so many `entries`, in a lane with this `share`.
     pub fn entry_limit(&self, now: Time, share: f64, entries: usize) -> f64 {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);

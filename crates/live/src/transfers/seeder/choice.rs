@@ -22,6 +22,8 @@ use crate::{PeerId, Time};
 const SPARED_PACE: f64 = 0.5;
 /// An entry answers a probe, or reports its first seed, at once, which takes a round trip and this long.
 const REPORT_TIME: Duration = Duration::from_millis(8);
+/// One entry in so many counts as one of the nearest.
+const NEAREST_PART: usize = 5;
 /// Lanes that have had their part wait this long for the entries of the others to be ready.
 const LANE_PATIENCE: Duration = Duration::from_millis(20);
 /// With so many lanes, one that liars fill can claim about half of the block, or more.
@@ -113,7 +115,17 @@ impl Seeder {
             .map(|peer| (self.tier(now, peer, contacts, peers), peer))
             .collect();
         let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
-        let limit = self.entry_limit(now, lane, fit, contacts, peers);
+        let even_limit = self.entry_limit(now, lane, fit, contacts, peers);
+        let nearest = self.lanes[lane].nearest.get_or_init(|| self.pick_nearest(&tiers, peers));
+        let limit = |peer| match nearest.len() {
+            0 => even_limit,
+            count => self.budget.tiered_limit(
+                now,
+                self.share(lane, contacts),
+                [count, fit],
+                nearest.contains(&peer),
+            ),
+        };
         let has_had_news = now - self.started_at >= millis(self.tuning.monitor_ms);
         let is_pair = self.lanes.len() == 1 && tiers.len() <= 2 && has_had_news;
         // Where a limit is less than a burst, chance decides who gets one, and nothing that they claim.
@@ -122,7 +134,7 @@ impl Seeder {
         let open = tiers.iter().copied().zip(0..).filter(|&((_, peer), nth)| {
             self.is_ready(now, peer, peers)
                 && (has_had_news || !self.is_mute(now, peer, tiers.len(), peers))
-                && self.at_risk(now, peer, lane) + f64::from(nth) * step < limit
+                && self.at_risk(now, peer, lane) + f64::from(nth) * step < limit(peer)
         });
         let open: Vec<_> = open.map(|(entry, _)| entry).collect();
         if open.is_empty() && is_pair {
@@ -134,7 +146,7 @@ impl Seeder {
             let offer = |&(_, peer): &(Tier, PeerId)| Offer {
                 peer,
                 cost_ms: self.cost_ms(now, peer, lane, contacts, peers),
-                room: limit - self.at_risk(now, peer, lane),
+                room: limit(peer) - self.at_risk(now, peer, lane),
             };
             return self.farthest_needed(open.map(offer).collect(), lane, contacts);
         }
@@ -150,6 +162,19 @@ impl Seeder {
             let costs = open.iter().map(|&(tier, peer)| (tier, cost_ms(peer), peer));
             costs.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., peer)| peer)
         })
+    }
+
+    /// The nearest fifth of a lane's `entries`, if a small block's budget can risk all that is needed on those. No piece
+    /// then crosses an ocean and comes back, wherever the proposer is.
+    fn pick_nearest(&self, entries: &[(Tier, PeerId)], peers: &Peers) -> Vec<PeerId> {
+        let fit = entries.iter().filter(|&&(tier, _)| tier != Tier::Poor);
+        let mut nearest = Vec::from_iter(fit.map(|&(_, peer)| peer));
+        if nearest.len() < NEAREST_PART || !self.budget.is_ample() {
+            return Vec::new();
+        }
+        nearest.sort_by_key(|&peer| peers.links.rtt(peer).unwrap_or(Duration::MAX));
+        nearest.truncate((nearest.len() + NEAREST_PART / 2) / NEAREST_PART);
+        nearest
     }
 
     /// Of the cheapest entries that have room for the rest of a lane's needed seeds, the dearest. The seeds with the

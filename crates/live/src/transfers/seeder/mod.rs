@@ -24,6 +24,7 @@ mod picking;
 mod sums;
 mod trust;
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -165,6 +166,8 @@ pub(super) struct Seeder {
 struct Lane {
     queue: VecDeque<PieceId>,
     lost: VecDeque<PieceId>,
+    /// The entries with the shortest round trips, if the budget lets those have more. They are picked once.
+    nearest: OnceCell<Vec<PeerId>>,
     /// Chunks sent, less those that came back.
     sent: u32,
     /// Chunks sent, with those that came back. Entries cannot win their lane more by losing them.
