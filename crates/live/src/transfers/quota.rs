@@ -62,8 +62,8 @@ impl Tuning {
 pub(super) struct Quota {
     pub relays: Option<f64>,
     pub seeds: Option<f64>,
-    /// So many seeds are enough unless something goes wrong.
-    pub needed_seeds: f64,
+    /// So many seeds are enough unless something goes wrong. Otherwise all are needed.
+    pub needed_seeds: Option<f64>,
 }
 
 impl Quota {
@@ -83,7 +83,11 @@ impl Quota {
         let margin = if conditions.lanes == 1 { 0.0 } else { tuning.margin };
         let times =
             |per_loss: f64| Some((1.0 + margin + per_loss * conditions.loss).min(ALL_CHUNKS));
-        Self { relays: times(tuning.per_loss), seeds: times(tuning.seeds_per_loss) }
+        Self {
+            relays: times(tuning.per_loss),
+            seeds: times(tuning.seeds_per_loss),
+            ..Self::default()
+        }
     }
 
     /// The quota of a block that was to be pushed until Stop, once another has queued behind it.
@@ -182,7 +186,7 @@ impl LoadMeter {
             seeds: seeds.filter(|&it| {
                 it < ALL_CHUNKS && (conditions.lanes >= MANY_LANES || !is_wary)
             }),
-            needed_seeds: (1.0 + tuning.margin + 2.0 * loss) / passed_on,
+            needed_seeds: Some((1.0 + tuning.margin + 2.0 * loss) / passed_on),
         }
     }
 }

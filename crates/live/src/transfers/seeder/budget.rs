@@ -263,14 +263,18 @@ mod tests {
 
     const PACE: f64 = 1e5;
 
-    fn budget(slow_downlink: Option<f64>) -> Budget {
-        let network = CostModel {
+    fn network(slow_downlink: Option<f64>) -> CostModel {
+        CostModel {
             tuning: Default::default(),
             max_uplink: PACE,
             mean_uplink: PACE,
             pace: PACE,
             slow_downlink,
-        };
+        }
+    }
+
+    fn budget(slow_downlink: Option<f64>) -> Budget {
+        let network = network(slow_downlink);
         Budget::new(Time::ZERO, Layout::of(4_000_000).unwrap(), &network, Tuning::default())
     }
 
@@ -291,6 +295,42 @@ mod tests {
             sent += 1;
         }
         assert!(now < Time::ZERO + ROUND_TRIP / 2);
+    }
+
+    #[test]
+    fn an_uplink_that_has_just_carried_blocks_sends_a_quota_before_any_acknowledgement() {
+        let sent_in_a_round_trip = |carried| {
+            let (mut budget, mut now, mut sent) = (budget(Some(PACE)), Time::ZERO, 0.0);
+            (budget.pace, budget.before_news) = (2e7, 4e6);
+            budget.note_carried(carried);
+            while now < Time::ZERO + ROUND_TRIP {
+                match budget.ready_at(now, Fates::default) {
+                    at if at > now => now = at,
+                    _ => {
+                        budget.spend(now, PieceId::Chunk(0));
+                        sent += 1.0 / f64::from(budget.layout.k());
+                    }
+                }
+            }
+            sent
+        };
+        assert!(sent_in_a_round_trip(0.0) < 1.0 && sent_in_a_round_trip(1e7) > 1.3);
+    }
+
+    #[test]
+    fn no_third_of_a_whole_set_can_waste_what_is_needed_to_finish() {
+        for bytes in [1000, 50_000, 100_000, 300_000, 1_000_000, 16_000_000] {
+            let (layout, network) = (Layout::of(bytes).unwrap(), network(None));
+            let mut budget = Budget::new(Time::ZERO, layout, &network, Tuning::default());
+            budget.count_on_whole_set();
+            let limit = |nth| match budget.is_ample() {
+                true => budget.tiered_limit(Time::ZERO, 1.0, [6, 30], nth < 6),
+                false => budget.entry_limit(Time::ZERO, 1.0, 30),
+            };
+            let [wasted, honest] = [0..10, 10..30].map(|some| some.map(limit).sum::<f64>());
+            assert!(wasted < budget.wastable() + 0.01, "{bytes}");
+            assert!(honest > f64::from(layout.k()) - 0.01, "{bytes}");
+        }
     }
 
     #[test]

@@ -290,9 +290,12 @@ impl Seeder {
         self.is_short && self.is_by_lane && self.placed() >= self.needed
     }
 
-    /// Sets the limit, of which so many chunks are `needed`, and holds each lane to its share of it.
-    pub fn limit_lanes_to(&mut self, chunks: u32, needed: u32) {
-        self.needed = needed;
+    pub fn set_needed(&mut self, chunks: u32) {
+        self.needed = chunks;
+    }
+
+    /// Sets the limit, and holds each lane to its share of it.
+    pub fn limit_lanes_to(&mut self, chunks: u32) {
         self.limit_to(chunks);
         self.is_by_lane = chunks < self.layout.n();
     }

@@ -92,7 +92,10 @@ impl Transfer {
         self.feeds.limit_relays((chunks * live.share).ceil() as u32);
         let chunks = chunks as u32;
         match &mut self.state {
-            State::Publishing(seeder) => seeder.limit_to(chunks),
+            State::Publishing(seeder) => {
+                seeder.limit_to(chunks);
+                seeder.set_needed(need as u32);
+            }
             State::Fetching(fetcher) => fetcher.set_quota(self.started_at, None, &self.held),
             _ => {}
         }
@@ -123,7 +126,8 @@ impl Transfer {
         let seeds = quota.seeds.map_or(self.held.layout().n(), |times| (times * k).ceil() as u32);
         match &mut self.state {
             State::Publishing(seeder) => {
-                seeder.limit_lanes_to(seeds, (quota.needed_seeds * k) as u32)
+                seeder.limit_lanes_to(seeds);
+                seeder.set_needed(quota.needed_seeds.map_or(seeds, |times| (times * k) as u32));
             }
             State::Fetching(fetcher) => {
                 fetcher.set_quota(self.started_at, Some((relays * k, tunings.0)), &self.held)

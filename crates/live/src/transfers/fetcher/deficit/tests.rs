@@ -85,3 +85,27 @@ fn no_lane_is_quiet_while_earlier_blocks_fill_the_link() {
     assert_eq!(extras(&rig.run(20, [0, 0], true)), []);
     assert_ne!(extras(&rig.run(5, [0, 0], false)), []);
 }
+
+fn substitutes(rig: &mut Rig) -> Vec<PeerId> {
+    rig.world.call(|cx, env| rig.fetcher.find_substitutes(cx, env))
+}
+
+#[test]
+fn a_provider_that_stops_answering_gets_one_substitute_from_its_lane() {
+    let mut rig = Rig::new();
+    let provider = rig.world.provider(rig.lane);
+    assert!(substitutes(&mut rig).contains(&provider), "a new provider may have missed the block");
+    assert_eq!(substitutes(&mut rig), []);
+    rig.world.miss_probes(provider, 2);
+    let [substitute] = substitutes(&mut rig)[..] else { panic!("one lane has no source") };
+    assert!(substitute != provider && rig.world.members(rig.lane).contains(&substitute));
+    assert_eq!(substitutes(&mut rig), []);
+}
+
+#[test]
+fn a_block_that_is_half_in_gets_no_substitute() {
+    let mut rig = Rig::new();
+    rig.run(4, [0, PER_TICK], false);
+    rig.world.miss_probes(rig.world.provider(rig.lane), 2);
+    assert_eq!(substitutes(&mut rig), []);
+}
