@@ -183,9 +183,8 @@ impl LoadMeter {
         let own = (seed_margin - relay_margin) / (conditions.lanes.max(2) - 1) as f64;
         Quota {
             relays: affordable(self.load.max(expected), relay_margin).map(|it| (it - own).max(1.0)),
-            seeds: seeds.filter(|&it| {
-                it < ALL_CHUNKS && (conditions.lanes >= MANY_LANES || !is_wary)
-            }),
+            seeds: seeds
+                .filter(|&it| it < ALL_CHUNKS && (conditions.lanes >= MANY_LANES || !is_wary)),
             needed_seeds: Some((1.0 + tuning.margin + 2.0 * loss) / passed_on),
         }
     }

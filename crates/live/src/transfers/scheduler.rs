@@ -307,7 +307,13 @@ impl Transfers {
             (position.place - (now + takes * (proposers(env) - 1))) * position.is_excess.into();
         let last = self.last_queued.replace(transfer.alias()).filter(|&it| it != transfer.alias());
         let after = last.or(transfer.ticket().and_then(|it| it.after));
-        let ticket = Ticket { position, through_at: now + takes, debt, after, is_oversized: takes > DEADLINE };
+        let ticket = Ticket {
+            position,
+            through_at: now + takes,
+            debt,
+            after,
+            is_oversized: takes > DEADLINE,
+        };
 
         let patience = self.tuning.scheduler.patience(takes);
         // Blocks of one length that will be late anyway gain nothing by passing each other.

@@ -47,8 +47,8 @@ const ROUND_TRIP: Duration = Duration::from_millis(300);
 /// The margin may leave this many times faster than the slowest receivers take it. While their
 /// downlinks are not known, acknowledgements say how fast that is.
 const MAX_LEAD: f64 = 2.0;
-/// Seeds need not slow down below this many times the rate that the uplink has just carried. Relaying takes about a third of it.
-const CARRIED_GAIN: f64 = 3.0;
+/// Seeds need not slow down below this many times the rate that the uplink has just carried. Relaying takes a tenth of it or more.
+const CARRIED_GAIN: f64 = 10.0;
 /// Until receivers' downlinks are known, the slowest are taken to need no longer than this for a block.
 const USUAL_BLOCK_S: f64 = 1.4;
 /// What is free is reckoned again this often. The pace may be saved up for twice as long.
