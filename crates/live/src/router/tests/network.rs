@@ -256,9 +256,15 @@ impl Network {
     }
 
     fn poll(&mut self, node: usize) {
-        for count in 0.. {
-            assert!(count < 10_000, "it sends without end");
-            let Some((to, mut packet)) = self.swarms[node].poll_transmit(self.now) else { break };
+        // These links have no limit, so a whole lane may go to every subscriber at once. Each piece is free once.
+        let (mut pieces, mut others) = (BTreeSet::new(), 0);
+        while let Some((to, mut packet)) = self.swarms[node].poll_transmit(self.now) {
+            let is_new = packet
+                .piece
+                .as_ref()
+                .is_some_and(|it| pieces.insert((to, it.alias, format!("{:?}", it.id))));
+            others += usize::from(!is_new);
+            assert!(others < 10_000, "it sends without end");
             let loses = self.loses_confirmations && packet.stamp.is_some();
             for (_, message) in packet.messages.iter_mut().filter(|_| loses) {
                 if matches!(message, Message::Holding(_, chunks) if chunks.len() == chunks.end()) {
