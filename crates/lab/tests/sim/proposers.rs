@@ -96,3 +96,15 @@ fn several_proposers_stream_their_blocks_in_slices() {
     });
     assert!(streamed_s < 0.6 * plain_s, "{streamed_s} s against {plain_s} s");
 }
+
+#[test]
+fn a_third_that_floods_makes_honest_blocks_half_as_slow_again_at_most() {
+    let blocks = "count = 8\nsize_mb = 0.05\nproposers_per_slot = 6";
+    let rest = "[node]\nslot_s = 0.5\n[[adversaries]]\nwho = { count = 4 }\ndo = ['honest']";
+    let [calm_s, flooded_s] = [0.05, 0.4].map(|mb| {
+        let attackers = format!("by_attackers = {{ per_slot = 2, size_mb = {mb} }}");
+        let outcome = run(plan(16, &format!("[blocks]\n{blocks}\n{attackers}\n{rest}")));
+        outcome.holds(&["P2a", "P2e"]).summary.p99_s.unwrap()
+    });
+    assert!(flooded_s <= 1.5 * calm_s, "{flooded_s} s against {calm_s} s");
+}

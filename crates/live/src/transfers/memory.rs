@@ -335,12 +335,15 @@ impl Memory {
             let share = transfer.proposer().filter(|_| is_awaited).map(|by| Reverse(bytes[&by]));
             let fellows = Reverse(items_of(transfer).map_or(0, |slot| blobs[&slot]));
             let kind = (use_of(transfer), !(transfer.is_live() && is_stray(transfer)));
+            // A flood must not push out the blocks that subscribers are still being sent.
+            let is_needed = is_awaited || transfer.is_owed();
+            let is_in_share = transfer.ticket().is_none_or(|ticket| !ticket.is_excess());
             (
                 kind,
                 fellows,
+                (is_needed, is_in_share),
                 is_awaited,
                 share,
-                transfer.is_owed() && !is_awaited,
                 crowd(transfer),
                 transfer.used_at(),
             )

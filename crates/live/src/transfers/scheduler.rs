@@ -152,6 +152,11 @@ pub(super) struct Ticket {
 }
 
 impl Ticket {
+    /// True if its proposer has published far more than its share.
+    pub fn is_excess(self) -> bool {
+        self.position.is_excess
+    }
+
     pub fn at(now: Time) -> Self {
         Self {
             position: Position { is_excess: false, place: now },

@@ -25,7 +25,7 @@ use crate::{BlockId, Membership, PeerId, PublicKey, Slot, Time};
 /// A proposer is *in excess* while its clock is ahead by over so many slots, and a trip round the world.
 const SAVED_SLOTS: u32 = 2;
 /// Blocks in excess fill a downlink up to the first of these shares, and always have the second.
-const EXCESS_FILL: f64 = 0.9;
+const EXCESS_FILL: f64 = 0.8;
 const LEAST_EXCESS: f64 = 0.1;
 /// The other blocks are left this many times their bytes, which allows for their margins.
 const HEADROOM: f64 = 1.2;
