@@ -135,9 +135,12 @@ impl Transfer {
         self.whole.is_some()
     }
 
+    /// The lane that pushes the block. It is not the proposer's, whose subscribers would be left out.
     fn pushing_lane(&self, epoch: &Epoch) -> usize {
         let [a, b, ..] = *self.id().root.as_bytes();
-        usize::from(u16::from_le_bytes([a, b])) % epoch.lanes().count()
+        let (lanes, lot) = (epoch.lanes(), usize::from(u16::from_le_bytes([a, b])));
+        let own = self.proposer().and_then(|peer| lanes.lane_of(peer)).unwrap_or(0);
+        (own + 1 + lot % (lanes.count() - 1).max(1)) % lanes.count()
     }
 
     /// True if this peer sends the block unasked.
