@@ -15,6 +15,7 @@ mod upload;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use swell_protocol::RETAINED_SLOTS;
 
@@ -49,6 +50,8 @@ pub(crate) struct Facts<'a> {
     pub roots: BTreeMap<Digest, RootFacts<'a>>,
     /// By block: the next block that went out.
     next_sent: Vec<Option<usize>>,
+    /// When each backlog ended, once that has been asked.
+    backlog_ends_s: OnceLock<Vec<f64>>,
 }
 
 /// What the harness saw of one block's publishing.
@@ -182,6 +185,7 @@ impl<'a> Facts<'a> {
             deliveries: Vec::new(),
             roots: BTreeMap::new(),
             next_sent: Vec::new(),
+            backlog_ends_s: OnceLock::new(),
         };
         let supplied = facts.add_supplies();
         history.records.iter().for_each(|record| facts.add(record, &supplied));

@@ -38,8 +38,9 @@ impl Facts<'_> {
         let recent = publish.window.start - RESTORE_S..publish.window.end;
         let mut returns = self.lives.iter().flat_map(|life| life.spans(can_keep_custody));
         // Custody comes after the old blocks that a client wants.
+        let ends = || self.backlogs().iter().map(|backlog| backlog.span.end).collect();
         let restoring = returns.any(|live| recent.contains(&live.start))
-            || self.backlogs().iter().any(|backlog| recent.contains(&backlog.span.end));
+            || self.backlog_ends_s.get_or_init(ends).iter().any(|end_s| recent.contains(end_s));
         let has_liars = self.plan.validators.iter().any(|v| v.adversary.is_some())
             || self.plan.blocks.iter().any(|block| block.conduct.misleading().is_some());
         // So do nodes whose clients have given up, and a block that is published again is sent again.

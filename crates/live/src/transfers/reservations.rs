@@ -102,7 +102,10 @@ fn queue(
 ) -> Vec<&Transfer> {
     let downlink = rates.down;
     let age = |transfer: &Transfer| transfer.age(now);
-    let live = || memory.iter().filter(|t| t.tier() == Tier::Live && age(t) < LIVE_FOR);
+    // A block in excess would hold back those of proposers that keep to their shares.
+    let may_reserve =
+        |t: &Transfer| t.tier() == Tier::Live && !t.ticket().is_some_and(|it| it.is_excess());
+    let live = || memory.iter().filter(|t| may_reserve(t) && age(t) < LIVE_FOR);
     // Overdue old blocks take their share whatever is live. A late block that lost its place for being
     // slow beside them would be passed by every later one, and end up in their backlog.
     // One that will end up there anyway, as a liar's may, would only hold up the next.

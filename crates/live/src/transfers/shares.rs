@@ -29,6 +29,8 @@ const EXCESS_FILL: f64 = 0.8;
 const LEAST_EXCESS: f64 = 0.1;
 /// The other blocks are left this many times their bytes, which allows for their margins.
 const HEADROOM: f64 = 1.2;
+/// A short block's proofs and messages cost as much again as its bytes, up to so many.
+const BLOCK_OVERHEAD: f64 = 20_000.0;
 /// Their rate is averaged over this long, or over two slots.
 const AVERAGING: Duration = Duration::from_secs(1);
 /// A peer's room for blocks in excess is saved up for this long.
@@ -93,7 +95,11 @@ impl Shares {
         let is_excess = proposers > 1 && *clock - came_at > allowed;
         if !is_excess {
             let (at, span) = (came_at.max(self.rate.1), averaging(members));
-            self.rate = (self.rate_at(at, members) + bytes / span.as_secs_f64(), at);
+            self.rate = (
+                self.rate_at(at, members)
+                    + (bytes + bytes.min(BLOCK_OVERHEAD)) / span.as_secs_f64(),
+                at,
+            );
         }
         Position { is_excess, place: begins_at + takes * (proposers - 1) }
     }
