@@ -52,7 +52,7 @@ impl Live {
         let affordable = self.egress.room_bytes(now, piece.alias, pace) / each;
         let most = link.room_packets(now, each).min(affordable.saturating_sub(1));
         let after = Pick { peer, id: piece.id, hop: piece.hop, purpose };
-        let pieces = self.transfers.rest_of_run(&mut self.cx, piece.alias, after, most);
+        let pieces = self.transfers.rest_of_run(&mut self.cx, piece.alias, after, most, env!(self));
         let link_bytes = self.cx.counters.sent_bytes.total() + each as u64;
         let queue = |packet| self.unsent.push_back((peer, packet));
         self.peers.links.carry_run(now, peer, pieces, link_bytes, queue)

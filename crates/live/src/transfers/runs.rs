@@ -6,7 +6,7 @@ use super::{Checked, Env, Pick, Transfers, purpose_of};
 use crate::catalog::Meaning;
 use crate::cx::Cx;
 use crate::signal::{Alias, Signal};
-use crate::wire::{Piece, PieceId};
+use crate::wire::{Hop, Piece, PieceId};
 use crate::{PeerId, Purpose};
 
 /// A run whose chunks are all good, and are all new or all held.
@@ -52,9 +52,14 @@ impl Transfers {
         alias: Alias,
         after: Pick,
         most: usize,
+        env: &Env,
     ) -> impl Iterator<Item = Piece> + use<'_> {
         let transfer = self.memory.by_alias_mut(alias).expect("it has just given a piece");
         let indexes = transfer.rest_of_run(cx, after, most);
+        if after.hop != Hop::Seed && transfer.ticket().is_some_and(|it| it.is_excess()) {
+            let bytes = indexes.len() * transfer.held().layout().chunk_bytes();
+            self.shares.on_excess(cx.now, after.peer, bytes, env);
+        }
         indexes.map(move |index| {
             let id = PieceId::Chunk(index as u16);
             let bytes = transfer.held().get(id).expect("only what is held is picked");
