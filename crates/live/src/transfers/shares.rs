@@ -24,10 +24,12 @@ use crate::{BlockId, Membership, PeerId, PublicKey, Slot, Time};
 
 /// A proposer is *in excess* while its clock is ahead by over so many slots, and a trip round the world.
 const SAVED_SLOTS: u32 = 2;
-/// Blocks in excess fill a downlink up to the first of these shares, and always have the second.
+/// A block of over so many shares of its slot is in excess whatever the clock, which also runs between a proposer's turns.
+const MAX_SHARES: f64 = 1.5;
+/// Where a downlink cannot carry all blocks, those in excess fill it up to the first of these shares. They always have the second.
 const EXCESS_FILL: f64 = 0.8;
 const LEAST_EXCESS: f64 = 0.1;
-/// The other blocks are left this many times their bytes, which allows for their margins.
+/// Blocks are taken to need this many times their bytes, which allows for their margins.
 const HEADROOM: f64 = 1.2;
 /// A short block's proofs and messages cost as much again as its bytes, up to so many.
 const BLOCK_OVERHEAD: f64 = 20_000.0;
@@ -45,14 +47,34 @@ pub(super) struct Position {
     pub place: Time,
 }
 
+/// An exponential moving average of bytes a second.
+#[derive(Default)]
+struct Rate {
+    value: f64,
+    counted_at: Time,
+}
+
+impl Rate {
+    fn at(&self, now: Time, members: &Membership) -> f64 {
+        self.value * (-(now - self.counted_at).div_duration_f64(averaging(members))).exp()
+    }
+
+    fn add(&mut self, at: Time, bytes: f64, members: &Membership) {
+        let counted_at = at.max(self.counted_at);
+        let value = self.at(counted_at, members) + bytes / averaging(members).as_secs_f64();
+        *self = Self { value, counted_at };
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Shares {
     /// The clock of each proposer that has lately published.
     clocks: FxHashMap<PublicKey, Time>,
     /// For each live slot, when its first block came, and the rate of the slowest links then.
     slots: BTreeMap<Slot, (Time, f64)>,
-    /// The bytes a second of the blocks that are not in excess, and when that was last counted.
-    rate: (f64, Time),
+    /// The rates of the blocks that are not in excess, and of all.
+    fair_rate: Rate,
+    total_rate: Rate,
     /// What each peer may be sent of blocks in excess. There is one entry for each validator at most.
     excess: FxHashMap<PeerId, Bucket>,
 }
@@ -92,20 +114,14 @@ impl Shares {
         let begins_at = came_at.max(*clock);
         *clock = (begins_at + takes * proposers).min(came_at + LIVE_GIVE_UP);
         let allowed = (SAVED_SLOTS * members.slot_duration() + FLOWING).min(LIVE_GIVE_UP / 2);
-        let is_excess = proposers > 1 && *clock - came_at > allowed;
+        let is_long = takes * proposers > members.slot_duration().mul_f64(MAX_SHARES);
+        let is_excess = proposers > 1 && (is_long || *clock - came_at > allowed);
+        let cost = HEADROOM * (bytes + bytes.min(BLOCK_OVERHEAD));
+        self.total_rate.add(came_at, cost, members);
         if !is_excess {
-            let (at, span) = (came_at.max(self.rate.1), averaging(members));
-            self.rate = (
-                self.rate_at(at, members)
-                    + (bytes + bytes.min(BLOCK_OVERHEAD)) / span.as_secs_f64(),
-                at,
-            );
+            self.fair_rate.add(came_at, cost, members);
         }
         Position { is_excess, place: begins_at + takes * (proposers - 1) }
-    }
-
-    fn rate_at(&self, now: Time, members: &Membership) -> f64 {
-        self.rate.0 * (-(now - self.rate.1).div_duration_f64(averaging(members))).exp()
     }
 
     pub fn has_room_for_excess(&self, now: Time, peer: PeerId) -> bool {
@@ -115,10 +131,11 @@ impl Shares {
     /// So many bytes of a block in excess have gone to a peer.
     pub fn on_excess(&mut self, now: Time, peer: PeerId, bytes: usize, env: &Env) {
         let members = &env.peers.members;
-        let (epoch, used) = (members.current_epoch(), HEADROOM * self.rate_at(now, members));
+        let (epoch, used) = (members.current_epoch(), self.fair_rate.at(now, members));
         let contacts = env.overlays.of(epoch).contacts();
         let downlink = contacts.claimed_downlink(peer).unwrap_or(pace(env)).max(1.0);
-        let room = (EXCESS_FILL * downlink - used).max(LEAST_EXCESS * downlink);
+        let fill = if self.total_rate.at(now, members) > downlink { EXCESS_FILL } else { 1.0 };
+        let room = (fill * downlink - used).max(LEAST_EXCESS * downlink);
         let part = contacts.my_lane().map_or(1.0, |lane| {
             // Any number of a lane's members may be its entries.
             let is_mate = epoch.lanes().lane_of(peer) == Some(lane);
