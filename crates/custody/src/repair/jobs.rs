@@ -231,7 +231,8 @@ impl Jobs {
             job.phase = Phase::Fetching { idle };
             job.stalled += elapsed;
             let is_offered = job.progress.offered >= job.need.commitment.layout().k();
-            let is_held = is_offered || job.need.header.is_none();
+            // A peer that has named a pin has all of it, unless its offer shows otherwise.
+            let is_held = is_offered || (job.need.header.is_none() && job.progress.offered == 0);
             let (turn, patience) = match job.need.header {
                 // A slow holder may be busy with this node's other blocks, so only its budget counts.
                 _ if is_held && job.wait == Wait::Awaited && !job.listers.is_empty() => {

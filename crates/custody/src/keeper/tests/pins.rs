@@ -147,3 +147,14 @@ fn a_second_loss_is_not_judged_by_the_search_after_the_first() {
     net.delete_directory(0);
     assert_ready_with(&mut net, &roots);
 }
+
+#[test]
+fn readiness_does_not_wait_long_for_a_pin_of_which_only_a_part_is_left() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = confirmed(&mut net, 1);
+    net.nodes[1].disk.roots.get_mut(&root).unwrap().0 = (0..3).into();
+    net.restart(1);
+    net.wipe(0);
+    assert!(net.run_until(15, |net| !net.keeper(0).status().refilling));
+    assert_eq!(net.keeper(0).unobtainable(), [root]);
+}
