@@ -80,3 +80,38 @@ fn a_node_whose_upload_is_capped_dials_only_a_few_peers_at_a_time() {
     assert_eq!(dials(SLOT), 15);
     assert!((1..8).contains(&dials(MY_SLOT)), "it may have published before it started");
 }
+
+/// How many of 16 starting nodes dial a validator with a tenth of the stake of 1,000 when asked to, after `prepare`.
+fn diallers_of_a_hub(slot: crate::Slot, prepare: impl Fn(&mut Scripted)) -> usize {
+    let (mut list, hub) = (validators(0..1000), PeerId(999));
+    list[hub.index()].stake = 111;
+    let epoch = epoch(list);
+    assert_ne!(epoch.lanes().lane_of(hub), epoch.lanes().lane_of(ME));
+    let dials = |&seed: &u8| {
+        let config = crate::Config { seed: [seed; 32], ..config(ME) };
+        let mut node = Scripted::with(config, epoch.clone(), slot);
+        let seen = node.during(ms(0), |node| {
+            prepare(node);
+            node.handle(crate::seam::Command::Dial(hub, ms(100)));
+        });
+        seen.dials().contains(&hub)
+    };
+    (0..16).filter(dials).count()
+}
+
+#[test]
+fn nodes_that_start_together_take_turns_at_a_hub_unless_they_must_soon_sign() {
+    let [at_once, later, in_the_end] =
+        [0, 7000, 14_000].map(|wait_ms| diallers_of_a_hub(SLOT, |node| node.run(ms(wait_ms))));
+    assert!(at_once < 6 && (at_once + 1..16).contains(&later), "{at_once}, and then {later}");
+    assert_eq!([in_the_end, diallers_of_a_hub(MY_SLOT - 1, |_| ())], [16; 2]);
+}
+
+#[test]
+fn a_node_that_starts_on_a_running_chain_dials_a_hub_at_once() {
+    let hear_of_a_block = |node: &mut Scripted| {
+        node.connect(PROPOSER);
+        node.say(PROPOSER, Message::Announce(ALIAS, header(SLOT).into()));
+    };
+    assert_eq!(diallers_of_a_hub(SLOT, hear_of_a_block), 16);
+}
