@@ -170,13 +170,14 @@ impl Quorum {
     /// sample. This node's own stake counts towards the two thirds if `has_answered` says so, and
     /// never counts in the sample.
     pub fn is_met(&self, has_answered: impl Fn(PeerId) -> bool) -> bool {
-        self.weight(&has_answered).is_quorum() || self.is_sample_carried(&has_answered)
+        // The sample is tested first, since the weight goes through the whole set.
+self.is_sample_carried(&has_answered) || self.weight(&has_answered).is_quorum()
     }
 
     /// True if these validators cannot all be liars: they hold over a third of the stake, or carry a
     /// large set's sample.
     pub fn includes_honest(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        self.weight(&is_among).includes_honest() || self.is_sample_carried(&is_among)
+        self.is_sample_carried(&is_among) || self.weight(&is_among).includes_honest()
     }
 
     /// The stake of the validators that pass a test. This node is tested too.
