@@ -171,7 +171,7 @@ impl Quorum {
     /// never counts in the sample.
     pub fn is_met(&self, has_answered: impl Fn(PeerId) -> bool) -> bool {
         // The sample is tested first, since the weight goes through the whole set.
-self.is_sample_carried(&has_answered) || self.weight(&has_answered).is_quorum()
+        self.is_sample_carried(&has_answered) || self.weight(&has_answered).is_quorum()
     }
 
     /// True if these validators cannot all be liars: they hold over a third of the stake, or carry a

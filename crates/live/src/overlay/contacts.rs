@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -36,6 +37,10 @@ const MAX_LANE: f64 = 1.6;
 /// The chance that housekeeping replaces the oldest of a lane's sample: once in about two minutes.
 /// Attackers never restart, so in the end they would have every seat that only failure frees.
 const RENEWAL_CHANCE: f64 = 1.0 / 500.0;
+
+/// Up to so many lanes, a node tries so many more contacts in each at once, which is a region's members of a lane.
+const FEW_LANES: usize = 16;
+const MAX_TRIALS: usize = 4;
 
 /// Even the slowest member has room for this many subscribers.
 pub(super) const MIN_ROOM: usize = 4;
@@ -258,8 +263,27 @@ impl Contacts {
 
     /// Makes a member a contact, or keeps it as one, and links to it.
     pub(super) fn keep(&mut self, cx: &mut Cx, peer: PeerId, view: &View) {
+        self.keep_for(cx, peer, view.links.linger(), view);
+    }
+
+    /// Keeps a member that may become a provider. Where fewer are tried at once, each is let go sooner.
+    pub(super) fn keep_on_trial(&mut self, cx: &mut Cx, peer: PeerId, view: &View) {
+        self.keep_for(
+            cx,
+            peer,
+            view.links.linger() * self.trials() as u32 / MAX_TRIALS as u32,
+            view,
+        );
+    }
+
+    /// How many more members of a lane are tried at once for an overloaded provider. The lanes and their members
+    /// both grow with the set, and so leave ever fewer links for that.
+    pub(super) fn trials(&self) -> usize {
+        (MAX_TRIALS * FEW_LANES.pow(2)).div_ceil(self.lane_count().pow(2)).min(MAX_TRIALS)
+    }
+
+    fn keep_for(&mut self, cx: &mut Cx, peer: PeerId, linger: Duration, view: &View) {
         let lane = self.seat(peer).expect("only members are contacts").lane;
-        let linger = view.links.linger();
         let until = cx.now + linger;
         match self.by_lane[lane].iter_mut().find(|contact| contact.peer == peer) {
             Some(contact) => contact.until = contact.until.max(until),
@@ -280,14 +304,17 @@ impl Contacts {
 
     /// Picks one more member, unless the lane has `enough` usable contacts.
     pub(super) fn widen(&mut self, cx: &mut Cx, lane: usize, enough: usize, view: &View) {
-        if self.of_lane(lane).filter(|&peer| self.is_usable(cx.now, peer, view)).count() < enough
-            && let Some(peer) = self.stranger(cx, lane, view)
-        {
+        if let Some(peer) = self.one_more(cx, lane, enough, view) {
             self.keep(cx, peer, view);
         }
     }
 
-    /// The same, but beyond the standing sample, whose members are mostly too far to be providers.
+    fn one_more(&self, cx: &mut Cx, lane: usize, enough: usize, view: &View) -> Option<PeerId> {
+        let usable = self.of_lane(lane).filter(|&peer| self.is_usable(cx.now, peer, view)).count();
+        (usable < enough).then(|| self.stranger(cx, lane, view)).flatten()
+    }
+
+    /// Picks one more member on trial, beyond the standing sample, whose members are mostly too far to be providers.
     pub(super) fn widen_beyond_sample(
         &mut self,
         cx: &mut Cx,
@@ -298,7 +325,9 @@ impl Contacts {
         let sample = self.working_sample(cx.now, lane, view).count();
         let standing =
             if self.is_full_mesh() { 0 } else { self.cost.tuning.standing_sample as usize };
-        self.widen(cx, lane, enough + sample.min(standing), view);
+        if let Some(peer) = self.one_more(cx, lane, enough + sample.min(standing), view) {
+            self.keep_on_trial(cx, peer, view);
+        }
     }
 
     /// Keeps as contacts the first `count` members in this node's order of a lane, but for those that

@@ -25,8 +25,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REFUSALS: u32 = 4;
 /// In a subscription flood, what each step down this node's order costs. It is well worth moving for.
 const PRIORITY_STEP_MS: f64 = 100.0;
-/// So many more contacts are tried for an overloaded provider, which is a region's members of a lane.
-const SEARCHED: usize = 4;
 /// The limit of a `Subscribe` that insists.
 pub(super) const INSIST: u16 = u16::MAX;
 
@@ -131,11 +129,11 @@ impl Providers {
         let more = if is_orphaned {
             1
         } else {
-            SEARCHED * usize::from(self.is_overloaded(lane, contacts))
+            contacts.trials() * usize::from(self.is_overloaded(lane, contacts))
         };
         contacts.widen_beyond_sample(cx, lane, wanted + more, view);
         for standby in self.alternatives(now, lane, contacts, view).take(wanted - 1) {
-            contacts.keep(cx, standby, view);
+            contacts.keep_on_trial(cx, standby, view);
         }
         if let Some(provider) = self.get(lane) {
             contacts.keep(cx, provider, view);

@@ -15,8 +15,10 @@ use crate::signal::Signal;
 use crate::wire::Message;
 use crate::{BlockId, Checked, FollowerId, Header, IndexSet, Offence, PeerId, Time};
 
-/// So many starting nodes dial a hub in a second. Each keeps its link for about that long.
-const VISITS_PER_S: f64 = 64.0;
+/// So many starting nodes dial a hub in a second. Each keeps its link for about two.
+const VISITS_PER_S: f64 = 24.0;
+/// A node that starts on a running chain hears of a live block within this long.
+const JOINING_TIME: Duration = Duration::from_secs(3);
 
 impl Live {
     /// Carries out a command of custody or signing.
@@ -97,15 +99,15 @@ impl Live {
         }
     }
 
-    /// True until it is this node's turn to dial a [hub](quorum::is_hub). While no block is live, the whole network may
-    /// be starting, so each node draws its place in the queue by lot. One that must soon sign does not wait.
+    /// True until it is this node's turn to dial a [hub](quorum::is_hub). Unless this node has found a running chain,
+    /// the whole network may have started with it. So it draws its place in the queue by lot, if it need not soon sign.
     fn waits_to_visit(&self, peer: PeerId) -> bool {
         let (now, members) = (self.cx.now, &self.peers.members);
         let epoch = members.current_epoch();
         let excess = quorum::excess_visitors(epoch, peer);
         let served = VISITS_PER_S * self.egress.uptime(now).as_secs_f64();
         if served >= excess
-            || self.catalog.latest_slot() >= Some(*members.live_slots().start())
+            || self.has_started_alone
             || members.turn(now, epoch.first_slot(), |_| false) >= Turn::Near
         {
             return false;
@@ -117,6 +119,8 @@ impl Live {
 
     /// Housekeeping. While any dial waits, the overlay leaves room for one.
     pub(super) fn send_waiting_dials(&mut self) {
+        self.has_started_alone |= self.egress.uptime(self.cx.now) <= JOINING_TIME
+            && self.catalog.latest_slot() >= Some(*self.peers.members.live_slots().start());
         for (peer, until) in std::mem::take(&mut self.waiting_dials) {
             if self.cx.now < until {
                 self.dial(peer, until - self.cx.now);

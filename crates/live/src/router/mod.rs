@@ -85,6 +85,8 @@ pub struct Live {
     witnesses: publishing::Witnesses,
     /// The dials that custody or signing has asked for and that have had no room, each until when it is wanted.
     waiting_dials: BTreeMap<PeerId, Time>,
+    /// True if the chain was running when this process started.
+    has_started_alone: bool,
     /// The validator whose message custody or signing was last given, and when. It pays for the answers.
     last_asker: Option<(PeerId, Time)>,
     timers: timers::Timers,
@@ -175,6 +177,7 @@ impl Live {
             standing: Standing::default(),
             witnesses: Default::default(),
             waiting_dials: BTreeMap::new(),
+            has_started_alone: false,
             last_asker: None,
             timers: timers::Timers::new(now),
             unsent: VecDeque::new(),

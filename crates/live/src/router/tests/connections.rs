@@ -102,7 +102,7 @@ fn diallers_of_a_hub(slot: crate::Slot, prepare: impl Fn(&mut Scripted)) -> usiz
 #[test]
 fn nodes_that_start_together_take_turns_at_a_hub_unless_they_must_soon_sign() {
     let [at_once, later, in_the_end] =
-        [0, 7000, 14_000].map(|wait_ms| diallers_of_a_hub(SLOT, |node| node.run(ms(wait_ms))));
+        [0, 18_000, 37_000].map(|wait_ms| diallers_of_a_hub(SLOT, |node| node.run(ms(wait_ms))));
     assert!(at_once < 6 && (at_once + 1..16).contains(&later), "{at_once}, and then {later}");
     assert_eq!([in_the_end, diallers_of_a_hub(MY_SLOT - 1, |_| ())], [16; 2]);
 }
@@ -112,6 +112,7 @@ fn a_node_that_starts_on_a_running_chain_dials_a_hub_at_once() {
     let hear_of_a_block = |node: &mut Scripted| {
         node.connect(PROPOSER);
         node.say(PROPOSER, Message::Announce(ALIAS, header(SLOT).into()));
+        node.run(ms(300));
     };
     assert_eq!(diallers_of_a_hub(SLOT, hear_of_a_block), 16);
 }
