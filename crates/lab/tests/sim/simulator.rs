@@ -132,16 +132,17 @@ fn the_first_blocks_packets_are_sampled_on_all_three_hops() {
 }
 
 #[test]
-fn a_proposers_slow_disk_delays_its_block() {
+fn a_proposers_slow_disk_delays_its_block_only_if_there_was_no_time_to_notice() {
     use swell_lab::plan::{Action, DiskFault};
 
-    let p50_s = |delay_ms| {
+    let p50_s = |delay_ms, notice_ms| {
         let mut plan = crate::harness::plan(4, "[blocks]\ncount = 1\nsize_mb = 0.05");
         let slow = DiskFault::Slow(std::time::Duration::from_millis(delay_ms));
         let proposer = plan.blocks[0].proposer;
         crate::harness::add_step(&mut plan, 0.0, proposer, Action::SetDiskFault(Some(slow)));
-        plan.steps[0].at -= std::time::Duration::from_secs(1);
+        plan.steps[0].at -= std::time::Duration::from_millis(notice_ms);
         crate::harness::run(plan).summary.p50_s.unwrap()
     };
-    assert!(p50_s(500) > p50_s(0) + 0.4);
+    let [fast_s, sudden_s, noticed_s] = [p50_s(0, 100), p50_s(500, 100), p50_s(500, 2000)];
+    assert!(sudden_s > fast_s + 0.4 && noticed_s < fast_s + 0.1, "{fast_s} {sudden_s} {noticed_s}");
 }
