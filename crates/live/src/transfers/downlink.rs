@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swell_codec::{Layout, Root};
+use swell_codec::{Layout, PACKET_CHUNK_BYTES, Root};
 
 use super::backstop::{PROBING_GAIN, is_clear};
 use super::budget::Rates;
@@ -184,11 +184,10 @@ impl Transfers {
             );
         }
         let overdue_rate = self.overdue_rate(now, spare, env);
-        let spare = spare * self.ledbat.share();
+        let spare = spare * self.ledbat.share() * self.tried_downlink(now, env) / downlink;
         let window_s = millis(self.tuning.fetcher.window_ms).as_secs_f64();
         let full = downlink * window_s;
-        let old_bytes =
-            ((spare * self.tried_downlink(now, env)).max(overdue_rate) * window_s) as usize;
+        let old_bytes = (spare * full).max(overdue_rate * window_s) as usize;
         let starved = self.longest_overdue(now, &last);
         let starved_part = old_bytes / starved.len().max(1);
         let served = starved.get(self.ticks / TURN_TICKS % starved.len().max(1)).copied();
@@ -263,7 +262,12 @@ impl Transfers {
             } else if turn == WindowTurn::Usual {
                 let has_tokens = |is_overdue| self.budget.tokens(is_overdue) > 0.0;
                 self.room = match old_window.bytes >= old_bytes / 4 {
-                    true if has_tokens(false) && !is_paused => Room::ForAny,
+                    true if has_tokens(false)
+                        && !is_paused
+                        && old_window.bytes >= PACKET_CHUNK_BYTES =>
+                    {
+                        Room::ForAny
+                    }
                     true if has_tokens(true) || !is_rationed => Room::ForOverdue,
                     _ => Room::None,
                 };
