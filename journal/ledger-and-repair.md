@@ -86,5 +86,6 @@ reproduced three in the unit network:
 A fourth showed in the simulator, among 150 validators with 45 liars. The holder named a pin after 1.2 s, and the live path first asked it 44 s later. Repair's questions went first to the lookups
 with the fewest waves, and false offers kept making new ones. A lookup now goes first while a peer that has named its root has not been asked.
 
-That scenario had never been seen to end, and we suspected a loop. Its profile is flat, and over a third is signatures: each liar sends seven messages to every link four times a second.
+The scenario `liars-150` had never been seen to end, and we suspected a loop. Its profile is flat, and over a third is signatures: each liar sends seven messages to every link four times a second.
+It ended after 66 minutes of a busy machine, in the dev profile. That was before the fourth mend: nothing was lost, but a replacement waited 36 s for its pins, against a bound of 30.
 `aimed-liars-150` has them lie only to the nodes that are replaced.
