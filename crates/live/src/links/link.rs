@@ -75,6 +75,8 @@ pub(crate) struct Link {
     silent: bool,
     /// True if the next packet of messages goes twice.
     repeats_next: bool,
+    /// The copies of those messages, until they have gone. Only the originals wait for an acknowledgement.
+    copies: Vec<(u16, Message)>,
 }
 
 impl Link {
@@ -97,6 +99,7 @@ impl Link {
             unanswered_since: now,
             silent: false,
             repeats_next: false,
+            copies: Vec::new(),
         }
     }
 
@@ -195,7 +198,7 @@ impl Link {
 
     /// When [`poll`](Self::poll) will have a packet.
     pub fn due(&self) -> Time {
-        if !self.reports.is_empty() {
+        if !self.reports.is_empty() || !self.copies.is_empty() {
             return Time::ZERO;
         }
         let due = self.probe_at.min(self.inbound.ack_due().unwrap_or(Time::NEVER));
@@ -214,12 +217,15 @@ impl Link {
         }
         let ack = self.inbound.ack(now, intake).map(Box::new);
         let mut packet = Packet { ack, ..Packet::default() };
-        if probing || (!self.silent && self.control.has_waiting()) {
+        if !self.copies.is_empty() {
+            packet.messages = std::mem::take(&mut self.copies);
+            self.stamp(now, &mut packet, Cargo::Messages, probing);
+        } else if probing || (!self.silent && self.control.has_waiting()) {
             let room = self.message_room();
             if !self.silent {
                 packet.messages = self.control.fill(self.outbound.next_number(), room);
                 if std::mem::take(&mut self.repeats_next) {
-                    self.control.repeat();
+                    self.copies.clone_from(&packet.messages);
                 }
                 self.gather_from(now);
             }
@@ -248,9 +254,15 @@ impl Link {
     /// The messages that [`poll`](Self::poll) would put in a packet now.
     pub fn next_messages(&self, now: Time) -> impl Iterator<Item = &Message> {
         let is_probing = now >= self.probe_at;
-        let is_stamped = is_probing || (!self.silent && self.control.has_waiting());
-        let messages = (!self.silent).then(|| self.control.next(is_probing, self.message_room()));
-        messages.into_iter().flatten().chain(self.reports.front().filter(|_| !is_stamped))
+        let is_copy = !self.copies.is_empty();
+        let is_stamped = is_copy || is_probing || (!self.silent && self.control.has_waiting());
+        let messages =
+            (!self.silent && !is_copy).then(|| self.control.next(is_probing, self.message_room()));
+        messages
+            .into_iter()
+            .flatten()
+            .chain(self.copies.iter().map(|(_, message)| message))
+            .chain(self.reports.front().filter(|_| !is_stamped))
     }
 
     fn message_room(&self) -> usize {

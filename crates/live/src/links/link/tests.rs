@@ -51,6 +51,19 @@ fn pieces_go_at_the_granted_rate_which_has_a_floor() {
 }
 
 #[test]
+fn a_repeated_packet_has_only_its_own_messages_and_delays_no_acknowledgement() {
+    let mut link = Link::new(START, PACKET_BYTES);
+    for keep in [true, false] {
+        link.repeat_next();
+        link.send(Message::Keep(keep));
+        let [first, copy] = [(); 2].map(|_| poll(&mut link, START).unwrap().messages);
+        assert!(first.len() == 1 && first == copy && poll(&mut link, START).is_none());
+    }
+    ack(&mut link, START + ms(1), Ack::default());
+    assert_eq!(link.backlog(), 1);
+}
+
+#[test]
 fn a_link_takes_no_piece_whose_number_would_be_ambiguous() {
     let mut link = Link::new(START, PACKET_BYTES);
     assert_eq!(fill(&mut link, u32::MAX, ms(100)), MAX_IN_FLIGHT);
