@@ -32,7 +32,7 @@ wrote a test of behaviour wherever none was left. [The list](../docs/known-issue
 | W2 | assumption: a lost disk, and every witness absent or lying | The node hears just what it would in a new network with one of four offline, which must begin |
 | N-sets9 | the same assumption | A witness with an unread disk is an absent one. If one such answer stopped the signer, one liar could take every turn |
 | W1, W24, N-hub7 | assumption: a later set that nobody mentions | With no word of that set, the node's messages are those of a chain that has none. A set's last slot closes all three: `nothing_is_signed_out_of_step_or_after_a_sets_last_slot`, `after_its_sets_last_slot_a_sole_validator_says_to_ask_again` |
-| N-shelf1 | the same assumption | The node sees what a joiner sees, and a joiner must not wait for every old block. Over two thirds of today's stake owe the block by the set that it knows. With a last slot: `an_emptied_node_keeps_whole_a_block_from_after_a_sets_last_slot` |
+| N-shelf1 | gone | The node saw what a joiner sees, and a joiner must not wait for every old block. Each page of a list now names the first slots of its sender's sets, so the node learns that it lacks one, and keeps those blocks whole. A liar can thereby make a joiner fetch old blocks, but only those that over a third list. `an_emptied_node_keeps_whole_a_block_of_a_set_that_only_its_peers_have` |
 | N-keep10 | assumption: bounded memory | No bounded state can tell a root of long ago from one that never existed |
 | W9 | assumption: no disk anywhere | Memory is bounded, and the node has signed no receipt |
 | N-reach7 | gone | `a_block_over_the_limit_takes_an_honest_holder_or_a_certificate`. With no certificate and under a third holding it, the block is a stranger's input past the node's limit. To take it would let one liar pass the bound on memory, so the get is refused with the limit. The root proves the length, so no liar can cause that for a block within the limit. The error is transient, or a proposer could end a chain's `verdict(root).await?` |

@@ -54,7 +54,8 @@ impl World {
                     return None;
                 };
                 let headers = List(blocks.map(|it| (it.block().header, ms.into())).into());
-                let items = Items::Blocks { headers };
+                let sets = List(headers.0.iter().map(|it| it.0.slot).skip(1).collect());
+                let items = Items::Blocks { headers, sets };
                 Some(Repair::Page { id, number: 0, items, sequel: Sequel::End }.into())
             }),
             Base::Find(which, nth) => {
@@ -130,7 +131,7 @@ impl World {
             }
             Control::Repair { message: Repair::Compare { id, topic, .. } } => {
                 let items = match topic {
-                    Topic::Blocks => Items::Blocks { headers: List(Vec::new()) },
+                    Topic::Blocks => Items::Blocks { headers: List(vec![]), sets: List(vec![]) },
                     Topic::Pins => Items::Pins { records: List(Vec::new()) },
                 };
                 Repair::Page { id, number: 0, items, sequel: Sequel::End }.into()

@@ -4,6 +4,7 @@
 //! lists. A block of an expired slot always needs that third, and its copy is listed only for as long as those
 //! peers still owed it. Otherwise nodes would renew each other's copies for ever.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use super::{Keeper, validator_key};
 use crate::cx::Cx;
 use crate::ledger::{Blocks, Digests};
 use crate::pins;
-use crate::repair::Candidate;
+use crate::repair::{Candidate, Lister};
 
 /// A block of an expired slot is not worth a fetch with less than this left.
 const LEAST_LEFT: Duration = Duration::from_secs(1);
@@ -37,12 +38,18 @@ enum Support {
 }
 
 /// True if a past slot may have had a validator set that this node was in, and was not given again after a wipe.
-/// It then cannot know its lane, and keeps the whole block. That is needless if the set that it knows has all the
-/// block's listers, and over two thirds of today's stake.
-fn may_lack_set(cx: &Cx, slot: Slot, listers: impl IntoIterator<Item = PeerId>) -> bool {
+/// It then cannot know its lane, and keeps the whole block. That is needless if the set that it knows is no older than
+/// the listers' set, which begins at `set_from`, and has all the listers, and over two thirds of today's stake.
+fn may_lack_set(
+    cx: &Cx,
+    slot: Slot,
+    set_from: Slot,
+    listers: impl IntoIterator<Item = PeerId>,
+) -> bool {
     let current = cx.members.current_epoch();
     let explains_all = |epoch: &Arc<Epoch>| {
-        listers.into_iter().all(|peer| epoch.validator(peer).is_some())
+        epoch.first_slot() >= set_from
+            && listers.into_iter().all(|peer| epoch.validator(peer).is_some())
             && Weight::of(current, quorum::validators(epoch)).is_supermajority()
     };
     slot < current.first_slot()
@@ -87,9 +94,12 @@ impl Keeper {
         for number in 0..count {
             let places = found.iter().skip(number * per_page).take(per_page);
             let items = match topic {
-                Topic::Blocks => Items::Blocks {
-                    headers: List(places.filter_map(|&it| self.item(cx, it)).collect()),
-                },
+                Topic::Blocks => {
+                    let epochs = places.clone().filter_map(|it| cx.members.epoch_of(it.slot));
+                    let sets = BTreeSet::from_iter(epochs.map(|epoch| epoch.first_slot()));
+                    let headers = List(places.filter_map(|&it| self.item(cx, it)).collect());
+                    Items::Blocks { headers, sets: List(Vec::from_iter(sets)) }
+                }
                 Topic::Pins => {
                     let records = places.filter_map(|it| self.records.get(now, owner?, it.root));
                     Items::Pins { records: List(records.collect()) }
@@ -123,7 +133,7 @@ impl Keeper {
     ) {
         let state = &mut self.repairing;
         let (passes, places): (_, Vec<_>) = match items {
-            Items::Blocks { headers } => {
+            Items::Blocks { headers, .. } => {
                 (&mut state.blocks, headers.0.iter().map(|(header, _)| header.id()).collect())
             }
             Items::Pins { records } => {
@@ -137,9 +147,9 @@ impl Keeper {
         passes.on_page(cx.now, peer, &places, sequel);
         state.answered_at = Some(cx.now);
         match items {
-            Items::Blocks { headers } => {
+            Items::Blocks { headers, sets } => {
                 for &item in &headers.0 {
-                    self.on_listed(cx, peer, item, is_awaited);
+                    self.on_listed(cx, peer, item, &sets.0, is_awaited);
                 }
             }
             Items::Pins { records } => {
@@ -157,8 +167,10 @@ impl Keeper {
         cx: &mut Cx,
         peer: PeerId,
         (header, left_ms): (Header, u64),
+        sets: &[Slot],
         is_awaited: bool,
     ) {
+        let set_from = sets.iter().copied().filter(|&it| it <= header.slot).max().unwrap_or(0);
         let root = header.commitment.root();
         if !self.is_accepted(&header) {
             let known = self.candidates.get(&header).map(|candidate| candidate.header);
@@ -166,7 +178,11 @@ impl Keeper {
                 return cx.command(Command::Ban(peer, Offence::BadHeader));
             };
             let left = Duration::from_millis(left_ms).min(self.ledger.retention.promised());
-            self.candidates.add(cx.now, checked, Some((peer, cx.now + left)));
+            self.candidates.add(
+                cx.now,
+                checked,
+                Some(Lister { peer, until: cx.now + left, set_from }),
+            );
             if known.is_none() {
                 self.repairing.blocks.on_signature_checked();
                 // The signer's record needs every header, whatever becomes of its block.
@@ -178,7 +194,7 @@ impl Keeper {
             self.count_refusal(cx, &header);
         }
         if is_awaited
-            && may_lack_set(cx, header.slot, [peer])
+            && may_lack_set(cx, header.slot, set_from, [peer])
             && self.servable(root).is_empty()
             && let Some(entry) = self.ledger.get_mut(root)
         {
@@ -243,7 +259,7 @@ impl Keeper {
         let is_over = is_expired && (left < LEAST_LEFT || was_deleted);
         let epoch = cx.members.epoch_of(header.slot);
         let is_for_others = !cx.is_follower()
-            && !may_lack_set(cx, header.slot, candidate.listers())
+            && !may_lack_set(cx, header.slot, candidate.set_from, candidate.listers())
             && epoch.is_some_and(|epoch| {
                 epoch.find(&cx.members.key()).is_none()
                     && epoch.may_propose(header.slot, &header.proposer)

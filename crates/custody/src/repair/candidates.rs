@@ -23,8 +23,20 @@ pub struct Candidate {
     pub listers: IndexSet,
     /// The latest end that a lister has given for its promise.
     pub owed_until: Time,
+    /// The latest slot at which a lister's validator set for this header begins.
+    pub set_from: Slot,
     mentioned_at: Time,
     source: Source,
+}
+
+/// A peer that lists a header.
+#[derive(Clone, Copy, Debug)]
+pub struct Lister {
+    pub peer: PeerId,
+    /// The end of its promise.
+    pub until: Time,
+    /// The first slot of its validator set for the header.
+    pub set_from: Slot,
 }
 
 /// Whose share a candidate takes.
@@ -66,22 +78,31 @@ impl Candidates {
         Some(*last.header).filter(|header| header.commitment.root() == root)
     }
 
-    /// Notes a header, and the peer that owes its block until then. Does nothing if there is no room.
-    pub fn add(&mut self, now: Time, header: Checked<Header>, lister: Option<(PeerId, Time)>) {
+    /// Notes a header, and the peer that lists it. Does nothing if there is no room.
+    pub fn add(&mut self, now: Time, header: Checked<Header>, lister: Option<Lister>) {
         if self.get(&header).is_none() {
-            let source = lister.map_or(Source::Signer(header.proposer), |it| Source::Lister(it.0));
+            let source =
+                lister.map_or(Source::Signer(header.proposer), |it| Source::Lister(it.peer));
             let count = self.counts.entry(source).or_default();
             if *count >= OWN_SHARE && (lister.is_none() || self.all.len() >= COMMON_ROOM) {
                 return;
             }
             *count += 1;
             let listers = IndexSet::EMPTY;
-            let new = Candidate { header, listers, owed_until: now, mentioned_at: now, source };
+            let new = Candidate {
+                header,
+                listers,
+                owed_until: now,
+                set_from: 0,
+                mentioned_at: now,
+                source,
+            };
             self.all.insert(key(&header), new);
         }
-        if let Some((candidate, (peer, until))) = self.all.get_mut(&key(&header)).zip(lister) {
-            candidate.listers.insert(peer.0);
-            candidate.owed_until = candidate.owed_until.max(until);
+        if let Some((candidate, lister)) = self.all.get_mut(&key(&header)).zip(lister) {
+            candidate.listers.insert(lister.peer.0);
+            candidate.owed_until = candidate.owed_until.max(lister.until);
+            candidate.set_from = candidate.set_from.max(lister.set_from);
             candidate.mentioned_at = now;
         }
     }

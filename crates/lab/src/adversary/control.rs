@@ -102,7 +102,7 @@ fn edit_repair(behaviour: Behaviour, message: &mut Repair, role: &Role, rng: &mu
         (FalseDigests, Repair::Compare { ranges, .. }) => {
             ranges.digests.0.iter_mut().for_each(|(_, digest)| *digest = rng.random());
         }
-        (FalseLists, Repair::Page { items: Items::Blocks { headers }, sequel, .. }) => {
+        (FalseLists, Repair::Page { items: Items::Blocks { headers, .. }, sequel, .. }) => {
             headers.0.clear();
             for _ in 0..rng.random_range(0..=HEADERS_PER_PAGE) {
                 let header = sign_for_past_turn(no_block(rng), role, rng);
@@ -212,7 +212,7 @@ pub(super) fn slots_in(control: &mut Control) -> Vec<&mut Slot> {
         Control::Repair { message: Repair::Compare { ranges, .. } } => {
             ranges.digests.0.iter_mut().map(|(slots, _)| slots).take(1).collect()
         }
-        Control::Repair { message: Repair::Page { items: Items::Blocks { headers }, .. } } => {
+        Control::Repair { message: Repair::Page { items: Items::Blocks { headers, .. }, .. } } => {
             headers.0.iter_mut().map(|(header, _)| &mut header.slot).take(1).collect()
         }
         Control::Signing { message: Signing::Answer { testimony } } => vec![&mut testimony.slot],

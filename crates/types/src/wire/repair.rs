@@ -41,7 +41,8 @@ wire_enum! {
     /// The items on one page.
     pub enum Items {
         /// Headers, each with the milliseconds for which the sender still owes its block.
-        0 => Blocks { headers: List<(Header, u64), HEADERS_PER_PAGE> },
+        /// `sets` has the first slot of each validator set that the sender has for these headers.
+        0 => Blocks { headers: List<(Header, u64), HEADERS_PER_PAGE>, sets: List<Slot, HEADERS_PER_PAGE> },
         /// Records of the receiver's pins.
         1 => Pins { records: List<PinRecord, ROOTS_PER_MESSAGE> },
     }

@@ -58,7 +58,7 @@ fn lookups(header: Header, receipt: &Receipt) -> Vec<(&'static str, Control)> {
 fn repairs(header: Header) -> Vec<(&'static str, Control)> {
     let (root, signature, nonce) = (header.id().root, header.signature, [6; 16]);
     let ranges = Ranges { after: Some(header.id()), digests: List(vec![(4, [3; 8])]) };
-    let items = Items::Blocks { headers: List(vec![(header, 9000)]) };
+    let items = Items::Blocks { headers: List(vec![(header, 9000)]), sets: List(vec![3]) };
     let term = Term { slot: Some(300), left_ms: 9000 };
     named(vec![
         ("Repair::Compare", Repair::Compare { id: 5, topic: Topic::Blocks, ranges, pages: 2 }),

@@ -162,9 +162,8 @@ fn an_emptied_node_keeps_whole_a_block_from_after_a_sets_last_slot() {
 }
 
 #[test]
-#[should_panic(expected = "it looks like a joiner")]
-fn known_issue_n_shelf1_nor_does_it_need_the_last_slot() {
-    assert!(gets_the_block_of_a_set_that_it_lacks(false), "it looks like a joiner");
+fn an_emptied_node_keeps_whole_a_block_of_a_set_that_only_its_peers_have() {
+    assert!(gets_the_block_of_a_set_that_it_lacks(false));
 }
 
 #[test]

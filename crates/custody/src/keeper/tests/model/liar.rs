@@ -55,13 +55,13 @@ impl Liar {
                 (found.reply, found.header, found.commitment) = (Reply::Expired, None, None);
             }
             Control::Repair { message: Repair::Page { items, sequel, .. } } => match items {
-                Items::Blocks { headers } if boasts => {
+                Items::Blocks { headers, .. } if boasts => {
                     headers.0.iter_mut().for_each(|it| it.1 = FAR)
                 }
                 Items::Pins { records } if boasts => {
                     records.0.iter_mut().for_each(|record| record.term.left_ms = FAR);
                 }
-                Items::Blocks { headers } => (headers.0, *sequel) = (Vec::new(), Sequel::End),
+                Items::Blocks { headers, .. } => (headers.0, *sequel) = (Vec::new(), Sequel::End),
                 Items::Pins { records } => (records.0, *sequel) = (Vec::new(), Sequel::End),
             },
             _ => {}
