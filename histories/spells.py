@@ -60,6 +60,8 @@ class Operator(Player):
             await self.do_restart({**restart, "disk": disk}, None)
             if not await self.settle(node):
                 return
+            if await self.was_alone(node) and not await self.settle(node):
+                return
             turns = self.model.turns_to_keep(node.number, self.begun, began)
             for turn in rng.sample(turns, min(40, len(turns))):
                 listed = await self.custody(node, turn["block"])
@@ -68,6 +70,15 @@ class Operator(Player):
                     self.note("restored", node, since=began, chunks=listed["chunks"], **details)
             if disk != "kept":
                 await self.check_pins(node, began)
+
+    async def was_alone(self, node):
+        """A former sole validator that lacks later sets is ready at once. This waits for those."""
+        chain, last = self.chains[node.number], self.now() + SEEK_SECONDS
+        if not any(it["members"] == [node.number] for it in self.sets[:-1]):
+            return False
+        while chain.sets < len(self.sets) and self.now() < last:
+            await asyncio.sleep(0.01)
+        return True
 
     async def check_pins(self, node, since):
         raise NotImplementedError
