@@ -244,6 +244,10 @@ impl Keeper {
             small.flat_map(|epoch| quorum::validators(epoch)).filter(|&it| seen.insert(it));
         state.others = others.take(quorum::SMALL_SET + MAX_FORMER_VALIDATORS).collect();
         if has_late_set {
+            if state.round != Round::Listing && state.blocks.completed().is_empty() {
+                // The last round has read no list, since this node took itself for the only validator.
+                self.begin_round(cx);
+            }
             for root in Vec::from_iter(self.ledger.entries().map(|it| it.commitment.root())) {
                 self.plan(cx, root);
             }

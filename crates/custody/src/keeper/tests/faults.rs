@@ -167,6 +167,25 @@ fn an_emptied_node_keeps_whole_a_block_of_a_set_that_only_its_peers_have() {
 }
 
 #[test]
+fn an_emptied_founder_is_not_ready_on_a_late_set_until_it_has_its_blocks() {
+    let mut net = Net::new(4, 0, by_default);
+    net.replace_sets(&[(0, 0..1), (1, 0..4)], false);
+    let root = published(&mut net, 0..4);
+    net.advance(15);
+    let late = net.sets.pop().unwrap();
+    net.nodes[0].is_cut_off = true;
+    net.wipe(0);
+    net.wait_until_ready(0);
+    net.call(0, |custody, now, members| {
+        members.add_epoch(&late);
+        custody.on_chain(now, members);
+    });
+    net.nodes[0].is_cut_off = false;
+    net.wait_until_ready(0);
+    assert!(net.hold([0], root));
+}
+
+#[test]
 fn an_emptied_leaver_gets_its_pins_from_a_stayer_that_was_emptied_and_has_restarted() {
     let mut net = Net::new(4, 0, by_default);
     net.replace_sets(&[(0, 0..2), (2, 1..4)], false);
