@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::time::Duration;
 
 use swell_types::quorum::{self, Weight};
 
@@ -17,6 +18,8 @@ use crate::cx::Env;
 
 /// A member of a large set is partitioned if it has fewer live links than this.
 const FEWEST_LINKS: usize = 8;
+/// A node that is a quorum by itself waits this long for the others to answer a poll.
+const MINORITY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What one validator has last said.
 #[derive(Clone, Debug, Default)]
@@ -355,6 +358,12 @@ impl Tally<'_> {
                 false => self.greatest(epoch, counts_from, are_enough).flatten(),
             };
         let mut asked_at = answered_at(in_force, &|peers| self.are_quorum(in_force, peers));
+        if self.are_quorum(in_force, &[]) {
+            // This node's own stake says nothing of whether its slot is right.
+            let others = members.count_others(in_force);
+            let by_all = answered_at(in_force, &|peers| peers.len() >= others);
+            asked_at = by_all.max(Some(self.now.before(MINORITY_PATIENCE)));
+        }
         for epoch in self.later_than(in_force) {
             let by_set = answered_at(epoch, &|peers| self.with_own(epoch, peers).includes_honest());
             // A set that has this node links to it as soon as it runs. A large one is heard through any link.

@@ -209,3 +209,23 @@ fn two_nodes_that_are_behind_do_not_complete_a_poll_with_the_first_that_is_not()
     net.run(2.0);
     assert!(net.view(0).poll.is_some_and(|it| it.asked_at >= supplied_at && it.reached == 900));
 }
+
+#[test]
+fn a_node_with_two_thirds_of_the_stake_gives_the_others_time_to_answer_its_poll() {
+    for are_others_back in [true, false] {
+        let mut list = validators(3, 3);
+        list[0].stake = 8;
+        let mut net = Network::new(list, &[], |_, _| {});
+        net.run(10.0);
+        net.tamper = Box::new(|from, _, _| from == 0);
+        net.advance(1..3, 900);
+        let supplied_at = net.now;
+        net.supply(0, &block(0));
+        net.run(2.0);
+        assert!(net.view(0).poll.is_none_or(|poll| poll.asked_at < supplied_at));
+        net.tamper = Box::new(move |from, _, _| from == 0 || are_others_back);
+        net.run(4.0);
+        let poll = net.view(0).poll.filter(|poll| poll.asked_at >= supplied_at);
+        assert_eq!(poll.map(|poll| poll.reached), Some(if are_others_back { 900 } else { 0 }));
+    }
+}
