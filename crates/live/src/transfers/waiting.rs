@@ -21,6 +21,9 @@ use crate::{Dropped, PeerId, Time};
 const PEER_BYTES: usize = 512 << 10;
 /// Once all peers together have this much, the waiting room is crowded.
 const CROWDED_BYTES: usize = 4 << 20;
+/// Both grow so that the room holds what the downlink brings while a lost header is sent again, up to so many times.
+const RESEND_S: f64 = 0.15;
+const MAX_GROWTH: usize = 8;
 /// In a crowded room each peer may still have half a group, so that no peer can take another's room.
 const CROWDED_PEER_BYTES: usize = 24 << 10;
 /// The room for deferred pieces is crowded only with this much: an entry's share of a large block among five.
@@ -50,6 +53,8 @@ pub(super) struct Waiting {
     queues: BTreeMap<Awaited, Queue>,
     bytes: usize,
     peer_bytes: BTreeMap<PeerId, usize>,
+    /// The rate of this node's downlink at the last tick, in bytes a second.
+    downlink: f64,
 }
 
 /// The memory that a piece takes. Even a short one keeps a whole receive buffer from being freed.
@@ -63,7 +68,9 @@ impl Waiting {
     }
 
     pub fn has_room(&self, peer: PeerId) -> bool {
-        let limit = if self.bytes < CROWDED_BYTES { PEER_BYTES } else { CROWDED_PEER_BYTES };
+        let growth = ((self.downlink * RESEND_S) as usize / CROWDED_BYTES).clamp(1, MAX_GROWTH);
+        let is_crowded = self.bytes >= growth * CROWDED_BYTES;
+        let limit = if is_crowded { CROWDED_PEER_BYTES } else { growth * PEER_BYTES };
         self.peer_bytes.get(&peer).is_none_or(|&bytes| bytes < limit)
     }
 
@@ -165,6 +172,7 @@ impl Transfers {
 
     /// Asks for overdue proofs.
     pub(super) fn tend_waiting(&mut self, cx: &mut Cx, env: &Env) {
+        self.waiting.downlink = env.peers.capacity.downlink();
         let expired = self.waiting.expire(cx.now, |_| false);
         cx.counters.dropped.add(Dropped::UncheckablePiece, expired);
         let rtt = |peer| env.peers.links.get(peer).and_then(|link| link.recent_rtt());
