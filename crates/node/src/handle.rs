@@ -31,7 +31,9 @@ pub use self::certificates::Verified;
 pub use self::drain::DrainStatus;
 use self::get::GRACE;
 pub use self::get::Outcome;
-pub(crate) use self::jobs::{BlockingJobs, MAX_BLOCKING_JOBS};
+pub(crate) use self::jobs::BlockingJobs;
+#[cfg(feature = "http")]
+pub(crate) use self::jobs::MAX_BLOCKING_JOBS;
 use self::jobs::{Permit, permit, run_blocking};
 pub use self::reader::{Abandonment, StreamEnd, StreamPart, StreamReader};
 pub use self::slots::{SlotBlock, SlotBlocks};
