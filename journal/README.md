@@ -57,6 +57,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Catching up beside live blocks](catching-up.md), and [overlapping blocks](overlapping-blocks.md).
 - [Where the CPU goes](cpu.md), and why a block does not [start before it is encoded](starting-early.md).
 - [The data path](data-path.md): threads for packets, a window, a burst to find fast links, and what bounds a node now.
+- [Runs and lent connections](runs-and-lent-connections.md): a group of chunks as one unit, threads that wait for nobody, and windows for small socket buffers.
 - [The stages of a block](stages-of-a-block.md): upload, coding, saving and download, each beside its floor.
 - [The figures of wire version 3](figures-of-wire-version-3.md), beside the last release.
 - [The full size, on 125 machines](full-size.md).

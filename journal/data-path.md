@@ -1,7 +1,7 @@
 # The data path
 
 **The problem.** Validators of fast chains have 1 to 25 Gbps. A node of 02005d91 moved 0.7 Gbit/s however many cores it had.
-The goal was 5 Gbit/s at 5 CPU-ms a MB. **It is not met:** see [the results](#results).
+The goal was 5 Gbit/s at 5 CPU-ms a MB. **It is not met:** see [the results](#results). [Runs and lent connections](runs-and-lent-connections.md) came next, and replaced the threads that are described here.
 
 **The measure** is `bench/throughput/run.py`: four validators on loopback, 16 MB blocks, two on their way at once, data in memory, default settings.
 The figures below come from the script that it was ported from, which has the same workload. Earlier trials on 02005d91 proposed the running sums, batch hashing, the window and even fragments.

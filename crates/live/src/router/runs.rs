@@ -2,7 +2,7 @@
 //!
 //! The scheduler chooses a piece as on any link, and the chunks that follow it go with it, as far as every limit
 //! has room. A receiver takes a run at once only in the usual case, and otherwise packet by packet.
-//! journal/data-path.md has the measurements.
+//! journal/runs-and-lent-connections.md has the measurements.
 
 use super::Live;
 use crate::capacity::FAST_LINK;

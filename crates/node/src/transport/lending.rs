@@ -3,7 +3,7 @@
 //! An open session collects the datagrams that arrive for it and the packets that it is to send. The network thread
 //! does that work itself while it keeps up, which costs the least CPU. Once it falls behind, it lends busy sessions to
 //! [helpers](super::helpers). A lent session's place in the table is empty, so any code that needs another session
-//! than the one in hand first [recalls](Transport::recall) them. journal/data-path.md has the measurements.
+//! than the one in hand first [recalls](Transport::recall) them. journal/runs-and-lent-connections.md has the measurements.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
