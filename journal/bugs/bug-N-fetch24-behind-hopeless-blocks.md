@@ -23,3 +23,5 @@ so that decoys cannot stop it. With true claims the sound block now takes 2.4 s,
 **Tests.** `a_block_passes_those_of_which_too_little_is_on_offer`, and `known_issue_n_fetch24_…`, in `swarm/tests/seeking.rs`.
 
 **Cost.** Scattered parts may be gathered at half the speed while a client also waits for other blocks.
+
+**Later** the case with a liar [was cured](../overload.md#what-stays) too. Its test is now `a_block_passes_those_whose_last_chunk_is_falsely_claimed`.
