@@ -28,6 +28,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [The transport](transport.md), [what peers can make it do](transport-allowances.md), and [streams or datagrams](streams-or-datagrams.md).
 - [Path MTU](path-mtu.md), and [NAT and IPv6](awkward-networks.md).
 - [Full links](full-links.md): quotas, one queue, one bucket and back-pressure.
+- [Short blocks under load](short-blocks-under-load.md): near entries, substitutes, and where the last pairs lose their time.
 - [Overload](overload.md): a healed partition, a burst, refusals and a colluding third.
 - [Grants and congestion](grants-and-congestion.md), and [sharing a link with TCP](sharing-with-tcp.md).
 - [Measuring links](measuring-links.md): [with trains](estimator-a.md), which won, or [with a closed loop](estimator-closed-loop.md). [The link controller](the-link-controller.md).
