@@ -23,6 +23,8 @@ Limits on messages grow by one factor, `Membership::scale`, which follows from t
 
 ## Figures
 
+These are of the first build. [Many blocks at once](many-blocks-at-once.md) has what was done about them.
+
 Simulated, with ten validators that all publish 2 kB every 50 ms: on links of 200 Mbps the p99 is 0.23 s, and 0.30 s at followers. Each block costs a validator 13.9 times its length,
 since it still has 32 chunks, their proofs, and announcements from several peers. On links of 10 to 40 Mbps that is too much, and the p99 is 6 s.
 Sending such a block whole, straight to each validator, would be the next thing to try.

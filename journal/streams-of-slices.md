@@ -28,7 +28,7 @@ and the final comparison finds every lie. Slices are signed and cannot overlap i
 
 - **A second encoding** at every node, after the last slice: about 20 ms for 16 MB in the simulator, at the proposer and again at the receiver.
 - **Slices are not evidence.** A proposer that streams two things and signs one block has cost its readers work, and no more. They get `contradicted`.
-- **Only a sole proposer sends slices.** Each costs a few messages on every subscription, so several lying proposers could use up what a link takes. With several, a stream leaves whole at its end.
+- **Several proposers divide the slices.** Each slice costs a few messages on every subscription, so each proposer has an equal share of what a link takes. At first only a sole proposer sent any.
 - **A slow stream may upload more than 2.4 times its block.** A slice of one byte costs some kB, so a stream is paid for as if it had 64 kB and 100 kB more each second.
 
 ## Numbers
