@@ -50,6 +50,11 @@ const EXCEPTION: u32 = 4;
 pub(super) const ALL_CHUNKS: f64 = 2.0;
 
 impl Tuning {
+    /// The multiple of k that must be seeded, if a chunk may be lost on two hops.
+    fn needed_seeds(self, loss: f64) -> f64 {
+        1.0 + self.margin + 2.0 * loss
+    }
+
     /// A receiver gets all the seeds of its own lane, so their margin costs the more the fewer lanes there are.
     fn seed_margin_for(self, lanes: usize) -> f64 {
         let for_latency = (self.seed_margin - self.margin) * lanes.min(MANY_LANES) as f64;
@@ -73,7 +78,7 @@ impl Quota {
         Self {
             relays: times(tuning.margin),
             seeds: times(tuning.seed_margin_for(lanes)),
-            ..Self::default()
+            needed_seeds: Some(tuning.needed_seeds(loss)),
         }
     }
 
@@ -185,7 +190,7 @@ impl LoadMeter {
             relays: affordable(self.load.max(expected), relay_margin).map(|it| (it - own).max(1.0)),
             seeds: seeds
                 .filter(|&it| it < ALL_CHUNKS && (conditions.lanes >= MANY_LANES || !is_wary)),
-            needed_seeds: Some((1.0 + tuning.margin + 2.0 * loss) / passed_on),
+            needed_seeds: Some(tuning.needed_seeds(loss) / passed_on),
         }
     }
 }

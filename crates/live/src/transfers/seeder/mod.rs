@@ -285,9 +285,9 @@ impl Seeder {
         self.is_by_lane = false;
     }
 
-    /// True once only the spare seeds of a short block with a quota are left.
+    /// True once only the spare seeds of a slice, or of a short block with a quota, are left.
     pub fn has_only_spares(&self) -> bool {
-        self.is_short && self.is_by_lane && self.placed() >= self.needed
+        (self.is_short || !self.is_block) && self.is_by_lane && self.placed() >= self.needed
     }
 
     pub fn set_needed(&mut self, chunks: u32) {
@@ -298,6 +298,11 @@ impl Seeder {
     pub fn limit_lanes_to(&mut self, chunks: u32) {
         self.limit_to(chunks);
         self.is_by_lane = chunks < self.layout.n();
+    }
+
+    /// Raises the limit by spare seeds.
+    pub fn add_spares(&mut self, chunks: u32) {
+        self.limit_lanes_to(self.limit + chunks);
     }
 
     fn is_at_limit(&self) -> bool {

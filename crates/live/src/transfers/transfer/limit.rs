@@ -110,10 +110,11 @@ impl Transfer {
     pub fn hurry(&mut self) {
         let (Some(limit), Some(live)) = (&mut self.limit, &self.live) else { return };
         let spare = limit.tuning.last_spare * f64::from(self.held.layout().k());
-        limit.chunks += spare.min(limit.tuning.max_spare) as u32;
+        let spare = spare.min(limit.tuning.max_spare) as u32;
+        limit.chunks += spare;
         self.feeds.limit_relays((f64::from(limit.chunks) * live.share).ceil() as u32);
         if let State::Publishing(seeder) = &mut self.state {
-            seeder.limit_to(limit.chunks);
+            seeder.add_spares(spare);
         }
     }
 
