@@ -51,3 +51,11 @@ These were tried once blocks had quotas, each on one or two seeds. The table has
 | hurried, by quota | 0.25 to 0.33 | 1.24 | 0.31 to 0.52 | 1.28 |
 
 The second was taken. On a fresh seed, the storm's worst third then took 0.53 s. It costs the proposer 0.2 blocks more. Neither spare nor quota moved the 0.33 s from Tokyo to Sydney, so that is probably two hops through far entries and the two encodings.
+
+## Three more
+
+- **The storm's slow blocks all came from proposers on 100 Mbps:** 0.47 to 0.57 s, against 0.28 s from faster ones. 8 MB a second with 1.35 `k` seeds is more than that uplink, and the last slice waited behind earlier spares.
+  A slice's spare seeds now go after the needed seeds of later slices. On the same seed those blocks take 0.34 s.
+- **Hurrying did not wake a feed that had reached its quota.** Mending that left Tokyo at 0.33 s. It fell to 0.29 s with the changes to the seeding of short blocks, and we did not trace which of those did it.
+- **Five real nodes had downloaded 2.0 times a stream of 1 MB.** Five simulated ones show why. Padding that measures links was 0.5 to 0.8 of so short a block, and proofs 0.13.
+  With one lane every seed is copied to everybody, so the seeds' margin added 0.33. That margin now shrinks with the lanes, as a block's does.
