@@ -147,6 +147,7 @@ impl World {
                     slot,
                     is_complete: true,
                     has_seen_blocks: true,
+                    has_restarted: false,
                     continuity: Continuity::Linked,
                     spans,
                 };
