@@ -13,6 +13,14 @@ use crate::search::{Query, Search};
 const MAX_RELAYED_PER_PEER: usize = 8;
 const MAX_RELAYED: usize = 128;
 
+/// The orders that are brought up to date.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Review {
+    All,
+    /// Those of relays and of repair, which wait for places. Clients' orders do not, and there can be thousands.
+    Queued,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Fetches {
     /// The orders that the live path has.
@@ -25,12 +33,14 @@ pub struct Fetches {
 
 impl Fetches {
     /// Takes repair's wants. Returns every root whose order may have to change, the most urgent first.
-    pub fn set_repairs(&mut self, wants: Vec<Fetch>, search: &Search) -> Vec<Root> {
-        let mut sought = Vec::from_iter(search.iter().map(|(root, query)| (query.began_at, root)));
+    pub fn set_repairs(&mut self, wants: Vec<Fetch>, search: &Search, review: Review) -> Vec<Root> {
+        let is_due = |priority| review == Review::All || !matches!(priority, Priority::Client(_));
+        let queries = search.iter().filter(|(_, query)| query.priority().is_none_or(is_due));
+        let standing = self.standing.iter().filter(|(_, fetch)| is_due(fetch.priority));
+        let mut sought = Vec::from_iter(queries.map(|(root, query)| (query.began_at, root)));
         sought.sort_unstable();
         let wanted = wants.iter().map(|fetch| fetch.commitment.root());
-        let all =
-            sought.into_iter().map(|it| it.1).chain(wanted).chain(self.standing.keys().copied());
+        let all = sought.into_iter().map(|it| it.1).chain(wanted).chain(standing.map(|it| *it.0));
         let mut seen = BTreeSet::new();
         let roots = all.filter(|&root| seen.insert(root)).collect();
         self.repairs = wants.into_iter().map(|fetch| (fetch.commitment.root(), fetch)).collect();

@@ -7,7 +7,7 @@ use swell_types::wire::lookup::Lookup;
 use swell_types::{Absence, Config, Event, Membership, PeerId, Slot, Time};
 
 use crate::cx::Cx;
-use crate::fetches::Fetches;
+use crate::fetches::{Fetches, Review};
 use crate::keeper::{Facts, Keeper};
 use crate::search::{self, Search, Wanted};
 use crate::view::{Local, Monitor};
@@ -76,7 +76,7 @@ impl Parts {
                 let running = self.keeper.fetch_count();
                 self.keeper.on_disk(cx, news);
                 if self.keeper.fetch_count() != running {
-                    self.update_fetches(cx);
+                    self.update_fetches(cx, Review::Queued);
                 }
             }
         }
@@ -138,7 +138,7 @@ impl Parts {
                 self.end_client(commitment.root());
                 self.announce_block(cx, commitment);
                 if was_ordered {
-                    self.update_fetches(cx);
+                    self.update_fetches(cx, Review::Queued);
                 }
             }
             Report::Progress(root, progress) => {
@@ -188,7 +188,7 @@ impl Parts {
             self.keeper.on_request_ended(root);
         }
         self.fetches.on_tick();
-        self.update_fetches(cx);
+        self.update_fetches(cx, Review::All);
         let (keeper, members) = (&self.keeper, cx.members);
         self.search.on_tick(cx, &self.wanted, |root| !is_held(&keeper.facts(root, members)));
         self.wanted.on_tick(cx, |root| {
@@ -234,12 +234,12 @@ impl Parts {
         }
     }
 
-    fn update_fetches(&mut self, cx: &mut Cx) {
+    fn update_fetches(&mut self, cx: &mut Cx, review: Review) {
         let wants = self.keeper.wants();
         let lost = wants.iter().filter(|(_, needs_search)| *needs_search);
         self.search.set_repairs(cx.now, lost.map(|(fetch, _)| fetch.commitment.root()));
         let wants = wants.into_iter().map(|(fetch, _)| fetch).collect();
-        for root in self.fetches.set_repairs(wants, &self.search) {
+        for root in self.fetches.set_repairs(wants, &self.search, review) {
             self.update_fetch(cx, root);
         }
     }
