@@ -89,3 +89,6 @@ with the fewest waves, and false offers kept making new ones. A lookup now goes 
 The scenario `liars-150` had never been seen to end, and we suspected a loop. Its profile is flat, and over a third is signatures: each liar sends seven messages to every link four times a second.
 It ended after 66 minutes of a busy machine, in the dev profile. That was before the fourth mend: nothing was lost, but a replacement waited 36 s for its pins, against a bound of 30.
 `aimed-liars-150` has them lie only to the nodes that are replaced.
+
+An audit then lost a supply in two more ways. A cut of under 2 s begins no round, so the node stayed ready with an unrecorded pin. And a node's own live block may never have left it.
+A node with no live keeper is now unready until its supplies are recorded, and the supply of its own live block waits for one keeper.

@@ -125,7 +125,9 @@ impl Keeper {
 
         let result = if self.drain.is_on() { Err(SupplyError::Draining) } else { Ok(()) };
         cx.outputs.push_back(Output::Supplied(root, result));
-        self.outbox.hold_supply(root);
+        let header = self.ledger.get(root).and_then(|entry| entry.header(cx.members));
+        let is_own_block = header.is_some_and(|header| header.proposer == cx.members.key());
+        self.outbox.hold_supply(cx.now, root, is_own_block);
         self.outbox.settle(cx);
     }
 

@@ -6,7 +6,7 @@
 //! A pin is *recorded* once most of the current set's keepers have acknowledged it, since an emptied node
 //! reads half of them. A small set links to every keeper that is up, so there all live keepers are enough too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -20,7 +20,7 @@ use crate::cx::Cx;
 const SEND_AGAIN: Duration = Duration::from_secs(2);
 const REWIND_EVERY: Duration = Duration::from_secs(30);
 const AUDIT_EVERY: Duration = Duration::from_secs(5);
-/// Supplies and readiness stop waiting for keepers that have recorded nothing for this long.
+/// Supplies stop waiting for live keepers that have recorded nothing for this long, and readiness after twice that.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The number of keepers that get a record whose reach is [`Reach::Few`].
 const FEW_KEEPERS: usize = 4;
@@ -63,8 +63,10 @@ pub struct Outbox {
     recorded: u64,
     /// When the wait for the next pin to be recorded began.
     waiting_since: Time,
-    /// The roots whose supplies wait for their answers.
-    supplies: BTreeSet<Root>,
+    /// The roots whose supplies wait for their answers, each with the end of its wait if it has few keepers.
+    supplies: BTreeMap<Root, Time>,
+    /// A supply with few keepers that was answered before any had it: the last in an outage, or else the first.
+    answered_early: Option<Root>,
     /// True while readiness waits for the keepers.
     is_awaited: bool,
     audit_at: Time,
@@ -128,12 +130,13 @@ impl Outbox {
 
     /// True if a pin that has been confirmed to somebody is not recorded.
     pub fn has_unrecorded(&self) -> bool {
-        self.unrecorded().any(|root| !self.supplies.contains(&root))
+        self.unrecorded().any(|root| !self.supplies.contains_key(&root))
     }
 
-    /// Has [`settle`](Self::settle) answer a supply.
-    pub fn hold_supply(&mut self, root: Root) {
-        self.supplies.insert(root);
+    /// Has [`settle`](Self::settle) answer a supply. With few keepers, it waits only for this node's own block,
+    /// which may not have left..
+    pub fn hold_supply(&mut self, now: Time, root: Root, is_own_block: bool) {
+        self.supplies.insert(root, if is_own_block { now + PATIENCE } else { now });
     }
 
     /// Has readiness wait until the pins are recorded.
@@ -145,7 +148,8 @@ impl Outbox {
         self.is_awaited
     }
 
-    /// Ends the waits for pins that are recorded, and all waits if the keepers are gone or silent.
+    /// Ends the waits for pins that are recorded, and all waits if live keepers stay silent.
+    /// With no live keeper, supplies are answered, and readiness waits in their place.
     pub fn settle(&mut self, cx: &mut Cx) {
         let current = &self.keepers[..self.current];
         let mut numbers = Vec::from_iter(current.iter().map(|it| it.acknowledged));
@@ -157,15 +161,39 @@ impl Outbox {
         if let Some(recorded) = recorded.filter(|&it| it > self.recorded) {
             (self.recorded, self.waiting_since) = (recorded, cx.now);
         }
-        let has_hope = by_live.is_some() && cx.now - self.waiting_since < PATIENCE;
-        let is_over = |root: &Root| {
-            let number = self.numbers.get(root).filter(|&&it| has_hope && it > self.recorded);
-            number.is_none_or(|number| !self.log_for_all.contains_key(number))
+        let by_few = self.keepers.iter().take(FEW_KEEPERS).map(|it| it.acknowledged).max();
+        let has_few =
+            |root| self.numbers.get(&root).is_some_and(|it| !self.log_for_all.contains_key(it));
+        let is_unrecorded = |root| {
+            let recorded = if has_few(root) { by_few } else { Some(self.recorded) };
+            !current.is_empty() && self.numbers.get(&root).copied() > recorded
         };
-        let (over, waiting) = self.supplies.iter().partition(|root| is_over(root));
-        self.supplies = waiting;
-        cx.outputs.extend(over.into_iter().map(Output::Recorded));
-        self.is_awaited = self.is_awaited && has_hope && self.has_unrecorded();
+        let is_cut_off = by_live.is_none();
+        if is_cut_off {
+            self.waiting_since = cx.now;
+        }
+        let waited = cx.now - self.waiting_since;
+        self.answered_early.take_if(|root| !is_unrecorded(*root));
+        self.supplies.retain(|&root, &mut until| {
+            let has_hope =
+                !is_cut_off && if has_few(root) { cx.now < until } else { waited < PATIENCE };
+            match is_unrecorded(root) {
+                true if has_hope => return true,
+                true if !has_few(root) => self.is_awaited = true,
+                true if is_cut_off || self.answered_early.is_none() => {
+                    self.answered_early = Some(root)
+                }
+                _ => {}
+            }
+            cx.outputs.push_back(Output::Recorded(root));
+            false
+        });
+        let is_worth_waiting = match is_cut_off {
+            true => !current.is_empty() && !quorum::is_own(cx.members),
+            false => self.is_awaited && waited < 2 * PATIENCE,
+        };
+        self.is_awaited =
+            is_worth_waiting && (self.answered_early.is_some() || self.has_unrecorded());
     }
 
     pub fn contains(&self, root: Root) -> bool {

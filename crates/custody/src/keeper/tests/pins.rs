@@ -158,3 +158,29 @@ fn readiness_does_not_wait_long_for_a_pin_of_which_only_a_part_is_left() {
     assert!(net.run_until(15, |net| !net.keeper(0).status().refilling));
     assert_eq!(net.keeper(0).unobtainable(), [root]);
 }
+
+#[test]
+fn a_node_is_not_ready_with_an_unrecorded_pin_however_short_its_outage() {
+    for is_published in [false, true] {
+        let mut net = Net::new(4, 0, by_default);
+        let root = supplied(&mut net, [1]);
+        net.cut(0);
+        net.publish(root, is_published.then_some(0));
+        assert!(net.supply(0, root).is_ok() && net.nodes[0].recorded.contains(&root));
+        net.nodes[0].is_cut_off = false;
+        net.wait_until_ready(0);
+        net.wipe(0);
+        assert_ready_with(&mut net, &[root]);
+    }
+}
+
+#[test]
+fn the_supply_of_a_nodes_own_live_block_waits_for_one_keeper() {
+    let mut net = Net::new(4, 0, by_default);
+    (1..4).for_each(|node| net.nodes[node].delayed_mail = Some(Vec::new()));
+    let root = published(&mut net, [0]);
+    net.supply(0, root).unwrap();
+    assert!(!net.run_until(3, |net| net.nodes[0].recorded.contains(&root)));
+    net.release(2);
+    assert!(net.nodes[0].recorded.contains(&root));
+}

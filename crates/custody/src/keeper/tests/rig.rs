@@ -384,6 +384,12 @@ impl Net {
         }
     }
 
+    /// Cuts a node off, and has it notice at once.
+    pub fn cut(&mut self, node: usize) {
+        self.nodes[node].is_cut_off = true;
+        self.end_links();
+    }
+
     pub fn tick(&mut self) {
         self.connect();
         self.run_timers();
