@@ -48,7 +48,14 @@ impl Reserver {
     }
 
     /// The step to begin now. It must be answered with [`on_done`](Self::on_done), even if it fails.
-    pub fn poll(&mut self, now: Time, members: &Membership) -> Option<Step> {
+    ///
+    /// A later process takes a reservation as a sign that this one had the right to sign. So only a slot that it `may_sign` is reserved.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        members: &Membership,
+        may_sign: impl Fn(Slot) -> bool,
+    ) -> Option<Step> {
         if now < self.poll_at {
             return None;
         }
@@ -65,8 +72,8 @@ impl Reserver {
         let is_publishing =
             members.is_my_slot(current) && now - start_of(current) < PUBLISHING_TIME;
         let step = if self.sync_time > SLOW_SYNC {
-            self.reserved = is_due.then_some(slot).or(self.reserved);
-            is_due.then_some(Step::Reserve(slot))?
+            self.reserved = Some((is_due && may_sign(slot)).then_some(slot)?);
+            Step::Reserve(slot)
         } else {
             (!is_due && !is_publishing).then_some(Step::Probe)?
         };
@@ -88,10 +95,14 @@ mod tests {
 
     /// The steps of the 6 s before a turn, with the milliseconds at which each began.
     fn steps(sync_ms: impl Fn(u64) -> u64) -> Vec<(u64, Step)> {
+        steps_if(true, sync_ms)
+    }
+
+    fn steps_if(may_sign: bool, sync_ms: impl Fn(u64) -> u64) -> Vec<(u64, Step)> {
         let members = Membership::new(START, &config(ME), epoch(validators(0..4)), MY_SLOT - 1);
         let (mut reserver, mut steps, mut at) = (Reserver::default(), Vec::new(), 0);
         while at < 6000 {
-            match reserver.poll(START + ms(at), &members) {
+            match reserver.poll(START + ms(at), &members, |_| may_sign) {
                 Some(step) => {
                     steps.push((at, step));
                     at += sync_ms(at);
@@ -118,6 +129,11 @@ mod tests {
             };
             assert!((5500..=6000).contains(&(at + sync_ms)), "{at} for {sync_ms}");
         }
+    }
+
+    #[test]
+    fn a_node_that_may_not_sign_reserves_nothing() {
+        assert!(matches!(steps_if(false, |_| 500)[..], [(_, Step::Probe)]));
     }
 
     #[test]

@@ -261,9 +261,9 @@ impl Signer {
         }
         let newest = said.spans.0.iter().map(|(_, last)| last.slot).max();
         if let State::Inquiring(inquiry) = &mut self.state {
-            // Another process made that signature. If it is still active, it must first dial restarted peers.
+            // Another process may have made that signature. If it is still active, it must first dial restarted peers.
             if said.has_restarted
-                && newest > self.config.last_signed
+                && newest > self.config.last_recorded
                 && std::mem::take(&mut self.is_new)
             {
                 inquiry.require(Continuity::Running);

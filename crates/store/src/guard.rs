@@ -246,6 +246,10 @@ impl Guard {
     /// It holds the lock, or it could be told of a failed write in place of the reservation that made it.
     pub fn probe(&self) -> io::Result<()> {
         let (state, file) = (locked(&self.state), self.file()?);
+        // The roots on the disk may be all that is left of a lost reservation.
+        if state.is_in_doubt || state.floor.is_none() {
+            return Ok(());
+        }
         self.write_roots(&*file, &state)?;
         file.sync()
     }
@@ -253,6 +257,16 @@ impl Guard {
     /// The last slot that has been reserved.
     pub fn last_slot(&self) -> Option<Slot> {
         locked(&self.state).slots.keys().next_back().copied()
+    }
+
+    /// The last slot whose root is on record.
+    pub fn last_recorded(&self) -> Option<Slot> {
+        let state = locked(&self.state);
+        state
+            .slots
+            .iter()
+            .rfind(|(_, claim)| matches!(claim, Claim::Signed(_)))
+            .map(|(&slot, _)| slot)
     }
 
     /// Binds a reserved slot to `root`, which may then be signed. It does not sync.

@@ -46,6 +46,8 @@ pub struct Config {
     pub remembered: Option<LinkRates>,
     /// The last slot that an earlier process may have signed for, by the signing guard.
     pub last_signed: Option<Slot>,
+    /// The last slot that it is known to have signed for. A slot that was only reserved may have been signed by a twin.
+    pub last_recorded: Option<Slot>,
     /// If the first slot is a guess, the earliest that the chain may tell instead. Until it has told one,
     /// nothing is deleted that this one retains.
     pub earliest_slot: Option<Slot>,
@@ -76,6 +78,7 @@ impl Config {
             max_memory_bytes: None,
             remembered: None,
             last_signed: None,
+            last_recorded: None,
             earliest_slot: None,
             has_run: false,
             upstreams: Vec::new(),

@@ -219,6 +219,11 @@ impl Disk {
         real.store().guard().last_slot()
     }
 
+    pub fn last_recorded(&self) -> Option<Slot> {
+        let Self::Real(real) = self else { return None };
+        real.store().guard().last_recorded()
+    }
+
     pub fn remembered(&self) -> Option<LinkRates> {
         match self {
             Self::Real(real) => real.store().remembered(),

@@ -142,6 +142,7 @@ impl Machine {
         config.remembered = self.disk.remembered();
         config.has_run = self.disk.was_used();
         config.last_signed = self.disk.last_signed();
+        config.last_recorded = self.disk.last_recorded();
         // A node whose chain drives the slots guesses the slot from its disk, until it is told.
         let follows_clock = stage.plan.node.slots == Slots::Clock;
         let slot =

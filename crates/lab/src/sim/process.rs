@@ -317,8 +317,9 @@ impl Process {
     }
 
     fn reserve_ahead(&mut self, now: Duration, stage: &Stage) {
-        let members = self.engine.swarm().live().members();
-        let Some(step) = self.reserver.poll(self.clock.read(now), members) else { return };
+        let (swarm, time) = (self.engine.swarm(), self.clock.read(now));
+        let (members, may_sign) = (swarm.live().members(), |slot| swarm.may_reserve(time, slot));
+        let Some(step) = self.reserver.poll(time, members, may_sign) else { return };
         let done_at = now + cost::GUARD_SYNCS * cost::save(0, &stage.conditions[self.me]);
         if let Step::Reserve(slot) = step {
             self.reserved_at.retain(|earlier, _| members.live_slots().contains(earlier));

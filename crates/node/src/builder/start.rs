@@ -38,6 +38,7 @@ impl Builder {
         config.has_run = store.was_used();
         config.upstreams = self.following.upstreams.iter().map(|it| it.key).collect();
         config.last_signed = store.guard().last_slot();
+        config.last_recorded = store.guard().last_recorded();
         let socket = self.socket.map_or_else(|| bind(self.listen), Ok)?;
         let (local_addr, max_block_bytes) = (socket.local_addr(), config.max_block_bytes);
         let settings = Settings::of(&config, self.genesis_unix_ms);

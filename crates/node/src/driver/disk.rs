@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use swell_protocol::custody::DiskJob;
-use swell_protocol::{Membership, Time};
+use swell_protocol::{Swarm, Time};
 use swell_store::{Queue, Store};
 
 use super::crew::{Crew, Latch};
@@ -131,8 +131,9 @@ impl DiskThreads {
     }
 
     /// Starts the reserver's next step, if one is due. A failure is left for the publish to find.
-    pub fn reserve_ahead(&mut self, now: Time, members: &Membership) {
-        let Some(step) = self.reserver.poll(now, members) else { return };
+    pub fn reserve_ahead(&mut self, now: Time, swarm: &Swarm) {
+        let may_sign = |slot| swarm.may_reserve(now, slot);
+        let Some(step) = self.reserver.poll(now, swarm.live().members(), may_sign) else { return };
         let (store, mailer) = (self.store.clone(), self.mailer.clone());
         let job = move || {
             match step {

@@ -195,7 +195,7 @@ impl Driver {
         }
         self.tend_sets();
         self.expire_streams();
-        self.disk.reserve_ahead(self.now.time, self.engine.swarm().live().members());
+        self.disk.reserve_ahead(self.now.time, self.engine.swarm());
         if self.disk.reserver.is_watching() {
             pause = pause.min(crate::reserver::POLL_GAP / 2);
         }

@@ -91,6 +91,12 @@ impl Swarm {
         self.now
     }
 
+    /// True if nothing but the time keeps this node from signing for one of its slots.
+    pub fn may_reserve(&self, now: Time, slot: Slot) -> bool {
+        let may_sign = self.signer.may_sign(now, self.members(), slot, None).is_ok();
+        may_sign && self.is_caught_up() && !self.is_draining()
+    }
+
     /// Checks whether this node would publish a block of this length, and with this root if it is known.
     /// `now` must be the present, since the process may have been paused.
     pub fn may_publish(

@@ -215,6 +215,7 @@ impl State {
         node.config.seed = *blake3::hash(&[index as u8, *starts]).as_bytes();
         node.config.last_signed =
             headers.last().filter(|_| HOSTS.contains(&index)).map(|it| it.slot);
+        node.config.last_recorded = node.config.last_signed;
         let epoch = node.members.current_epoch().clone();
         node.members = Membership::new(self.now, &node.config, epoch, self.slot);
         node.signer = Signer::new(node.config.clone(), &node.members, self.now);
