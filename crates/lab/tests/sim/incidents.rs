@@ -198,7 +198,8 @@ fn a_longer_flood_takes_no_more_memory() {
     let (short, long) = (heap_bytes(19.0, 5.0), heap_bytes(79.0, 5.0));
     assert!(long < short + short / 4, "{short} bytes grew to {long}");
     let all_blocks_coded = (3.0 * 2.5 * BLOCK_BYTES) as i64;
-    assert!(heap_bytes(79.0, 0.0) < short + all_blocks_coded);
+    let flooded = heap_bytes(79.0, 0.0);
+    assert!(flooded < short + all_blocks_coded, "{short} bytes grew to {flooded}");
 }
 
 /// Solana: synchronised spikes of repair, too slow to catch up.
