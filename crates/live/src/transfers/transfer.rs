@@ -42,7 +42,7 @@ use super::env::Env;
 use super::feeds::{self, Feeds};
 use super::fetcher::{self, Fetcher, Window};
 use super::inflow::Inflow;
-use super::scheduler::{Ticket, pace, time_at};
+use super::scheduler::{DEADLINE, Ticket, pace, time_at};
 use super::seeder::{self, Seeder};
 use super::verified::Verified;
 use crate::cx::Cx;
@@ -215,7 +215,10 @@ impl Transfer {
         }
         // A node that was away has few providers. For a block that has passed by, asking for
         // chunks by name wastes nothing, and moving whole lanes would.
-        let has_passed = self.label.is_block() && self.id().slot < env.peers.members.slot();
+        let (members, slot) = (&env.peers.members, self.id().slot);
+        let has_missed_start = members.time_into_slot(cx.now).is_none_or(|it| it > DEADLINE);
+        let has_passed = self.label.is_block()
+            && (slot < members.slot() || (slot == members.slot() && has_missed_start));
         let is_by_name = self.is_whole() || (has_passed && !overlay.has_most_providers());
         match &mut self.state {
             State::Serving => {
