@@ -46,6 +46,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What a real chain needed](chain-api.md), [rounds and old blocks](rounds-and-history.md), and [a chain on CometBFT](cometbft.md).
 - [Several proposers in a slot](several-proposers.md), and [aggregate certificates](aggregate-certificates.md).
 - [Many blocks at once](many-blocks-at-once.md): one order, floods, and small blocks that travel whole.
+- [The links of a large set](links-in-a-large-set.md): hubs, and contacts on trial.
 - [Followers](followers.md): full nodes that get what validators can spare.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).
 - [Getting ready to release](releasing.md), and [upgrading one node at a time](upgrades.md), which wire version 3 gave up.

@@ -21,8 +21,8 @@ These are runs of that release on `real/full-links`, on four busy cores:
 The two blocks that broke the promise were the two that were read last. The record of the first report was not kept, so this shows a cause that gives the same symptom, and not that it was that run's.
 A harness that is over 0.2 s late can still show it.
 
-**The present code broke it in another way,** in 28 of 200 blocks: the node's counters were up to 7% from the shaper's. A pipelined turn holds up to 2.3 MB between the two, and the meter compared them in mid-turn.
-It now compares them between turns, less what is held. The same seed then had at most 0.87%, and 2.35 MB.
+**Later code broke it in another way,** in 28 of 200 blocks: the node's counters were up to 7% from the shaper's. A pipelined turn held up to 2.3 MB between the two, and the meter compared them in mid-turn.
+When it compared them between turns, less what is held, the same seed had at most 0.87%, and 2.35 MB.
 
 ## What a credit can and cannot do
 
@@ -34,7 +34,9 @@ So handshakes, reports of load and padding must be paid by every block of the la
 - Once a block has spread, its unused allowance pays for upkeep. That replaces a rule by which allowances lent to the bucket under load.
 - Every slot of a root also draws on the root's newest credit. That replaces the shutting of twins, and closes [N-conf4](bugs/bug-N-conf4-overlapping-allowances.md).
 
-With these alone, the tests of N-core4, N-call2 and N-conf4 pass. Three mechanisms stay, because the proof needs them or a known attack returns without them:
+**Open.** A wiped node with 1,200 small pins was ready after 87 s while it and their holder published every 0.5 s. Before this and other changes it took 32 s (real, one run each). The cause is not known.
+
+With the credits alone, the tests of N-core4, N-call2 and N-conf4 pass. Three mechanisms stay, because the proof needs them or a known attack returns without them:
 
 | mechanism | without it |
 |---|---|
@@ -71,4 +73,7 @@ At first the deputy was the nearer of two contacts. One slow validator then got 
 
 We [had held](bugs/bug-T7-honest-networks-pass-2-s.md) that a turn cannot be reserved ahead, since a restart then loses it. That cost need only be paid where the disk is slow, and only for the last second.
 With syncs of 0.5 s the block took 2.17 s, and now takes 1.63 to 1.72 (simulated, six seeds of two blocks). A turn that comes without notice still waits for its sync.
+**That let a key sign twice.** A host that ran alone with a slow disk reserved turns that it had no right to sign. Its next process took the last reservation for its last signature, and so did not wait for a twin that had signed since.
+A node now reserves only a slot that it may sign, and the wait for a twin goes by the last root on record.
+
 Telling a crash from a power cut by the kernel's boot id would have saved most such turns. We left that out: a disk can lose writes while its host stays up.
