@@ -113,6 +113,8 @@ pub(super) struct LaneMonitor {
     lanes: Vec<Lane>,
     history: VecDeque<Progress>,
     racing: Racing,
+    /// True once what came unasked has proved too little. The lanes then owe all their chunks, and not only k.
+    pub is_short: bool,
 }
 
 /// The troubled lanes that may have challengers.
@@ -221,6 +223,7 @@ impl LaneMonitor {
             lanes: (0..contacts.lane_count()).map(lane).collect(),
             history: VecDeque::new(),
             racing: Racing::All,
+            is_short: false,
         }
     }
 
@@ -356,8 +359,9 @@ impl LaneMonitor {
         // Checked chunks cannot be faked, so even one lane that flows shows that the block does.
         let shown = scaled[scaled.len() * 2 / 3].max(scaled[scaled.len() - 1] / 2.0);
         let rate = self.tuning.least_pace * view.pace / held.layout().chunk_bytes() as f64;
+        let most = if self.is_short { held.layout().n() } else { held.layout().k() };
         let paced = self.history.back().map_or(-rate * self.grace.as_secs_f64(), |last| {
-            (last.paced + rate * (now - last.at).as_secs_f64()).min(held.layout().k().into())
+            (last.paced + rate * (now - last.at).as_secs_f64()).min(most.into())
         });
         let progress = Progress { at: now, shown, paced };
         while self.history.pop_front_if(|progress| now - progress.at > MEMORY).is_some() {}

@@ -199,6 +199,11 @@ impl Fetcher {
         });
     }
 
+    /// The lanes have run dry short of the goal, so one that stays dry lags.
+    pub fn on_short(&mut self) {
+        self.lanes.iter_mut().for_each(|lanes| lanes.is_short = true);
+    }
+
     pub fn has_quota(&self) -> bool {
         self.quota.is_some()
     }

@@ -20,7 +20,7 @@ use crate::transfers::env::Env;
 use crate::transfers::quota::{self, Quota};
 use crate::tunable::{millis, tunable};
 use crate::wire::Message;
-use crate::{Incident, IndexSet, PeerId, Time};
+use crate::{Content, Incident, IndexSet, PeerId, Time};
 
 tunable! {
     /// A limit is this share more than is needed, since nodes disagree a little about the lanes' shares.
@@ -203,6 +203,9 @@ impl Transfer {
         }
         if self.label.is_block() && live.epoch.lanes().count() < MIN_LANES {
             fetcher.leave_lanes(cx);
+        } else if matches!(self.label.content(), Some(Content::Recipe { parity: 0, .. })) {
+            // A recipe is never fetched by name, so only other providers can finish it.
+            fetcher.on_short();
         }
     }
 
