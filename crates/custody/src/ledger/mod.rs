@@ -156,7 +156,8 @@ impl Ledger {
         entry.unsaved.extend((lease.on_disk != OnDisk::Synced).then_some(key));
         entry.leases.insert(key, Box::new(lease));
         self.by_slot.insert((claim.slot(), key, root));
-        let has_expired = claim.slot().is_some_and(|slot| slot < self.retention.oldest_owed());
+        let edge = self.retention.oldest().max(self.retention.oldest_owed());
+        let has_expired = claim.slot().is_some_and(|slot| slot < edge);
         self.look_at(root, key, has_expired.then_some(Time::ZERO));
         self.relist(root, &claim);
     }
