@@ -30,6 +30,9 @@ use crate::{Epoch, LinkRates, PeerId, Slot, Time};
 /// Of two standing contacts, the one with the lower key dials. The other tries too after this
 /// long, which is most of a handshake's timeout, in case the first cannot reach it.
 const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// Over so many validators that start together visit each other for this long. Meanwhile a coming proposer,
+/// which has the most links, leaves the last draw of each lane until its turn is next.
+const CROWDED_START: (usize, Duration) = (256, Duration::from_secs(10));
 /// A contact that was heard from this lately needs no probe before a block.
 const JUST_HEARD: Duration = Duration::from_millis(100);
 /// The links that a node keeps to the members of an epoch that it is not in.
@@ -329,7 +332,7 @@ impl Overlay {
                 retries
                     .extend(self.link_standing(cx, lane, view).into_iter().filter(|_| is_retried));
             } else {
-                self.contacts.draw(cx, lane, self.sample_size(turn), &mut dials, view);
+                self.contacts.draw(cx, lane, self.sample_size(cx.now, turn), &mut dials, view);
             }
             if lane != my_lane {
                 self.providers.tend(cx, lane, &mut self.contacts, view);
@@ -348,18 +351,21 @@ impl Overlay {
     }
 
     /// How many members of each other lane are drawn by lot.
-    fn sample_size(&self, turn: Turn) -> usize {
+    fn sample_size(&self, now: Time, turn: Turn) -> usize {
         let Tuning { entries, sample_share, standing_sample, max_copies, .. } =
             self.contacts.cost().tuning;
         let lanes = self.contacts.lane_count();
         // A lane's entries copy its share of the block to every member.
-        let copies = self.contacts.epoch().roster().validators().len() as f64 / lanes.pow(2) as f64;
+        let validators = self.contacts.epoch().roster().validators().len();
+        let copies = validators as f64 / lanes.pow(2) as f64;
+        let is_crowded = validators > CROWDED_START.0 && now - self.created_at < CROWDED_START.1;
         let full =
             ((entries * sample_share) as usize / lanes).max((copies / max_copies).ceil() as usize);
         match turn {
             Turn::Far => 0,
             // A standing sample doubles a node's links, so it is kept only where it may be needed.
             Turn::Unknown => full.min(standing_sample as usize),
+            Turn::Near if is_crowded => full.saturating_sub(1),
             Turn::Near | Turn::Next => full,
         }
     }
