@@ -5,7 +5,10 @@
 //! an honest peer's. A header in the cache costs nothing when it comes again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
 
 use crate::shares::Shares;
 use crate::{BlockId, Checked, Header, PeerId, Time};
@@ -18,9 +21,10 @@ const MAX_HEADERS: usize = 4096;
 
 pub(super) struct Sightings {
     shares: Shares,
-    headers: BTreeMap<BlockId, Checked<Header>>,
+    /// By a hash of the block's identifier, which halves an entry. A collision costs only another check.
+    headers: BTreeMap<u64, Box<Checked<Header>>>,
     /// The keys of `headers`, oldest first.
-    order: VecDeque<BlockId>,
+    order: VecDeque<u64>,
 }
 
 impl Sightings {
@@ -29,7 +33,7 @@ impl Sightings {
     }
 
     pub fn get(&self, id: BlockId) -> Option<Checked<Header>> {
-        self.headers.get(&id).copied()
+        self.headers.get(&FxBuildHasher.hash_one(id)).map(|it| **it).filter(|it| it.id() == id)
     }
 
     /// This header, if the cache has it with the same signature.
@@ -43,8 +47,8 @@ impl Sightings {
     }
 
     pub fn insert(&mut self, header: Checked<Header>) {
-        let key = header.id();
-        if self.headers.insert(key, header).is_none() {
+        let key = FxBuildHasher.hash_one(header.id());
+        if self.headers.insert(key, header.into()).is_none() {
             self.order.push_back(key);
         }
         let is_full = self.order.len() > MAX_HEADERS;
