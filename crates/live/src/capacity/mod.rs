@@ -274,6 +274,11 @@ impl Capacity {
         self.down().queue > STANDING_QUEUE || self.down().is_dropping
     }
 
+    /// True if another flow, such as TCP's, keeps the downlink's queue full.
+    pub fn is_downlink_shared(&self) -> bool {
+        self.down().controller.state() == State::Compete
+    }
+
     /// When a peer last sent a piece that was of use.
     pub fn useful_at(&self, peer: PeerId) -> Option<Time> {
         self.grants.useful_at(peer)

@@ -63,6 +63,12 @@ impl Transfers {
             // A block that is queued on its lanes would come no sooner by name.
             let turn =
                 QUEUE_MEMORY + (TURN_TIMES * time_at(transfer, pace(env))).min(transfer.lag());
+            let is_oversized = transfer.ticket().is_some_and(|it| it.is_oversized);
+            let turn = if is_oversized {
+                turn.max(2 * time_at(transfer, pace(env))).min(2 * OVERDUE)
+            } else {
+                turn
+            };
             let has_had_time = has_had_time
                 && (transfer.is_overdue() || cx.now - transfer.inflow_queued_at() > turn);
             let is_overdue = has_had_time && is_overdue(transfer.id().root);
@@ -102,7 +108,10 @@ impl Transfers {
             false => 0.5,
         };
         let most = (gain * spare * capacity.downlink()).max(self.least_rate(now, env));
-        if bytes == 0 { 0.0 } else { (bytes as f64 / TIME_LEFT_S).min(most).max(LEAST_RATE) }
+        // A queue that another flow fills serves each flow by what it offers.
+        let least =
+            if capacity.is_downlink_shared() { PROBING_GAIN * LEAST_RATE } else { LEAST_RATE };
+        if bytes == 0 { 0.0 } else { (bytes as f64 / TIME_LEFT_S).min(most).max(least) }
     }
 
     /// The share of the downlink that live blocks with a verdict have lately taken.
