@@ -64,6 +64,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Runs and lent connections](runs-and-lent-connections.md): a group of chunks as one unit, threads that wait for nobody, and windows for small socket buffers.
 - [The stages of a block](stages-of-a-block.md): upload, coding, saving and download, each beside its floor.
 - [The figures of wire version 3](figures-of-wire-version-3.md), beside the last release.
+- [Tests that got worse](regressions-beside-the-credit.md) with the credit and the downlink's budget.
 - [The full size, on 125 machines](full-size.md).
 - [What the fixes cost](what-the-fixes-cost.md), on paired seeds.
 - [Beside commonware, BitTorrent, gossipsub and SEACAST](peers.md), and [the delay on their links](the-delay-line.md).
