@@ -99,3 +99,18 @@ The last broke P2a on all three seeds. The old release had 2.7 there on another 
 
 `sixteen-storm` missed its limit of 0.7 for a whole slot; the figure was not kept. `everybody` had not ended after ten minutes. The other scenarios with several proposers, `scale/four-thousand`
 and all with 1,000 validators were not run. The streams are from before [their quota](streams-of-slices.md#two-mends).
+
+## After credits, runs and coding in bands
+
+The last release and 0cce37a0 took turns on the quiet EPYC, with their data in memory. Each run drew its own seed. No pair was undelivered.
+
+| build | seed | full-links at 32: p99 | worst third | download | broken | Gbit/s on loopback | CPU-ms a MB |
+|---|--:|--:|--:|--:|---|--:|--:|
+| old | 7523 | 7.282 | | 1.626 | P2a | 0.689 | 13.75 |
+| new | 2906 | 0.398 | 0.413 | 1.155 | | 2.331 | 7.24 |
+| old | 1612 | 6.798 | | 1.670 | P2a | 0.663 | 13.97 |
+| new | 12181 | 0.369 | 0.370 | 1.145 | | 2.355 | 7.32 |
+| old | 14233 | 8.172 | | 1.664 | P2a, P4 | 0.706 | 13.77 |
+| new | 8071 | 0.419 | 0.486 | 1.142 | | 2.438 | 7.16 |
+
+The last run misses the limit of 0.45, and has not been traced. Six earlier seeds, on two earlier builds, had given 0.35 to 0.40.
