@@ -3,7 +3,7 @@
 //! It compares lists with a contact every 1.5 s, and with other validators more slowly, and it fetches what is
 //! owed and not held. A *round* begins at each start, and after the node has been behind, paused or cut off: the node then reads
 //! the lists of a quorum and of its keepers, and is not ready until it has what they showed. Readiness may stop
-//! waiting for a peer or a block, but the loop goes on asking.
+//! waiting for a peer or a block, but the loop goes on asking. A follower has one round, at its start, and reads its upstreams' lists.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::time::Duration;
@@ -110,9 +110,7 @@ pub(super) struct Repairing {
 
 impl Repairing {
     pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
-        let is_follower = !config.upstreams.is_empty();
         Self {
-            round: if is_follower { Round::Complete } else { Round::Listing },
             first_attended_slot: members.slot(),
             stale_before: now,
             slot: config.earliest_slot.is_none().then_some(members.slot()),
@@ -152,6 +150,14 @@ impl Repairing {
         answers.len() >= cx.quorum.candidates().len().min(1)
             && cx.quorum.is_met(|peer| Some(peer) == cx.members.me() || answers.contains_key(&peer))
             && (self.keepers.is_empty() || !self.pins.completed().is_empty())
+    }
+
+    /// True if a follower has read one upstream's list, and has waited long enough for the others'.
+    fn has_read_upstreams(&self, cx: &Cx) -> bool {
+        let read = self.blocks.completed();
+        read.values().min().is_some_and(|&first_at| {
+            cx.now - first_at >= LIST_PATIENCE || cx.live_peers().all(|it| read.contains_key(&it))
+        })
     }
 
     /// The peers that this round has yet to read. The sample goes first, since the signer needs the same links.
@@ -354,6 +360,9 @@ impl Keeper {
 
     /// Reads the lists that this round lacks, and dials the peers that have no link.
     fn read_round(&mut self, cx: &mut Cx) {
+        if cx.is_follower() {
+            return;
+        }
         let state = &mut self.repairing;
         let is_large = quorum::is_large(cx.quorum.epoch());
         let is_crowded = self.ledger.entries().next().is_none()
@@ -424,6 +433,12 @@ impl Keeper {
         }
         self.judge_candidates(cx);
         let state = &mut self.repairing;
+        if cx.is_follower() {
+            if state.has_read_upstreams(cx) {
+                state.round = Round::Complete;
+            }
+            return;
+        }
         let has_quorum = state.has_quorum(cx);
         state.is_in_doubt = self.candidates.iter().any(|it| {
             let is_owed =

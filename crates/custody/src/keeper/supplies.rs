@@ -172,7 +172,7 @@ impl Keeper {
         {
             self.on_trust.insert(from, root, weight(cx, entry.commitment));
         }
-        if self.repairing.round != Round::Listing {
+        if self.repairing.round != Round::Listing || cx.is_follower() {
             self.record_pin(cx, root);
         }
     }

@@ -68,7 +68,7 @@ impl Follower {
             self.drop_deputy(cx);
         }
         let deputy = self.upstreams.get(self.named_count).filter(|it| it.is_live());
-        let is_idle = deputy.is_none_or(|it| now - it.useful_at() > STALLED);
+        let is_idle = deputy.is_none_or(|it| now - it.served_at() > STALLED);
         let mut live = self.arrivals.iter().filter(|it| it.reason == Reason::Live);
         let is_late =
             is_idle && live.any(|it| it.id.proposer == key && now - it.began_at > STALLED);

@@ -1,7 +1,7 @@
 //! How fast one upstream may send.
 //!
 //! Each upstream is a flow of its own, steered by the queue and the loss on its own path. So one that
-//! lies in its stamps changes only its own grant. A grant grows only with chunks that were new.
+//! lies in its stamps changes only its own grant. A grant grows only with valid pieces that were asked for.
 //!
 //! A queue stops its growth, and only loss lowers it. The queue may be at the upstream, and of a hostile
 //! follower's making, who would get all that this one gave up.
@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 const QUEUE: Duration = Duration::from_millis(20);
 /// It falls if more than one packet in this many is lost. That is well above a bad path's loss.
 const LOSS_PART: i64 = 4;
-/// It grows to this many times what has been of use.
+/// It grows to this many times the rate of valid pieces.
 const GAIN: f64 = 1.5;
 /// It falls to this share of that, and by no more than the second factor at once.
 const DRAIN: f64 = 0.9;
@@ -34,7 +34,7 @@ const FALL_GAP: Duration = Duration::from_millis(300);
 #[derive(Default)]
 struct Period {
     began_at: Time,
-    useful_bytes: usize,
+    valid_bytes: usize,
     arrived: i64,
     lost: i64,
     least_queue: Option<Duration>,
@@ -64,13 +64,13 @@ impl Grant {
         self.rate
     }
 
-    pub fn on_piece(&mut self, now: Time, sample: Sample, is_useful: bool) {
+    pub fn on_piece(&mut self, now: Time, sample: Sample, is_valid: bool) {
         let fresh = Period { began_at: now, ..Period::default() };
         if now - std::mem::replace(&mut self.heard_at, now) > PAUSE {
             return self.period = fresh;
         }
         let period = &mut self.period;
-        period.useful_bytes += if is_useful { sample.bytes } else { 0 };
+        period.valid_bytes += if is_valid { sample.bytes } else { 0 };
         period.arrived += 1;
         period.lost += i64::from(sample.lost);
         let queue = period.least_queue.map_or(sample.queue, |least| least.min(sample.queue));
@@ -78,13 +78,13 @@ impl Grant {
         if now - period.began_at < PERIOD || period.arrived < PERIOD_PACKETS {
             return;
         }
-        let useful = period.useful_bytes as f64 / (now - period.began_at).as_secs_f64();
+        let valid = period.valid_bytes as f64 / (now - period.began_at).as_secs_f64();
         let is_full = period.lost * LOSS_PART > period.arrived + period.lost;
         if is_full && now >= self.may_fall_at {
-            self.rate = (DRAIN * useful).clamp(MAX_FALL * self.rate, self.rate);
+            self.rate = (DRAIN * valid).clamp(MAX_FALL * self.rate, self.rate);
             self.may_fall_at = now + FALL_GAP;
         } else if !is_full && queue < QUEUE {
-            self.rate = self.rate.max(GAIN * useful);
+            self.rate = self.rate.max(GAIN * valid);
         }
         self.rate = self.rate.max(LEAST).min(self.ceiling);
         self.period = fresh;
@@ -97,15 +97,15 @@ mod tests {
     use crate::fixture::{START, ms};
 
     /// The grant, in first grants, after half a second of pieces that come at the first one's rate.
-    fn after(ceiling: Option<f64>, queue_ms: u64, lost: i32, is_useful: bool) -> f64 {
+    fn after(ceiling: Option<f64>, queue_ms: u64, lost: i32, is_valid: bool) -> f64 {
         let mut grant = Grant::new(ceiling);
         let sample = Sample { bytes: 1000, lost, queue: ms(queue_ms), ..Sample::default() };
-        (0..500).for_each(|step| grant.on_piece(START + ms(step), sample, is_useful));
+        (0..500).for_each(|step| grant.on_piece(START + ms(step), sample, is_valid));
         (grant.rate() / FIRST * 100.0).round() / 100.0
     }
 
     #[test]
-    fn it_grows_with_new_chunks_on_a_clear_path_as_far_as_its_ceiling() {
+    fn it_grows_with_valid_chunks_on_a_clear_path_as_far_as_its_ceiling() {
         assert_eq!(after(None, 0, 0, true), GAIN);
         assert_eq!([after(None, 30, 0, true), after(None, 0, 0, false)], [1.0; 2]);
         assert_eq!(after(Some(1.2 * FIRST), 0, 0, true), 1.2);

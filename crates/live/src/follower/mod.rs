@@ -235,34 +235,36 @@ impl Follower {
     /// Takes an upstream's piece, which has shown this of its path.
     pub fn on_piece(&mut self, cx: &mut Cx, from: PeerId, piece: Piece, sample: Sample) {
         self.is_busy = true;
-        let is_useful = self.check(cx, from, piece).unwrap_or_else(|offence| {
+        let checked = self.check(cx, from, piece).unwrap_or_else(|offence| {
             self.upstreams[from.index()].ban(cx, offence);
-            false
+            Checked::Uncheckable
         });
-        let purpose = if is_useful { Purpose::Relay } else { Purpose::Surplus };
+        let purpose = if checked == Checked::New { Purpose::Relay } else { Purpose::Surplus };
         cx.counters.received_bytes.add(purpose, sample.bytes);
-        self.upstreams[from.index()].on_piece(cx.now, sample, is_useful);
+        self.upstreams[from.index()].on_piece(cx.now, sample, checked);
     }
 
-    /// Checks a piece. Returns true if it was new.
-    fn check(&mut self, cx: &mut Cx, from: PeerId, piece: Piece) -> Result<bool, Offence> {
-        let Some(ask) = self.upstreams[from.index()].ask_of(piece.alias) else { return Ok(false) };
+    /// Checks a piece, and keeps it if it is new.
+    fn check(&mut self, cx: &mut Cx, from: PeerId, piece: Piece) -> Result<Checked, Offence> {
+        let Some(ask) = self.upstreams[from.index()].ask_of(piece.alias) else {
+            return Ok(Checked::Uncheckable);
+        };
         let root = ask.id.root;
         let arrival = self.arrivals.iter_mut().find(|arrival| arrival.id.root == root);
         let arrival = arrival.expect("a block that is asked for is being gathered");
         match (arrival.held.check(&piece)?, piece.id) {
             (Checked::Uncheckable, _) => {
                 ask.waiting.push(piece);
-                Ok(false)
+                Ok(Checked::Uncheckable)
             }
             (checked, PieceId::Proof(group)) => {
                 let is_its = |it: &mut Piece| arrival.held.group_of(it.id) == Some(group.into());
                 for chunk in Vec::from_iter(ask.waiting.extract_if(.., is_its)) {
                     self.check(cx, from, chunk)?;
                 }
-                Ok(checked == Checked::New)
+                Ok(checked)
             }
-            (Checked::Held, _) => Ok(false),
+            (Checked::Held, _) => Ok(Checked::Held),
             (Checked::New, _) => {
                 (arrival.gained_at, arrival.idle) = (cx.now, Duration::ZERO);
                 let first_chunk_at = *arrival.first_chunk_at.get_or_insert(cx.now);
@@ -284,7 +286,7 @@ impl Follower {
                     self.judge_deputy(cx.now, proposer, began_at);
                     self.stop(root);
                 }
-                Ok(true)
+                Ok(Checked::New)
             }
         }
     }
@@ -352,8 +354,8 @@ impl Follower {
     /// Divides the ceiling among the upstreams that bring something. The others keep enough to begin.
     fn share_ceiling(&mut self) {
         let Some(ceiling) = self.ceiling else { return };
-        let latest = self.upstreams.iter().map(Upstream::useful_at).fold(Time::ZERO, Time::max);
-        let is_idle = |it: &Upstream| latest - it.useful_at() > IDLE.0;
+        let latest = self.upstreams.iter().map(Upstream::served_at).fold(Time::ZERO, Time::max);
+        let is_idle = |it: &Upstream| latest - it.served_at() > IDLE.0;
         let (all, idle) =
             (self.upstreams.len(), self.upstreams.iter().filter(|it| is_idle(it)).count());
         let least = IDLE.1 * ceiling / all as f64;

@@ -12,6 +12,7 @@ use crate::links::Link;
 use crate::seam::Report;
 use crate::serving::{MAX_FEEDS, Session};
 use crate::signal::Alias;
+use crate::transfers::Checked;
 use crate::wire::{Message, Packet, Piece, PieceId, Stripe};
 use crate::{BlockId, Dropped, Event, Header, Offence, Output, PeerId, Purpose};
 use crate::{PublicKey, Slot, Time, UpstreamStatus};
@@ -67,13 +68,13 @@ pub(crate) struct Upstream {
     banned_until: Time,
     grant: Grant,
     useful_bytes: u64,
-    useful_at: Time,
+    served_at: Time,
 }
 
 /// Opening and closing.
 impl Upstream {
     pub fn new(peer: PeerId, key: PublicKey, ceiling: Option<f64>) -> Self {
-        let [dial_at, banned_until, useful_at] = [Time::ZERO; 3];
+        let [dial_at, banned_until, served_at] = [Time::ZERO; 3];
         let grant = Grant::new(ceiling);
         Self {
             peer,
@@ -84,7 +85,7 @@ impl Upstream {
             banned_until,
             grant,
             useful_bytes: 0,
-            useful_at,
+            served_at,
         }
     }
 
@@ -340,18 +341,20 @@ impl Upstream {
         )
     }
 
-    pub fn on_piece(&mut self, now: Time, sample: Sample, is_useful: bool) {
-        self.useful_bytes += if is_useful { sample.bytes as u64 } else { 0 };
-        self.useful_at = if is_useful { now } else { self.useful_at };
-        self.grant.on_piece(now, sample, is_useful);
+    /// An upstream cannot know which chunks the follower has, so those earn its grant as new ones do.
+    pub fn on_piece(&mut self, now: Time, sample: Sample, checked: Checked) {
+        let is_valid = checked != Checked::Uncheckable;
+        self.useful_bytes += if checked == Checked::New { sample.bytes as u64 } else { 0 };
+        self.served_at = if is_valid { now } else { self.served_at };
+        self.grant.on_piece(now, sample, is_valid);
         if let Some(it) = &mut self.connection {
             it.session.link.review_grant(now, self.grant.rate());
         }
     }
 
-    /// When it last brought a piece that was new.
-    pub fn useful_at(&self) -> Time {
-        self.useful_at
+    /// When it last brought a valid piece of a block that it was asked for.
+    pub fn served_at(&self) -> Time {
+        self.served_at
     }
 
     pub fn granted(&self) -> f64 {
