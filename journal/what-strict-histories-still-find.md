@@ -13,13 +13,27 @@ Of all, 56 had rolls, 55 backups, 66 replays, 51 NAT, 65 twins and 32 copied fol
 | 2 | old blocks were not deleted | The node was outside the set, and heard no quorum | N-keep9 |
 | 1 | a calm node was not ready | The history gave over 16 future sets before any slot, and did not repeat the refused reload | a stated limit |
 | 1 | the same | It waited over 45 s for five blocks, where others gave up after 14 s | not traced |
-| 1 | a follower did not get a supplied block in 26 s from its only reachable upstream | unknown; a script with the same cuts got it in 0.3 s | not traced |
+| 1 | a follower did not get a supplied block in 26 s from its only reachable upstream | probably [a grant that duplicates could not raise](#a-follower-behind-a-trickle) | mended |
 
 ## Waiting for a minority that is ahead
 
 In two of the first four, some validators were at the true height, and the quorum caught up within seconds. We tried holding a poll back for 5 s
 while any linked validator says that it is further on ([the patch](../bench/experiments/pin-slots/wait-for-a-minority.patch)).
 Five of the seven model checks then failed: one boasting liar kept pins past the time by which the disk must be empty. So no peer's word lengthens a pin, as before.
+
+## A follower behind a trickle
+
+The record showed that a live block of 1.7 MB was unfinished at that follower for the whole 26 s, and was never reported late. So it was gaining, slowly, and an upstream serves live blocks first.
+A follower with a ceiling cuts an idle upstream to 1/16 of its share, here 26 kB/s, and only new chunks raised that again. An upstream does not know what the others have sent, so it can begin with hundreds of duplicates.
+
+The history's own cuts did not bring that about in 14 tries. Restarting the last upstream did: the block came at 26 kB/s, and the get took 6.6 to 15.9 s in four runs.
+Now every valid piece that was asked for earns the grant. That gives a hostile upstream nothing that one new chunk a second did not.
+`followers/the-last-upstream-begins-a-block-again` never delivered its block before.
+
+## A follower that was ready without its blocks
+
+A soak found a restored follower ready without a block that it had confirmed. Followers skipped the round of lists that holds a validator's readiness, although the promise on custody makes no exception for them.
+A follower now has one such round, at its start. It waits 5 s for the other upstreams' lists after the first. With a kept disk it stops waiting after 10 s for newer blocks that an upstream has whole.
 
 ## A custody event with no slot
 
