@@ -3,13 +3,13 @@
 //! The harness writes the run's clock and every validator's [`Condition`]; each validator adds to
 //! its own [`Count`]s. So a fault takes effect at the very next packet, and the harness reads exact
 //! byte counts at the edges of a window, without a message, even from a process that is frozen or
-//! dead. Every word stands alone, so relaxed ordering is enough.
+//! dead. Every word but those of a [`Reading`] stands alone, so relaxed ordering is enough.
 
 use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use memmap2::MmapRaw;
@@ -65,17 +65,36 @@ enum Setting {
     DiskFault,
 }
 
+/// A proposer's meters at the end of one block's window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    /// Its [`Count::EgressBytes`].
+    pub egress_bytes: u64,
+    /// Its [`Count::CountedBeyondEgress`].
+    pub counted_beyond_egress: u64,
+    /// What it says that it has sent for no block.
+    pub rootless_bytes: u64,
+    /// What it says that it has sent for this block, if it lists the block.
+    pub own_bytes: Option<u64>,
+}
+
 /// One mapping of the board.
 #[derive(Debug)]
 pub struct Board(MmapRaw);
 
 impl Board {
-    /// Makes a board for this many validators and shared bottlenecks, with its clock held at zero.
-    pub fn create(path: &Path, validators: usize, bottlenecks: usize) -> io::Result<Self> {
-        let rows = 1 + validators + bottlenecks;
+    /// Makes a board for this many validators, blocks and shared bottlenecks, with its clock held at zero.
+    pub fn create(
+        path: &Path,
+        validators: usize,
+        blocks: usize,
+        bottlenecks: usize,
+    ) -> io::Result<Self> {
+        let rows = 1 + validators + blocks + bottlenecks;
         File::create(path)?.set_len((rows * ROW_WORDS * size_of::<u64>()) as u64)?;
         let board = Self::open(path)?;
         board.words()[0].store(HELD, Relaxed);
+        board.words()[1].store(validators as u64, Relaxed);
         Ok(board)
     }
 
@@ -186,6 +205,31 @@ impl Board {
         self.row(validator)[FIRST_COUNT + count as usize].load(Relaxed)
     }
 
+    fn row_of_block(&self, block: usize) -> &[AtomicU64] {
+        self.row(self.words()[1].load(Relaxed) as usize + block)
+    }
+
+    /// Keeps what a block's proposer has read at the end of its window.
+    pub fn set_reading(&self, block: usize, reading: Reading) {
+        let Reading { egress_bytes, counted_beyond_egress, rootless_bytes, own_bytes } = reading;
+        let words =
+            [egress_bytes, counted_beyond_egress, rootless_bytes, own_bytes.unwrap_or(u64::MAX)];
+        let row = self.row_of_block(block);
+        row[1..].iter().zip(words).for_each(|(place, word)| place.store(word, Relaxed));
+        row[0].store(1, Release);
+    }
+
+    /// That reading. There is none until the proposer is about to send something after the window.
+    pub fn reading(&self, block: usize) -> Option<Reading> {
+        let row = self.row_of_block(block);
+        (row[0].load(Acquire) == 1).then(|| Reading {
+            egress_bytes: row[1].load(Relaxed),
+            counted_beyond_egress: row[2].load(Relaxed),
+            rootless_bytes: row[3].load(Relaxed),
+            own_bytes: Some(row[4].load(Relaxed)).filter(|&bytes| bytes != u64::MAX),
+        })
+    }
+
     /// The validator's own count of the bytes that it has sent for a purpose.
     pub fn sent_bytes(&self, validator: usize, purpose: Purpose) -> &AtomicU64 {
         &self.row(validator)[FIRST_PURPOSE + purpose as usize]
@@ -205,7 +249,7 @@ mod tests {
     #[test]
     fn another_mapping_sees_every_condition_as_it_was_written() {
         let dir = tempfile::tempdir().unwrap();
-        let harness = Board::create(&dir.path().join("board"), 2, 0).unwrap();
+        let harness = Board::create(&dir.path().join("board"), 2, 0, 0).unwrap();
         let validator = Board::open(&dir.path().join("board")).unwrap();
         let mut condition = Condition::new(Link { up_bps: 1, down_bps: 2 });
         for action in [

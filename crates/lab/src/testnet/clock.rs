@@ -147,7 +147,7 @@ mod tests {
     fn a_clock_that_is_a_minute_out_is_brought_within_the_error_that_it_reports() {
         let dir = tempfile::tempdir().unwrap();
         let machine = |name: &str, nanos| {
-            let board = Arc::new(Board::create(&dir.path().join(name), 0, 0).unwrap());
+            let board = Arc::new(Board::create(&dir.path().join(name), 0, 0, 0).unwrap());
             board.set_clock(monotonic(), nanos);
             (board, UdpSocket::bind("127.0.0.1:0").unwrap())
         };

@@ -54,6 +54,7 @@ impl Harness {
         let board = Arc::new(Board::create(
             &setup.board_file(),
             plan.validators.len(),
+            plan.blocks.len(),
             plan.network.bottlenecks.len(),
         )?);
         let token = read_token(&setup.token_file())?;

@@ -22,8 +22,8 @@ use super::clock::Agreement;
 use super::harness::{Harness, locked};
 use super::node::{Node, Running};
 use super::process::CpuTimes;
-use super::window::{Counts, Window, window_end};
-use crate::history::{Event, ROOTLESS};
+use super::window::{Counts, Window, own_bytes, read_meters, window_end};
+use crate::history::Event;
 
 /// Short enough to see the burst in which every node rebuilds at once, and long enough for the
 /// kernel's 10 ms ticks to measure two cores.
@@ -46,17 +46,21 @@ impl Harness {
         }
     }
 
+    /// The meters now. Those of the proposer stop at the end of the block's window.
     fn counts(&self, block: usize) -> Result<Counts> {
         let proposer = self.setup.plan.blocks[block].proposer;
-        let sent = |purpose| self.board.sent_bytes(proposer, purpose).load(Relaxed);
-        let traffic = self.traffic()?;
+        let mut traffic = self.traffic()?;
+        // The present is read first. If there is no reading even after that, nothing later is in it.
+        let present = read_meters(&self.board, proposer);
+        let reading = self.board.reading(block).unwrap_or(present);
         // The kernel's links count nothing on the board.
-        let egress = if self.fabric.is_some() { 0 } else { traffic[proposer].0 };
-        let beyond = self.board.count(proposer, Count::CountedBeyondEgress);
+        if self.fabric.is_none() {
+            traffic[proposer].0 = reading.egress_bytes;
+        }
         Ok(Counts {
             traffic,
-            proposer_bytes: egress.wrapping_add(beyond),
-            rootless_bytes: ROOTLESS.map(sent).iter().sum(),
+            proposer_bytes: reading.egress_bytes.wrapping_add(reading.counted_beyond_egress),
+            rootless_bytes: reading.rootless_bytes,
         })
     }
 
@@ -92,19 +96,19 @@ impl Harness {
         let counted = closed.proposer_bytes.saturating_sub(opened.proposer_bytes);
         for index in self.setup.local() {
             let (before, after) = (opened.traffic[index], closed.traffic[index]);
-            let (egress_bytes, ingress_bytes) = (after.0 - before.0, after.1 - before.1);
+            let (egress_bytes, ingress_bytes) =
+                (after.0.saturating_sub(before.0), after.1 - before.1);
             let before = Some(before);
             self.record(index, Event::Traffic { block, egress_bytes, ingress_bytes, before });
         }
         if let Some(node) =
             self.node(planned.proposer).filter(|node| node.condition.borrow().is_up())
             && let Ok(status) = node.api.status().await
-            && let Some(own) =
-                status.swarm.blocks.iter().find(|b| (b.slot, b.root) == (Some(planned.slot), root))
+            && let Some(by_now) = own_bytes(&status.swarm, planned.slot, root)
         {
-            let ahead = status.swarm.ahead.iter().filter(|ahead| ahead.slot == planned.slot);
-            let own_bytes = own.sent_bytes + ahead.map(|ahead| ahead.own_bytes).sum::<u64>();
-            let root_bytes = own_bytes + closed.rootless_bytes - opened.rootless_bytes;
+            let own_bytes = self.board.reading(block).and_then(|it| it.own_bytes).unwrap_or(by_now);
+            let root_bytes =
+                own_bytes + closed.rootless_bytes.saturating_sub(opened.rootless_bytes);
             let other_bytes = counted.saturating_sub(root_bytes);
             self.record(node.index, Event::ProposerBytes { block, root_bytes, other_bytes });
         }

@@ -3,6 +3,7 @@
 //! The node's wall clock is set from the board, so that slot 0 lasts until the harness starts the
 //! run, and slots follow the harness's clock on every machine, whatever the time of day there.
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
@@ -15,20 +16,22 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use strum::IntoEnumIterator;
+use swell_codec::Root;
 use swell_node::Builder;
 use swell_node::config::ConfigFile;
 use swell_node::{Clock, unix_ms};
 use swell_node::{Socket, UdpSocket};
 use swell_protocol::wire::{Packet, Run};
-use swell_protocol::{Engine, Input, Offence, Output, PeerId, Purpose, Swarm, Time, live};
+use swell_protocol::{Engine, Input, Offence, Output, PeerId, Purpose, Slot, Swarm, Time, live};
 use swell_store::Directory;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use super::board::{Board, Count};
+use super::board::{Board, Count, Reading};
 use super::clock::RunClock;
 use super::emulated::Emulated;
 use super::setup::{GENESIS_UNIX_MS, Setup};
+use super::window::{own_bytes, read_meters, window_end};
 use super::{Links, kernel, noise};
 use crate::adversary::{self, Census, Probe};
 use crate::chain::Chain;
@@ -103,9 +106,20 @@ fn assemble(setup: Setup, index: usize) -> Result<(Builder, ConfigFile)> {
         let (earlier, bans) = (Purpose::iter().map(sent).collect(), setup.bans_file(index));
         let census = Census::default();
         let falsifications = falsifications(plan, index, run_clock.now());
-        let clock = run_clock;
-        let metered =
-            Metered { engine, board, index, earlier, clock, bans, census, falsifications };
+        let (windows, clock) = (windows(plan, index, run_clock.now()), run_clock);
+        let is_sending = false;
+        let metered = Metered {
+            engine,
+            board,
+            index,
+            earlier,
+            clock,
+            bans,
+            census,
+            falsifications,
+            windows,
+            is_sending,
+        };
         naming::from_lab(Box::new(metered), plan, index)
     };
     Ok((builder.wrap_engine(|swarm| wrap(Box::new(swarm))), config))
@@ -121,6 +135,25 @@ fn falsifications(plan: &Plan, index: usize, now: Duration) -> Vec<(Duration, In
         _ => None,
     });
     inputs.collect()
+}
+
+/// The window of one of this validator's own blocks.
+struct Window {
+    block: usize,
+    slot: Slot,
+    /// It is known once this process has published the block.
+    root: Option<Root>,
+    end: Duration,
+}
+
+/// The windows of a validator's blocks that have yet to end, the next one last.
+fn windows(plan: &Plan, index: usize, now: Duration) -> Vec<Window> {
+    let own = plan.blocks.iter().enumerate().filter(|(_, it)| it.proposer == index);
+    let all =
+        own.map(|(block, it)| Window { block, slot: it.slot, root: None, end: window_end(it) });
+    let mut windows = Vec::from_iter(all.filter(|window| window.end > now));
+    windows.sort_by_key(|window| Reverse(window.end));
+    windows
 }
 
 /// Among liars every chunk is probed. Otherwise a sample is, so as to spend no CPU that would show.
@@ -201,9 +234,21 @@ struct Metered {
     bans: PathBuf,
     census: Census,
     falsifications: Vec<(Duration, Input)>,
+    windows: Vec<Window>,
+    /// True within a batch of packets, which the engine counts before the link does.
+    is_sending: bool,
 }
 
 impl Metered {
+    fn close_windows(&mut self) {
+        while let Some(ended) = self.windows.pop_if(|window| window.end <= self.clock.now()) {
+            let status = self.engine.swarm().status();
+            let own_bytes = ended.root.and_then(|root| own_bytes(&status, ended.slot, root));
+            let reading = Reading { own_bytes, ..read_meters(&self.board, self.index) };
+            self.board.set_reading(ended.block, reading);
+        }
+    }
+
     fn note_ban(&self, peer: PeerId, offence: Offence) -> Result<()> {
         let event = Event::Banned { peer: peer.index(), offence: <&str>::from(offence).into() };
         let record = Record { t_s: self.clock.now().as_secs_f64(), node: self.index, event };
@@ -224,6 +269,11 @@ impl Engine for Metered {
         if let Some(links) = self.census.input(&input) {
             self.board.raise(self.index, Count::MostLinks, links);
         }
+        if let Input::Live(live::Input::Publish(slot, block)) = &input {
+            for window in self.windows.iter_mut().filter(|window| window.slot == *slot) {
+                window.root = Some(block.commitment().root());
+            }
+        }
         self.engine.handle(now, input);
     }
 
@@ -240,7 +290,11 @@ impl Engine for Metered {
     }
 
     fn poll_transmit(&mut self, now: Time) -> Option<(PeerId, Packet)> {
+        if !self.is_sending {
+            self.close_windows();
+        }
         let next = self.engine.poll_transmit(now);
+        self.is_sending = next.is_some();
         if next.is_none() {
             let sent = &self.engine.swarm().counters().sent_bytes;
             for &(purpose, earlier) in &self.earlier {

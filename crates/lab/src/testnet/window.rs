@@ -1,8 +1,16 @@
 //! The span in which a block's traffic is counted.
+//!
+//! The harness may wake long after a window's end. So the proposer's process reads its own meters
+//! before it sends anything later, and leaves them on the board.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::history::TRAFFIC_WINDOW_S;
+use swell_codec::Root;
+use swell_protocol::{Slot, Status};
+
+use super::board::{Board, Count, Reading};
+use crate::history::{ROOTLESS, TRAFFIC_WINDOW_S};
 use crate::plan::Block;
 
 /// A block's traffic window.
@@ -21,6 +29,24 @@ pub struct Counts {
     pub proposer_bytes: u64,
     /// The part of that which belongs to no block.
     pub rootless_bytes: u64,
+}
+
+/// A validator's meters now, without its count for any one block.
+pub fn read_meters(board: &Board, validator: usize) -> Reading {
+    let sent = |purpose| board.sent_bytes(validator, purpose).load(Relaxed);
+    Reading {
+        egress_bytes: board.count(validator, Count::EgressBytes),
+        counted_beyond_egress: board.count(validator, Count::CountedBeyondEgress),
+        rootless_bytes: ROOTLESS.map(sent).iter().sum(),
+        own_bytes: None,
+    }
+}
+
+/// What a proposer says that it has sent for one of its blocks, with the items that went ahead.
+pub fn own_bytes(status: &Status, slot: Slot, root: Root) -> Option<u64> {
+    let own = status.blocks.iter().find(|it| (it.slot, it.root) == (Some(slot), root))?;
+    let ahead = status.ahead.iter().filter(|ahead| ahead.slot == slot);
+    Some(own.sent_bytes + ahead.map(|ahead| ahead.own_bytes).sum::<u64>())
 }
 
 /// When a block's window ends.

@@ -49,6 +49,7 @@ impl Wiring {
         let board = Board::create(
             &setup.board_file(),
             setup.plan.validators.len(),
+            setup.plan.blocks.len(),
             setup.plan.network.bottlenecks.len(),
         )?;
         for (index, validator) in setup.plan.validators.iter().enumerate() {

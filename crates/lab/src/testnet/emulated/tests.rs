@@ -33,7 +33,7 @@ impl Bed {
         plan.validators.truncate(3);
         plan.network.loss.rate = 0.0;
         plan.network.one_way = vec![vec![20 * MS]];
-        let board = Arc::new(Board::create(&dir.path().join("board"), 3, 2).unwrap());
+        let board = Arc::new(Board::create(&dir.path().join("board"), 3, 0, 2).unwrap());
         for (index, validator) in plan.validators.iter_mut().enumerate() {
             (validator.region, validator.access) = (0, Duration::ZERO);
             board.set_condition(index, &Condition::new(Link::from_mbps(10.0, 10.0)));
