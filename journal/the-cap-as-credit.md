@@ -77,3 +77,9 @@ With syncs of 0.5 s the block took 2.17 s, and now takes 1.63 to 1.72 (simulated
 A node now reserves only a slot that it may sign, and the wait for a twin goes by the last root on record.
 
 Telling a crash from a power cut by the kernel's boot id would have saved most such turns. We left that out: a disk can lose writes while its host stays up.
+
+## The first call of `ahead`
+
+A proposer of 100 kB among 400 sent 472,662 bytes of an allowed 470,400 (simulated). The promise counts from the client's first call, but the cap began 2 ms later, when the cache had taken the items.
+Only trains waited in between, and 15 dials for the signer's inquiry left unpaid: 18.6 kB. The gap was old. It showed once a block's unused allowance could be spent on upkeep.
+The call itself now begins the advance.

@@ -9,6 +9,8 @@
 //! a *debt*. It is borrowed from the bytes that the block's credit would release over time. The rate of
 //! upkeep falls at once, so the debt never outgrows what there is to borrow.
 
+use std::time::Duration;
+
 use super::Egress;
 use super::cap::Advance;
 use super::credit::{CREDIT_PER_BYTE, WINDOW, release_rate};
@@ -28,6 +30,8 @@ const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
 /// This share of a stream's bytes counts as confirmed from the start, which pays for their slices at once.
 /// They are sure to be in the block, and a client waits for them.
 const STREAM_TRUST: f64 = 0.66;
+/// The cache takes a call's items within this long.
+const CACHE_TIME: Duration = Duration::from_millis(250);
 /// The accounts of so many slots are kept, which without rounds is all that are retained. Old ones are only reported.
 const MAX_SLOTS: usize = 1 << 15;
 
@@ -58,6 +62,8 @@ pub(super) struct Items {
     pub relayed_bytes: u64,
     /// Only this node's own have one, until their block is published.
     budget: Option<Budget>,
+    /// When a client called with the first items, and what the advance had gained by then.
+    first_call: Option<(Time, f64)>,
 }
 
 pub(super) struct Budget {
@@ -134,9 +140,20 @@ impl Egress {
         self.payers.insert(blob, block.map_or(items, Payer::Block));
     }
 
+    /// A client has called with a slot's first items, and the cache has yet to take them. The cap's time has begun.
+    pub fn expect_items(&mut self, now: Time, slot: Slot) {
+        let items = self.items.entry(slot).or_default();
+        if items.budget.is_none() && items.first_call.is_none() {
+            items.first_call = Some((now, self.cap.gained(now)));
+            self.cap.begin_advance(now, Advance::Items(slot), release_rate(0), now + CACHE_TIME);
+        }
+    }
+
     /// The driver has handed over items for a slot that is expected to end at this time.
     pub fn on_items(&mut self, now: Time, slot: Slot, item_bytes: u64, ends_at: Time) {
-        let budget = self.items.entry(slot).or_default().budget.get_or_insert(Budget {
+        let items = self.items.entry(slot).or_default();
+        let first_call = items.first_call.filter(|&(at, _)| now - at < CACHE_TIME);
+        let budget = items.budget.get_or_insert(Budget {
             limit: 0,
             spent: 0,
             capped_until: now,
@@ -144,7 +161,7 @@ impl Egress {
             confirmed_bytes: 0.0,
             streamed_bytes: 0.0,
             promised: 0.0,
-            gained_before: self.cap.gained(now),
+            gained_before: first_call.map_or(self.cap.gained(now), |(_, gained)| gained),
         });
         budget.item_bytes += item_bytes as f64;
         budget.capped_until = ends_at + WINDOW;

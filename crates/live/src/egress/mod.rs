@@ -63,8 +63,6 @@ tunable! {
 const FULL_PACKET_BYTES: usize = 1600;
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
-/// The cache takes a call's items within this long.
-const CACHE_TIME: Duration = Duration::from_millis(250);
 
 /// How hard a piece may press on the uplink.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,8 +100,6 @@ pub(crate) struct Egress {
     payers: FxHashMap<Alias, Payer>,
     /// One for each retained slot at most.
     items: BTreeMap<Slot, Items>,
-    /// No train leaves before this time, since items are about to begin their cap.
-    items_due_by: Time,
     pub draws: Draws,
 }
 
@@ -249,7 +245,7 @@ impl Egress {
         let room_at = self.ceiling.map_or(Time::ZERO, |_| {
             self.ceiling_queue.free_at().before(millis(self.tuning.queue_ms) / 2)
         });
-        room_at.max(self.restart.quiet_until).max(self.items_due_by)
+        room_at.max(self.restart.quiet_until)
     }
 
     /// What a block has left of its allowance, if it has one.
@@ -279,7 +275,6 @@ impl Egress {
             closed: BTreeMap::new(),
             payers: FxHashMap::default(),
             items: BTreeMap::new(),
-            items_due_by: Time::ZERO,
             draws: Draws::default(),
         }
     }
@@ -317,11 +312,6 @@ impl Egress {
             now + WINDOW,
         );
         self.control.reserved_until = if needs_links { now } else { now + WINDOW };
-    }
-
-    /// A client has called with a slot's first items, and the cache has yet to take them.
-    pub fn expect_items(&mut self, now: Time) {
-        self.items_due_by = now + CACHE_TIME;
     }
 
     /// Gives one of this node's own blocks its credit, unless it has one that binds.

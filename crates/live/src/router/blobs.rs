@@ -29,7 +29,7 @@ pub(super) struct Hint {
 impl Live {
     pub(super) fn on_waiting(&mut self, slot: Slot, item_bytes: u64) {
         if item_bytes == 0 {
-            self.egress.expect_items(self.cx.now);
+            self.egress.expect_items(self.cx.now, slot);
         } else if self.may_send_ahead(slot, item_bytes).is_ok() {
             self.ahead.hold(slot, item_bytes);
         }
