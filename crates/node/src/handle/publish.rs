@@ -8,6 +8,7 @@ use rayon::ThreadPool;
 use swell_codec::{Encoded, Root};
 use swell_protocol::{PublishError, Slot};
 use swell_store::Store;
+use tokio::time::Instant;
 
 use super::Node;
 use super::jobs::{Permit, permit};
@@ -19,6 +20,9 @@ use crate::publication::Publication;
 
 /// How long a publish waits for a node that is catching up, and how often it looks.
 const CATCHING_UP: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(10));
+/// A longer gap between two looks counts as this long. A paused node could not catch up in that time,
+/// and must ask its peers again after it.
+const LONGEST_GAP: Duration = Duration::from_millis(50);
 
 impl Node {
     /// Sends `block` to every validator, and returns as soon as its root is known.
@@ -94,10 +98,14 @@ impl Node {
         step: impl FnOnce(&mut Driver) -> Result<T, Error> + Clone + Send + 'static,
     ) -> Result<T, Error> {
         let (patience, pause) = CATCHING_UP;
-        let began = tokio::time::Instant::now();
+        let (mut waited, mut looked_at) = (Duration::ZERO, Instant::now());
         loop {
-            match self.ask(step.clone()).await? {
-                Err(Error::Refused(PublishError::CatchingUp)) if began.elapsed() < patience => {
+            let step = step.clone();
+            let look = move |driver: &mut Driver| (step(driver), driver.clock.real(patience));
+            let (answer, patience) = self.ask(look).await?;
+            waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(LONGEST_GAP);
+            match answer {
+                Err(Error::Refused(PublishError::CatchingUp)) if waited < patience => {
                     tokio::time::sleep(pause).await;
                 }
                 answer => return answer,
