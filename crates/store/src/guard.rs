@@ -107,6 +107,8 @@ struct State {
 
 #[derive(Clone, Copy)]
 enum Claim {
+    /// This process reserved it ahead of its turn, and nobody has asked to sign it.
+    Early,
     /// This process reserved it, and has signed nothing.
     Reserved,
     /// An earlier process reserved it, and we do not know what it signed.
@@ -194,6 +196,26 @@ impl Guard {
     /// Makes it durable that this node may sign for `slot`. It syncs, so run it beside the encoding.
     /// Repeating it is harmless.
     pub fn reserve(&self, slot: Slot) -> Result<(), GuardError> {
+        self.reserve_as(slot, Claim::Reserved)
+    }
+
+    /// Does the sync of a later [`reserve`](Self::reserve) now. It gives no right to sign.
+    pub fn reserve_early(&self, slot: Slot) -> Result<(), GuardError> {
+        self.reserve_as(slot, Claim::Early)
+    }
+
+    /// Frees the slots that were only [reserved early](Self::reserve_early), so that the next process may sign them.
+    pub fn release_early(&self) -> io::Result<()> {
+        let mut state = locked(&self.state);
+        let released = state.slots.extract_if(.., |_, claim| matches!(claim, Claim::Early)).count();
+        let Some(floor) = state.floor.filter(|_| released > 0) else { return Ok(()) };
+        // Whatever either pair has is refused, so both are written.
+        state.is_paired = false;
+        let (spans, slots) = (state.spans.clone(), state.slots.keys().copied().collect());
+        self.write_reservations(&*self.file()?, &mut state, floor, &spans, &slots)
+    }
+
+    fn reserve_as(&self, slot: Slot, claim: Claim) -> Result<(), GuardError> {
         let mut state = locked(&self.state);
         let file = &*self.file()?;
         let Some(floor) = state.floor.filter(|_| !state.is_in_doubt) else {
@@ -211,6 +233,10 @@ impl Guard {
         let lowest = if is_free_round { slot } else { floor };
         match state.slots.get(&slot) {
             Some(Claim::Reserved | Claim::Signed(_)) => return Ok(()),
+            Some(Claim::Early) => {
+                state.slots.insert(slot, claim);
+                return Ok(());
+            }
             None if (lowest..SPANS_FOLLOW).contains(&slot)
                 && !state.spans.iter().any(|span| span.contains(&slot)) => {}
             _ => return Err(GuardError::MayHaveSigned(slot)),
@@ -228,7 +254,7 @@ impl Guard {
         self.write_reservations(file, &mut state, floor, &spans, &slots)?;
         (state.floor, state.spans) = (Some(floor), spans);
         state.slots.retain(|slot, _| slots.contains(slot));
-        state.slots.insert(slot, Claim::Reserved);
+        state.slots.insert(slot, claim);
         Ok(())
     }
 
@@ -277,7 +303,7 @@ impl Guard {
             Some(&Claim::Signed(signed)) if signed == root => return Ok(()),
             Some(&Claim::Signed(signed)) => return Err(GuardError::AlreadySigned(slot, signed)),
             Some(Claim::Unknown) => return Err(GuardError::MayHaveSigned(slot)),
-            None => return Err(GuardError::NotReserved(slot)),
+            Some(Claim::Early) | None => return Err(GuardError::NotReserved(slot)),
         };
         if let Err(error) = self.file().and_then(|file| self.write_roots(&*file, &state)) {
             tracing::warn!(slot, %error, "cannot record a signed root; check the disk");
@@ -322,6 +348,7 @@ impl Guard {
             let ours = state.last_round.or(state.last_refused());
             state.last_round = ours.map(|ours| ours.max(theirs.unwrap_or(0)));
         }
+        state.slots.retain(|_, claim| !matches!(claim, Claim::Early));
         for (slot, claim) in found.slots {
             state.slots.entry(slot).or_insert(claim);
         }

@@ -115,7 +115,7 @@ impl Disk {
         let Self::Real(real) = self else { return };
         match step {
             Step::Probe => _ = real.store().guard().probe(),
-            Step::Reserve(slot) => _ = real.store().guard().reserve(slot),
+            Step::Reserve(slot) => _ = real.store().guard().reserve_early(slot),
         }
     }
 

@@ -138,6 +138,27 @@ fn written_by(disk: &MemoryDisk, store: &Store, slot: Slot) -> Vec<u64> {
 }
 
 #[test]
+fn a_clean_stop_frees_only_the_early_reservations_that_nobody_has_used() {
+    for steps in 0..=6 {
+        let below = MemoryDisk::default();
+        let disk = FaultyDisk::new(Arc::new(below.clone()), Unsynced::Lost);
+        let store = open(&disk);
+        (5..=8).for_each(|slot| store.guard().reserve_early(slot).unwrap());
+        sign(&store, 5, A).unwrap();
+        store.guard().reserve_unsigned(6).unwrap();
+        store.guard().reserve(7).unwrap();
+        (5..=8).for_each(|slot| store.guard().reserve_early(slot).unwrap());
+        assert!(matches!(store.guard().record(8, A), Err(NotReserved(8))));
+        disk.cut_power_after(steps);
+        assert_eq!(store.guard().release_early().is_ok(), steps == 6);
+        drop(store);
+        let store = open(&below);
+        assert!((5..8).all(|slot| sign(&store, slot, B).is_err()));
+        assert_eq!(sign(&store, 8, B).is_ok(), steps == 6);
+    }
+}
+
+#[test]
 fn a_reservation_syncs_once() {
     let disk = FaultyDisk::new(Arc::new(MemoryDisk::default()), Unsynced::Lost);
     for slot in 0..3 {

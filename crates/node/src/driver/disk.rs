@@ -138,7 +138,7 @@ impl DiskThreads {
         let job = move || {
             match step {
                 Step::Probe => _ = store.guard().probe(),
-                Step::Reserve(slot) => _ = store.reserve(slot),
+                Step::Reserve(slot) => _ = store.guard().reserve_early(slot),
             }
             mailer.send_blocking(|driver| driver.disk.reserver.on_done(driver.now.time));
         };

@@ -121,10 +121,16 @@ impl Driver {
         let refusal = self.refusal.take();
         drop((inbox, self));
         // It is dropped here, since a count of zero would not show that its lock has gone.
-        while let Err(shared) = Arc::try_unwrap(store) {
-            store = shared;
+        let store = loop {
+            match Arc::try_unwrap(store) {
+                Ok(store) => break store,
+                Err(shared) => store = shared,
+            }
             std::thread::sleep(STOP_POLL);
-        }
+        };
+        // If this fails, the next process loses that turn.
+        store.guard().release_early().ok();
+        drop(store);
         refusal.map_or(Ok(()), Err)
     }
 
