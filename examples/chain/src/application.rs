@@ -37,6 +37,9 @@ impl swell_simplex::Application for Application {
         // While the network has a backlog, a block keeps to Swell's advice.
         let swarm = self.node.status().await?.swarm;
         let advised = (swarm.backlog_s > 0.0).then_some(swarm.advised_block_bytes as usize);
+        if let Some(bytes) = advised {
+            self.log.write(&Entry::Advised { view: place.slot, bytes });
+        }
         let payload = block::join(&self.mempool.take(advised));
         self.log.write(&Entry::Proposed { view: place.slot, unix_ms: unix_ms() });
         Ok(payload)

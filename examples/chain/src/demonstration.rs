@@ -36,7 +36,7 @@ pub struct Args {
     /// A scenario that gives the validators, their links and the size of blocks [default: 16
     /// validators around the world, 60 to 240 Mbps, 3 MB].
     network: Option<PathBuf>,
-    /// Go on until at least this many blocks are finalised.
+    /// Go on until at least this many blocks of full size are finalised.
     #[arg(long, value_name = "N", default_value_t = 20)]
     blocks: usize,
     /// Tell Swell nothing of the mempool, to see what that is worth.
@@ -100,22 +100,28 @@ pub fn run(args: Args) -> Result<()> {
     network.grow_until(|network| network.chain.len() >= back_at)?;
     println!("Restarting validator {victim}.");
     network.start(victim)?;
+    let full = wiring.plan().max_block_bytes();
+    let is_full = |entry: &Entry| matches!(*entry, Entry::Finalised { bytes, .. } if bytes >= full);
     let is_told = |network: &Network| {
         let is_victims = |entry: &Entry| network.leader(view_of(entry)) == victim;
         let rejects = |entry: &Entry| matches!(entry, Entry::Rejected { .. });
-        network.chain.len() >= args.blocks
+        network.chain.iter().filter(|entry| is_full(entry)).count() >= args.blocks
             && network.chain[back_at..].iter().any(is_victims)
             && network.entries().iter().any(rejects)
     };
     let limit = args.blocks + count + SPARE_BLOCKS;
     network.grow_until(|network| is_told(network) || network.chain.len() > limit)?;
-    ensure!(is_told(&network), "validator {victim} led no block, or no crooked one was rejected");
+    ensure!(
+        is_told(&network),
+        "too few blocks were full, validator {victim} led none, or no crooked one was rejected"
+    );
     network.processes.clear();
     network.conclude(&wiring)
 }
 
 fn view_of(entry: &Entry) -> usize {
     let (Entry::Finalised { view, .. }
+    | Entry::Advised { view, .. }
     | Entry::Proposed { view, .. }
     | Entry::Received { view, .. }
     | Entry::Rejected { view, .. }

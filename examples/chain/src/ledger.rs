@@ -47,6 +47,11 @@ pub enum Entry {
         bytes: usize,
         blake3: String,
     },
+    /// Swell advised this validator to keep its block to so many bytes, since the network had a backlog.
+    Advised {
+        view: u64,
+        bytes: usize,
+    },
     /// This validator began to publish a block, or got one to vote on, at this time.
     Proposed {
         view: u64,

@@ -31,14 +31,22 @@ fn every_validator_finalises_the_same_blocks_through_a_crash_and_never_a_crooked
         let entries = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         entries.filter(|entry| entry["type"] == kind).collect()
     };
+    let bytes = |entry: &Value| entry["bytes"].as_u64().unwrap();
+    let is_full = |block: &Value| bytes(block) >= 3_000_000;
     let chains: Vec<_> = (0..VALIDATORS).map(|index| entries(index, "finalised")).collect();
     let longest = chains.iter().max_by_key(|chain| chain.len()).unwrap();
     for (index, chain) in chains.iter().enumerate() {
-        assert!(chain.len() >= 20, "validator {index} fell behind:\n{said}");
+        let full = chain.iter().filter(|block| is_full(block)).count();
+        assert!(full >= 20, "validator {index} fell behind:\n{said}");
         assert!(longest.starts_with(chain), "validator {index} has other blocks");
     }
     assert!(longest.is_sorted_by(|a, b| a["view"].as_u64() < b["view"].as_u64()));
-    assert!(longest.iter().all(|block| block["bytes"].as_u64() >= Some(3_000_000)));
+    // A block may be short only by the advice that its leader got.
+    let advice = Vec::from_iter((0..VALIDATORS).flat_map(|index| entries(index, "advised")));
+    for block in longest.iter().filter(|block| !is_full(block)) {
+        let excuses = |it: &Value| it["view"] == block["view"] && bytes(it) <= bytes(block);
+        assert!(advice.iter().any(excuses), "{block} is short");
+    }
 
     let roots = |kind: &str| -> BTreeSet<String> {
         let all = (0..VALIDATORS).flat_map(|index| entries(index, kind));
