@@ -7,6 +7,8 @@
 //!   were shown are refused.
 //! - With fewer, the node waits for a few seconds. It then also refuses every slot that it could have
 //!   signed before the inquiry began.
+//! - A set's only validator needs no answer. But if it hears nobody and has had peers, they may know of a signature
+//!   that its disk lacks. It then refuses those slots too, unless slots are told: that chain would halt.
 
 mod questions;
 
@@ -46,6 +48,8 @@ pub(crate) struct Inquiry {
     /// The verdict on each set that has live or future slots, by its first slot.
     sets: BTreeMap<Slot, Verdict>,
     is_over: bool,
+    /// True if an earlier set has had other validators.
+    has_had_peers: bool,
     /// A twin may be active and only between two dials, as when peers have restarted. So answers are put off
     /// until one witness has this much.
     pub needs: Continuity,
@@ -112,6 +116,7 @@ impl Inquiry {
             wait: Wait::Running,
             sets: complete.map(|epoch| (epoch.first_slot(), Verdict::Complete)).collect(),
             is_over: is_alone,
+            has_had_peers: has_had_peers(members),
             needs: Continuity::None,
             reported: None,
         }
@@ -121,6 +126,11 @@ impl Inquiry {
     pub fn clears(&self, slot: Slot, members: &Membership) -> bool {
         let Some(epoch) = members.epoch_of(slot) else { return false };
         match (self.sets.get(&epoch.first_slot()), self.wait) {
+            (Some(Verdict::Complete), _)
+                if self.has_had_peers && !self.has_answers() && members.follows_clock() =>
+            {
+                !could_sign(self.first_slot, slot, members)
+            }
             (Some(Verdict::Complete), _) => !self.is_shown_credibly(slot, epoch, members),
             (Some(&Verdict::Partial(_, theirs)), Wait::Over(ours)) => {
                 let start = if members.follows_clock() { ours } else { ours.max(theirs) };
@@ -274,6 +284,9 @@ impl Inquiry {
 
     fn update_wait(&mut self, now: Time, members: &Membership) {
         let slot = members.slot();
+        if self.is_alone() {
+            self.first_slot = self.first_slot.min(slot);
+        }
         self.wait = match self.wait {
             Wait::Running if now <= self.deadline(members) => Wait::Running,
             Wait::Over(start) => Wait::Over(start.min(slot)),
@@ -346,6 +359,12 @@ impl Inquiry {
 fn could_sign(start: Slot, slot: Slot, members: &Membership) -> bool {
     let [round, first] = members.calendar().following(start, members.leeway() - 1);
     slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
+}
+
+fn has_had_peers(members: &Membership) -> bool {
+    let current = members.current_epoch().first_slot();
+    let mut held = members.expired_since(0).iter().chain(members.epochs());
+    held.any(|epoch| epoch.first_slot() < current && members.count_others(epoch) > 0)
 }
 
 /// The most other validators that any set has.

@@ -171,3 +171,20 @@ fn nothing_is_signed_out_of_step_or_after_a_sets_last_slot() {
         assert!(!net.signs(10));
     }
 }
+
+#[test]
+fn a_sole_validator_that_has_had_peers_refuses_the_slots_that_it_could_have_signed() {
+    for (founders, follows_clock, signs) in [(4, true, false), (1, true, true), (4, false, true)] {
+        let mut net = Net::with(founders, founders, follows_clock);
+        let alone = Roster::new(net.epoch.roster().validators()[..1].to_vec()).unwrap();
+        let next = Arc::new(net.epoch.next(20, alone, [0; 32], Arc::new(Listed(vec![0]))));
+        let Node { signer, members, config, .. } = &mut net.nodes[0];
+        _ = members.add_epoch(&next);
+        members.begin_slot(net.now, 5000);
+        *signer = Signer::new(config.clone(), members, net.now);
+        net.run(5.0);
+        assert_eq!([net.signs(5000), net.signs(5001)], [signs; 2], "{founders}, {follows_clock}");
+        net.begin(5050);
+        assert!(net.signs(5050));
+    }
+}
