@@ -70,6 +70,8 @@ class Model(World):
         node.run, node.verdicts, node.is_old = record["run"], {}, record.get("is_old", False)
         node.announced, node.unreported, node.reported = {}, {}, set()
         node.refilled_at = node.leased_at = record["t"]
+        for stop in node.stops:
+            stop[1] = min(stop[1], record["t"])
         node.sets.update({slot: record["t"] for slot in node.filed if slot not in node.sets})
         if not record["is_started"]:
             self.fail(record, "a node does not start")
@@ -168,7 +170,10 @@ class Model(World):
         time = base + TEN_MINUTES - 1 if has_time else 0
         debt = Debt(why, since, height + self.retention - 1, time, chunks, is_whole, **details)
         debt.facts += ("to the earlier release",) * node.is_old
-        node.debts[block].setdefault((why, debt.height, int(time), str(chunks), debt.run), debt)
+        if slot is None and not self.is_clock:
+            debt.told = tuple(max(it.told.values(), default=0) // self.rounds for it in self.nodes)
+        key = why, debt.height, int(time), str(chunks), debt.run, debt.told
+        node.debts[block].setdefault(key, debt)
         if why != "verdict":
             node.saved_at = max(node.saved_at, base)
 
@@ -206,8 +211,28 @@ class Model(World):
                 ends.add((number, block, max(debt.height for debt in owed)))
         return ends
 
+    def is_over_for_quorum(self, number: int, debt: Debt) -> bool:
+        """True if the chain had left a quorum behind when this debt began, as no real one can,
+        and the debt is over by the highest height of any validator that the node could reach."""
+        if not debt.told:
+            return False
+        span = debt.since - 1, debt.since + 1
+        heard = max(
+            height
+            for other, height in enumerate(debt.told)
+            if other == number
+            or not (self.is_follower(other) or self.were_apart(number, other, *span))
+        )
+        set, first = set_of(self.sets, heard * self.rounds), debt.height - self.retention + 1
+        stakes = zip(set["members"], set["stakes"])
+        lagging = sum(stake for other, stake in stakes if debt.told[other] < first)
+        is_over = self.height_at(self.now) >= heard + self.retention
+        return is_over and 3 * lagging >= 2 * sum(set["stakes"]) and self.now > debt.time
+
     def default(self, record, kind, debts):
         """A node has not given what it owes."""
+        if all(self.is_over_for_quorum(record["node"], debt) for debt in debts):
+            return self.counts.update(["reads of pins from heights that were out of reach"])
         if self.nodes[record["node"]].is_old:
             del self.nodes[record["node"]].debts[record["block"]]
         whys = sorted({debt.why for debt in debts})

@@ -62,6 +62,7 @@ class Debt:
     is_whole: bool
     run: int | None = None  # a verdict binds only the process that gave it
     facts: tuple = ()
+    told: tuple = ()  # if it has no slot: the highest height that each node had been told by then
 
 
 @dataclass
@@ -76,6 +77,7 @@ class Node:
     filed: list = field(default_factory=list)
     signed: dict = field(default_factory=dict)  # slot: (block, when)
     pauses: list = field(default_factory=list)
+    stops: list = field(default_factory=list)  # from when until when it had no process
     troubles: list = field(default_factory=list)  # [from when, until when, what ailed its disk]
     skews: list = field(default_factory=list)  # from when until when its clock was wrong
     saved_at: float = -1  # a time before the last save that it has confirmed
@@ -170,6 +172,12 @@ class World:
     def was_paused(self, node, start, end):
         return any(began <= end and start <= ended for began, ended in node.pauses)
 
+    def were_apart(self, one: int, other: int, start: float, end: float) -> bool:
+        node = self.nodes[other]
+        cuts = [cut[:2] for cut in self.cuts if (one in cut[2]) != (other in cut[2])]
+        spans = node.pauses + node.stops + cuts
+        return one != other and any(began <= end and start <= ended for began, ended in spans)
+
     def was_troubled(self, node, start, end, kinds=None):
         return any(
             began <= end and start <= ended + RECOVER_SECONDS and kind in (kinds or [kind])
@@ -225,6 +233,9 @@ class World:
 
     def on_cut_ends(self, record, _):
         next(it for it in self.cuts if it[1:] == [float("inf"), record["nodes"]])[1] = record["t"]
+
+    def on_stopping(self, record: dict, node: Node) -> None:
+        node.stops.append([record["t"], float("inf")])
 
     def on_pause(self, record, node):
         node.pauses.append([record["t"], float("inf")])
