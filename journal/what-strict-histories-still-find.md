@@ -5,21 +5,48 @@ Of all, 56 had rolls, 55 backups, 66 replays, 51 NAT, 65 twins and 32 copied fol
 
 | histories | what the checker saw | cause | outcome |
 |--:|---|---|---|
-| 4 | a pin ended some heights early | Two thirds of the stake lagged behind the true height. The histories' chain goes on without a quorum, which a real one cannot | an assumption of custody |
+| 4 | a pin ended some heights early | Two thirds of the stake lagged behind the true height. The histories' chain goes on without a quorum, which a real one cannot | [mended](#a-minority-that-is-ahead) where a validator within reach knew the true height |
 | 1 | the same | A paused node with two thirds of a stale set was a quorum by itself, and dated its pins before anybody had answered | mended: it waits up to 5 s for the others |
 | 1 | ready without its pins | A former sole validator was restored, and had yet to be given the later sets | It cannot know before it has them. It also stayed ready afterwards, which is mended |
-| 1 | a second signature | A former sole validator again: restored, alone in its last known set, and asked to sign at once | an assumption of signing; `last_slot` prevents it |
+| 1 | a second signature | A former sole validator again: restored, alone in its last known set, and asked to sign at once | [mended](#a-sole-validator-that-has-had-peers) for slots by the clock |
 | 1 | *expired* of repeated bytes | A cut-off proposer had just published them again, with no certificate | documented |
 | 2 | old blocks were not deleted | The node was outside the set, and heard no quorum | N-keep9 |
 | 1 | a calm node was not ready | The history gave over 16 future sets before any slot, and did not repeat the refused reload | a stated limit |
-| 1 | the same | It waited over 45 s for five blocks, where others gave up after 14 s | not traced |
 | 1 | a follower did not get a supplied block in 26 s from its only reachable upstream | probably [a grant that duplicates could not raise](#a-follower-behind-a-trickle) | mended |
+| 1 | the same | It waited over 45 s for five blocks, where others gave up after 14 s | [mended](#two-needless-waits) |
 
-## Waiting for a minority that is ahead
+## A minority that is ahead
 
 In two of the first four, some validators were at the true height, and the quorum caught up within seconds. We tried holding a poll back for 5 s
 while any linked validator says that it is further on ([the patch](../bench/experiments/pin-slots/wait-for-a-minority.patch)).
-Five of the seven model checks then failed: one boasting liar kept pins past the time by which the disk must be empty. So no peer's word lengthens a pin, as before.
+Five of the seven model checks then failed: one boasting liar kept pins past the time by which the disk must be empty.
+
+That patch let a claim hold a poll back for as long as it was repeated. Three bounded rules pass all the model checks:
+
+- With told slots, a poll waits up to 5 s for an answer from every live link, whatever the answer says.
+- One validator is believed for a retention beyond the proven slot, where it was believed for the leeway.
+- A claim further off is remembered with the pin, in memory. If the node's own chain gets there while the pin exists, the pin takes that slot.
+
+So a liar can have a pin kept for one more retention, and a wild boast changes nothing.
+
+In two of the four, nobody within reach had been told the true height: the chain had gone on beyond a partition, or without telling any validator.
+The node then sees a supply and a fast run of slots, just as it does on a fast chain, whose pins must expire. We considered leaving a pin without a slot until the chain has moved.
+A chain that runs through a retention and then halts would keep its pins for good, so we did not build that. No chain advances without a quorum, and the checker now tells this case apart:
+two thirds of the stake lagged, and the debt is over by the highest height of any validator within reach. It still fails the records in which a linked validator was ahead.
+
+## A sole validator that has had peers
+
+Four former validators had seen the first signature. Their set had expired, so the restored node refused their dials, and it signed 0.4 s after its start.
+Dials from unknown keys cannot be evidence, or any stranger could take a turn. But the node's own roster showed that the chain has had other validators.
+Such a node now treats silence as every other validator treats too few answers, and refuses the slots that it could have signed before it started.
+A chain that has only ever had one validator loses no turn. With told slots the rule would halt the chain, so there a set's last slot remains the remedy.
+
+## Two needless waits
+
+Readiness waited 60 s for pins that nobody had, in about one history in twenty. A trace of the awaited jobs showed two causes.
+
+- A peer had named a pin, and had then lost or deleted it. It looked like a busy holder. Its reply to the search now withdraws its word.
+- A relay had once said that it was fetching some pin. That kept all other pins waiting after this one had arrived. The wait now ends with the relayed pin.
 
 ## A follower behind a trickle
 

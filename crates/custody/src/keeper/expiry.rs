@@ -1,8 +1,10 @@
 //! Follows the slot: gives pins their slots, deletes what has ended, and says which validator sets stay.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swell_types::{BlockId, Config, Membership, Slot, Time};
+use swell_codec::Root;
+use swell_types::{BlockId, ClaimKey, Config, Membership, Slot, Time};
 
 use super::Keeper;
 use crate::cx::Cx;
@@ -51,6 +53,8 @@ pub(super) struct Expiry {
     /// The number of live heights that have had a block while a much later slot was on record, and the last of them.
     live_heights: u64,
     last_live_height: u64,
+    /// The pins that got their slots while a peer claimed a far later one, each with that slot.
+    disputed: BTreeMap<(Root, ClaimKey), Slot>,
     scan: Scan,
     unread: Unread,
     swept_at: Time,
@@ -128,11 +132,24 @@ impl Keeper {
         if slot > self.expiry.reached {
             self.set_reached(cx, slot);
         }
+        self.settle_disputes(cx);
         self.delete_ended(cx, None);
         let expired = first_to_review..self.ledger.retention.oldest();
         // What a jump keeps on the disk may no longer be served.
         let kept = self.ledger.in_slots(expired).map(|(entry, _)| entry.commitment.root());
         Vec::from_iter(kept).into_iter().for_each(|root| self.review(cx, root));
+    }
+
+    /// A chain that comes to a disputed slot within the pin's life had been behind, so the pin takes that slot.
+    fn settle_disputes(&mut self, cx: &mut Cx) {
+        let settled = self.expiry.disputed.extract_if(.., |_, slot| *slot <= cx.members.slot());
+        for ((root, key), slot) in Vec::from_iter(settled) {
+            let own = self.ledger.get(root).and_then(|entry| entry.lease(key)?.claim.slot());
+            if own.is_some_and(|own| own < slot) {
+                self.ledger.set_slot(cx.now, root, key, Some(slot));
+                self.review(cx, root);
+            }
+        }
     }
 
     fn set_reached(&mut self, cx: &mut Cx, slot: Slot) {
@@ -148,6 +165,7 @@ impl Keeper {
             self.expiry.swept_at = cx.now;
             cx.disk(DiskJob::Age(elapsed));
             self.candidates.forget_old(cx.now);
+            self.expiry.disputed.retain(|&(root, _), _| self.ledger.get(root).is_some());
             if !is_slot_guessed(cx) {
                 match self.ledger.retention.first_false_slot() {
                     Some(_) if !cx.members.has_set(cx.members.slot()) => {}
@@ -192,9 +210,9 @@ impl Keeper {
         let known = self.expiry.reached.max(cx.frontier());
         // A node that drains may never be told a slot again.
         let polled = cx.view.poll.filter(|_| !is_slot_guessed(cx) || self.drain.is_on());
-        let polled = polled.map(|poll| (poll.asked_at, poll.reached.max(known)));
-        let by_clock = Self::slot_by_clock(cx).map(|slot| (cx.now, slot));
-        let Some((asked_at, slot)) = by_clock.or(polled) else { return };
+        let polled = polled.map(|poll| (poll.asked_at, poll.reached.max(known), poll.claimed));
+        let by_clock = Self::slot_by_clock(cx).map(|slot| (cx.now, slot, slot));
+        let Some((asked_at, slot, claimed)) = by_clock.or(polled) else { return };
         // The retention of a block that is on its way to the disk counts from its custody event.
         let is_arriving =
             |root| self.saving.buffer.get(root).is_some() && !self.saving.writes.has_failed(cx.now);
@@ -204,6 +222,7 @@ impl Keeper {
         for (root, key) in Vec::from_iter(due.map(|it| (it.0.commitment.root(), it.1.claim.key())))
         {
             self.ledger.set_slot(cx.now, root, key, Some(slot));
+            self.expiry.disputed.extend((claimed > slot).then_some(((root, key), claimed)));
             if self.ledger.get(root).is_some_and(|entry| entry.held().is_empty()) {
                 // No save will follow, and a record with no slot would come back as a new pin.
                 self.record_pin(cx, root);

@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 use swell_codec::Root;
 use swell_types::seam::Report;
 use swell_types::wire::Control;
-use swell_types::wire::lookup::{Lookup, Reply};
+use swell_types::wire::lookup::Lookup;
 use swell_types::wire::repair::Repair;
 use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
@@ -125,10 +125,8 @@ impl Keeper {
             }
             Report::Message(peer, message) => match &**message {
                 Control::Repair { message } => self.on_message(cx, *peer, message),
-                Control::Lookup { message: Lookup::Found { found } }
-                    if found.reply == Reply::Fetching =>
-                {
-                    self.jobs.on_relay_fetching(found.root)
+                Control::Lookup { message: Lookup::Found { found } } => {
+                    self.jobs.on_reply(found.root, *peer, found.reply);
                 }
                 _ => {}
             },

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 use swell_types::seam::{Fetch, Priority, Progress};
+use swell_types::wire::lookup::Reply;
 use swell_types::{IndexSet, PeerId, Slot, Time};
 
 use super::table::{Job, Need, Phase, Table, Wait};
@@ -54,8 +55,6 @@ pub struct Jobs {
     unsynced: BTreeSet<Root>,
     /// For each peer that has offered blocks, the fetches of those that have failed since one succeeded.
     failed_offers: BTreeMap<PeerId, u32>,
-    /// True if a relay has found a holder of an awaited pin. It sends nothing until it has the whole block.
-    is_relay_fetching: bool,
     /// True if a round was reading lists at the last [`want_listers`](Self::want_listers).
     was_listing: bool,
 }
@@ -171,9 +170,15 @@ impl Jobs {
         }
     }
 
-    /// A relay says that it is fetching this root.
-    pub fn on_relay_fetching(&mut self, root: Root) {
-        self.is_relay_fetching |= self.all.get(root).is_some_and(Job::awaits_relay);
+    /// A peer has replied to a search for a root. One that named a pin may have lost or deleted it since.
+    pub fn on_reply(&mut self, root: Root, peer: PeerId, reply: Reply) {
+        if self.all.get(root).is_some_and(|job| job.need.header.is_none()) {
+            self.all.edit(root, |job| match reply {
+                Reply::Fetching => job.is_relayed = true,
+                Reply::NotFound | Reply::Expired => job.listers.retain(|&lister| lister != peer),
+                _ => {}
+            });
+        }
     }
 
     pub fn on_progress(&mut self, root: Root, progress: Progress) {
@@ -213,7 +218,8 @@ impl Jobs {
         has_asked_all: bool,
         is_saving: impl Fn(Root) -> bool,
     ) -> bool {
-        self.is_relay_fetching &= self.all.pins().any(|(_, job)| job.awaits_relay());
+        // A relay takes only a few questions at a time, so all pins wait while it fetches any.
+        let is_relay_fetching = self.all.pins().any(|(_, it)| it.is_relayed && it.awaits_relay());
         if self.all.iter().next().is_none() {
             return false;
         }
@@ -239,7 +245,7 @@ impl Jobs {
                     (TURN, Duration::MAX)
                 }
                 _ if is_offered => (TURN, LONG_PATIENCE),
-                _ if self.is_relay_fetching && job.awaits_relay() => (LONG_PATIENCE, LONG_PATIENCE),
+                _ if is_relay_fetching && job.awaits_relay() => (LONG_PATIENCE, LONG_PATIENCE),
                 None if job.listers.is_empty() => {
                     [PATIENCE + PATIENCE_PER_VALIDATOR * validators; 2].into()
                 }

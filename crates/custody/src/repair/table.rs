@@ -49,15 +49,17 @@ pub struct Job {
     /// The time spent on fetching since the last gain.
     pub stalled: Duration,
     pub turns: u32,
+    /// True if a relay has found a holder. It sends nothing until it has the whole block.
+    pub is_relayed: bool,
     /// Once they have been asked, the peers that say they have the whole block.
     pub whole_at: Option<IndexSet>,
 }
 
 impl Job {
     pub fn new(need: Need, wait: Wait, from: Time) -> Self {
-        let (listers, progress, best, stalled, turns, whole_at) = Default::default();
+        let (listers, progress, best, stalled, turns, is_relayed, whole_at) = Default::default();
         let phase = Phase::Resting { until: from };
-        Self { need, phase, wait, listers, progress, best, stalled, turns, whole_at }
+        Self { need, phase, wait, listers, progress, best, stalled, turns, is_relayed, whole_at }
     }
 
     /// True of a pin whose holder has not been found.

@@ -31,8 +31,10 @@ const POLL_GAP: Duration = Duration::from_millis(1500);
 pub struct Poll {
     /// Every answer is to a question that was sent at this time or later.
     pub asked_at: Time,
-    /// No validator of the quorum has ever been beyond this slot. Liars can raise it only by the leeway.
+    /// No validator of the quorum has ever been beyond this slot. Liars can raise it only by a retention.
     pub reached: Slot,
+    /// The highest slot that any peer says it has reached, however far off.
+    pub claimed: Slot,
 }
 
 /// What the view needs from this node's ledger.

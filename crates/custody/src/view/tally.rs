@@ -18,7 +18,7 @@ use crate::cx::Env;
 
 /// A member of a large set is partitioned if it has fewer live links than this.
 const FEWEST_LINKS: usize = 8;
-/// A node that is a quorum by itself waits this long for the others to answer a poll.
+/// A quorum may lag, so a poll waits this long for the other links. A node that is a quorum by itself waits for everybody.
 const MINORITY_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What one validator has last said.
@@ -345,10 +345,11 @@ impl Tally<'_> {
         let begun = later.filter(|(reached, first)| reached > first).map(|it| it.0);
         let reached = begun.chain(own).fold(reached_by(in_force), Slot::max);
 
-        let last_live =
-            *members.calendar().live(reached.max(local.reached).max(members.slot())).end();
-        // A validator that has been much further may be right, so its answer does not complete the poll.
-        let is_near = |answer: &Answer| answer.state.reached <= last_live;
+        let (calendar, sure) = (members.calendar(), reached.max(local.reached).max(members.slot()));
+        // One validator is believed for a retention beyond that. One that has been further still may be
+        // right too, so its answer does not complete the poll.
+        let last_believed = calendar.after(sure, calendar.retained());
+        let is_near = |answer: &Answer| answer.state.reached <= last_believed;
         let near = self.answers().filter(|it| is_near(it.1)).map(|it| it.1.state.reached);
         let reached = near.fold(reached, Slot::max);
         let counts_from = |answer: &Answer| is_near(answer).then_some(answer.asked_at);
@@ -364,6 +365,10 @@ impl Tally<'_> {
             let by_all = answered_at(in_force, &|peers| peers.len() >= others);
             asked_at = by_all.max(Some(self.now.before(MINORITY_PATIENCE)));
         }
+        for peer in self.live_peers().filter(|_| !members.follows_clock()) {
+            let by_link = self.records.get(&peer).and_then(|it| Some(it.answer?.asked_at));
+            asked_at = asked_at.min(by_link.max(Some(self.now.before(MINORITY_PATIENCE))));
+        }
         for epoch in self.later_than(in_force) {
             let by_set = answered_at(epoch, &|peers| self.with_own(epoch, peers).includes_honest());
             // A set that has this node links to it as soon as it runs. A large one is heard through any link.
@@ -371,7 +376,8 @@ impl Tally<'_> {
             let by_any = self.answers().map(|it| it.1.asked_at).max().filter(|_| is_any_enough);
             asked_at = asked_at.min(by_set.max(by_any));
         }
-        Some(Poll { asked_at: asked_at?, reached })
+        let claimed = self.answers().map(|it| it.1.state.reached).fold(reached, Slot::max);
+        Some(Poll { asked_at: asked_at?, reached, claimed })
     }
 
     fn is_partitioned(&self) -> bool {

@@ -96,7 +96,11 @@ impl Upstreams {
                 let sent_at = nonce.filter(|&nonce| nonce <= upstream.polled_at.as_nanos());
                 let poll = sent_at.zip(summary.poll).and_then(|(sent_at, (age_ms, reached))| {
                     let asked_at = sent_at.checked_sub(age_ms.checked_mul(1_000_000)?)?;
-                    Some(Poll { asked_at: Time::from_nanos(asked_at), reached })
+                    Some(Poll {
+                        asked_at: Time::from_nanos(asked_at),
+                        reached,
+                        claimed: summary.slot,
+                    })
                 });
                 upstream.poll = poll.or(upstream.poll);
                 (upstream.summary, upstream.proven) = (Some(summary.clone()), summary.proven);

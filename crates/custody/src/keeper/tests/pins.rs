@@ -184,3 +184,45 @@ fn the_supply_of_a_nodes_own_live_block_waits_for_one_keeper() {
     net.release(2);
     assert!(net.nodes[0].recorded.contains(&root));
 }
+
+#[test]
+fn a_pin_counts_from_the_slot_of_one_validator_while_all_others_lag() {
+    for (lead, is_slow) in [(20, false), (20, true), (100, false), (250, false)] {
+        let mut net = Net::new(4, 0, only_slots_count);
+        net.run(10);
+        let true_slot = net.slot + lead;
+        net.tell(3, true_slot);
+        net.nodes[3].delayed_mail = is_slow.then(Vec::new);
+        let root = supplied(&mut net, [0]);
+        net.run(3);
+        net.release(3);
+        net.run(3);
+        net.advance(lead + 99);
+        assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "{lead}, {is_slow}");
+        net.advance(40);
+        assert!(net.run_until(2000, is_empty), "{lead}, {is_slow}");
+    }
+}
+
+#[test]
+fn readiness_does_not_wait_for_a_peer_that_has_named_a_pin_and_then_lost_it() {
+    let mut net = Net::new(4, 0, by_default);
+    let root = confirmed(&mut net, 1);
+    net.wipe(0);
+    (net.nodes[1].withholds, net.nodes[1].is_busy) = (true, true);
+    net.run(3);
+    net.wipe(1);
+    assert!(net.run_until(15, |net| !net.keeper(0).status().refilling));
+    assert_eq!(net.keeper(0).unobtainable(), [root]);
+}
+
+#[test]
+fn a_pin_that_a_relay_has_brought_does_not_prolong_the_wait_for_one_that_nobody_has() {
+    let mut net = Net::new(4, 2, by_default);
+    let [shared, sole] = [supplied(&mut net, [2, 3]), supplied(&mut net, [3])];
+    net.run(10);
+    net.wipe(3);
+    assert!(net.run_until(20, |net| !net.keeper(3).status().refilling));
+    assert!(net.hold([3], shared));
+    assert_eq!(net.keeper(3).unobtainable(), [sole]);
+}
