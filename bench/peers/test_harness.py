@@ -1,6 +1,6 @@
 """The harness is not fooled by a host that only claims to have the block. Needs root.
 
-After `bench/peers/run table`, which builds everything: `bench/peers/.venv/bin/python bench/peers/test_harness.py`.
+Run it with `bench/peers/run test`.
 """
 
 import argparse
@@ -18,13 +18,16 @@ import harness
 SMALL = argparse.Namespace(hosts=6, blocks=1, seed=1, stretch=1)
 # Moves no bytes. With an argument, it says that it has the block all the same.
 IDLE_HOST = """
-import json, pathlib, sys
-reports = {"connect": "connected", "prepare": "prepared", "publish": "have", "close": "closed"}
+import hashlib, json, sys
 for line in sys.stdin:
     order = json.loads(line)
     do = order.get("do")
-    if do == "close":
-        pathlib.Path(order["copy"]).write_bytes(bytes(2_000_000))
+    reports = {
+        "connect": "connected",
+        "prepare": "prepared",
+        "publish": {"have": order.get("block")},
+        "close": {"closed": hashlib.sha256(bytes(2_000_000)).hexdigest()},
+    }
     if do != "publish" or sys.argv[1:]:
         print(json.dumps(reports.get(do, "listening")), flush=True)
 """

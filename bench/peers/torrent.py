@@ -7,10 +7,10 @@ starts too, and are held in upload mode, in which they ask for nothing. With `st
 piece priorities keep the seed's peers from all asking it for the same pieces.
 """
 
+import hashlib
 import json
 import os
 import select
-import shutil
 import sys
 import time
 from pathlib import Path
@@ -57,7 +57,7 @@ def metainfo(source, piece_bytes):
 
 
 class Host:
-    def __init__(self, index, addresses, neighbours, up_bps, directory, settings):
+    def __init__(self, index, addresses, neighbours, uplinks_bps, directory, settings):
         self.index, self.addresses, self.neighbours = index, addresses, neighbours
         self.directory = Path(directory)
         self.piece_bytes = settings.pop("piece_bytes")
@@ -75,7 +75,7 @@ class Host:
                 "listen_interfaces": f"{addresses[index]}:{PORT}",
                 "enable_outgoing_utp": utp,
                 "enable_outgoing_tcp": not utp,
-                "upload_rate_limit": int(settings.pop("pace", 0) * up_bps / 8),
+                "upload_rate_limit": int(settings.pop("pace", 0) * uplinks_bps[index] / 8),
             }
             | settings
         )
@@ -90,7 +90,7 @@ class Host:
         report("connected")
 
     def prepare(self, block, proposer, size_bytes, source, nearest):
-        self.source, self.proposing = Path(source), proposer == self.index
+        self.block, self.source, self.proposing = block, Path(source), proposer == self.index
         self.params = lt.load_torrent_buffer(metainfo(self.source, self.piece_bytes))
         self.params.flags &= ~(lt.torrent_flags.auto_managed | lt.torrent_flags.paused)
         self.params.flags |= lt.torrent_flags.no_verify_files
@@ -136,19 +136,19 @@ class Host:
             for endpoint in endpoints:
                 self.torrent.connect_peer(endpoint)
 
-    def publish(self):
+    def publish(self, block):
         if self.torrent:
             self.torrent.unset_flags(lt.torrent_flags.upload_mode)
         else:
             self.torrent = self.session.add_torrent(self.params)
 
-    def close(self, copy):
+    def close(self, block):
         self.session.remove_torrent(self.torrent)
-        self.torrent = None
+        self.torrent, sha256 = None, None
         if (saved := self.directory / self.source.name).exists():
-            shutil.copyfile(saved, copy)
+            sha256 = hashlib.sha256(saved.read_bytes()).hexdigest()
             saved.unlink()
-        report("closed")
+        report({"closed": sha256})
 
     def read_alerts(self):
         for alert in self.session.pop_alerts():
@@ -157,7 +157,7 @@ class Host:
                     report("listening")
             elif isinstance(alert, lt.torrent_finished_alert):
                 if self.torrent and alert.handle == self.torrent and not self.proposing:
-                    report("have")
+                    report({"have": self.block})
             elif isinstance(alert, lt.listen_failed_alert | lt.torrent_error_alert):
                 sys.exit(alert.message())
 

@@ -4,13 +4,21 @@ use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error, RangeCfg, Read, Write};
 use commonware_consensus::types::Height;
 use commonware_consensus::{Block, BoundedBlock, CertifiableBlock, Heightable};
-use commonware_cryptography::{Blake3, Digest as _, Digestible, Hasher, blake3::Digest};
+use commonware_cryptography::{Blake3, Digest as _, Digested, Digestible, Hasher, blake3::Digest};
 
 /// Room for the length before the bytes.
 const PREFIX_BYTES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct Slice(pub Bytes);
+
+impl Slice {
+    pub fn digested(bytes: Bytes) -> Digested<Self> {
+        let slice = Self(bytes);
+        let digest = slice.digest();
+        Digested::precomputed(slice, digest)
+    }
+}
 
 impl Write for Slice {
     fn write(&self, buf: &mut impl BufMut) {

@@ -11,13 +11,16 @@ pub fn split(block: u32, bytes: &[u8], piece_bytes: usize) -> VecDeque<Vec<u8>> 
     bytes.chunks(piece_bytes).zip(0..).map(message).collect()
 }
 
+pub fn block_number(message: &[u8]) -> u32 {
+    u32::from_le_bytes(message[..4].try_into().expect("four bytes"))
+}
+
 pub fn piece_index(message: &[u8]) -> usize {
     u32::from_le_bytes(message[4..HEADER_BYTES].try_into().expect("four bytes")) as usize
 }
 
 /// The pieces of one block, as they arrive.
 pub struct Assembly {
-    block: u32,
     bytes: Vec<u8>,
     piece_bytes: usize,
     missing: Vec<bool>,
@@ -25,18 +28,16 @@ pub struct Assembly {
 }
 
 impl Assembly {
-    pub fn new(block: u32, size_bytes: usize, piece_bytes: usize) -> Self {
+    pub fn new(size_bytes: usize, piece_bytes: usize) -> Self {
         let missing_count = size_bytes.div_ceil(piece_bytes);
         let (bytes, missing) = (vec![0; size_bytes], vec![true; missing_count]);
-        Self { block, bytes, piece_bytes, missing, missing_count }
+        Self { bytes, piece_bytes, missing, missing_count }
     }
 
     /// Takes in a message that the proposer signed, and says whether it was the last one needed.
     pub fn completed_by(&mut self, message: &[u8]) -> bool {
         let (index, piece) = (piece_index(message), &message[HEADER_BYTES..]);
-        if !message.starts_with(&self.block.to_le_bytes())
-            || !std::mem::take(&mut self.missing[index])
-        {
+        if !std::mem::take(&mut self.missing[index]) {
             return false;
         }
         self.bytes[index * self.piece_bytes..][..piece.len()].copy_from_slice(piece);

@@ -23,7 +23,7 @@ pub struct Setup {
     pub index: usize,
     pub addresses: Vec<Ipv4Addr>,
     pub neighbours: Vec<usize>,
-    pub up_bps: f64,
+    pub uplinks_bps: Vec<f64>,
     pub settings: Settings,
 }
 
