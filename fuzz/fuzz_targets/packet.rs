@@ -1,11 +1,25 @@
-//! Any datagram is refused, or is a packet that survives being written and read again.
+//! Any datagram is refused, or is a packet that survives being written and read again. A run's decoder agrees.
 #![no_main]
 
 use bytes::Bytes;
-use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
+use swell_protocol::wire::{MAX_PACKET_BYTES, Packet, PieceId, RunDecoder};
 
 libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
-    let Ok(packet) = Packet::decode(Bytes::copy_from_slice(datagram)) else { return };
+    let mut decoder = RunDecoder::default();
+    let begins_run = decoder.try_push(datagram);
+    let Ok(packet) = Packet::decode(Bytes::copy_from_slice(datagram)) else {
+        return assert!(!begins_run);
+    };
+    let (mut next, mut bytes) = (packet.clone(), Vec::new());
+    if let (Some(stamp), Some(piece)) = (&mut next.stamp, &mut next.piece)
+        && let PieceId::Chunk(index) = &mut piece.id
+    {
+        (stamp.number, *index) = (stamp.number.wrapping_add(1), index.wrapping_add(1));
+    }
+    next.encode(&mut bytes);
+    if begins_run && decoder.try_push(&bytes) {
+        assert!(decoder.finish().unwrap().into_packets().eq([packet.clone(), next]));
+    }
     let mut again = Vec::new();
     packet.encode(&mut again);
     assert_eq!(again.len(), packet.encoded_len());

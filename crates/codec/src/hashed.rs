@@ -15,6 +15,12 @@ pub struct Hashed {
 }
 
 impl Hashed {
+    /// Moves the bytes to an allocation of their own, and gives them.
+    pub fn unshare(&mut self) -> Bytes {
+        self.bytes = Bytes::copy_from_slice(&self.bytes);
+        self.bytes.clone()
+    }
+
     /// Hashes each of `chunks`. Neighbours of equal length are hashed side by side.
     pub fn all(chunks: Vec<Bytes>) -> impl Iterator<Item = Self> {
         let leaves = hash::leaves(&Vec::from_iter(chunks.iter().map(|bytes| &bytes[..])));

@@ -96,7 +96,7 @@ pub use handle::{
 };
 pub use items::{BadItems, MAX_ITEM_BYTES};
 pub use publication::Publication;
-pub use socket::{BufferUse, Burst, Route, Socket, UdpSocket};
+pub use socket::{BufferUse, Burst, Received, Route, Socket, UdpSocket};
 pub use start_error::StartError;
 pub use status::Status;
 pub use swell_codec::{

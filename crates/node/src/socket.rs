@@ -19,6 +19,9 @@ pub const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 /// The most that the kernel hands over in one piece, when it merges a peer's datagrams.
 const MERGED_BYTES: usize = 1 << 16;
 
+/// One read should bring about this much, which is still in the processor's cache when it is decrypted.
+const READ_BYTES: usize = 200_000;
+
 /// The UDP payload that every path must carry: IPv6's minimum MTU, less the IP and UDP headers.
 pub(crate) const BASE_DATAGRAM_BYTES: usize = 1280 - 48;
 
@@ -70,6 +73,24 @@ pub struct Burst<'a> {
     pub segment_bytes: usize,
 }
 
+/// Datagrams from one peer, laid end to end, which the node may overwrite.
+#[derive(Debug)]
+pub struct Received<'a> {
+    /// Where they came from.
+    pub route: Route,
+    /// Their bytes.
+    pub bytes: &'a mut [u8],
+    /// The length of each, which is not zero. The last may be shorter.
+    pub segment_bytes: usize,
+}
+
+impl Received<'_> {
+    /// How many datagrams they are.
+    pub fn datagrams(&self) -> usize {
+        self.bytes.len().div_ceil(self.segment_bytes).max(1)
+    }
+}
+
 /// The state of a socket's receive buffer. Bytes include the kernel's bookkeeping.
 #[derive(Clone, Copy, Debug)]
 pub struct BufferUse {
@@ -98,8 +119,27 @@ pub trait Socket: Send {
     /// called in every turn, readable or not.
     fn receive(&mut self, now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool;
 
-    /// Another handle, through which a second thread can [`send`](Self::send) at the same time. If there is none,
-    /// threads take turns with this one.
+    /// Does as [`receive`](Self::receive), but only lends the datagrams. A socket overrides this to save a copy.
+    fn receive_in_place(
+        &mut self,
+        now: Instant,
+        take: &mut dyn FnMut(&mut [Received<'_>]),
+    ) -> bool {
+        let mut datagrams = Vec::new();
+        let more = self.receive(now, &mut |route, bytes| datagrams.push((route, bytes)));
+        let mut bursts = Vec::from_iter(datagrams.iter_mut().map(|(route, bytes)| Received {
+            route: *route,
+            segment_bytes: bytes.len().max(1),
+            bytes,
+        }));
+        if !bursts.is_empty() {
+            take(&mut bursts);
+        }
+        more
+    }
+
+    /// Another handle, through which a second thread can send and receive at the same time. If there is none,
+    /// one thread does all the work for packets.
     fn try_clone(&self) -> Option<Box<dyn Socket>> {
         None
     }
@@ -127,6 +167,8 @@ pub struct UdpSocket {
     max_segments: usize,
     /// Mostly never touched, so mostly never resident.
     buffers: Vec<u8>,
+    /// The next read asks for so many bursts.
+    read_bursts: usize,
 }
 
 impl UdpSocket {
@@ -145,7 +187,8 @@ impl UdpSocket {
         let state = UdpSocketState::new((&socket).into())?;
         let (max_segments, buffers) =
             (state.max_gso_segments(), vec![0; BATCH_SIZE * MERGED_BYTES]);
-        let socket = Self { socket, state, local_addr, max_segments, buffers };
+        let socket =
+            Self { socket, state, local_addr, max_segments, buffers, read_bursts: BATCH_SIZE };
         socket.enforce_route_mtu(true);
         Ok(socket)
     }
@@ -184,20 +227,36 @@ impl UdpSocket {
 
     /// Like [`Socket::receive`], but lends each burst as the kernel merged it, without a copy.
     pub fn receive_bursts(&mut self, mut deliver: impl FnMut(Burst<'_>)) -> bool {
+        self.read(&mut |bursts| {
+            for Received { route, bytes, segment_bytes } in bursts {
+                deliver(Burst { route: *route, bytes, segment_bytes: *segment_bytes });
+            }
+        })
+    }
+
+    fn read(&mut self, take: &mut dyn FnMut(&mut [Received<'_>])) -> bool {
         let mut buffers = self.buffers.chunks_mut(MERGED_BYTES);
         let mut slices: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(buffers.next().unwrap_or_default()));
-        let mut metas = [RecvMeta::default(); BATCH_SIZE];
+        let (slices, mut metas) =
+            (&mut slices[..self.read_bursts], [RecvMeta::default(); BATCH_SIZE]);
         // An unconnected socket's only lasting error is that it has nothing more.
-        let count = self.state.recv((&self.socket).into(), &mut slices, &mut metas).unwrap_or(0);
-        for (meta, slice) in metas.iter().zip(&slices).take(count).filter(|(meta, _)| meta.len > 0)
-        {
+        let count = self.state.recv((&self.socket).into(), slices, &mut metas).unwrap_or(0);
+        let is_full = count == slices.len();
+        let filled = metas.iter().zip(slices).take(count).filter(|(meta, _)| meta.len > 0);
+        let mut bursts = Vec::from_iter(filled.map(|(meta, slice)| {
             let mut remote = meta.addr;
             remote.set_ip(remote.ip().to_canonical());
             let route = Route { remote, local_ip: meta.dst_ip };
-            deliver(Burst { route, bytes: &slice[..meta.len], segment_bytes: meta.stride });
+            Received { route, bytes: &mut slice[..meta.len], segment_bytes: meta.stride }
+        }));
+        if !bursts.is_empty() {
+            let bytes: usize = bursts.iter().map(|burst| burst.bytes.len()).sum();
+            self.read_bursts =
+                BATCH_SIZE.min(READ_BYTES * bursts.len() / bytes).min(2 * self.read_bursts);
+            take(&mut bursts);
         }
-        count == BATCH_SIZE
+        is_full
     }
 
     fn send_burst(&mut self, burst: Burst<'_>) -> io::Result<()> {
@@ -266,8 +325,15 @@ impl Socket for UdpSocket {
         Some(Box::new(Self { max_segments: self.max_segments, ..clone }))
     }
 
+    fn receive_in_place(
+        &mut self,
+        _now: Instant,
+        take: &mut dyn FnMut(&mut [Received<'_>]),
+    ) -> bool {
+        self.read(take)
+    }
+
     fn receive(&mut self, _now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {
-        // Each datagram gets its own allocation, so that a chunk that is kept pins nothing else.
         self.receive_bursts(|burst| {
             for datagram in burst.bytes.chunks(burst.segment_bytes) {
                 deliver(burst.route, datagram.into());

@@ -62,10 +62,6 @@ impl Cap {
         self.credits.get(&block)
     }
 
-    pub fn credits(&self) -> impl Iterator<Item = &Credit> {
-        self.credits.values()
-    }
-
     /// The other block of this one's root whose credit binds it.
     pub fn twin(&self, now: Time, block: Alias) -> Option<Alias> {
         self.twins.get(&block).copied().filter(|&twin| self.binds(now, twin))

@@ -33,8 +33,6 @@ pub(super) const BURST: f64 = 44_000.0;
 const SLACK_BYTES: f64 = 8_000.0;
 /// One part in this many of the block is left unspent too, for what the transport reports late.
 const SLACK_PART: f64 = 200.0;
-/// By this long after its last piece, the transport has reported all that it added to a block.
-const IDLE_AFTER: Duration = Duration::from_millis(100);
 /// Any time will do that ends a batch, in which the driver does not read its clock.
 const BATCH_GAP: Duration = Duration::from_millis(1);
 
@@ -137,16 +135,6 @@ impl Credit {
         let (at, added) = (self.batch.0, self.batch.1 / FRAGMENT_PART);
         let is_at_risk = added > SLACK_BYTES as usize / 2 && added >= self.room(at);
         if is_at_risk && self.binds(at) { at + BATCH_GAP } else { Time::ZERO }
-    }
-
-    /// The bytes that may yet be spent before the transport has reported what it added to any of them.
-    /// There is no such limit while the block sends no pieces.
-    pub fn safe_bytes(&self, now: Time) -> Option<usize> {
-        if now - self.batch.0 > IDLE_AFTER {
-            return None;
-        }
-        let unreported = self.allowance / (FRAGMENT_PART + 1);
-        self.spare(now).map(|_| self.room(now).saturating_sub(unreported))
     }
 
     /// Takes off what was spent before the block was published: `paid` from the allowance, and `debt`

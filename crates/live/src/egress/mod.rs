@@ -59,8 +59,6 @@ tunable! {
     scavenger_delay_ms = 25.0, at least 1.0;
 }
 
-/// No packet takes more on the wire.
-const FULL_PACKET_BYTES: usize = 1600;
 /// Splitting a piece for a narrow path adds less than one part in this many.
 const FRAGMENT_PART: usize = 8;
 
@@ -214,12 +212,6 @@ impl Egress {
 
     fn own_credit(&self, transfer: Alias) -> Option<&Credit> {
         self.cap.credit(self.payer(transfer).block()?)
-    }
-
-    /// How many packets every credit can pay for, however late the transport reports what it adds to them.
-    pub fn safe_packets(&self, now: Time) -> usize {
-        let least = self.cap.credits().filter_map(|credit| credit.safe_bytes(now)).min();
-        least.map_or(usize::MAX, |bytes| bytes / FULL_PACKET_BYTES)
     }
 
     /// True while the proposer's cap limits upkeep.

@@ -178,12 +178,6 @@ impl Live {
         self.egress.affordable_handshakes(self.cx.now)
     }
 
-    /// How many more packets a driver may take before it has reported the [overhead](crate::Input::Overhead) of
-    /// earlier ones. Beyond that it must report after each batch, or a proposer could exceed its cap.
-    pub fn safe_packets(&self) -> usize {
-        self.egress.safe_packets(self.cx.now)
-    }
-
     /// The estimate of its uplink, in bytes a second, or zero while a live block needs that.
     pub fn idle_uplink(&self) -> f64 {
         let is_needed = self.egress.is_capped() || self.transfers.is_flowing(self.cx.now);

@@ -65,7 +65,7 @@ impl Builder {
         self.following.check_addresses(&in_use);
         let kind = if config.upstreams.is_empty() { Kind::Validator } else { Kind::Follower };
         let mut transport = Transport::new(&config.chain, &config.key, kind, socket);
-        transport.lending.set_cores(cores());
+        transport.helpers.set_cores(cores());
         transport.seats = self.following.seats();
         let mut addresses = list_epochs(in_use, slot, calendar, mailer.clone());
         addresses.upstreams = self.following.upstreams;

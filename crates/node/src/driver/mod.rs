@@ -55,7 +55,7 @@ const BATCH_BYTES: f64 = 190_000.0;
 const TURN_PACKETS: usize = 512;
 
 /// The longest tick while helpers work. It is about one of their steps.
-const LENDING_TICK: Duration = Duration::from_micros(200);
+const HELPED_TICK: Duration = Duration::from_micros(200);
 
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
@@ -151,7 +151,7 @@ impl Driver {
             errands += 1;
         }
         let more = turn::exchange(self);
-        if !more && !self.transport.lending.is_active() {
+        if !more && !self.transport.helpers.is_active() {
             self.engine.on_flushed();
         }
         self.start_work();
@@ -238,9 +238,9 @@ impl Driver {
     /// Sleeps until there is work. While traffic is `flowing`, only an errand cuts the tick short.
     fn sleep(&mut self, inbox: &Inbox, flowing: bool) {
         let Now { real, time } = self.now;
-        let is_lending = self.transport.lending.is_active();
-        let until = if is_lending {
-            real + self.tick.min(LENDING_TICK)
+        let has_help = self.transport.helpers.is_active();
+        let until = if has_help {
+            real + self.tick.min(HELPED_TICK)
         } else if flowing {
             let batch = Duration::from_secs_f64(BATCH_BYTES / self.swarm().live().downlink());
             real + self.tick.min(self.clock.real(batch))
@@ -252,7 +252,7 @@ impl Driver {
         };
         let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
         // Helpers may share the socket's lock.
-        let socket = (!flowing && !is_lending).then(|| self.transport.socket());
+        let socket = (!flowing && !has_help).then(|| self.transport.socket());
         let fds = std::iter::once(inbox.fd()).chain(socket.as_ref().map(|socket| socket.fd()));
         let mut fds = Vec::from_iter(fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
         // An interrupted sleep is only an early turn.
@@ -287,7 +287,7 @@ impl Host for Driver {
     }
 
     fn send_room(&self) -> usize {
-        if self.transport.lending.has_helpers() { TURN_PACKETS } else { usize::MAX }
+        if self.transport.helpers.may_help() { TURN_PACKETS } else { usize::MAX }
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {
@@ -296,8 +296,6 @@ impl Host for Driver {
 
     fn flush(&mut self) {
         self.transport.set_standby(self.now, self.swarm().is_standby());
-        // A helper reports its overhead late, which the end of a block's allowance cannot afford.
-        self.transport.lending.forbid(self.swarm().live().safe_packets() < TURN_PACKETS);
         self.transport.flush(self.now);
     }
 

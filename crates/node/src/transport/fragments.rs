@@ -18,6 +18,10 @@ const MAX_FRAGMENTS: usize = MAX_PACKET_BYTES.div_ceil(BASE_FRAME_BYTES - FRAGME
 /// A packet's fragments are sent together, so only reordering leaves several packets incomplete.
 const MAX_INCOMPLETE: usize = 4;
 
+/// An incomplete packet is dropped once ids have moved on by this much, long before they wrap. A packet that was
+/// joined from two others would get an honest peer banned.
+const MAX_ID_DISTANCE: u32 = 1 << 20;
+
 /// The result of adding a fragment.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Joined {
@@ -30,7 +34,6 @@ pub enum Joined {
 /// The fragmentation state of one connection, for both directions.
 #[derive(Default)]
 pub struct Fragments {
-    /// Wide enough never to wrap: a packet joined from two others would get an honest peer banned.
     last_id: u32,
     incomplete: VecDeque<(u32, Vec<Option<Bytes>>)>,
 }
@@ -50,6 +53,8 @@ impl Fragments {
         if index >= count || count > MAX_FRAGMENTS {
             return Err(Malformed);
         }
+        let distance = |id: u32| id.wrapping_sub(fragment.id).cast_signed().unsigned_abs();
+        self.incomplete.retain(|(id, _)| distance(*id) < MAX_ID_DISTANCE);
         let found = (self.incomplete.iter())
             .position(|(id, parts)| *id == fragment.id && parts.len() == count);
         let mut parts = match found.and_then(|at| self.incomplete.remove(at)) {

@@ -7,6 +7,7 @@
 //! | `81 id:u16` | query: has MTU probe `id` arrived? For 0: has a long frame, just now? |
 //! | `82 id:u16`, `83 id:u16` | reply: no, yes |
 //! | `84 id:u16 zeros..` | MTU probe `id` |
+//! | `85` | confirmation: a [sealed datagram](super::bypass) that asked for one has arrived |
 //! | `f0` to `f2` | a [`TwinFrame`] |
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ const QUERY: u8 = 0x81;
 const LOST: u8 = 0x82;
 const ARRIVED: u8 = 0x83;
 const PROBE: u8 = 0x84;
+const CONFIRMATION: u8 = 0x85;
 
 pub const FRAGMENT_HEADER_BYTES: usize = 7;
 
@@ -27,6 +29,20 @@ pub struct Fragment {
     pub index: u8,
     pub count: u8,
     pub bytes: Bytes,
+}
+
+impl Fragment {
+    /// What goes before a fragment's bytes.
+    pub fn header(id: u32, index: u8, count: u8) -> [u8; FRAGMENT_HEADER_BYTES] {
+        let [a, b, c, d] = id.to_be_bytes();
+        [FRAGMENT, a, b, c, d, index, count]
+    }
+
+    /// A frame's id, index, count and bytes, if it is a fragment.
+    pub fn parse(frame: &[u8]) -> Option<(u32, u8, u8, &[u8])> {
+        let [FRAGMENT, a, b, c, d, index, count, ref bytes @ ..] = *frame else { return None };
+        Some((u32::from_be_bytes([a, b, c, d]), index, count, bytes))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,19 +60,24 @@ pub enum Frame {
         id: u16,
         arrived: bool,
     },
+    Confirmation,
     /// About two processes that have one key.
     Twin(Box<TwinFrame>),
 }
 
 impl Frame {
     pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        if let Some((id, index, count, bytes)) = Fragment::parse(&frame) {
+            return Ok(Self::Fragment(Fragment {
+                id,
+                index,
+                count,
+                bytes: frame.slice_ref(bytes),
+            }));
+        }
         match *frame {
             [first, ..] if first < FRAGMENT => Ok(Self::Packet(frame)),
-            [FRAGMENT, a, b, c, d, index, count, ..] => {
-                let id = u32::from_be_bytes([a, b, c, d]);
-                let bytes = frame.slice(FRAGMENT_HEADER_BYTES..);
-                Ok(Self::Fragment(Fragment { id, index, count, bytes }))
-            }
+            [CONFIRMATION] => Ok(Self::Confirmation),
             [PROBE, a, b, ..] => {
                 Ok(Self::Probe { id: u16::from_be_bytes([a, b]), frame_bytes: frame.len() })
             }
@@ -73,13 +94,14 @@ impl Frame {
         match self {
             Self::Packet(packet) => packet,
             Self::Fragment(Fragment { id, index, count, bytes }) => {
-                [&[FRAGMENT][..], &id.to_be_bytes(), &[index, count], &bytes].concat().into()
+                [&Fragment::header(id, index, count)[..], &bytes].concat().into()
             }
             Self::Probe { id, frame_bytes } => {
                 let mut frame = header(PROBE, id);
                 frame.resize(frame_bytes.max(frame.len()), 0);
                 frame.into()
             }
+            Self::Confirmation => Bytes::from_static(&[CONFIRMATION]),
             Self::Twin(frame) => frame.encode(),
             Self::Query { id } => header(QUERY, id).into(),
             Self::Reply { id, arrived } => header(if arrived { ARRIVED } else { LOST }, id).into(),

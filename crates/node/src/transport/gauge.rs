@@ -11,7 +11,7 @@ const CHARGED_BYTES: usize = 2304;
 /// What it charges for each of several that it has merged.
 const MERGED_BYTES: usize = 1500;
 /// A read of fewer datagrams has emptied the buffer, and is not worth a system call.
-const MIN_DATAGRAMS: usize = 32;
+pub const MIN_DATAGRAMS: usize = 32;
 /// Senders get this long to act on one warning.
 const WARNING_GAP: Duration = Duration::from_millis(100);
 

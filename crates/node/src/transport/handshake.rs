@@ -131,7 +131,6 @@ impl Transport {
 
     /// Decides whether a finished handshake becomes its peer's connection.
     pub(super) fn connected(&mut self, now: Now, handle: ConnectionHandle) {
-        self.recall();
         let Some(session) = &mut self.sessions[handle.0] else { return };
         let remote = session.remote();
         let Some(kind) = quic::kind(&session.connection) else {
@@ -180,7 +179,7 @@ impl Transport {
         if was_accepted {
             self.gate.finished(session.origin);
         }
-        session.open(peer, packet_bytes, allowance);
+        session.open(handle, peer, packet_bytes, allowance);
         self.wire.counters().handshakes += 1;
         match self.is_contested(handle, peer) {
             true => self.hold(now, handle, peer),
@@ -198,6 +197,7 @@ impl Transport {
             *own = left;
         }
         session.is_announced = false;
+        session.bypass.iter().for_each(|it| self.openers.insert(session.origin, &it.opener));
         let packet_bytes = session.frame_bytes;
         self.by_peer.insert(peer, handle);
         self.dials.retain(|dial| dial.peer != peer);

@@ -1,116 +1,195 @@
-//! The threads that encrypt, send, decrypt and hash for busy sessions. Each starts when it is first needed.
+//! The threads that read, open and hash, or seal and send, for the [bypass](super::bypass).
 //!
-//! A helper *borrows* a session, and works through its queue until that is empty. The network thread fills the queue
-//! and collects the results meanwhile, and waits for a helper only to take a session back early.
+//! The network thread does that work itself while it keeps up, which costs the least CPU. Once it falls behind, it
+//! has *readers* empty the socket and *senders* send its batches. Each starts when it is first needed. Readers take
+//! turns at the socket, and their results are collected in that order, so the protocol sees no reordering.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
-use quinn_proto::ConnectionEvent;
-use swell_protocol::wire::Packet;
+use quinn_proto::ConnectionHandle;
+use swell_protocol::Time;
 
-use super::inputs::Inputs;
-use super::session::Session;
+use super::bypass::{self, Arrival, Batch, Openers};
 use super::wire::{Wire, lock};
 use crate::clock::Now;
+use crate::socket::Received;
 
-/// A helper does so many packets each way before it hands on its results: two groups with their proofs.
-const STEP_PACKETS: usize = 66;
-/// A loan ends after so many steps, since only the network thread applies a connection's limits.
-const MAX_STEPS: usize = 64;
+/// With more readers or senders than this, the network thread is the limit.
+const MAX_THREADS: usize = 4;
+/// The network thread is behind when so many packets wait for it: twice what a tick should bring.
+pub const BEHIND_PACKETS: usize = 256;
+/// It then has help for this long.
+const HELP_SPAN: Duration = Duration::from_millis(10);
+/// Fewer packets than this take less time than waking a sender does.
+const MIN_SENT_PACKETS: usize = 24;
+/// Less than this in the socket is not worth waking a reader.
+const MIN_READ_BYTES: usize = 40_000;
+/// Another reader is woken for each so many bytes in the socket.
+const BYTES_PER_READER: usize = 256_000;
+/// Readers pause while so many datagrams have yet to be collected. They take 6 MB.
+const MAX_UNCOLLECTED: usize = 4096;
 
-/// What waits to be done for one session.
 #[derive(Default)]
-pub struct Backlog {
-    pub arrivals: VecDeque<ConnectionEvent>,
-    pub outgoing: VecDeque<Packet>,
+pub struct Helpers {
+    max_threads: usize,
+    until: Time,
+    readers: Vec<Helper>,
+    reads: Arc<Reads>,
+    senders: Vec<Helper>,
+    /// The sender that was given each session's last batch.
+    last_senders: HashMap<ConnectionHandle, usize>,
 }
 
-impl Backlog {
-    pub fn len(&self) -> usize {
-        self.arrivals.len() + self.outgoing.len()
+#[derive(Default)]
+struct Reads {
+    /// The number of the next read. A reader holds this lock during its system call.
+    turn: Mutex<u64>,
+    done: Mutex<Done>,
+}
+
+/// The reads that have been opened, by number, each with its count of datagrams.
+#[derive(Default)]
+struct Done {
+    reads: BTreeMap<u64, (usize, Vec<Arrival>)>,
+    datagrams: usize,
+    /// The read to collect next.
+    next: u64,
+}
+
+impl Helpers {
+    /// A host with one core has no helpers.
+    pub fn set_cores(&mut self, cores: usize) {
+        self.max_threads = MAX_THREADS.min(cores / 2);
     }
 
-    /// Moves all of `later` to the back.
-    pub fn append(&mut self, later: &mut Self) {
-        self.arrivals.append(&mut later.arrivals);
-        self.outgoing.append(&mut later.outgoing);
+    pub fn may_help(&self) -> bool {
+        self.max_threads > 0
     }
 
-    fn take_step(&mut self) -> Self {
-        let Self { arrivals, outgoing } = self;
-        Self {
-            arrivals: arrivals.drain(..arrivals.len().min(STEP_PACKETS)).collect(),
-            outgoing: outgoing.drain(..outgoing.len().min(STEP_PACKETS)).collect(),
+    /// True if a helper is at work or has left results. It wakes nobody for those.
+    pub fn is_active(&self) -> bool {
+        self.senders.iter().any(Helper::is_busy) || self.is_reading()
+    }
+
+    pub(super) fn is_reading(&self) -> bool {
+        !self.readers.is_empty()
+            && (self.readers.iter().any(Helper::is_busy) || lock(&self.reads.done).datagrams > 0)
+    }
+
+    /// The network thread has had to deal with so many packets at once.
+    pub(super) fn note_load(&mut self, now: Time, packets: usize) {
+        if packets >= BEHIND_PACKETS && self.may_help() {
+            self.until = now + HELP_SPAN;
         }
     }
-}
 
-/// A session that a helper has borrowed.
-pub struct Loan {
-    /// The helper holds this lock for a whole step. It is never taken while the other is held.
-    session: Mutex<Option<Box<Session>>>,
-    queue: Mutex<Queue>,
-}
-
-struct Queue {
-    now: Now,
-    backlog: Backlog,
-    inputs: Inputs,
-    /// It is zero once the loan has ended.
-    steps_left: usize,
-}
-
-impl Loan {
-    pub fn new(now: Now, mut session: Box<Session>) -> Arc<Self> {
-        let backlog = std::mem::take(&mut session.backlog);
-        let queue = Queue { now, backlog, inputs: Inputs::default(), steps_left: MAX_STEPS };
-        Arc::new(Self { session: Mutex::new(Some(session)), queue: Mutex::new(queue) })
+    /// Wakes as many readers as the socket has work for. Gives false if the network thread should read it itself.
+    pub(super) fn read(&mut self, now: Now, wire: &Wire, openers: &Openers) -> bool {
+        if now.time >= self.until && !self.is_reading() {
+            return false;
+        }
+        let waiting_bytes = wire.socket().buffer_use().map_or(0, |buffer| buffer.used_bytes);
+        let wanted = waiting_bytes.saturating_sub(MIN_READ_BYTES).div_ceil(BYTES_PER_READER);
+        if wanted > 1 {
+            self.until = now.time + HELP_SPAN;
+        }
+        let busy = self.readers.iter().filter(|reader| reader.is_busy()).count();
+        for _ in busy..wanted.min(self.max_threads) {
+            let Some(reader) = least_busy(&mut self.readers, self.max_threads, wire) else { break };
+            let (reads, openers) = (self.reads.clone(), openers.clone());
+            self.readers[reader].run(move |wire| while reads.read_once(wire, &openers) {});
+        }
+        self.is_reading()
     }
 
-    /// Queues `more` work and collects the results. Gives how many datagrams wait, or `None` if the loan has ended.
-    pub fn exchange(&self, now: Now, more: &mut Backlog, inputs: &mut Inputs) -> Option<usize> {
-        let mut queue = lock(&self.queue);
-        queue.now = now;
-        queue.backlog.append(more);
-        inputs.append(&mut queue.inputs);
-        (queue.steps_left > 0).then_some(queue.backlog.arrivals.len())
+    /// Moves about `limit` datagrams that readers have opened to `arrivals`, and says whether more are ready.
+    pub(super) fn collect(&mut self, limit: usize, arrivals: &mut Vec<Arrival>) -> bool {
+        let (done, mut collected) = (&mut *lock(&self.reads.done), 0);
+        while collected < limit
+            && let Some((datagrams, read)) = done.reads.remove(&done.next)
+        {
+            arrivals.extend(read);
+            collected += datagrams;
+            done.next += 1;
+        }
+        done.datagrams -= collected;
+        done.reads.contains_key(&done.next)
     }
 
-    /// Ends the loan after the helper's present step. The session's backlog has what is left undone.
-    pub fn end(&self, inputs: &mut Inputs) -> Box<Session> {
-        lock(&self.queue).steps_left = 0;
-        let mut session = lock(&self.session).take().expect("a loan ends once");
-        let mut queue = lock(&self.queue);
-        inputs.append(&mut queue.inputs);
-        session.backlog = std::mem::take(&mut queue.backlog);
-        session
+    /// Sends a session's batch, here or on a sender. If it `follows` one that has yet to go, it takes the same sender.
+    pub(super) fn send(
+        &mut self,
+        now: Now,
+        wire: &mut Wire,
+        (handle, batch): (ConnectionHandle, Batch),
+        follows: bool,
+    ) {
+        let is_worth_waking = now.time < self.until && batch.len() >= MIN_SENT_PACKETS;
+        let sender = match follows {
+            true => self.last_senders.get(&handle).copied(),
+            false if is_worth_waking => least_busy(&mut self.senders, self.max_threads, wire),
+            false => None,
+        };
+        let Some(sender) = sender else { return batch.send(now.real, wire) };
+        self.last_senders.insert(handle, sender);
+        self.senders[sender].run(move |wire| batch.send(now.real, wire));
     }
 
-    /// Does some of the work, and says whether the loan goes on.
-    fn step(&self, wire: &mut Wire, inputs: &mut Inputs) -> bool {
-        let mut session = lock(&self.session);
-        let mut queue = lock(&self.queue);
-        let Some(session) = session.as_mut().filter(|_| queue.steps_left > 0) else { return false };
-        session.backlog = queue.backlog.take_step();
-        let now = queue.now;
-        drop(queue);
+    /// Waits until a session's batches have gone.
+    pub(super) fn finish_sending(&mut self, handle: ConnectionHandle) {
+        if let Some(sender) = self.last_senders.remove(&handle) {
+            let (done, wait) = mpsc::channel::<()>();
+            self.senders[sender].run(move |_| drop(done));
+            wait.recv().ok();
+        }
+    }
 
-        session.work(now, wire, inputs);
-        inputs.hash_chunks();
-
-        let mut queue = lock(&self.queue);
-        queue.inputs.append(inputs);
-        let is_over = queue.backlog.len() == 0 || !session.may_be_lent();
-        queue.steps_left = if is_over { 0 } else { queue.steps_left.saturating_sub(1) };
-        queue.steps_left > 0
+    /// How many readers and how many senders have been started.
+    #[cfg(test)]
+    pub(super) fn started(&self) -> (usize, usize) {
+        (self.readers.len(), self.senders.len())
     }
 }
 
-pub struct Helper {
-    loans: mpsc::Sender<Arc<Loan>>,
-    /// It is dropped after `loans`, whose end stops the thread.
+impl Reads {
+    /// Reads the socket and opens what has come. Says whether to do that again.
+    fn read_once(&self, wire: &mut Wire, openers: &Openers) -> bool {
+        if lock(&self.done).datagrams >= MAX_UNCOLLECTED {
+            return false;
+        }
+        let mut turn = Some(lock(&self.turn));
+        wire.receive(Instant::now(), |bursts| {
+            let mut turn = turn.take().unwrap_or_else(|| lock(&self.turn));
+            let (number, mut arrivals) = (*turn, Vec::new());
+            *turn += 1;
+            drop(turn);
+            bypass::open(openers, bursts, &mut arrivals);
+            let (mut done, datagrams) =
+                (lock(&self.done), bursts.iter().map(Received::datagrams).sum());
+            done.datagrams += datagrams;
+            done.reads.insert(number, (datagrams, arrivals));
+        })
+    }
+}
+
+/// The first of the helpers with the fewest jobs, which is a new one if all have some.
+fn least_busy(helpers: &mut Vec<Helper>, max: usize, wire: &Wire) -> Option<usize> {
+    if helpers.len() < max && helpers.iter().all(Helper::is_busy) {
+        helpers.extend(wire.with_own_socket().and_then(Helper::start));
+    }
+    (0..helpers.len()).min_by_key(|&nth| Arc::strong_count(&helpers[nth].unfinished))
+}
+
+type Job = Box<dyn FnOnce(&mut Wire) + Send>;
+
+struct Helper {
+    jobs: mpsc::Sender<(Job, Arc<()>)>,
+    /// Each job holds a clone until it is done.
+    unfinished: Arc<()>,
+    /// It is dropped after `jobs`, whose end stops the thread.
     _thread: Joined,
 }
 
@@ -125,23 +204,23 @@ impl Drop for Joined {
 
 impl Helper {
     /// Starts one, unless the system has no thread to give.
-    pub fn start(mut wire: Wire) -> Option<Self> {
-        let (loans, new) = mpsc::channel::<Arc<Loan>>();
+    fn start(mut wire: Wire) -> Option<Self> {
+        let (jobs, queue) = mpsc::channel::<(Job, _)>();
         // The network thread's subscriber never blocks, and the global one may.
         let log = tracing::dispatcher::get_default(Clone::clone);
         let run = move || {
             let _log = tracing::dispatcher::set_default(&log);
-            let (mut open, mut inputs) = (VecDeque::new(), Inputs::default());
-            while let Some(loan) = open.pop_front().or_else(|| new.recv().ok()) {
-                let goes_on = loan.step(&mut wire, &mut inputs);
-                open.extend(new.try_iter().chain(goes_on.then_some(loan)));
-            }
+            queue.into_iter().for_each(|(job, _unfinished)| job(&mut wire));
         };
         let thread = std::thread::Builder::new().name("swell-packets".into()).spawn(run).ok()?;
-        Some(Self { loans, _thread: Joined(Some(thread)) })
+        Some(Self { jobs, unfinished: Arc::default(), _thread: Joined(Some(thread)) })
     }
 
-    pub fn lend(&self, loan: Arc<Loan>) {
-        self.loans.send(loan).expect("a helper has panicked");
+    fn is_busy(&self) -> bool {
+        Arc::strong_count(&self.unfinished) > 1
+    }
+
+    fn run(&self, job: impl FnOnce(&mut Wire) + Send + 'static) {
+        self.jobs.send((Box::new(job), self.unfinished.clone())).expect("a helper has panicked");
     }
 }

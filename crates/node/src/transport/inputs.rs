@@ -35,7 +35,7 @@ impl Entry {
 #[derive(Default)]
 pub struct Inputs {
     entries: VecDeque<Entry>,
-    /// The latest packets, which have yet to be [hashed](Self::hash_chunks), and how many they are.
+    /// The latest packets, which have yet to be [hashed](Self::hash_fresh), and how many they are.
     fresh: Vec<Entry>,
     fresh_packets: usize,
 }
@@ -56,29 +56,18 @@ impl Inputs {
         };
         // The chunks are still in the processor's cache.
         if entry.is_some() && self.fresh_packets >= Run::MAX_CHUNKS {
-            self.hash_chunks();
+            self.hash_fresh();
         }
         self.fresh.extend(entry);
         self.fresh_packets += 1;
     }
 
-    /// Moves all of `other` to the back.
-    pub fn append(&mut self, other: &mut Self) {
-        self.hash_chunks();
-        other.hash_chunks();
-        self.entries.append(&mut other.entries);
-    }
-
     /// Hashes the chunks of the latest packets.
-    pub fn hash_chunks(&mut self) {
+    fn hash_fresh(&mut self) {
         if self.fresh.is_empty() {
             return;
         }
-        let mut chunks = Vec::with_capacity(self.fresh_packets);
-        let pieces = self.fresh.iter_mut().flat_map(Entry::pieces_mut);
-        chunks.extend(pieces.filter(|piece| matches!(piece.id, PieceId::Chunk(_))));
-        let hashes = Hashed::all(chunks.iter().map(|piece| piece.bytes.clone()).collect());
-        chunks.into_iter().zip(hashes).for_each(|(piece, hashed)| piece.hashed = Some(hashed));
+        hash_chunks(self.fresh.iter_mut().flat_map(Entry::pieces_mut));
         self.entries.extend(self.fresh.drain(..));
         self.fresh_packets = 0;
     }
@@ -91,12 +80,22 @@ impl Inputs {
     }
 
     pub fn pop_front(&mut self) -> Option<Input> {
-        self.hash_chunks();
+        self.hash_fresh();
         Some(match self.entries.pop_front()? {
             Entry::Ready(input) => input,
             Entry::Packet(peer, bytes) => decode(peer, bytes),
         })
     }
+}
+
+/// Hashes the chunks among these pieces side by side, unless that has been done.
+pub fn hash_chunks<'a>(pieces: impl Iterator<Item = &'a mut Piece>) {
+    let is_due =
+        |piece: &&mut Piece| matches!(piece.id, PieceId::Chunk(_)) && piece.hashed.is_none();
+    let mut chunks = Vec::with_capacity(pieces.size_hint().0);
+    chunks.extend(pieces.filter(is_due));
+    let hashes = Hashed::all(chunks.iter().map(|piece| piece.bytes.clone()).collect());
+    chunks.into_iter().zip(hashes).for_each(|(piece, hashed)| piece.hashed = Some(hashed));
 }
 
 fn decode(peer: PeerId, bytes: Bytes) -> Input {

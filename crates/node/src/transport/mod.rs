@@ -15,8 +15,9 @@
 //! | `allowance` | what one key may make us send and do |
 //! | `budget` | token buckets, and what may be sent while the upload is capped |
 //! | `session` | one connection's stages and timers |
-//! | `lending` | which thread does the work for each packet |
-//! | `helpers` | how another thread works on a session |
+//! | `bypass` | when bursts travel beside QUIC, and how they are sealed |
+//! | `traffic` | the order in which packets are read and sent |
+//! | `helpers` | which thread does the work for each packet |
 //! | `window` | how many packets may be unacknowledged |
 //! | `frame` | what a DATAGRAM frame holds |
 //! | `path` | whether a path's MTU is too small for whole packets |
@@ -28,6 +29,7 @@
 
 mod allowance;
 mod budget;
+mod bypass;
 mod endpoint;
 mod fragments;
 mod frame;
@@ -36,7 +38,6 @@ mod gauge;
 mod handshake;
 mod helpers;
 mod inputs;
-mod lending;
 mod pass;
 mod path;
 mod probe;
@@ -44,6 +45,7 @@ mod quic;
 mod session;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod twins;
 mod version;
 mod window;
@@ -65,12 +67,13 @@ use crate::followers::Seats;
 use crate::socket::{Route, Socket};
 use allowance::Allowance;
 use budget::{Budget, Priority, Rate};
+use bypass::{Arrival, Openers};
 use endpoint::Endpoint;
 use gate::Gate;
 use gauge::BufferGauge;
 use handshake::Dial;
+use helpers::Helpers;
 use inputs::Inputs;
-use lending::Lending;
 use pass::Passes;
 pub use probe::{Probed, probe};
 use quic::QuicClock;
@@ -94,13 +97,6 @@ const WARNINGS: Rate = Rate::every(Duration::from_secs(10), 3);
 /// While datagrams wait unread, a peer's silence proves nothing and new dials are untimely. So
 /// timers and dials wait too, but no longer than this, or a flood could stop them.
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
-
-/// Each read brings up to 32 bursts. Reading several first lets the protocol see what has come
-/// before its timers judge a peer.
-const READS_PER_TURN: usize = 4;
-
-/// The socket is not read while so many datagrams wait for helpers. They take 6 MB.
-const MAX_LENT_ARRIVALS: usize = 4096;
 
 pub struct Transport {
     key: PublicKey,
@@ -135,10 +131,10 @@ pub struct Transport {
     deadline: Time,
     /// The driver empties it after every batch.
     inputs: Inputs,
-    batch: Vec<(Route, BytesMut)>,
-    pub lending: Lending,
-    /// Sessions that have come back from helpers, and have yet to be looked at.
-    returned: Vec<ConnectionHandle>,
+    /// It is empty between reads, and is kept for its memory.
+    arrivals: Vec<Arrival>,
+    openers: Openers,
+    pub helpers: Helpers,
     warnings: Budget,
 }
 
@@ -172,9 +168,9 @@ impl Transport {
             active: Vec::new(),
             deadline: Time::NEVER,
             inputs: Inputs::default(),
-            batch: Vec::new(),
-            lending: Lending::default(),
-            returned: Vec::new(),
+            arrivals: Vec::new(),
+            openers: Openers::default(),
+            helpers: Helpers::default(),
             warnings: Budget::default(),
         }
     }
@@ -192,7 +188,6 @@ impl Transport {
 
     /// Says who may follow this node, and ends the connections of those who no longer may.
     pub fn set_followers(&mut self, now: Now, listed: &[PublicKey], others: usize) {
-        self.recall();
         let unseated = self.seats.assign(listed, others, |seat| self.by_peer.contains_key(&seat));
         for handle in (0..self.sessions.len()).map(ConnectionHandle) {
             if let Some(session) = &self.sessions[handle.0]
@@ -237,15 +232,12 @@ impl Transport {
     /// How many connections are up, and how many of those have narrow paths.
     pub fn connections(&self) -> (usize, usize) {
         let open = self.sessions.iter().flatten().filter(|s| !s.connection.is_handshaking());
-        let paths = open.map(|it| it.path.is_narrow()).chain(self.lending.narrow_paths());
+        let paths = open.map(|it| it.path.is_narrow());
         (paths.clone().count(), paths.filter(|&is_narrow| is_narrow).count())
     }
 
     /// When [`flush`](Self::flush) must be called at the latest.
     pub fn deadline(&self) -> Time {
-        if !self.returned.is_empty() {
-            return Time::ZERO;
-        }
         let deadline = self.deadline.min(self.twins.deadline());
         let has_dials = !self.dials.is_empty() && !self.twins.is_standby();
         if has_dials { deadline.min(self.next_dials) } else { deadline }
@@ -284,9 +276,6 @@ impl Transport {
 
     /// Queues a packet. It leaves with the next [`flush`](Self::flush), or sooner.
     pub fn send(&mut self, peer: PeerId, packet: Packet) {
-        if let Some(backlog) = self.by_peer.get(&peer).and_then(|&it| self.lending.backlog(it)) {
-            return backlog.outgoing.push_back(packet);
-        }
         let open = self.by_peer.get(&peer).and_then(|&handle| {
             Some((handle, self.sessions[handle.0].as_mut().filter(|it| it.is_announced)?))
         });
@@ -294,13 +283,13 @@ impl Transport {
             self.wire.counters().dropped.unsendable += 1;
             return;
         };
-        session.backlog.outgoing.push_back(packet);
+        session.outgoing.push(packet);
         self.activate(handle);
     }
 
     /// Runs the timers that are due, and sends all that is ready.
     pub fn flush(&mut self, now: Now) {
-        self.work(now);
+        self.send_outgoing(now);
         if self.backlog_since.is_none_or(|since| now.time - since > BACKLOG_PATIENCE) {
             if now.time >= self.deadline {
                 self.expire(now);
@@ -340,43 +329,15 @@ impl Transport {
         self.wire.poll_overhead()
     }
 
-    /// Takes in what the socket has, up to about `limit` datagrams, and says whether more may be waiting.
-    pub fn receive(&mut self, now: Now, limit: usize) -> bool {
-        let room = MAX_LENT_ARRIVALS.saturating_sub(self.lending.arrivals());
-        let more = self.read(now, if self.lending.is_active() { limit.min(room) } else { limit });
-        self.work(now);
-        more && room > 0
-    }
-
-    /// Reads the socket, and leaves open sessions' datagrams in their backlogs.
-    fn read(&mut self, now: Now, limit: usize) -> bool {
-        let mut batch = std::mem::take(&mut self.batch);
-        let mut reads = 0..READS_PER_TURN;
-        let mut more = true;
-        while more && batch.len() < limit && reads.next().is_some() {
-            more = self.wire.receive(now.real, &mut batch);
-        }
-        if let Some(room_packets) = self.gauge.check(now.time, &**self.wire.socket(), batch.len()) {
-            self.inputs.push_back(Input::BufferFilling { room_packets });
-        }
-        batch.drain(..).for_each(|(route, datagram)| self.route(now, route, datagram));
-        self.batch = batch;
-        self.backlog_since = more.then(|| self.backlog_since.unwrap_or(now.time));
-        more
-    }
-
     fn route(&mut self, now: Now, route: Route, datagram: BytesMut) {
         self.wire.buffer.clear();
         let (quic_now, is_retry) = (self.clock.instant(now.time), endpoint::is_retry(&datagram));
         match self.endpoint.handle(quic_now, route, datagram, &mut self.wire.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                if let Some(backlog) = self.lending.backlog(handle).filter(|_| !is_retry) {
-                    return backlog.arrivals.push_back(event);
-                }
                 let Some(session) = &mut self.sessions[handle.0] else { return };
                 match session.stage {
                     Stage::Settled(_) if !is_retry => {
-                        session.backlog.arrivals.push_back(event);
+                        session.arrivals.push(event);
                         self.activate(handle);
                     }
                     stage if !is_retry || matches!(stage, Stage::Dialling(..)) => {
@@ -486,7 +447,6 @@ impl Transport {
 
     /// Removes a session that the protocol did not ask to be rid of, and tells it so.
     fn lose(&mut self, now: Now, handle: ConnectionHandle, reason: u32) {
-        self.end_loan(handle);
         let stage = self.sessions[handle.0].as_ref().map(|session| session.stage);
         self.remove(now, handle, reason);
         match stage {
@@ -501,10 +461,15 @@ impl Transport {
     /// Says goodbye once and forgets the session. If that is lost, the peer's next packet is
     /// answered with a stateless reset.
     fn remove(&mut self, now: Now, handle: ConnectionHandle, reason: u32) {
-        self.end_loan(handle);
         let Some(mut session) = self.sessions[handle.0].take() else { return };
         if session.stage == Stage::Accepting {
             self.gate.finished(session.origin);
+        }
+        if let Some(bypass) = &session.bypass {
+            self.openers.remove(session.origin, &bypass.opener);
+            if bypass.outbox.is_busy() {
+                self.helpers.finish_sending(handle);
+            }
         }
         session.close(now, &mut self.wire, reason);
         self.endpoint.forget(handle);

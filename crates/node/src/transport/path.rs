@@ -111,8 +111,8 @@ impl Path {
         self.must_split() && self.has_report
     }
 
-    pub fn on_split(&mut self) {
-        self.splits_since_probe = self.splits_since_probe.saturating_add(1);
+    pub fn on_split(&mut self, packets: u32) {
+        self.splits_since_probe = self.splits_since_probe.saturating_add(packets);
     }
 
     /// Records a burst: `count` datagrams of this UDP length, and the last packet number in it.

@@ -100,7 +100,6 @@ impl Transport {
         if std::mem::replace(&mut self.twins.is_standby, is_standby) == is_standby {
             return;
         }
-        self.recall();
         for handle in self.twins.handles(|_| true) {
             self.remove(now, handle, DONE);
         }
@@ -157,7 +156,6 @@ impl Transport {
         peer: PeerId,
         frame: &TwinFrame,
     ) {
-        self.recall();
         match *frame {
             TwinFrame::Prompt => self.twins.heard.push_back((peer, None)),
             TwinFrame::Relayed { beacon } => {
@@ -191,7 +189,6 @@ impl Transport {
         while let Some(aside) = self.twins.aside.iter_mut().find(|aside| aside.due <= now.time) {
             let Aside { handle, peer, role, .. } = *aside;
             aside.due = now.time + if role == Role::Waiting { BEACON_GAP } else { STANDBY_GAP };
-            self.recall();
             match role {
                 Role::Spare => {}
                 Role::Waiting if self.is_link_free(now.time, peer) => {
@@ -221,7 +218,6 @@ impl Transport {
     }
 
     fn send_twin_frame(&mut self, now: Now, handles: Vec<ConnectionHandle>, frame: &TwinFrame) {
-        self.recall();
         for handle in handles {
             if let Some(session) = &mut self.sessions[handle.0] {
                 session.send_twin_frame(now, &mut self.wire, frame);

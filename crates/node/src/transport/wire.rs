@@ -16,7 +16,7 @@ use swell_protocol::wire::{MAX_PACKET_BYTES, Packet};
 use super::budget::{Cap, Priority};
 use super::path::AccessLink;
 use super::quic;
-use crate::socket::{Burst, Route, Socket};
+use crate::socket::{Burst, Received, Route, Socket};
 
 const ETHERNET_BYTES: usize = 14;
 
@@ -81,9 +81,9 @@ pub struct TransportDrops {
     pub cut_off: u64,
 }
 
-/// One thread's way to the socket. Clones have buffers of their own, and share the rest.
+/// One thread's way to the socket. Each has buffers of its own, and all share the counts.
 pub struct Wire {
-    socket: Arc<Mutex<Box<dyn Socket>>>,
+    socket: Mutex<Box<dyn Socket>>,
     /// The socket's limit, as it was after the last burst.
     max_segments: usize,
     /// Where QUIC writes what is to be sent.
@@ -107,28 +107,20 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl Clone for Wire {
-    fn clone(&self) -> Self {
-        let (socket, shared) = (self.socket.clone(), self.shared.clone());
-        Self { socket, shared, buffer: Vec::new(), scratch: BytesMut::new(), ..*self }
-    }
-}
-
 impl Wire {
     pub fn new(socket: Box<dyn Socket>) -> Self {
         Self {
             max_segments: socket.max_segments(),
-            socket: Arc::new(Mutex::new(socket)),
+            socket: Mutex::new(socket),
             buffer: Vec::new(),
             scratch: BytesMut::new(),
             shared: Arc::default(),
         }
     }
 
-    /// A clone that does not wait for this one's system calls, if the socket allows that.
-    pub fn with_own_socket(&self) -> Self {
-        let own = self.socket().try_clone().map(|socket| Arc::new(Mutex::new(socket)));
-        Self { socket: own.unwrap_or_else(|| self.socket.clone()), ..self.clone() }
+    /// Another thread's way to the socket, if the socket allows that.
+    pub fn with_own_socket(&self) -> Option<Self> {
+        Some(Self { shared: self.shared.clone(), ..Self::new(self.socket().try_clone()?) })
     }
 
     pub fn socket(&self) -> MutexGuard<'_, Box<dyn Socket>> {
@@ -147,17 +139,25 @@ impl Wire {
         &self.shared.access_link
     }
 
-    pub fn receive(&mut self, now: Instant, batch: &mut Vec<(Route, BytesMut)>) -> bool {
+    /// Lends `take` what the socket has, and says whether more may be waiting.
+    pub fn receive(&mut self, now: Instant, mut take: impl FnMut(&mut [Received<'_>])) -> bool {
         let (mut datagrams, mut bytes) = (0, 0);
-        let more = self.socket().receive(now, &mut |route, datagram| {
-            datagrams += 1;
-            bytes += (framing_bytes(route.remote) + datagram.len()) as u64;
-            batch.push((route, datagram));
+        let more = self.socket().receive_in_place(now, &mut |bursts| {
+            for burst in bursts.iter() {
+                datagrams += burst.datagrams();
+                bytes += burst.bytes.len() + burst.datagrams() * framing_bytes(burst.route.remote);
+            }
+            take(bursts);
         });
         let mut counters = self.counters();
-        counters.received_datagrams += datagrams;
-        counters.received_bytes += bytes;
+        counters.received_datagrams += datagrams as u64;
+        counters.received_bytes += bytes as u64;
         more
+    }
+
+    /// The most datagrams that one burst may have.
+    pub fn burst_datagrams(&self) -> usize {
+        self.max_segments.clamp(1, MAX_SEGMENTS)
     }
 
     pub fn encode(&mut self, packet: &Packet) -> Bytes {
@@ -171,14 +171,10 @@ impl Wire {
     /// Has a connection write its next burst to the buffer.
     pub fn poll(&mut self, quic_now: Instant, connection: &mut Connection) -> Option<Transmit> {
         self.buffer.clear();
-        connection.poll_transmit(
-            quic_now,
-            self.max_segments.clamp(1, MAX_SEGMENTS),
-            &mut self.buffer,
-        )
+        connection.poll_transmit(quic_now, self.burst_datagrams(), &mut self.buffer)
     }
 
-    /// Sends what QUIC has just written to the buffer, and gives the wire bytes that left.
+    /// Sends what has just been written to the buffer, and gives the wire bytes that left.
     pub fn send(&mut self, now: Instant, transmit: &Transmit) -> io::Result<usize> {
         let route = Route { remote: transmit.destination, local_ip: transmit.src_ip };
         let segment_bytes = segment_bytes(transmit);
@@ -241,6 +237,7 @@ pub fn bytes(transmit: &Transmit) -> usize {
     transmit.size + datagrams(transmit) * framing_bytes(transmit.destination)
 }
 
-fn framing_bytes(remote: SocketAddr) -> usize {
+/// The Ethernet, IP and UDP headers on the way to `remote`.
+pub fn framing_bytes(remote: SocketAddr) -> usize {
     ETHERNET_BYTES + usize::from(quic::header_bytes(remote))
 }

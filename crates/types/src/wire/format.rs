@@ -73,14 +73,25 @@ impl Packet {
         datagram.first().is_some_and(|flags| flags & MESSAGES != 0)
     }
 
+    /// Parses a datagram that has only a chunk, and asks for no prompt acknowledgement. The piece's bytes are given apart.
+    pub(super) fn decode_bare_chunk(datagram: &[u8]) -> Option<(Stamp, Piece, &[u8])> {
+        let ([flags, fields @ ..], bytes) = datagram.split_first_chunk::<9>()?;
+        let is_bare = flags & !(3 << HOP_SHIFT) == STAMPED && datagram.len() <= MAX_PACKET_BYTES;
+        let hop = hop_of(*flags).filter(|_| is_bare)?;
+        let [number, ticks, alias, index] =
+            std::array::from_fn(|nth| u16::from_be_bytes(fields.as_chunks().0[nth]));
+        let piece =
+            Piece { alias, id: PieceId::Chunk(index), hop, bytes: Bytes::new(), hashed: None };
+        Some((Stamp { number, ticks, urgent: false }, piece, bytes))
+    }
+
     /// Parses a whole datagram. A piece's bytes are a slice of it, not a copy.
     pub fn decode(mut datagram: Bytes) -> Result<Self, Malformed> {
         let input = &mut datagram;
         let too_long = input.len() > MAX_PACKET_BYTES;
         let flags: u8 = get(input)?;
         let has = |bit: u8| flags & bit != 0;
-        let hop = [None, Some(Hop::Seed), Some(Hop::Copy), Some(Hop::Relay)]
-            [usize::from(flags >> HOP_SHIFT & 3)];
+        let hop = hop_of(flags);
         let needs_stamp = has(URGENT) || has(PADDED) || hop.is_some();
         if too_long || has(RESERVED) || (needs_stamp && !has(STAMPED)) {
             return Err(Malformed);
@@ -118,6 +129,10 @@ impl Packet {
         }
         Ok(packet)
     }
+}
+
+fn hop_of(flags: u8) -> Option<Hop> {
+    [None, Some(Hop::Seed), Some(Hop::Copy), Some(Hop::Relay)][usize::from(flags >> HOP_SHIFT & 3)]
 }
 
 impl Ack {

@@ -33,7 +33,7 @@ pub use deputy::Deputy;
 pub use derive::List;
 pub(crate) use derive::{wire_enum, wire_struct};
 pub use primitives::{Field, Malformed, Sink};
-pub use run::Run;
+pub use run::{Run, RunDecoder};
 
 /// A node's short name for a block. Its pieces carry it on the wire.
 pub type Alias = u16;

@@ -3,6 +3,7 @@
 //! A run is not on the wire. It has the effect of its packets, and costs the bookkeeping of one.
 
 use bytes::Bytes;
+use swell_codec::Hashed;
 
 use super::{Packet, Piece, PieceId, Stamp};
 
@@ -13,6 +14,57 @@ pub struct Run {
     /// That of the first packet.
     stamp: Stamp,
     pieces: Vec<Piece>,
+    /// True if the chunks lie in one allocation, all of which each keeps in memory.
+    is_shared: bool,
+}
+
+/// Decodes datagrams straight into a run, whose chunks lie end to end in one allocation.
+#[derive(Default)]
+pub struct RunDecoder {
+    /// The first packet's stamp, and its piece without the bytes.
+    first: Option<(Stamp, Piece)>,
+    count: u16,
+    chunks: Vec<u8>,
+}
+
+impl RunDecoder {
+    /// Copies a datagram's chunk if it begins or continues the run, and says whether it did.
+    pub fn try_push(&mut self, datagram: &[u8]) -> bool {
+        let Some((stamp, piece, bytes)) = Packet::decode_bare_chunk(datagram) else { return false };
+        let PieceId::Chunk(index) = piece.id else { return false };
+        let place = usize::from(index) % Run::MAX_CHUNKS;
+        // What the first packet must have been, if this one continues it.
+        let stamp = Stamp { number: stamp.number.wrapping_sub(self.count), ..stamp };
+        let implied =
+            (stamp, Piece { id: PieceId::Chunk(index.wrapping_sub(self.count)), ..piece });
+        match &self.first {
+            None => {
+                self.chunks.reserve_exact((Run::MAX_CHUNKS - place) * bytes.len());
+                self.first = Some(implied);
+            }
+            Some(first)
+                if *first == implied
+                    && place > 0
+                    && self.chunks.len() == usize::from(self.count) * bytes.len() => {}
+            Some(_) => return false,
+        }
+        self.chunks.extend_from_slice(bytes);
+        self.count += 1;
+        true
+    }
+
+    /// The run, if it has taken two chunks or more.
+    pub fn finish(self) -> Option<Run> {
+        let (stamp, first) = self.first.filter(|_| self.count > 1)?;
+        let PieceId::Chunk(index) = first.id else { return None };
+        let each = self.chunks.len() / usize::from(self.count);
+        let mut chunks = Bytes::from(self.chunks.into_boxed_slice());
+        let pieces = (0..self.count).map(|nth| {
+            let (id, bytes) = (PieceId::Chunk(index + nth), chunks.split_to(each));
+            Piece { id, bytes, hashed: None, ..first }
+        });
+        Some(Run { stamp, pieces: pieces.collect(), is_shared: true })
+    }
 }
 
 impl Run {
@@ -25,7 +77,7 @@ impl Run {
             bare_chunk(first).filter(|&(stamp, piece, _)| follows(second, stamp, piece))?;
         let mut pieces = Vec::with_capacity(Self::MAX_CHUNKS);
         pieces.extend([first, second].into_iter().filter_map(|packet| packet.piece.take()));
-        Some(Self { stamp, pieces })
+        Some(Self { stamp, pieces, is_shared: false })
     }
 
     /// Takes a packet's chunk if that packet continues the run, and says whether it did.
@@ -62,10 +114,16 @@ impl Run {
         packet(self.stamp, empty).wire_bytes() + first.bytes.len()
     }
 
-    /// The packets, in order.
+    /// The packets, in order. None keeps another's chunk in memory.
     pub fn into_packets(mut self) -> impl Iterator<Item = Packet> {
         let pieces = (0..).zip(std::mem::take(&mut self.pieces));
-        pieces.map(move |(nth, piece)| packet(self.stamp_of(nth), piece))
+        pieces.map(move |(nth, mut piece)| {
+            if self.is_shared {
+                let hashed = piece.hashed.as_mut().map(Hashed::unshare);
+                piece.bytes = hashed.unwrap_or_else(|| Bytes::copy_from_slice(&piece.bytes));
+            }
+            packet(self.stamp_of(nth), piece)
+        })
     }
 }
 
@@ -114,6 +172,32 @@ mod tests {
         assert_eq!(again, packets);
     }
 
+    fn decoded(packets: &[Packet]) -> Option<Run> {
+        let mut decoder = RunDecoder::default();
+        let is_run = packets.iter().all(|packet| {
+            let mut datagram = Vec::new();
+            packet.encode(&mut datagram);
+            decoder.try_push(&datagram)
+        });
+        decoder.finish().filter(|_| is_run)
+    }
+
+    #[test]
+    fn a_decoded_run_shares_one_allocation_only_while_it_stays_together() {
+        let packets = [chunk(u16::MAX, 5), chunk(0, 6), chunk(1, 7)];
+        let run = decoded(&packets).unwrap();
+        let places = Vec::from_iter(run.pieces().iter().map(|it| it.bytes.as_ptr().addr()));
+        assert_eq!(places, [0, 64, 128].map(|offset| places[0] + offset));
+        let again = Vec::from_iter(run.clone().into_packets());
+        assert_eq!(again, packets);
+        assert!(
+            again
+                .iter()
+                .flat_map(|it| &it.piece)
+                .all(|it| !places.contains(&it.bytes.as_ptr().addr()))
+        );
+    }
+
     #[test]
     fn any_difference_ends_a_run_and_so_does_a_groups_end() {
         let mut run = Run::of(&mut chunk(u16::MAX, 4), &mut chunk(0, 5)).unwrap();
@@ -133,7 +217,9 @@ mod tests {
             let mut next = chunk(1, 6);
             change(&mut next);
             assert!(!run.try_push(&mut next) && next.piece.is_some());
+            assert!(decoded(&[chunk(0, 5), next]).is_none());
         }
         assert!(Run::of(&mut chunk(0, 31), &mut chunk(1, 32)).is_none());
+        assert!(decoded(&[chunk(0, 31), chunk(1, 32)]).is_none());
     }
 }

@@ -159,6 +159,16 @@ impl Network {
         transport
     }
 
+    /// Replaces a node by one on a real socket, and gives its address.
+    pub fn bind(&mut self, node: usize) -> SocketAddr {
+        let socket = Box::new(crate::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap());
+        let mut transport =
+            Transport::new(&ChainId::named("test"), &key(node), Kind::Validator, socket);
+        transport.admit(vec![self.epoch.clone()], Default::default());
+        self.nodes[node].0 = transport;
+        self.transport(node).socket().local_addr()
+    }
+
     /// Replaces a node, without a goodbye, by one on this chain and with that node's key.
     pub fn restart(&mut self, node: usize, chain: &str, with_key: usize) {
         self.nodes[node].0 = self.start(node, chain, with_key);
@@ -287,8 +297,11 @@ impl Network {
                 transport.receive(self.now, usize::MAX);
                 transport.flush(self.now);
                 // Virtual time stands still while helpers work.
-                while transport.lending.is_active() {
+                while transport.helpers.is_active() {
                     std::thread::yield_now();
+                    if transport.helpers.is_reading() {
+                        transport.receive(self.now, usize::MAX);
+                    }
                     transport.flush(self.now);
                 }
                 while let Some(input) = transport.poll_overhead().or_else(|| transport.poll_input())
@@ -343,6 +356,10 @@ impl Socket for Port {
 
     fn local_addr(&self) -> SocketAddr {
         self.0
+    }
+
+    fn try_clone(&self) -> Option<Box<dyn Socket>> {
+        Some(Box::new(Self(self.0, self.1.clone(), io::stdin())))
     }
 
     fn max_segments(&self) -> usize {

@@ -1,0 +1,157 @@
+//! The bypass: bursts of packets that travel beside their QUIC connection, under keys that its handshake exports.
+//!
+//! QUIC keeps state for each packet, which doubles a packet's cost and ties a connection to one thread. The protocol
+//! needs none of that state. So a burst goes as *sealed datagrams*, which any thread can write or read, much as SRTP
+//! travels beside DTLS (RFC 5764). journal/the-bypass.md has the measurements.
+//!
+//! QUIC still makes and ends connections, follows addresses, finds the MTU and carries all light traffic. It also
+//! carries the bursts unless the peer keeps confirming that sealed datagrams arrive, which this module decides.
+
+mod cipher;
+mod opening;
+mod sealing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn_proto::{Connection, ConnectionHandle};
+use swell_protocol::Time;
+use swell_protocol::wire::Packet;
+
+use self::cipher::{Secret, SendKeys};
+pub use self::opening::{Arrival, Opened, Opener, Openers, open};
+pub use self::sealing::{Batch, Outbox};
+use super::fragments::Fragments;
+use crate::socket::Route;
+
+/// Fewer packets than this at one time go through QUIC.
+const MIN_PACKETS: usize = 8;
+/// A confirmation is good for this long. The next burst after that asks for another.
+const CONFIRMED_FOR: Duration = Duration::from_millis(200);
+/// A confirmation may take twice the round trip and the first of these, but no longer than the second.
+const PATIENCE: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(500)];
+/// A receiver confirms no more often than this.
+const CONFIRMATION_GAP: Duration = Duration::from_millis(50);
+/// The time between trials doubles from the first of these to the second.
+const TRIAL_GAPS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(32)];
+
+/// Whether this node's sealed datagrams are known to reach the peer.
+#[derive(Clone, Copy)]
+enum State {
+    /// They are not. One is tried at this time, and the next after this gap.
+    Closed {
+        trial_at: Time,
+        gap: Duration,
+    },
+    Confirmed {
+        at: Time,
+    },
+    /// Packets of this length or more ask for a confirmation. A shorter one's would say nothing of the path's MTU.
+    Asking {
+        since: Time,
+        bytes: usize,
+    },
+}
+
+const UNTRIED: State = State::Closed { trial_at: Time::ZERO, gap: TRIAL_GAPS[0] };
+
+/// How a session's waiting packets are to be sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    Quic,
+    /// Through QUIC, but for one packet that tries the bypass.
+    Trial,
+    Sealed,
+}
+
+/// One connection's bypass, in both directions.
+pub struct Bypass {
+    state: State,
+    keys: SendKeys,
+    pub outbox: Arc<Outbox>,
+    pub opener: Arc<Opener>,
+    /// For split packets whose sealed datagrams were not read together.
+    pub fragments: Fragments,
+    confirm_at: Time,
+}
+
+impl Bypass {
+    /// The bypass of a connection whose handshake has finished.
+    pub fn of(handle: ConnectionHandle, connection: &Connection) -> Option<Box<Self>> {
+        let mut secrets = [Secret::default(); 2];
+        let tls = connection.crypto_session();
+        tls.export_keying_material(secrets.as_flattened_mut(), b"EXPORTER-swell-bypass", b"")
+            .ok()?;
+        let [of_dialler, of_other] = secrets;
+        let (own, peers) = match connection.side().is_client() {
+            true => (of_dialler, of_other),
+            false => (of_other, of_dialler),
+        };
+        Some(Box::new(Self {
+            state: UNTRIED,
+            keys: SendKeys::new(own),
+            outbox: Arc::default(),
+            opener: Arc::new(Opener::new(handle, peers)),
+            fragments: Fragments::default(),
+            confirm_at: Time::ZERO,
+        }))
+    }
+
+    /// Chooses the way for so many packets. None may overtake a batch that a helper has yet to send.
+    pub fn choose(&mut self, now: Time, packets: usize, rtt: Duration) -> Way {
+        let patience = PATIENCE[1].min(PATIENCE[0] + 2 * rtt);
+        if matches!(self.state, State::Asking { since, .. } if now - since > patience) {
+            self.close();
+        }
+        match self.state {
+            _ if self.outbox.is_busy() => Way::Sealed,
+            _ if packets < MIN_PACKETS => Way::Quic,
+            State::Closed { trial_at, .. } if now < trial_at => Way::Quic,
+            State::Closed { gap, .. } => {
+                self.state = State::Closed { trial_at: now + gap, gap: TRIAL_GAPS[1].min(2 * gap) };
+                Way::Trial
+            }
+            State::Confirmed { .. } | State::Asking { .. } => Way::Sealed,
+        }
+    }
+
+    /// Numbers these packets' datagrams, whose frames have at most `frame_bytes`.
+    pub fn batch(
+        &mut self,
+        now: Time,
+        route: Route,
+        packets: Vec<Packet>,
+        frame_bytes: usize,
+    ) -> Batch {
+        if matches!(self.state, State::Confirmed { at } if now - at >= CONFIRMED_FOR) {
+            let bytes = packets.iter().map(Packet::encoded_len).max().unwrap_or(0);
+            self.state = State::Asking { since: now, bytes };
+        }
+        let asking_bytes = match self.state {
+            State::Closed { .. } => 0,
+            State::Confirmed { .. } => usize::MAX,
+            State::Asking { bytes, .. } => bytes,
+        };
+        Batch::new(&self.outbox, &mut self.keys, route, packets, frame_bytes, asking_bytes)
+    }
+
+    /// The path has changed or failed, and must be tried again.
+    pub fn close(&mut self) {
+        if !matches!(self.state, State::Closed { .. }) {
+            self.state = UNTRIED;
+        }
+    }
+
+    pub fn on_confirmation(&mut self, now: Time) {
+        self.state = State::Confirmed { at: now };
+    }
+
+    /// The peer has asked for a confirmation. Says whether to send one.
+    pub fn on_question(&mut self, now: Time) -> bool {
+        let is_due = now >= self.confirm_at;
+        if is_due {
+            self.confirm_at = now + CONFIRMATION_GAP;
+        }
+        is_due
+    }
+}

@@ -1,0 +1,98 @@
+//! A session's use of its [bypass](crate::transport::bypass).
+
+use std::sync::Arc;
+
+use swell_protocol::live::Input;
+use swell_protocol::wire::{FRAMING_BYTES, Malformed, Packet};
+
+use super::{Session, Stage, join};
+use crate::clock::Now;
+use crate::socket::Route;
+use crate::transport::budget::Priority;
+use crate::transport::bypass::{Batch, Opened, Opener, Way};
+use crate::transport::frame::Frame;
+use crate::transport::inputs::Inputs;
+use crate::transport::wire::Wire;
+
+impl Session {
+    /// Sends the protocol's packets that are waiting, or gives them as a batch for the caller to send.
+    pub fn send_outgoing(&mut self, now: Now, wire: &mut Wire) -> Option<Batch> {
+        let packets = Some(std::mem::take(&mut self.outgoing)).filter(|it| !it.is_empty())?;
+        let way = self.choose_way(now, packets.len());
+        if way == Way::Sealed {
+            self.probe_path(now, wire);
+            // No packet of QUIC's may come for its acknowledgements to ride on.
+            self.run_timers(now, wire);
+            return self.batch(now, wire, packets);
+        }
+        for (nth, packet) in packets.iter().enumerate() {
+            // If a trial is lost, the packets around it show that at once.
+            if way == Way::Trial && nth == packets.len() / 2 {
+                self.flush(now, wire);
+                self.batch(now, wire, vec![packet.clone()])?.send(now.real, wire);
+            } else {
+                self.send(now, wire, packet);
+                self.probe_path(now, wire);
+            }
+        }
+        self.flush(now, wire);
+        None
+    }
+
+    fn choose_way(&mut self, now: Now, packets: usize) -> Way {
+        // A peer can claim to have moved to anybody's address. Only QUIC checks that before it sends much there.
+        let is_proved = matches!(self.stage, Stage::Settled(_)) && self.remote() == self.origin;
+        let Some(bypass) = self.bypass.as_mut().filter(|_| is_proved) else { return Way::Quic };
+        if bypass.outbox.take_refusal() {
+            self.path.on_refused(self.payload_bytes.into());
+        }
+        bypass.choose(now.time, packets, self.connection.rtt())
+    }
+
+    /// Makes a batch, and accounts for all that it will take on the wire.
+    fn batch(&mut self, now: Now, wire: &mut Wire, packets: Vec<Packet>) -> Option<Batch> {
+        let route = Route { remote: self.origin, local_ip: self.connection.local_ip() };
+        let limit = self.frame_limit();
+        let batch = self.bypass.as_mut()?.batch(now.time, route, packets, limit);
+        if batch.split_packets > 0 {
+            wire.counters().split_packets += u64::from(batch.split_packets);
+            self.path.on_split(batch.split_packets);
+        }
+        self.earn(batch.counted_bytes);
+        wire.report(self.peer(), batch.overhead_bytes);
+        Some(batch)
+    }
+
+    pub fn has_opener(&self, opener: &Arc<Opener>) -> bool {
+        self.bypass.as_ref().is_some_and(|bypass| Arc::ptr_eq(&bypass.opener, opener))
+    }
+
+    /// Acts on what its sealed datagrams have brought, and adds their packets to `inputs`.
+    pub fn on_opened(&mut self, now: Now, wire: &mut Wire, inputs: &mut Inputs, opened: Opened) {
+        let (Some(peer), Some(bypass)) = (self.peer(), &mut self.bypass) else { return };
+        match opened {
+            Opened::Run(run) => {
+                self.earn(run.pieces().len() * run.wire_bytes_each());
+                inputs.push_back(Input::Run(peer, run));
+            }
+            Opened::Frame(bytes) => {
+                let packet = Frame::decode(bytes).and_then(|frame| match frame {
+                    Frame::Packet(packet) => Ok(Some(packet)),
+                    Frame::Fragment(fragment) => join(&mut bypass.fragments, fragment, wire),
+                    _ => Err(Malformed),
+                });
+                self.deliver(peer, packet, inputs);
+            }
+            Opened::Question => {
+                let frame = Frame::Confirmation.encode();
+                let wire_bytes = frame.len() + FRAMING_BYTES;
+                if bypass.on_question(now.time)
+                    && self.meter.pay(now.time, &mut wire.cap(), wire_bytes, Priority::Medium)
+                {
+                    self.send_datagram(now, wire, [frame]);
+                }
+            }
+        }
+        self.heard(now.time);
+    }
+}
