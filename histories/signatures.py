@@ -5,6 +5,7 @@ import collections
 import math
 from typing import Any
 
+from cluster import TWIN
 from handover import Handover, Record
 from world import Node
 
@@ -30,6 +31,8 @@ class Checker(Handover):
 
     def on_twin_ends(self, record: Record, _: Node) -> None:
         self.twin_until[record["node"]] = record["t"]
+        for witnesses in self.witnesses.values():
+            witnesses.discard(TWIN + record["node"])
 
     def had_twin(self, number: int, since: float) -> bool:
         return since <= self.twin_until.get(number, -math.inf)
@@ -57,7 +60,8 @@ class Checker(Handover):
                 # docs/guarantees.md assumes that this does not happen.
                 self.counts["second signatures after every witness lost its disk"] += 1
         roots.add(record["root"])
-        witnesses.update([record["node"]], (it for it, _ in record.get("receipts", [])))
+        process = record["node"] + TWIN * record.get("is_twin", False)
+        witnesses.update([process], (it for it, _ in record.get("receipts", [])))
 
     def on_tempt(self, record: Record, _: Node) -> None:
         """A process was asked to sign new bytes."""

@@ -54,6 +54,9 @@ class Operator(Player):
         if not all(await asyncio.gather(*map(self.settle, self.nodes))):
             return
         for node in (self.nodes[number] for number in action["nodes"]):
+            # A stream's fault may be restarting it, even during a spell.
+            while self.chains[node.number].is_faulted:
+                await asyncio.sleep(0.01)
             began, is_served = self.now(), self.model.is_served(node.number)
             disk = action["disk"] if is_served else "kept"
             restart = {"node": node.number, "signal": "TERM", "seconds": 0, "rewind": 0}

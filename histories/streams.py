@@ -76,6 +76,7 @@ class Player(twins.Player):
         end = json.loads(answer[4:]) if answer.endswith(b"\n") else {}
         attempts = self.model.attempts.items()
         offered = [block for block, turns in attempts if any(it == slot for it, _ in turns)]
+        offered += self.tempted.get(slot, [])
         self.note(
             "read",
             node,

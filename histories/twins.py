@@ -8,6 +8,7 @@ import shutil
 import subprocess
 from typing import Any
 
+from client import bytes_of
 from cluster import PORT, TWIN, Node
 from drains import RESTART, Drainer
 from handover import Record
@@ -21,6 +22,8 @@ class Player(Drainer):
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
+        # The blocks that processes were tempted with, by slot.
+        self.tempted: dict[int, list[str]] = {}
         self.twinned: set[int] = set()
         self.to_set_up: set[int] = set()
         for node in self.nodes:
@@ -44,7 +47,9 @@ class Player(Drainer):
     async def tempt(self, node: Node, process: Node, slot: int) -> None:
         """Asks one of the processes that have this node's key to sign new bytes."""
         began, path = self.now(), f"/v1/slots/{slot}/block"
-        status, body = await process.call("POST", path, self.dice.randbytes(500))
+        block = f"random:500:tempt.{self.dice.getrandbits(64)}"
+        self.tempted.setdefault(slot, []).append(block)
+        status, body = await process.call("POST", path, bytes_of(block))
         answer = {it: json.loads(body).get(it) for it in ("root", "error")}
         is_twin = process is not node
         self.note("tempt", node, since=began, slot=slot, status=status, is_twin=is_twin, **answer)
