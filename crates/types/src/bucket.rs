@@ -36,6 +36,7 @@ impl Bucket {
     }
 
     /// When the bucket is next out of debt.
+    #[inline]
     pub fn free_at(&self) -> Time {
         self.free_at
     }

@@ -153,6 +153,7 @@ macro_rules! tallies {
             }
 
             /// Raises one count.
+            #[inline]
             pub fn add(&mut self, kind: $kind, amount: usize) {
                 self.0[kind as usize] += amount as u64;
             }

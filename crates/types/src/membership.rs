@@ -173,6 +173,7 @@ impl Membership {
     }
 
     /// This node's number, once it has been in a roster.
+    #[inline]
     pub fn me(&self) -> Option<PeerId> {
         self.me
     }
@@ -184,6 +185,7 @@ impl Membership {
     }
 
     /// The current slot.
+    #[inline]
     pub fn slot(&self) -> Slot {
         self.slot
     }
@@ -209,6 +211,7 @@ impl Membership {
     }
 
     /// The slots whose blocks are relayed as they come.
+    #[inline]
     pub fn live_slots(&self) -> RangeInclusive<Slot> {
         self.calendar.live(self.slot)
     }
@@ -368,7 +371,7 @@ impl Membership {
     pub fn key_count(&self) -> usize {
         let mut peers = IndexSet::EMPTY;
         for epoch in self.epochs() {
-            for peer in epoch.roster().validators().iter().filter_map(|it| epoch.find(&it.key)) {
+            for peer in epoch.peers() {
                 peers.insert(peer.0);
             }
         }

@@ -6,11 +6,10 @@
 mod sample;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use self::sample::Sample;
-use crate::{Epoch, Membership, PeerId};
+use crate::{Epoch, IndexSet, Membership, PeerId};
 
 /// A node links to every validator of a set up to this size. A larger set is sampled.
 pub const SMALL_SET: usize = 128;
@@ -44,7 +43,7 @@ pub fn is_own(members: &Membership) -> bool {
 
 /// The validators of an epoch, in the order of its roster.
 pub fn validators(epoch: &Epoch) -> impl Iterator<Item = PeerId> + '_ {
-    epoch.roster().validators().iter().filter_map(|validator| epoch.find(&validator.key))
+    epoch.peers().iter().copied()
 }
 
 /// The greatest value that over a third of the stake has named or exceeded, so that liars cannot raise it.
@@ -136,7 +135,6 @@ impl Weight {
 #[derive(Clone, Debug)]
 pub struct Quorum {
     epoch: Arc<Epoch>,
-    me: Option<PeerId>,
     /// Only a large set has a sample.
     sample: Option<Sample>,
     candidates: Arc<[PeerId]>,
@@ -149,10 +147,10 @@ impl Quorum {
         let sample = is_large(epoch).then(|| Sample::draw(secret, epoch, me));
         let mut by_stake = Vec::from_iter(validators(epoch));
         by_stake.sort_by_key(|&peer| Reverse(epoch.stake(peer)));
-        let mut seen = BTreeSet::from_iter(me);
+        let mut seen = IndexSet::from_iter(me.map(|me| me.0));
         let in_order = sample.iter().flat_map(Sample::draws).chain(by_stake);
-        let candidates = in_order.filter(|&peer| seen.insert(peer)).collect();
-        Self { epoch: epoch.clone(), me, sample, candidates }
+        let candidates = in_order.filter(|&peer| seen.insert(peer.0)).collect();
+        Self { epoch: epoch.clone(), sample, candidates }
     }
 
     /// The epoch whose stakes are used.
@@ -167,26 +165,20 @@ impl Quorum {
     }
 
     /// True if the validators that have answered hold two thirds of the stake, or carry a large set's
-    /// sample. This node's own stake counts towards the two thirds if `has_answered` says so, and
-    /// never counts in the sample.
-    pub fn is_met(&self, has_answered: impl Fn(PeerId) -> bool) -> bool {
-        // The sample is tested first, since the weight goes through the whole set.
-        self.is_sample_carried(&has_answered) || self.weight(&has_answered).is_quorum()
+    /// sample. This node's own stake counts towards the two thirds if it is among them, and never counts in the sample.
+    pub fn is_met(&self, answered: &IndexSet) -> bool {
+        self.weight(answered).is_quorum() || self.is_sample_carried(|it| answered.contains(it.0))
     }
 
     /// True if these validators cannot all be liars: they hold over a third of the stake, or carry a
     /// large set's sample.
-    pub fn includes_honest(&self, is_among: impl Fn(PeerId) -> bool) -> bool {
-        self.is_sample_carried(&is_among) || self.weight(&is_among).includes_honest()
+    pub fn includes_honest(&self, peers: &IndexSet) -> bool {
+        self.weight(peers).includes_honest() || self.is_sample_carried(|it| peers.contains(it.0))
     }
 
-    /// The stake of the validators that pass a test. This node is tested too.
-    pub fn weight(&self, is_among: impl Fn(PeerId) -> bool) -> Weight {
-        Weight::of(&self.epoch, self.everybody().filter(|&peer| is_among(peer)))
-    }
-
-    fn everybody(&self) -> impl Iterator<Item = PeerId> + '_ {
-        self.candidates.iter().copied().chain(self.me)
+    /// The stake of these validators.
+    pub fn weight(&self, peers: &IndexSet) -> Weight {
+        Weight::of(&self.epoch, peers.iter().map(PeerId))
     }
 
     /// True if the set is large, and these validators carry its sample.

@@ -23,6 +23,7 @@ impl IndexSet {
     }
 
     /// Whether `index` is a member.
+    #[inline]
     pub fn contains(&self, index: u32) -> bool {
         self.word(index as usize / 64) >> (index % 64) & 1 == 1
     }
@@ -153,6 +154,7 @@ impl IndexSet {
         self.0.capacity() * size_of::<u64>()
     }
 
+    #[inline]
     fn word(&self, at: usize) -> u64 {
         self.0.get(at).copied().unwrap_or(0)
     }

@@ -14,16 +14,19 @@ impl Time {
     pub const NEVER: Self = Self(u64::MAX);
 
     /// The instant this many nanoseconds after the origin.
+    #[inline]
     pub const fn from_nanos(nanos: u64) -> Self {
         Self(nanos)
     }
 
     /// Nanoseconds since the origin.
+    #[inline]
     pub const fn as_nanos(self) -> u64 {
         self.0
     }
 
     /// The instant `span` earlier, or the origin.
+    #[inline]
     pub fn before(self, span: Duration) -> Self {
         Self(self.0.saturating_sub(span.as_nanos() as u64))
     }
@@ -32,6 +35,7 @@ impl Time {
 impl Add<Duration> for Time {
     type Output = Self;
 
+    #[inline]
     fn add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
     }
@@ -47,6 +51,7 @@ impl Sub for Time {
     type Output = Duration;
 
     /// The time since `earlier`, or zero if that is in fact later.
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }

@@ -66,7 +66,7 @@ impl Keeper {
         let (state, saving) = (&self.repairing, &self.saving);
         // A node that is cut off learns nothing about who holds a block.
         let is_connected = state.answered_at.is_some_and(|at| cx.now - at < 2 * PAUSE)
-            || (state.live_links == 0 && cx.quorum.is_met(|peer| Some(peer) == cx.members.me()));
+            || (state.live_links == 0 && cx.complete_quorum(cx.quorum.epoch(), std::iter::empty()));
         let (sought, may_dial) = self.jobs.unlisted();
         self.locator.set_roots(if cx.is_follower() { &[] } else { &sought });
         let has_asked_all = is_connected && self.locator.ask(cx, elapsed, may_dial);

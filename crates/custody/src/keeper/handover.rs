@@ -35,10 +35,8 @@ pub(super) enum Flag {
 
 /// True if these peers cannot all be liars. A node with two thirds of the stake needs most of the rest.
 fn are_enough(cx: &Cx, peers: &IndexSet) -> bool {
-    let is_among = |peer: PeerId| peers.contains(peer.0);
-    let of_rest = || cx.quorum.weight(is_among).without(cx.quorum.epoch(), cx.members.me());
-    cx.quorum.includes_honest(is_among)
-        || (quorum::is_own(cx.members) && of_rest().is_supermajority())
+    let of_rest = || cx.quorum.weight(peers).without(cx.quorum.epoch(), cx.members.me());
+    cx.quorum.includes_honest(peers) || (quorum::is_own(cx.members) && of_rest().is_supermajority())
 }
 
 impl Keeper {

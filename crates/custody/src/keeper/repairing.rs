@@ -148,7 +148,9 @@ impl Repairing {
     fn has_quorum(&self, cx: &Cx) -> bool {
         let answers = self.blocks.completed();
         answers.len() >= cx.quorum.candidates().len().min(1)
-            && cx.quorum.is_met(|peer| Some(peer) == cx.members.me() || answers.contains_key(&peer))
+            && cx
+                .quorum
+                .is_met(&answers.keys().copied().chain(cx.members.me()).map(|it| it.0).collect())
             && (self.keepers.is_empty() || !self.pins.completed().is_empty())
     }
 
@@ -165,11 +167,11 @@ impl Repairing {
         let mut peers = Vec::new();
         if quorum::is_large(cx.quorum.epoch()) && (self.is_in_doubt || !self.has_quorum(cx)) {
             let mut wanted = if self.is_in_doubt { 3 * FIRST_SAMPLE } else { FIRST_SAMPLE };
-            for (nth, &peer) in cx.quorum.candidates().iter().enumerate() {
+            for (nth, &peer) in cx.quorum.candidates().iter().enumerate().take(quorum::SMALL_SET) {
                 let is_overdue =
                     self.dialled.get(&peer).is_some_and(|&at| cx.now - at > BRIEF_DIAL_PATIENCE);
                 wanted += 2 * usize::from(nth < wanted && is_overdue && !self.has_read(peer));
-                peers.extend((nth < wanted.min(quorum::SMALL_SET)).then_some(peer));
+                peers.extend((nth < wanted).then_some(peer));
             }
         }
         peers.extend(self.keepers.iter().chain(&self.others));

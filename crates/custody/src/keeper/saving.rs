@@ -156,9 +156,8 @@ impl Keeper {
     pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
         if FollowerId::of(peer).is_none() {
             // A follower counts no stake, and its disk is no block's last copy.
-            self.jobs.on_holder(root, peer, |holders| {
-                cx.is_follower() || cx.quorum.is_met(|it| holders.contains(it.0))
-            });
+            self.jobs
+                .on_holder(root, peer, |holders| cx.is_follower() || cx.quorum.is_met(holders));
             self.saving.buffer.on_holder(root, peer);
             self.release_verdicts(cx);
         }

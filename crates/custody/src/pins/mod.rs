@@ -29,8 +29,12 @@ pub fn keepers(epoch: &Epoch, owner: PublicKey) -> Vec<PeerId> {
         // The bits of positive floats sort as the floats do.
         (validator.address.is_none(), score.to_bits(), validator.key)
     }));
+    if draws.len() > MAX_KEEPERS {
+        draws.select_nth_unstable(MAX_KEEPERS);
+        draws.truncate(MAX_KEEPERS);
+    }
     draws.sort_unstable();
-    draws.iter().take(MAX_KEEPERS).filter_map(|(.., key)| epoch.find(key)).collect()
+    draws.iter().filter_map(|(.., key)| epoch.find(key)).collect()
 }
 
 /// The record of one of this node's own pins.

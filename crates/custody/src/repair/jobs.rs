@@ -3,6 +3,7 @@
 //! A job ends only when nothing is missing or owed. Jobs that gain nothing take turns, so that blocks which
 //! nobody has cannot starve the others. Readiness waits for a job only as long as there is reason to hope.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeFrom;
 use std::time::Duration;
@@ -280,12 +281,14 @@ impl Jobs {
             has_run_out |= *wasted < LONG_PATIENCE && *wasted + elapsed >= LONG_PATIENCE;
             *wasted += elapsed;
         }
-        let mut roster = cx.members.epochs().iter().flat_map(|epoch| epoch.roster().validators());
-        let needs_relays = roster.any(|it| it.address.is_none() && it.key != cx.members.key());
+        let needs_relays = LazyCell::new(|| {
+            let mut roster = cx.members.epochs().iter().flat_map(|it| it.roster().validators());
+            roster.any(|it| it.address.is_none() && it.key != cx.members.key())
+        });
         let is_spent = |peer: &PeerId| self.wasted.get(peer).is_some_and(|&it| it >= LONG_PATIENCE);
         let is_hopeless = |job: &Job| match job.listers[..] {
             _ if job.wait != Wait::Awaited || !may_give_up(job) => false,
-            [] => job.need.header.is_none() && !needs_relays && job.best == 0,
+            [] => job.need.header.is_none() && !*needs_relays && job.best == 0,
             _ => job.listers.iter().all(is_spent),
         };
         let all = self.all.with(Wait::Awaited).take_while(|_| has_run_out);

@@ -11,7 +11,7 @@ use swell_codec::Root;
 use swell_types::quorum;
 use swell_types::seam::{Command, Link};
 use swell_types::wire::lookup::{Find, Lookup, Reply, Scope};
-use swell_types::{PeerId, Time};
+use swell_types::{IndexSet, PeerId, Time};
 
 use super::{Query, Wanted};
 use crate::cx::Cx;
@@ -105,14 +105,15 @@ impl Pacer {
                 it.asked_at.max(it.began_at),
             )
         });
-        let strangers = strangers(cx);
+        let now = cx.now;
+        let is_wide = |it: &Query| it.is_network_wide() && now - it.began_at >= RELAY_AFTER;
+        let strangers =
+            if open.iter().any(|it| is_wide(it.1)) { strangers(cx) } else { Vec::new() };
         for (root, query) in &mut open {
             self.ask_relays(cx, *root, query, &strangers);
             self.ask_links(cx, *root, query);
         }
-        let wide = open
-            .iter()
-            .filter(|(_, it)| it.is_network_wide() && cx.now - it.began_at >= RELAY_AFTER);
+        let wide = open.iter().filter(|it| is_wide(it.1));
         let counts =
             wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(cx, *root)));
         self.dial(cx, counts.max().unwrap_or(0), &strangers);
@@ -290,9 +291,9 @@ fn scope_for_links(cx: &Cx, query: &Query) -> Option<Scope> {
 /// The admitted validators to which a validator has no live link, in order.
 fn strangers(cx: &Cx) -> Vec<PeerId> {
     let epochs = cx.members.epochs().iter().filter(|_| !cx.is_follower());
-    let mut all = Vec::from_iter(epochs.flat_map(|epoch| quorum::validators(epoch)));
-    all.sort_unstable();
-    all.dedup();
-    all.retain(|&peer| Some(peer) != cx.members.me() && !cx.is_live(peer));
-    all
+    let mut all = IndexSet::from_iter(epochs.flat_map(|it| quorum::validators(it)).map(|it| it.0));
+    for peer in cx.live_peers().chain(cx.members.me()) {
+        all.remove(peer.0);
+    }
+    all.iter().map(PeerId).collect()
 }

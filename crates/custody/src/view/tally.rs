@@ -11,7 +11,7 @@ use std::time::Duration;
 use swell_types::quorum::{self, Weight};
 
 use swell_types::wire::lookup::{PeerState, Setup};
-use swell_types::{Epoch, Membership, PeerId, RosterStatus, Slot, Time};
+use swell_types::{Epoch, IndexSet, Membership, PeerId, RosterStatus, Slot, Time};
 
 use super::{Local, Poll, View, setup};
 use crate::cx::Env;
@@ -118,17 +118,22 @@ impl Tally<'_> {
     /// The validators of `epoch` whose records pass a test.
     fn those(&self, epoch: &Epoch, test: impl Fn(&Record) -> bool) -> Vec<PeerId> {
         let records = self.records.iter().filter(|(peer, _)| epoch.validator(**peer).is_some());
-        records.filter(|(_, record)| test(record)).map(|(&peer, _)| peer).collect()
+        let mut peers = Vec::with_capacity(self.records.len());
+        peers.extend(records.filter(|(_, record)| test(record)).map(|(&peer, _)| peer));
+        peers
     }
 
     fn with_own(&self, epoch: &Epoch, peers: &[PeerId]) -> Weight {
         Weight::of(epoch, peers.iter().copied().chain(self.members.me()))
     }
 
-    /// True if `epoch` is the large set that has been sampled, and these sorted peers carry the sample.
+    /// True if `epoch` is the large set that has been sampled, and these peers carry the sample.
     fn carry_sample(&self, epoch: &Epoch, peers: &[PeerId]) -> bool {
-        self.quorum.epoch().fingerprint() == epoch.fingerprint()
-            && self.quorum.is_sample_carried(|peer| peers.binary_search(&peer).is_ok())
+        if !quorum::is_large(epoch) || self.quorum.epoch().fingerprint() != epoch.fingerprint() {
+            return false;
+        }
+        let peers = IndexSet::from_iter(peers.iter().rev().map(|peer| peer.0));
+        self.quorum.is_sample_carried(|peer| peers.contains(peer.0))
     }
 
     fn are_quorum(&self, epoch: &Epoch, peers: &[PeerId]) -> bool {
@@ -225,14 +230,14 @@ impl Tally<'_> {
         are_enough: impl Fn(&[PeerId]) -> bool,
     ) -> Option<T> {
         let answers = self.answers().filter(|(peer, _)| epoch.validator(*peer).is_some());
-        let named = Vec::from_iter(answers.map(|(peer, answer)| (peer, value(answer))));
-        let mut values = Vec::from_iter(named.iter().map(|it| it.1));
-        values.sort_unstable();
-        values.dedup();
-        let backed = values.partition_point(|&least| {
-            are_enough(&Vec::from_iter(named.iter().filter(|it| it.1 >= least).map(|it| it.0)))
-        });
-        values[..backed].last().copied()
+        let mut named = Vec::with_capacity(self.records.len());
+        named.extend(answers.map(|(peer, answer)| (value(answer), peer)));
+        named.sort_unstable();
+        let peers = Vec::from_iter(named.iter().map(|it| it.1));
+        let firsts = (0..named.len()).filter(|&at| at == 0 || named[at - 1].0 < named[at].0);
+        let firsts = Vec::from_iter(firsts);
+        let backed = firsts.partition_point(|&first| are_enough(&peers[first..]));
+        firsts[..backed].last().map(|&first| named[first].0)
     }
 
     /// The greatest slot that an honest peer has named. Where this node has most of the stake itself, two

@@ -20,7 +20,7 @@ use rand::Rng;
 use swell_types::quorum::{self, Quorum};
 use swell_types::seam::{Command, Links};
 use swell_types::wire::signing::{Continuity, MAX_SPANS, Testimony};
-use swell_types::{Epoch, Membership, PeerId, Slot, Time};
+use swell_types::{Epoch, IndexSet, Membership, PeerId, Slot, Time};
 
 use self::questions::Questions;
 use crate::Cx;
@@ -226,12 +226,23 @@ impl Inquiry {
         self.answers.get(&peer).is_some_and(|answer| answer.counts(members))
     }
 
-    /// This node signs no receipt for its own block, so its stake counts as heard. It must still hear somebody.
+    /// The validators whose answers pass a test.
+    fn witnesses(&self, test: impl Fn(&Answer) -> bool) -> impl Iterator<Item = PeerId> {
+        self.answers.iter().filter(move |(_, answer)| test(answer)).map(|(&peer, _)| peer)
+    }
+
+    /// The validators whose answers count. This node is one, since it signs no receipt for its own block.
+    fn heard(&self, members: &Membership) -> IndexSet {
+        self.witnesses(|it| it.counts(members)).chain(members.me()).map(|peer| peer.0).collect()
+    }
+
+    /// Whatever its own stake, this node must hear somebody.
     fn is_met(&self, quorum: &Quorum, members: &Membership) -> bool {
-        let others = quorum.candidates();
-        others.is_empty()
-            || (others.iter().any(|&peer| self.counts(peer, members))
-                && quorum.is_met(|peer| Some(peer) == members.me() || self.counts(peer, members)))
+        let heard = self.heard(members);
+        let is_other =
+            |peer| Some(peer) != members.me() && quorum.epoch().validator(peer).is_some();
+        quorum.candidates().is_empty()
+            || (heard.iter().map(PeerId).any(is_other) && quorum.is_met(&heard))
     }
 
     /// Brings the verdicts up to date, and asks the linked validators whose answers are still needed.
@@ -317,10 +328,9 @@ impl Inquiry {
             || self.informed() > 0
             || (quorum::is_large(epoch) && self.answers.len() >= ANY_ANSWERS);
         // Witnesses that cannot read their disks may have certified any slot.
-        let is_unread = |peer| self.answers.get(&peer).is_some_and(|it| !it.is_complete);
-        let is_sure = |peer| Some(peer) == members.me() || self.counts(peer, members);
-        let is_hidden = quorum.includes_honest(is_unread)
-            && !(has_signed && quorum.weight(is_sure).includes_honest());
+        let unread = self.witnesses(|it| !it.is_complete).map(|peer| peer.0).collect();
+        let is_hidden = quorum.includes_honest(&unread)
+            && !(has_signed && quorum.weight(&self.heard(members)).includes_honest());
         let witnesses = (self.answers.iter())
             .filter(|(peer, it)| epoch.validator(**peer).is_some() && it.counts(members));
         match witnesses.map(|(_, answer)| answer.slots[0]).min() {

@@ -17,6 +17,7 @@ pub struct PeerId(pub u32);
 
 impl PeerId {
     /// For indexing tables.
+    #[inline]
     pub fn index(self) -> usize {
         self.0 as usize
     }
@@ -36,6 +37,7 @@ impl FollowerId {
     }
 
     /// The follower whose connection this is, if it is one's.
+    #[inline]
     pub fn of(connection: PeerId) -> Option<Self> {
         u16::try_from(connection.0.checked_sub(Self::FIRST)?).ok().map(Self)
     }
@@ -56,6 +58,10 @@ pub struct Epoch {
     ids: BTreeMap<PublicKey, PeerId>,
     /// Positions in the roster, by [`PeerId`].
     positions: Vec<Option<usize>>,
+    /// The reverse of `positions`.
+    peers: Vec<PeerId>,
+    /// By [`PeerId`].
+    stakes: Vec<u64>,
 }
 
 impl Epoch {
@@ -94,9 +100,12 @@ impl Epoch {
             named.push((*ids.entry(validator.key).or_insert(next), validator));
         }
         let mut positions = vec![None; ids.len()];
-        for (position, (peer, _)) in named.iter().enumerate() {
+        let mut stakes = vec![0; ids.len()];
+        for (position, (peer, validator)) in named.iter().enumerate() {
             positions[peer.index()] = Some(position);
+            stakes[peer.index()] = validator.stake;
         }
+        let peers = named.iter().map(|&(peer, _)| peer).collect();
         let lanes = Lanes::deal(&named, &seed);
         let total_stake = roster.validators().iter().map(|entry| u128::from(entry.stake)).sum();
         let mut hasher = blake3::Hasher::new_derive_key("swell 1 epoch");
@@ -127,6 +136,8 @@ impl Epoch {
             fingerprint,
             ids,
             positions,
+            peers,
+            stakes,
         }
     }
 
@@ -185,6 +196,7 @@ impl Epoch {
     }
 
     /// The slot at which this epoch takes over. It also names the epoch on the wire.
+    #[inline]
     pub fn first_slot(&self) -> Slot {
         self.first_slot
     }
@@ -205,6 +217,7 @@ impl Epoch {
     }
 
     /// The deal.
+    #[inline]
     pub fn lanes(&self) -> &Lanes {
         &self.lanes
     }
@@ -220,18 +233,26 @@ impl Epoch {
     }
 
     /// A peer's roster entry in this epoch.
+    #[inline]
     pub fn validator(&self, peer: PeerId) -> Option<&Validator> {
         Some(&self.roster.validators()[self.position(peer)?])
     }
 
     /// A peer's position in this epoch's roster.
+    #[inline]
     pub fn position(&self, peer: PeerId) -> Option<usize> {
         *self.positions.get(peer.index())?
     }
 
     /// A peer's stake in this epoch, which is zero if it is not in the roster.
+    #[inline]
     pub fn stake(&self, peer: PeerId) -> u64 {
-        self.validator(peer).map_or(0, |validator| validator.stake)
+        self.stakes.get(peer.index()).copied().unwrap_or(0)
+    }
+
+    /// The validators, in the order of the roster.
+    pub(crate) fn peers(&self) -> &[PeerId] {
+        &self.peers
     }
 
     /// The stake of all validators together.

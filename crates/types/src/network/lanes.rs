@@ -96,6 +96,7 @@ impl Lanes {
     }
 
     /// A validator's lane.
+    #[inline]
     pub fn lane_of(&self, peer: PeerId) -> Option<usize> {
         self.seat(peer).map(|seat| seat.lane)
     }
@@ -165,6 +166,7 @@ impl Lanes {
     }
 
     /// A validator's place in the deal.
+    #[inline]
     pub fn seat(&self, peer: PeerId) -> Option<&Seat> {
         self.seats.get(peer.index())?.as_ref()
     }
