@@ -94,7 +94,12 @@ impl Cx {
     }
 
     pub fn next_signal(&mut self) -> Option<Signal> {
-        self.signals.pop_front()
+        let signal = self.signals.pop_front();
+        if signal.is_none() {
+            // The ring begins again at its start, which is in the processor's cache.
+            self.signals.clear();
+        }
+        signal
     }
 
     pub fn next_report(&mut self) -> Option<Report> {

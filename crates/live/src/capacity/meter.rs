@@ -8,9 +8,10 @@
 //! that it is full. A slow peer, a thin path or a peer that lies about loss is soon not among them.
 //! Only peers that this node or the seed picked have a say. There is one entry for each link at most.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 
 use super::Sample;
 use crate::{PeerId, Time};
@@ -126,7 +127,7 @@ struct Path {
 }
 
 pub(super) struct Meter {
-    paths: BTreeMap<PeerId, Path>,
+    paths: FxHashMap<PeerId, Path>,
     /// Only packets that were sent in this span count.
     window: Range<Time>,
     /// Only this share of the picked paths is heard at all, those that have fared best in the period.
@@ -135,7 +136,7 @@ pub(super) struct Meter {
 
 impl Meter {
     pub fn new() -> Self {
-        Self { paths: BTreeMap::new(), window: Time::ZERO..Time::NEVER, heard_share: 1.0 }
+        Self { paths: FxHashMap::default(), window: Time::ZERO..Time::NEVER, heard_share: 1.0 }
     }
 
     /// Forgets what has been counted, and from now on counts only what is sent in `window`.
@@ -186,7 +187,9 @@ impl Meter {
         is_picked: impl Fn(PeerId) -> bool,
     ) -> Option<Reading> {
         let mut heard = Vec::new();
-        for (&peer, path) in self.paths.iter_mut().filter(|(_, path)| path.tally.has_say()) {
+        let mut paths = Vec::from_iter(self.paths.iter_mut().filter(|it| it.1.tally.has_say()));
+        paths.sort_unstable_by_key(|&(&peer, _)| peer);
+        for (&peer, path) in paths {
             let tally = std::mem::take(&mut path.tally);
             if is_picked(peer) {
                 heard.push((path, tally));

@@ -203,6 +203,11 @@ impl Egress {
         paced_at.max(capped_at).min(header_at)
     }
 
+    /// True if the length and the subjects of a control packet to this peer can change when it may go.
+    pub fn depends_on_content(&self, now: Time, peer: PeerId) -> bool {
+        self.is_capped() || self.prepaid_bytes(now, peer) > 0
+    }
+
     /// The subjects that can pay for a packet. Items and forfeited credits pay for no control, so theirs is upkeep.
     fn subjects(&self, now: Time, packet: &ControlPacket, is_prepaid: bool) -> Vec<Subject> {
         let last = || self.control.link(now, packet.peer)?.subject.filter(|_| !is_prepaid);

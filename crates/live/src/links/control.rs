@@ -195,7 +195,7 @@ impl Control {
 
     /// Whether all these are within the window, or repeats, and those that must wait have room.
     pub fn has_room_for(&self, messages: &[(u16, Message)]) -> bool {
-        if messages.is_empty() {
+        if self.are_in_turn(messages) {
             return true;
         }
         let mut window = Vec::from_iter(self.incoming.iter().map(Option::as_ref));
@@ -213,6 +213,10 @@ impl Control {
 
     /// Takes messages that it [has room for](Self::has_room_for), and returns those whose turn it is.
     pub fn receive(&mut self, messages: Vec<(u16, Message)>) -> Vec<Message> {
+        if self.are_in_turn(&messages) {
+            self.expected = self.expected.wrapping_add(messages.len() as u16);
+            return messages.into_iter().map(|(_, message)| message).collect();
+        }
         for (number, message) in messages {
             if let Some(at) = self.position(number) {
                 if self.incoming.len() <= at {
@@ -225,6 +229,12 @@ impl Control {
         let ready: Vec<_> = ready.collect();
         self.expected = self.expected.wrapping_add(ready.len() as u16);
         ready
+    }
+
+    /// True if these messages need not wait, and end no other's wait.
+    fn are_in_turn(&self, messages: &[(u16, Message)]) -> bool {
+        (messages.iter().enumerate())
+            .all(|(at, &(number, _))| self.incoming.is_empty() && self.position(number) == Some(at))
     }
 
     fn position(&self, number: u16) -> Option<usize> {

@@ -11,7 +11,7 @@ use super::subjects::Subjects;
 use super::{HOUSEKEEPING, Live, TICK};
 use crate::capacity::{Contact, View};
 use crate::certificates::Certificates;
-use crate::egress::Pace;
+use crate::egress::{ControlPacket, Pace};
 use crate::explain::Step;
 use crate::membership::Turn;
 use crate::peers::Peers;
@@ -241,7 +241,10 @@ impl Live {
         let (now, subjects) =
             (self.cx.now, Subjects { catalog: &self.catalog, stock: &self.stock });
         let allowed_at = |peer, link: &_, is_needed| {
-            let packet = subjects.of_next(now, peer, link);
+            let packet = match self.egress.depends_on_content(now, peer) {
+                true => subjects.of_next(now, peer, link),
+                false => ControlPacket { peer, bytes: usize::MAX, subjects: None },
+            };
             self.egress.control_allowed_at(now, &packet, is_needed).min(now + RECHECK)
         };
         let intake = |peer| self.peers.capacity.intake(now, peer);
