@@ -144,10 +144,7 @@ impl Liar {
         self.pest.gossip(now, &self.role, &mut self.taps);
         self.supply.reveal(now, &mut self.taps);
         self.supply.seed(&self.role, &mut self.taps);
-        for (&peer, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.is_drained()) {
-            self.pest.act(now, peer, &self.role, tap, &mut self.rng);
-            self.supply.act(now, peer, &self.role, tap);
-        }
+        self.act();
         self.hang_up();
         if self.role.is_due_to_dial() {
             self.dial();
@@ -166,6 +163,17 @@ impl Liar {
                 self.added.push_back((**peer, packet));
                 true
             });
+        }
+    }
+
+    /// Gives the tactics that are due their turn on each link that has room.
+    fn act(&mut self) {
+        let subscribes = self.role.doing(Behaviour::Subscribe);
+        let epoch = self.role.epoch().first_slot();
+        for (&peer, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.is_drained()) {
+            self.pest.force_subscription(peer, subscribes(peer).then_some(epoch), tap);
+            self.pest.act(self.now, peer, &self.role, tap, &mut self.rng);
+            self.supply.act(self.now, peer, &self.role, tap);
         }
     }
 

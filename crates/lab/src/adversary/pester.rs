@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use rustc_hash::FxHashMap;
 use swell_codec::{Commitment, Root};
 use swell_protocol::wire::repair::{MAX_PAGES, Ranges, Repair, Topic};
 use swell_protocol::wire::{Hop, List, Message, Packet, Piece, PieceId, SignedReceipt};
@@ -48,7 +49,7 @@ pub(super) struct Pest {
     known: VecDeque<Known<Header>>,
     /// The same for blobs.
     blobs: VecDeque<Known<Signed>>,
-    notes: BTreeMap<PeerId, Notes>,
+    notes: FxHashMap<PeerId, Notes>,
     /// The blocks and blobs of which more has been captured, and when its fellows are next told.
     news: BTreeMap<BlockId, IndexSet>,
     gossip_at: Time,
@@ -66,8 +67,7 @@ struct Notes {
     said: Vec<Content>,
     /// The peer's aliases of the latest blocks, newest first.
     aliases: VecDeque<(u16, BlockId)>,
-    /// The epochs for which the attacker has forced a subscription, and its swarm has asked for one.
-    forced: Option<Slot>,
+    /// The epoch for which the attacker's swarm has asked for a subscription.
     wanted: Option<Slot>,
     knows_decoy: bool,
     /// The last chunk that it was really sent.
@@ -303,7 +303,6 @@ impl Pest {
     /// Adds one round's traffic for one peer.
     pub fn act(&mut self, now: Time, peer: PeerId, role: &Role, tap: &mut Tap, rng: &mut impl Rng) {
         let slot = role.slot();
-        self.tend_subscription(peer, role, tap);
         for behaviour in role.due(peer) {
             match behaviour {
                 Behaviour::RequestFlood => {
@@ -368,12 +367,10 @@ impl Pest {
     }
 
     /// Subscribes once for each epoch. When the tactic ends, only what the swarm wants is left.
-    fn tend_subscription(&mut self, peer: PeerId, role: &Role, tap: &mut Tap) {
-        let epoch = role.does(Behaviour::Subscribe, peer).then(|| role.epoch().first_slot());
-        let notes = self.notes(peer);
-        match (std::mem::replace(&mut notes.forced, epoch), epoch) {
+    pub fn force_subscription(&mut self, peer: PeerId, epoch: Option<Slot>, tap: &mut Tap) {
+        match (std::mem::replace(&mut tap.forced_epoch, epoch), epoch) {
             (old, Some(epoch)) if old != Some(epoch) => tap.say(vec![subscribe(epoch)]),
-            (Some(old), None) if notes.wanted != Some(old) => {
+            (Some(old), None) if self.notes(peer).wanted != Some(old) => {
                 tap.say(vec![Message::Unsubscribe(old)]);
             }
             _ => {}

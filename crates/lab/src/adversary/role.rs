@@ -32,10 +32,13 @@ pub(super) struct Role {
     honest: Vec<bool>,
     key_seeds: Vec<[u8; 32]>,
     orders: Vec<Order>,
+    /// The positions of the orders that add traffic in this round.
+    due: Vec<usize>,
     first_slot: Slot,
     slot_s: f64,
     /// The current slot, and when it began.
     slot: Option<(Slot, Time)>,
+    advanced_to: Option<(Time, Slot)>,
     /// The proposers of this slot and of the next.
     proposers: Vec<PeerId>,
 }
@@ -46,7 +49,6 @@ struct Order {
     /// For each validator, whether it is a victim as far as the plan can say.
     marked: Vec<bool>,
     is_on: bool,
-    is_due: bool,
     next_due: Time,
 }
 
@@ -70,7 +72,7 @@ impl Role {
                 let mut marked = mark(&tactic, plan, &fellows);
                 everyone().for_each(|v| marked[v] &= v != index && adversary.attacks(v));
                 let next_due = Time::ZERO;
-                orders.push(Order { tactic, marked, is_on: false, is_due: false, next_due });
+                orders.push(Order { tactic, marked, is_on: false, next_due });
             }
         }
         let team = everyone().filter(|&v| tactics(v) == tactics(index));
@@ -85,9 +87,11 @@ impl Role {
             honest: plan.honest(),
             key_seeds: plan.validators.iter().map(|it| it.key_seed).collect(),
             orders,
+            due: Vec::new(),
             first_slot: plan.first_slot,
             slot_s: plan.node.slot_s,
             slot: None,
+            advanced_to: None,
             proposers: Vec::new(),
         })
     }
@@ -95,6 +99,9 @@ impl Role {
     /// Turns tactics on and off. An engine's clock has no fixed origin, so the plan's time is taken
     /// from the slot and from how long it has lasted.
     pub fn advance(&mut self, now: Time, slot: Slot) {
+        if self.advanced_to.replace((now, slot)) == Some((now, slot)) {
+            return;
+        }
         if self.slot.is_none_or(|(known, _)| known != slot) {
             self.slot = Some((slot, now));
             let near = [slot, slot.saturating_add(1)].map(|slot| (slot, self.chain.epoch(slot)));
@@ -110,10 +117,12 @@ impl Role {
 
     /// Settles which tactics are [`due`](Self::due) in this round of added traffic.
     pub fn begin_round(&mut self, now: Time) {
-        for order in &mut self.orders {
-            order.is_due = order.is_on && now >= order.next_due;
-            if let Some(period) = period(order.tactic.behaviour).filter(|_| order.is_due) {
+        self.due.clear();
+        for (position, order) in self.orders.iter_mut().enumerate() {
+            let is_due = order.is_on && now >= order.next_due;
+            if let Some(period) = period(order.tactic.behaviour).filter(|_| is_due) {
                 order.next_due = now + period;
+                self.due.push(position);
             }
         }
     }
@@ -182,18 +191,31 @@ impl Role {
 
     /// Those of them whose period has come round.
     pub fn due(&self, peer: PeerId) -> impl Iterator<Item = Behaviour> {
-        let orders = self.orders.iter().filter(move |order| order.is_due && self.hits(order, peer));
+        let orders = self.due_orders().filter(move |order| self.hits(order, peer));
         orders.map(|order| order.tactic.behaviour)
     }
 
+    fn due_orders(&self) -> impl Iterator<Item = &Order> {
+        self.due.iter().map(|&position| &self.orders[position])
+    }
+
+    fn orders_for(&self, behaviour: Behaviour) -> impl Iterator<Item = &Order> {
+        self.orders.iter().filter(move |order| order.is_on && order.tactic.behaviour == behaviour)
+    }
+
     pub fn does(&self, behaviour: Behaviour, peer: PeerId) -> bool {
-        let is_it = |order: &&Order| order.is_on && order.tactic.behaviour == behaviour;
-        self.orders.iter().filter(is_it).any(|order| self.hits(order, peer))
+        self.orders_for(behaviour).any(|order| self.hits(order, peer))
+    }
+
+    /// Like [`does`](Self::does), for asking about many peers.
+    pub fn doing(&self, behaviour: Behaviour) -> impl Fn(PeerId) -> bool {
+        let orders = Vec::from_iter(self.orders_for(behaviour));
+        move |peer| orders.iter().any(|order| self.hits(order, peer))
     }
 
     /// Whether it is time to look for victims that it has no link to.
     pub fn is_due_to_dial(&self) -> bool {
-        self.orders.iter().any(|order| order.is_due && order.tactic.behaviour == Behaviour::Dial)
+        self.due_orders().any(|order| order.tactic.behaviour == Behaviour::Dial)
     }
 
     /// Whether it ever sends packets of its own. One that only edits needs no timer.

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use swell_codec::PACKET_CHUNK_BYTES;
-use swell_protocol::Time;
 use swell_protocol::wire::{Ack, Hop, Message, Packet, Piece, PieceId, Stamp};
+use swell_protocol::{Slot, Time};
 
 /// How many of the latest packets, and of the swarm's messages, keep their translation.
 const REMEMBERED: usize = 4096;
@@ -54,6 +54,8 @@ pub(super) struct Tap {
     granted_at: Time,
     /// Junk that waits to go, just once.
     junk: usize,
+    /// The epoch for which the liar has forced a subscription.
+    pub forced_epoch: Option<Slot>,
 }
 
 impl Tap {
@@ -62,7 +64,8 @@ impl Tap {
         let Some(stamp) = &mut packet.stamp else { return };
         stamp.number = self.number(Some(stamp.number));
         for (number, _) in &mut packet.messages {
-            let known = self.messages.iter().find(|(own, _)| own == number).map(|&(_, ours)| ours);
+            let mut later = self.messages.iter().take_while(|it| it.0 != number.wrapping_sub(1));
+            let known = later.find(|(own, _)| own == number).map(|&(_, ours)| ours);
             *number = known.unwrap_or_else(|| {
                 let ours = next(&mut self.next_message);
                 self.messages.truncate(REMEMBERED - 1);
@@ -123,7 +126,7 @@ impl Tap {
         let overdue = self.unacknowledged.pop_front_if(|added| now >= added.sent + REPEAT_AFTER);
         let mut packet = match overdue {
             Some(added) => added.packet,
-            None if self.unacknowledged.len() < WINDOW => {
+            None if !self.is_drained() && self.unacknowledged.len() < WINDOW => {
                 let unheard = self.unacknowledged.iter().map(|added| added.packet.messages.len());
                 let room = MESSAGE_WINDOW.saturating_sub(unheard.sum());
                 let (messages, piece) = self.waiting.pop_front_if(|next| next.0.len() <= room)?;
