@@ -102,6 +102,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     restart_on_huge_pages();
+    // As one of the pool, this thread takes back the work that a busy computer has not let the others begin.
+    rayon::ThreadPoolBuilder::new().use_current_thread().build_global()?;
     let overrides = Overrides { seed: args.seed, blocks: args.blocks };
     let mut scenario = Scenario::load(&args.scenario.context("name a scenario")?)?;
     for change in &args.tune {
@@ -126,7 +128,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// A large run touches a gigabyte at random, and spends a sixth of its time on translating addresses
-/// unless the heap has huge pages. glibc takes that setting only as a program starts. Another
+/// unless the heap has huge pages. It also frees packets faster than glibc's usual cache takes them.
+/// glibc takes both settings only as a program starts. Another
 /// allocator would do too, but would also be that of the testnet's nodes, which are this program.
 fn restart_on_huge_pages() {
     const SETTINGS: &str = "GLIBC_TUNABLES";
@@ -135,7 +138,9 @@ fn restart_on_huge_pages() {
         && let Ok(program) = std::env::current_exe()
     {
         let mut again = Command::new(program);
-        again.args(std::env::args_os().skip(1)).env(SETTINGS, "glibc.malloc.hugetlb=1");
+        again
+            .args(std::env::args_os().skip(1))
+            .env(SETTINGS, "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=4096");
         // It returns only if it fails, and then the run is merely slower.
         _ = again.exec();
     }

@@ -13,8 +13,8 @@ use super::wire::tick_at;
 use crate::links::Packet;
 use crate::plan::Plan;
 
-/// Enough groups to keep every thread of a large computer busy.
-const MAX_GROUPS: usize = 64;
+/// With several threads, each has about so many groups, so that they end a tick together.
+const GROUPS_PER_THREAD: usize = 4;
 /// A smaller group is not worth a bag.
 const MIN_GROUP_MACHINES: usize = 4;
 
@@ -46,7 +46,8 @@ pub(super) fn sort(bag: &mut Bag) {
 
 /// How many consecutive machines make a group.
 pub(super) fn group_machines(plan: &Plan) -> usize {
-    plan.validators.len().div_ceil(MAX_GROUPS).max(MIN_GROUP_MACHINES)
+    let groups = 1 + GROUPS_PER_THREAD * (rayon::current_num_threads() - 1);
+    plan.validators.len().div_ceil(groups).max(MIN_GROUP_MACHINES)
 }
 
 pub(super) struct Post {

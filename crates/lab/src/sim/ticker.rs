@@ -12,7 +12,7 @@ use super::post::{self, Bag, Post};
 
 /// A tick gets one thread for this many due machines and datagrams: under a millisecond
 /// of work. Waking every thread for every tick would spend more on waking than on working.
-const WORK_PER_THREAD: usize = 256;
+const WORK_PER_THREAD: usize = 64;
 
 pub(super) struct Ticker {
     bottlenecks: Bottlenecks,

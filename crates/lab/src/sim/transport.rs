@@ -70,7 +70,7 @@ enum Kind {
     Finish,
     Done,
     /// A whole packet; `None` if its bytes do not parse.
-    Whole(Option<Packet>),
+    Whole(Option<Box<Packet>>),
     /// One of `count` parts. The packet rides with the first.
     Fragment {
         number: u32,
@@ -183,10 +183,11 @@ impl Transport {
         peers.into_iter().for_each(|peer| self.close(PeerId(peer)));
     }
 
-    pub fn send(&mut self, PeerId(peer): PeerId, packet: Packet) {
+    /// Sends a packet whose encoding has this length.
+    pub fn send(&mut self, PeerId(peer): PeerId, packet: Packet, length: usize) {
         let Some(connection) = self.connections.get(&peer).map(|c| c.id) else { return };
-        let length = packet.encoded_len();
-        let mut packet = if self.through_bytes { reparsed(&packet) } else { Some(packet) };
+        let packet = if self.through_bytes { reparsed(&packet, length) } else { Some(packet) };
+        let mut packet = packet.map(Box::new);
         if length <= PACKET_BYTES {
             let frame = Frame { connection, kind: Kind::Whole(packet) };
             return self.emit(peer as usize, length + FRAMING_BYTES, frame);
@@ -198,7 +199,7 @@ impl Transport {
             count * (FRAMING_BYTES + FRAGMENT_HEADER_BYTES) - FRAMING_BYTES;
         for start in (0..length).step_by(room) {
             let bytes = room.min(length - start) + FRAGMENT_HEADER_BYTES + FRAMING_BYTES;
-            let (number, packet) = (self.packets_split, packet.take().map(Box::new));
+            let (number, packet) = (self.packets_split, packet.take());
             let kind = Kind::Fragment { number, count: count as u8, packet };
             self.emit(peer as usize, bytes, Frame { connection, kind });
         }
@@ -226,7 +227,7 @@ impl Transport {
         match kind {
             Kind::Whole(_) | Kind::Fragment { .. } => {
                 self.inputs.extend(connection.join(kind).map(|packet| match packet {
-                    Some(packet) => Input::Packet(PeerId(peer), packet),
+                    Some(packet) => Input::Packet(PeerId(peer), *packet),
                     None => Input::Malformed(PeerId(peer)),
                 }));
                 connection.received += 1;
@@ -373,7 +374,7 @@ impl Phase {
 
 impl Connection {
     /// What a datagram completes, if anything: a packet, or bytes that are not one.
-    fn join(&mut self, kind: Kind) -> Option<Option<Packet>> {
+    fn join(&mut self, kind: Kind) -> Option<Option<Box<Packet>>> {
         let (number, count, packet) = match kind {
             Kind::Whole(packet) => return Some(packet),
             Kind::Fragment { number, count, packet } => (number, count, packet),
@@ -388,7 +389,7 @@ impl Connection {
         partial.missing -= 1;
         partial.packet = partial.packet.or(packet);
         if partial.missing == 0 {
-            return Some(partial.packet.map(|packet| *packet));
+            return Some(partial.packet);
         }
         self.partial.truncate(MAX_PARTIAL - 1);
         self.partial.push_front(partial);
@@ -396,9 +397,9 @@ impl Connection {
     }
 }
 
-fn reparsed(packet: &Packet) -> Option<Packet> {
-    let mut bytes = Vec::with_capacity(packet.encoded_len());
+fn reparsed(packet: &Packet, length: usize) -> Option<Packet> {
+    let mut bytes = Vec::with_capacity(length);
     packet.encode(&mut bytes);
-    assert_eq!(bytes.len(), packet.encoded_len(), "a packet is charged for other than its length");
+    assert_eq!(bytes.len(), length, "a packet is charged for other than its length");
     Packet::decode(Bytes::from(bytes)).ok()
 }

@@ -139,9 +139,12 @@ impl World {
         let mut tick = 0;
         while tick <= end {
             self.stage.name_turns(time_of(tick));
+            let has_tasks = self.agenda.keys().next().is_some_and(|key| key.0 <= tick);
             while let Some(task) = self.agenda.first_entry().filter(|task| task.key().0 <= tick) {
                 let task = task.remove();
                 self.perform(time_of(tick), task, watch);
+            }
+            if has_tasks {
                 self.ticker.review(&self.machines);
             }
             for validator in self.ticker.run(&self.stage, &mut self.machines, tick) {

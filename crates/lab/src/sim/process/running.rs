@@ -201,8 +201,9 @@ impl Host for Running<'_> {
     }
 
     fn send(&mut self, peer: PeerId, packet: Packet) {
-        self.process.packet_cpu += cost::SEND.of(packet.encoded_len());
-        self.process.transport.send(peer, packet);
+        let length = packet.encoded_len();
+        self.process.packet_cpu += cost::SEND.of(length);
+        self.process.transport.send(peer, packet, length);
     }
 
     fn flush(&mut self) {
