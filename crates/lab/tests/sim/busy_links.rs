@@ -28,17 +28,6 @@ fn a_node_that_catches_up_and_overrates_its_downlink_drains_its_queue() {
 #[test]
 #[ignore = "long: .ci/run runs it"]
 fn small_blocks_wait_for_a_large_one() {
-    a_large_block_keeps_its_time((0..12).filter(|&seed| seed != 4));
-}
-
-#[test]
-#[ignore = "long: .ci/run runs it"]
-#[should_panic(expected = "P2a  BROKEN")]
-fn known_issue_n_far1_small_blocks_wait_for_a_far_slow_proposers_large_one() {
-    a_large_block_keeps_its_time([4]);
-}
-
-fn a_large_block_keeps_its_time(seeds: impl IntoIterator<Item = u64>) {
     let largest = |seed, small_mb| {
         let text = format!(
             "seed = {seed}
@@ -49,7 +38,7 @@ fn a_large_block_keeps_its_time(seeds: impl IntoIterator<Item = u64>) {
         );
         shipped(&text).largest_p99_s.unwrap()
     };
-    for seed in seeds {
+    for seed in 0..12 {
         let [alone, among] = [0.001, 0.1].map(|small_mb| largest(seed, small_mb));
         assert!(among < alone + 0.25, "seed {seed}: {among} s against {alone}");
     }

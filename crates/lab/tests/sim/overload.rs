@@ -70,6 +70,58 @@ fn every_accepted_block_arrives_under_lasting_overload() {
 }
 
 #[test]
+fn several_proposers_that_outrun_the_links_together_are_refused_in_time() {
+    let outcome =
+        on_thin_links(7, "blocks = { count = 25, size_mb = 0.2, proposers_per_slot = 4 }");
+    let refused = refused(&outcome);
+    assert!((60..85).contains(&refused.len()), "{refused:?}");
+    let slowest_s = slowest_s(&outcome, |block| !refused.contains(&block));
+    assert!(slowest_s < 16.0, "{slowest_s} s");
+}
+
+/// Runs short slots that take over half of the slowest links.
+fn under_load(rest: &str) -> Outcome {
+    let text = format!("seed = 1\nwarm_up_s = 15\nnetwork.regions = 'world'\n{rest}");
+    run(Plan::resolve(&Scenario::parse(&text).unwrap(), Overrides::default()).unwrap())
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn a_node_whose_providers_mostly_withhold_does_not_take_that_for_a_backlog() {
+    let outcome = under_load(
+        "tail_s = 12
+         node.slot_s = 0.15
+         blocks = { count = 45, size_mb = 0.125 }
+         adversaries = [{ who.class = 'bad', tactics = [{ do = 'withhold' }, { do = 'false-load' }] }]
+         validators.count = 36
+         validators.classes = [
+             { name = 'bad', share = 0.333, mbps = 100 },
+             { name = 'slow', share = 0.25, mbps = 10 },
+             { name = 'rest', mbps = [10, 50] },
+         ]",
+    );
+    let slowest_s = slowest_s(&outcome.holds(&["P2a"]), |block| block >= 15);
+    assert!(slowest_s < 2.0, "{slowest_s} s");
+}
+
+#[test]
+#[ignore = "long: .ci/run runs it"]
+fn emptied_nodes_measure_their_uplinks_though_blocks_never_pause() {
+    let outcome = under_load(
+        "tail_s = 0.5
+         node.slot_s = 0.4
+         blocks = { count = 40, size_mb = 0.275 }
+         events = [{ at_s = 1, for_s = 2, do = 'kill', disk = 'emptied', who.share = 0.2 }]
+         validators = { count = 20, classes = [{ mbps = [10, 20], declared = false }] }",
+    );
+    for (&node, remains) in &outcome.remains {
+        let true_mbps = outcome.history.run.plan.validators[node].link.up_bps as f64 / 1e6;
+        let believed_mbps = remains.status.up_mbps;
+        assert!(believed_mbps < 1.5 * true_mbps, "{believed_mbps} Mbps for {true_mbps}");
+    }
+}
+
+#[test]
 fn a_chain_that_heeds_the_advice_builds_no_backlog() {
     let outcome = on_thin_links(16, "blocks = { count = 25, size_mb = 0.5, heed_advice = true }");
     let sizes = outcome.history.run.plan.blocks.iter().map(|block| block.size_bytes);

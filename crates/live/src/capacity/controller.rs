@@ -1,6 +1,6 @@
 //! The estimate of one direction of the link, as a state machine.
 //!
-//! It follows the table in section 10 of `docs/protocol.md`. A state says what the link is offered,
+//! A state says what the link is offered,
 //! by real traffic and by trains. A reading of either is an event, and [`Controller::step`] is the
 //! table.
 //!

@@ -155,6 +155,8 @@ pub(crate) struct View<'a> {
     pub live_block_bytes: u64,
     /// How long that block takes the slowest validators.
     pub live_block_ms: f64,
+    /// True if live blocks have loaded the links for a while, and may never pause.
+    pub is_loaded: bool,
     /// Whether this node has just published, or is about to.
     pub is_proposing: bool,
     /// Whether it is seeding its own block, and so picks its paths itself.
@@ -511,7 +513,11 @@ impl Capacity {
                 || (view.live_block_bytes > 0 && controller.load() > controller.rate() / 2.0)
         };
         let are_helpers_busy = view.live_block_ms > LONG_BLOCK_MS;
-        let is_busy = are_helpers_busy || self.gauges.iter().any(is_needed);
+        // Short blocks do not correct a guess at the uplink, so under lasting load its first probe waits for no pause.
+        let is_unmeasured = view.is_loaded
+            && !self.has_probed_uplink()
+            && self.up_confidence() != Confidence::Remembered;
+        let is_busy = are_helpers_busy || (!is_unmeasured && self.gauges.iter().any(is_needed));
         // A backlog does not wait for a turn that may never end, nor for a block that has outlasted its cap.
         let may_search = !view.is_capped && (!is_busy || view.is_seeding);
         let uplink = &mut self.gauges[Direction::Up as usize];

@@ -20,6 +20,8 @@ const SPARE_BACKLOG: [usize; 2] = [MAX_BACKLOG / 2, MAX_BACKLOG * 3 / 4];
 /// While the upload is capped a link may get only a few kilobytes a second, and live blocks' messages wait behind
 /// all others. Those questions then stop while so many have yet to leave.
 const CAPPED_BACKLOG: [usize; 2] = [4, 8];
+/// So many more may wait for each dial that the cap could pay for.
+const QUESTIONS_PER_DIAL: usize = 4;
 
 impl Links {
     /// Has the next packet of messages to a peer go twice.
@@ -88,8 +90,11 @@ impl Links {
         let has_room = session.spare.free_at() <= cx.now + lead
             && session.link.live_backlog() + allowed
                 < SPARE_BACKLOG[usize::from(is_urgent)] * (1 + self.extra_scale)
-            && (self.dial_limit.is_none()
-                || session.link.unsent() + allowed < CAPPED_BACKLOG[usize::from(is_urgent)]);
+            && self.dial_limit.is_none_or(|dials| {
+                // The cap has spare bytes for each dial that it allows.
+                session.link.unsent() + allowed
+                    < CAPPED_BACKLOG[usize::from(is_urgent)] + QUESTIONS_PER_DIAL * dials
+            });
         if has_room {
             session.spare.spend(cx.now, question.price());
             session.allowed = (cx.now, allowed + 1);

@@ -26,7 +26,9 @@ const LEAST_SHARE: f64 = 0.05;
 const MAX_DELAY: Duration = Duration::from_millis(9500);
 /// A block counts for this many times its bare bytes. Full links carry less than their rate, and the block
 /// before it may not be in the reports yet.
-const BLOCK_WEIGHT: u32 = 2;
+const BLOCK_WEIGHT: f64 = 2.0;
+/// Reports trail a growing backlog by about this long. Blocks that outrun the links have added to it meanwhile.
+const REPORT_AGE_S: f64 = 3.0;
 /// No block is refused for a shorter backlog, however long it is itself.
 const LEAST_BACKLOG: Duration = Duration::from_secs(2);
 
@@ -50,10 +52,12 @@ impl Advice {
         self.backlog > LEAST_BACKLOG
     }
 
-    /// True if a block of this length would be too late behind the backlog.
-    pub fn refuses(&self, block_bytes: u64) -> bool {
-        let takes = Duration::from_secs_f64(block_bytes as f64 / self.rate);
-        self.may_refuse() && self.backlog + BLOCK_WEIGHT * takes > MAX_DELAY
+    /// True if blocks of so many bytes in all, in one `slot`, would be too late behind the backlog.
+    pub fn refuses(&self, slot_bytes: u64, slot: Duration) -> bool {
+        let takes_s = slot_bytes as f64 / self.rate;
+        let growth_s = REPORT_AGE_S * (takes_s / slot.as_secs_f64() - 1.0).max(0.0);
+        let delay_s = self.backlog.as_secs_f64() + growth_s + BLOCK_WEIGHT * takes_s;
+        self.may_refuse() && delay_s > MAX_DELAY.as_secs_f64()
     }
 }
 
@@ -122,8 +126,14 @@ mod tests {
 
     #[test]
     fn a_block_is_refused_only_behind_a_backlog_that_would_make_it_too_late() {
-        assert!(!with_backlog(2000).refuses(60_000_000));
-        assert!(!with_backlog(3000).refuses(3_000_000));
-        assert!(with_backlog(3000).refuses(5_000_000));
+        assert!(!with_backlog(2000).refuses(60_000_000, ms(6000)));
+        assert!(!with_backlog(3000).refuses(3_000_000, ms(6000)));
+        assert!(with_backlog(3000).refuses(5_000_000, ms(6000)));
+    }
+
+    #[test]
+    fn blocks_that_outrun_the_links_are_refused_sooner() {
+        let refuses = |slot_ms| with_backlog(6000).refuses(1_000_000, ms(slot_ms));
+        assert!(!refuses(1000) && refuses(500));
     }
 }

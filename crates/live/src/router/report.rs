@@ -110,7 +110,10 @@ impl Live {
 
     /// Checks that the network's backlog leaves time for a block of this length.
     pub fn may_add_block(&self, block_bytes: u64) -> Result<(), PublishError> {
-        match self.advice().refuses(block_bytes) {
+        let members = &self.peers.members;
+        let slot_bytes =
+            block_bytes.saturating_mul(members.proposers_per_slot(members.slot()) as u64);
+        match self.advice().refuses(slot_bytes, members.slot_duration()) {
             true => Err(PublishError::Backlogged { advised: self.advised_block_bytes() }),
             false => Ok(()),
         }

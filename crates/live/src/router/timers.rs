@@ -125,6 +125,7 @@ impl Live {
 
     fn tick_capacity(&mut self) {
         let now = self.cx.now;
+        let is_loaded = self.transfers.is_loaded(now, env!(self));
         let Peers { members, links, capacity, .. } = &mut self.peers;
         let epoch = members.current_epoch();
         let contact = |peer| Contact { peer, rtt: links.rtt(peer).filter(|_| links.answers(peer)) };
@@ -143,6 +144,7 @@ impl Live {
             },
             live_block_bytes,
             live_block_ms: 1e3 * live_block_bytes as f64 / contacts.cost().pace,
+            is_loaded,
             is_proposing: self.egress.is_quiet(now)
                 || self.transfers.may_stand_in(now)
                 || (is_next && !members.is_between_blocks(now, TURN_NOTICE))

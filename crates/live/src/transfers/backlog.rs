@@ -33,6 +33,9 @@ pub(super) struct Delays {
     newest_at: Time,
     /// How long the blocks after that one have waited so far.
     waiting: Duration,
+    /// The bytes a second that live blocks have lately gained, and when that was worked out.
+    rate: f64,
+    measured_at: Time,
 }
 
 impl Delays {
@@ -52,6 +55,12 @@ impl Delays {
         self.waiting = if count >= WITNESSES { oldest } else { Duration::ZERO };
     }
 
+    /// Adds the `latest` rate of all live blocks to an exponential moving average.
+    fn measure(&mut self, now: Time, latest: f64) {
+        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        self.rate += (latest - self.rate) * elapsed.div_duration_f64(elapsed + USUAL_DELAY);
+    }
+
     fn least(&self) -> Duration {
         self.last.into_iter().min().unwrap_or_default().max(self.waiting)
     }
@@ -63,13 +72,17 @@ impl Transfers {
         self.delays.least().saturating_sub(usual_delay(env))
     }
 
+    /// Works out how long live blocks have been queued. A queue keeps the link busy, or its oldest block moving.
+    /// Otherwise the blocks are starved, and the timers that repair them must not wait.
     pub(super) fn review_delays(&mut self, now: Time, env: &Env) {
+        self.delays.measure(now, self.memory.iter().map(|it| it.inflow().latest_rate).sum());
         let is_awaited = |it: &&Transfer| it.tier() == Tier::Live && it.fetcher().is_some();
-        self.delays.review(
-            now,
-            usual_delay(env),
-            self.memory.iter().filter(is_awaited).map(|it| it.age(now)),
-        );
+        let awaited = || self.memory.iter().filter(is_awaited);
+        let oldest = awaited().max_by_key(|it| it.age(now));
+        let is_queue = self.delays.rate >= self.busy_rate(env)
+            || oldest.is_some_and(|it| it.inflow().is_coming(env.peers.capacity.downlink()));
+        let ages = awaited().filter(|_| is_queue).map(|it| it.age(now));
+        self.delays.review(now, usual_delay(env), ages);
     }
 
     /// How long this node's own blocks need to reach most validators, at `rate` bytes a second. That rate may be

@@ -62,12 +62,17 @@ const MAX_LAG: Duration = Duration::from_secs(3);
 const WINDOW_IDLE: Duration = Duration::from_millis(75);
 
 impl Transfers {
+    /// The rate of live blocks from which others queue behind them, in bytes a second.
+    pub(super) fn busy_rate(&self, env: &Env) -> f64 {
+        self.tuning.downlink.queued_share * env.peers.capacity.downlink().min(pace(env))
+    }
+
     /// Measures the live transfers, and gives those that are held up by the ones before them. Such a transfer
     /// must seek no other sources, which would not know to wait.
     fn review_queue(&mut self, now: Time, env: &Env) -> IndexSet {
         let order = Order::at(now, env);
         let downlink = env.peers.capacity.downlink();
-        let full = self.tuning.downlink.queued_share * downlink.min(pace(env));
+        let full = self.busy_rate(env);
         let lag = self.lag(env).min(MAX_LAG);
         let live = self.memory.iter_mut().filter(|it| it.is_live());
         let mut queue = Vec::from_iter(live.filter(|it| it.fetcher().is_some() || it.is_own()));

@@ -312,18 +312,21 @@ impl Feeds {
     pub fn next_wanted(&self, obtainable: &IndexSet, count: usize) -> IndexSet {
         let mut wanted = IndexSet::default();
         for feed in self.feeds.values() {
-            wanted
-                .add_all(&feed.wanted_chunks.intersection(obtainable).iter().take(count).collect());
+            wanted.add_all(&self.next_of(feed, obtainable, count));
         }
         wanted
     }
 
+    /// The next `count` chunks of one asker. Those that no asker has been sent go first.
+    fn next_of(&self, feed: &Feed, obtainable: &IndexSet, count: usize) -> IndexSet {
+        let wanted = feed.wanted_chunks.intersection(obtainable);
+        let (unsent, sent) = (wanted.difference(&self.sent), wanted.intersection(&self.sent));
+        unsent.iter().chain(sent.iter()).take(count).collect()
+    }
+
     /// The askers for which some of those chunks are not `held`.
     pub fn waiting_for(&self, obtainable: &IndexSet, held: &IndexSet, count: usize) -> Vec<PeerId> {
-        let waits = |feed: &Feed| {
-            let wanted = feed.wanted_chunks.intersection(obtainable);
-            wanted.iter().take(count).any(|index| !held.contains(index))
-        };
+        let waits = |feed: &Feed| !self.next_of(feed, obtainable, count).is_subset(held);
         let waiting = self.feeds.iter().filter(|(_, feed)| waits(feed));
         let mut askers = Vec::from_iter(waiting.map(|(&peer, _)| peer));
         askers.sort_unstable();

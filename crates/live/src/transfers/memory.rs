@@ -46,6 +46,8 @@ const CACHE_PART: u64 = 6;
 pub(super) const LIVE_FOR: Duration = Duration::from_secs(4);
 /// A live block that gains nothing is given up after this long: over twice its proposer's cap.
 pub(super) const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
+/// A block in a backlog stays live for up to this long. As an old block it would wait for all later ones.
+const MAX_QUEUED: Duration = Duration::from_secs(30);
 /// An old block that gains nothing, or that nobody uses, leaves after this long.
 const IDLE: Duration = Duration::from_millis(1500);
 /// An overdue fetch is given this long, in which its rescue has tried every holder.
@@ -424,7 +426,7 @@ impl Memory {
             let is_stalled = now - transfer.gained_at() > patience;
             if transfer.is_live() && transfer.fetcher().is_some() {
                 let is_coming =
-                    transfer.may_outlast_slot() && !is_stalled && transfer.age(now) < LIVE_GIVE_UP;
+                    transfer.may_outlast_slot() && !is_stalled && transfer.age(now) < MAX_QUEUED;
                 let is_over = (transfer.id().slot < first_live && !is_coming)
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)
@@ -439,8 +441,7 @@ impl Memory {
                 // A proposer that was cut off goes on trying, since nobody else has its block.
                 let stay = if transfer.is_spreading() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
                 // Its feeds may be waiting behind earlier blocks.
-                let is_owed =
-                    transfer.is_owed() && is_backlogged && transfer.age(now) < LIVE_GIVE_UP;
+                let is_owed = transfer.is_owed() && is_backlogged && transfer.age(now) < MAX_QUEUED;
                 if !transfer.is_decoding()
                     && !is_owed
                     && transfer.age(now) > stay

@@ -55,11 +55,15 @@ impl Transfers {
         let is_awaited =
             |it: &Transfer| it.is_live() && it.label().is_block() && it.fetcher().is_some();
         let awaited = || self.memory.iter().filter(|it| is_awaited(it));
-        let first_kept = awaited().map(|it| it.id().slot).max().unwrap_or(0).min(returned);
+        let newest = awaited().map(|it| it.id().slot).max().unwrap_or(0);
         let missing: f64 = awaited().map(|it| it.inflow().missing).sum();
         if missing > env.peers.capacity.downlink() * usual_delay(env).as_secs_f64() {
-            self.memory
-                .change_where(|it| is_awaited(it) && it.id().slot < first_kept, |it| it.retire(cx));
+            // A block of the slot in which the node returned was missed unless its lanes bring it.
+            let is_missed = |it: &Transfer| {
+                let is_by_name = it.fetcher().is_some_and(|it| !it.follows_lanes());
+                it.id().slot < newest.min(returned.saturating_add(is_by_name.into()))
+            };
+            self.memory.change_where(|it| is_awaited(it) && is_missed(it), |it| it.retire(cx));
         }
     }
 }

@@ -136,7 +136,8 @@ impl Feeds {
                 return pick(id, hop, Purpose::Resend);
             }
         }
-        if let Some(id) = feed.take_wanted(held, &self.preferred, self.quotas.of(peer)) {
+        if let Some(id) = feed.take_wanted(held, &self.preferred, &self.sent, self.quotas.of(peer))
+        {
             if let PieceId::Chunk(index) = id {
                 self.sent.insert(index.into());
             }
@@ -174,11 +175,13 @@ impl Feed {
         }
     }
 
-    /// The next piece that was asked for and is held. Proofs go first.
+    /// The next piece that was asked for and is held. Proofs go first, and then `preferred` chunks. Next come those that
+    /// have not been `sent` to any asker, since askers can have the others from each other. A lane keeps its order.
     fn take_wanted(
         &mut self,
         held: &Verified,
         preferred: &IndexSet,
+        sent: &IndexSet,
         quota: Option<&mut Quota>,
     ) -> Option<PieceId> {
         let quota = quota.filter(|_| !self.is_rationed)?;
@@ -194,9 +197,11 @@ impl Feed {
             Some(PieceId::Proof(group as u16))
         } else {
             let any = self.wanted_chunks.first_common(held.chunks())?;
+            let unsent = || self.wanted_chunks.difference(sent).first_common(held.chunks());
             let index = preferred
                 .intersection(&self.wanted_chunks)
                 .first_common(held.chunks())
+                .or_else(|| unsent().filter(|_| !self.takes_lane))
                 .unwrap_or(any);
             self.wanted_chunks.remove(index);
             quota.chunks -= 1;

@@ -326,3 +326,13 @@ fn in_a_crowd_the_favour_for_unsent_chunks_is_not_spent_on_proofs() {
     let picks = [(); 3].map(|()| rig.next(Rank::Spare).map(|pick| (pick.peer, pick.id)));
     assert_eq!(picks, [0, 1, 2].map(|index| Some((A, Chunk(index)))));
 }
+
+#[test]
+fn askers_of_a_live_block_get_different_chunks_first_and_those_are_read_first() {
+    let mut rig = Rig::new();
+    rig.want(A, IndexSet::EMPTY, set(0..2));
+    assert_eq!(rig.ids(Rank::Asker), [0, 1].map(Chunk));
+    rig.want(B, IndexSet::EMPTY, set(0..4));
+    assert_eq!(rig.feeds.next_wanted(&set(0..32), 2), set(2..4));
+    assert_eq!(rig.ids(Rank::Asker), [2, 3, 0, 1].map(Chunk));
+}

@@ -29,6 +29,10 @@ const SPARE_CHUNKS: u32 = 2;
 const QUIET_PART: u32 = 5;
 /// A provider withholds if it has sent no piece of any block for this long, while other lanes made a whole one.
 const SILENCE: Duration = Duration::from_millis(300);
+/// The other lanes soon make up for one mute lane in so many. So few may also be late by chance.
+const MUTE_PART: usize = 4;
+/// So many lanes show that a block is being relayed. One alone may be this node's own, which has a hop less.
+const WITNESS_LANES: usize = 2;
 
 /// What each lane still owes of one block.
 pub(super) struct Deficit {
@@ -118,6 +122,49 @@ impl Deficit {
     /// True once half of the block is in, so that the lanes which have delivered can bring the rest.
     pub fn can_repair(&self) -> bool {
         self.half_at.is_some()
+    }
+
+    /// True unless a request for the deficit is quicker than a substitute.
+    pub fn needs_substitutes(&self) -> bool {
+        !self.can_repair() || self.are_many(self.lanes.iter().filter(|it| it.received == 0).count())
+    }
+
+    /// True if the other lanes cannot soon make up for so many `lanes`.
+    fn are_many(&self, lanes: usize) -> bool {
+        lanes > (self.lanes.len() / MUTE_PART).max(1)
+    }
+
+    /// Blames the providers that have sent nothing for long, while other lanes have brought most of their quotas.
+    /// A few are left until the block is in, but a node with many would finish no block.
+    pub fn blame_mute(&self, cx: &mut Cx, monitor: &LaneMonitor, view: &View) {
+        let (now, lanes) = (cx.now, 0..self.lanes.len());
+        let patience = SILENCE + self.lag;
+        let delivered = lanes.clone().filter(|&it| self.has_delivered(it, view));
+        if now - self.unblocked_at <= patience || delivered.count() < WITNESS_LANES {
+            return;
+        }
+        let due = lanes.filter(|&it| now - monitor.answer_due_at(it, view) > patience);
+        let mute = due.filter_map(|lane| {
+            let provider = monitor.provider(lane).filter(|&it| self.is_mute(now, lane, it, view));
+            provider.filter(|&it| !view.peers.scores.is_avoided(now, it))
+        });
+        if self.are_many(mute.clone().count()) {
+            mute.for_each(|peer| cx.raise(Signal::Service(peer, Service::Withheld)));
+        }
+    }
+
+    fn has_delivered(&self, lane: usize, view: &View) -> bool {
+        let (owed, left) = self.owed(lane, view.share(lane));
+        2 * left < owed
+    }
+
+    /// True if a lane's provider answers, but has sent nothing of this block, and lately nothing of any.
+    /// If no seeds came to this node's lane, the proposer may have sent none, and nobody is mute.
+    fn is_mute(&self, now: Time, lane: usize, provider: PeerId, view: &View) -> bool {
+        self.lanes[lane].received == 0
+            && view.overlay.contacts().my_lane().is_some_and(|it| self.lanes[it].received > 0)
+            && view.peers.links.answers(provider)
+            && view.capacity.useful_at(provider).is_none_or(|at| now - at > SILENCE)
     }
 
     /// Asks providers that have delivered for what the lanes will leave lacking.
@@ -260,22 +307,13 @@ impl Deficit {
         providers
     }
 
-    /// Once the block is in: a provider that has delivered is credited, and one that sent nothing is left. If no seeds
-    /// came to this node's lane, the proposer may have sent none, and nobody is blamed.
+    /// Once the block is in: a provider that has delivered is credited, and one that sent nothing is left.
     pub fn finish(&self, cx: &mut Cx, monitor: &LaneMonitor, view: &View) {
-        let my_lane = view.overlay.contacts().my_lane();
-        let is_seeded = my_lane.is_some_and(|lane| self.lanes[lane].received > 0);
         for (lane, account) in self.lanes.iter().enumerate() {
             let Some(peer) = monitor.provider(lane) else { continue };
-            let (owed, left) = self.owed(lane, view.share(lane));
-            if 2 * left < owed {
+            if self.has_delivered(lane, view) {
                 cx.raise(Signal::Service(peer, Service::Delivered));
-            } else if account.received == 0
-                && account.is_written_off
-                && is_seeded
-                && view.peers.links.answers(peer)
-                && view.capacity.useful_at(peer).is_none_or(|at| cx.now - at > SILENCE)
-            {
+            } else if account.is_written_off && self.is_mute(cx.now, lane, peer, view) {
                 cx.raise(Signal::Service(peer, Service::Withheld));
             }
         }

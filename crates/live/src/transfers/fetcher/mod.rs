@@ -212,8 +212,10 @@ impl Fetcher {
     /// quicker to ask for the deficit.
     pub fn find_substitutes(&mut self, cx: &mut Cx, env: &Env) -> Vec<PeerId> {
         let bytes = self.label.commitment().layout().block_bytes();
-        let lanes =
-            self.lanes.as_mut().filter(|_| self.quota.as_ref().is_some_and(|it| !it.can_repair()));
+        let lanes = self
+            .lanes
+            .as_mut()
+            .filter(|_| self.quota.as_ref().is_some_and(Deficit::needs_substitutes));
         lanes.map_or(Vec::new(), |lanes| lanes.substitute(cx, bytes, &view_for(lanes, env)))
     }
 
@@ -232,6 +234,7 @@ impl Fetcher {
             true => deficit.on_queued(cx.now),
             false => deficit.tick(cx, lanes, held, &view),
         }
+        deficit.blame_mute(cx, lanes, &view);
         deficit.trim(cx, lanes, held, &view);
         lanes.follow_quota(cx.now, deficit, &view);
     }

@@ -30,6 +30,12 @@ const LANE_PATIENCE: Duration = Duration::from_millis(20);
 const FEW_LANES: RangeInclusive<usize> = 2..=3;
 /// A slow proposer sends k chunks in this long.
 const SLOW_BLOCK_TIME: Duration = Duration::from_millis(1280);
+/// A block that is still being seeded after this long has no time for a far entry.
+const PRESSED_AFTER: Duration = Duration::from_millis(1500);
+/// Its last seeds are those within one part in so many of the k-th.
+const LAST_PART: u32 = 7;
+/// Doubt counts for this share then. A near entry soon has many seeds that are only on their way.
+const LAST_DOUBT: f64 = 0.125;
 
 /// How far an entry is relied on. Among those that are ready, the best tier is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -304,9 +310,11 @@ impl Seeder {
 
         let (way_ms, copying_ms) =
             (contacts.one_way_ms(peer, &peers.links), copying.as_secs_f64() * 1e3);
+        let is_final = self.is_at_last_seeds(now);
         let faults_ms = self.doubt_ms(now, peer, lane, contacts)
+            * if is_final { LAST_DOUBT } else { 1.0 }
             + self.tuning.loss_ms * self.entries.loss(peer).powi(2);
-        if self.is_short {
+        if self.is_short || is_final {
             let queue_ms = usual.queue_ms(contacts.claimed_downlink(peer));
             return self.tuning.detour * way_ms + queue_ms + copying_ms + faults_ms;
         }
@@ -325,6 +333,14 @@ impl Seeder {
             } else {
                 0.0
             }
+    }
+
+    /// True around the k-th seed of a block that is close to its deadline. Every receiver waits for those seeds,
+    /// so their paths count for more than the balance of load.
+    fn is_at_last_seeds(&self, now: Time) -> bool {
+        self.is_block
+            && now - self.started_at > PRESSED_AFTER
+            && self.placed().abs_diff(self.layout.k()) < self.layout.k() / LAST_PART
     }
 
     /// Whether an entry of a small network has more at risk than an even spread would have given it.
