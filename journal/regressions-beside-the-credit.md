@@ -1,7 +1,7 @@
 # Tests that got worse with the credit and the downlink's budget
 
 The cap's credits, the budget for old blocks and the entries of short blocks were built side by side. When the whole suite first ran on all three, 13 simulated tests gave another result.
-Most were mended at their causes. These three held before and were not mended. Each keeps its seed, workload and limits, and is now expected to fail.
+Most were mended at their causes. These three held before and were not mended. Each keeps its seed, workload and limits, and was expected to fail until [it was mended](late-blocks-under-load.md).
 
 | test | before | now | what is known |
 |---|---|---|---|

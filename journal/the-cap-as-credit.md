@@ -34,7 +34,7 @@ So handshakes, reports of load and padding must be paid by every block of the la
 - Once a block has spread, its unused allowance pays for upkeep. That replaces a rule by which allowances lent to the bucket under load.
 - Every slot of a root also draws on the root's newest credit. That replaces the shutting of twins, and closes [N-conf4](bugs/bug-N-conf4-overlapping-allowances.md).
 
-**Open.** A wiped node with 1,200 small pins was ready after 87 s while it and their holder published every 0.5 s. Before this and other changes it took 32 s (real, one run each). The cause is not known.
+A wiped node with 1,200 small pins was ready after 87 s while it and their holder published every 0.5 s. Before this and other changes it took 32 s (real, one run each). That has since been [mended](late-blocks-under-load.md#nodes-that-return).
 
 With the credits alone, the tests of N-core4, N-call2 and N-conf4 pass. Three mechanisms stay, because the proof needs them or a known attack returns without them:
 
