@@ -1,6 +1,6 @@
 # Late blocks under load, traced
 
-Figures are simulated, on one seed, unless they say otherwise. The rejected changes are in [a patch](../bench/experiments/removals/README.md).
+Figures are simulated, on one seed, unless they say otherwise. Most of the rejected changes are in [a patch](../bench/experiments/removals/README.md).
 
 ## Starvation passed for a backlog
 
@@ -39,6 +39,7 @@ A proposer on 10 Mbps sends its k-th seed after 1.74 s. From Sydney, some of the
 After 1.5 s, the seeds around the k-th now choose their entries as a short block does. That gains only about 15 ms (twelve blocks on two seeds).
 On seed 4 of `small_blocks_wait_for_a_large_one` it leaves 6 late pairs of 624, where there were 8. **Six are allowed, so that test has no margin.**
 Ignoring doubt altogether left 3, but would give the last seeds to any near liar.
+At first the rule applied everywhere, and took `brief-storm` from 1.98 to 2.01 s. Equal links have no room for an uneven load, so it now applies only where uplink is plentiful.
 
 ## Refusals
 
@@ -51,14 +52,23 @@ Slots of 1 s on links of 2 Mbps; the slowest accepted block, in seconds. Each ro
 | a block counts for all of its slot's proposers, and for the growth since the reports | | | 12 to 17 |
 
 At 15 s a queued block had become old. It then waited for all later ones, and no longer counted in the backlog, so more were accepted.
-At 160% load, the allowance for growth took the pairs over 12 s from 43% to 12%. It is nothing for blocks that fit their slots, so a burst at 100% is still not refused.
+
+The allowance for growth is nothing for blocks that fit their slots, so a burst at 100% is still not refused. Under lasting load of 160%, as many blocks are accepted with it as without, since a short queue wastes less:
+
+| seconds of growth allowed for | 0 | 3 | 5 | 7, which we chose |
+|---|--:|--:|--:|--:|
+| pairs over 12 s, on four seeds | 53 to 59% | 26 to 39% | 9 to 16% | 2 to 9% |
+| the slowest, s | 42 | 41 | 32 | 31 |
+
+On 12.5 Mbps at 125% and 160%, the last blocks before the first refusal then take 14 and 10 s, so none is refused long before it need be. The first table, and the one below, allowed 3 s at most.
 
 | rejected | result |
 |---|---|
 | a proposer holds its seeds while 2 s of earlier blocks wait | 23.6 to 23.0 s, and 19.7 to 20.8 |
 | timers allow for 9 s of backlog, not 3 | 23.6 to 23.3 s, and 19.7 to 26.1 |
-| in a backlog, askers rank as subscribers | at 160%, 23% of pairs over 12 s, and not 12% |
-| with that, holders keep a block live for longer | 31% |
+| in a backlog, askers rank as subscribers, and holders keep a block live for longer | at 160%, 25 to 45% of pairs over 12 s |
+| in a backlog, no block leaves its lanes | 20 to 50% |
+| in a backlog, no seed is overdue | 24 to 44% |
 
 **What is left.** No report shows a backlog before three blocks are late, so the first four blocks of 3.2 s are accepted, and full thin links carry only two thirds of their rate.
-A validator that leaves its lanes in a lasting overload asks holders whose uplinks are full, and can wait 40 s.
+A validator that leaves its lanes in a lasting overload asks holders whose uplinks are full, and can wait 30 s.

@@ -27,8 +27,9 @@ const MAX_DELAY: Duration = Duration::from_millis(9500);
 /// A block counts for this many times its bare bytes. Full links carry less than their rate, and the block
 /// before it may not be in the reports yet.
 const BLOCK_WEIGHT: f64 = 2.0;
-/// Reports trail a growing backlog by about this long. Blocks that outrun the links have added to it meanwhile.
-const REPORT_AGE_S: f64 = 3.0;
+/// Where blocks outrun the links, so many seconds of the backlog's growth are added to it. Reports trail by about
+/// half of this, and the slowest receivers wait twice as long as most.
+const GROWTH_SPAN_S: f64 = 7.0;
 /// No block is refused for a shorter backlog, however long it is itself.
 const LEAST_BACKLOG: Duration = Duration::from_secs(2);
 
@@ -55,7 +56,7 @@ impl Advice {
     /// True if blocks of so many bytes in all, in one `slot`, would be too late behind the backlog.
     pub fn refuses(&self, slot_bytes: u64, slot: Duration) -> bool {
         let takes_s = slot_bytes as f64 / self.rate;
-        let growth_s = REPORT_AGE_S * (takes_s / slot.as_secs_f64() - 1.0).max(0.0);
+        let growth_s = GROWTH_SPAN_S * (takes_s / slot.as_secs_f64() - 1.0).max(0.0);
         let delay_s = self.backlog.as_secs_f64() + growth_s + BLOCK_WEIGHT * takes_s;
         self.may_refuse() && delay_s > MAX_DELAY.as_secs_f64()
     }

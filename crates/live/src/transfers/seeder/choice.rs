@@ -36,6 +36,8 @@ const PRESSED_AFTER: Duration = Duration::from_millis(1500);
 const LAST_PART: u32 = 7;
 /// Doubt counts for this share then. A near entry soon has many seeds that are only on their way.
 const LAST_DOUBT: f64 = 0.125;
+/// Where uplink is scarcer than this, near entries have no room for more than their share of those seeds.
+const MAX_SCARCITY: f64 = 0.5;
 
 /// How far an entry is relied on. Among those that are ready, the best tier is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -310,7 +312,7 @@ impl Seeder {
 
         let (way_ms, copying_ms) =
             (contacts.one_way_ms(peer, &peers.links), copying.as_secs_f64() * 1e3);
-        let is_final = self.is_at_last_seeds(now);
+        let is_final = self.is_at_last_seeds(now) && usual.scarcity() < MAX_SCARCITY;
         let faults_ms = self.doubt_ms(now, peer, lane, contacts)
             * if is_final { LAST_DOUBT } else { 1.0 }
             + self.tuning.loss_ms * self.entries.loss(peer).powi(2);
