@@ -136,7 +136,7 @@ fn a_dumped_seed_is_the_same_scenario() {
 #[ignore = "long: .ci/run runs it"]
 fn slow_links_among_eight_make_no_more_pairs_late_than_they_did() {
     const LATE_PAIRS_AT_1192605: u64 = 136;
-    let path = "../../scenarios/known-issues/N-audit9-slow-links-among-eight.toml";
+    let path = "../../scenarios/links/slow-links-among-eight.toml";
     let scenario = Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(path)).unwrap();
     let late_pairs = |seed| {
         let plan = Plan::resolve(&scenario, Overrides { seed: Some(seed), blocks: None });
