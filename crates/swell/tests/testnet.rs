@@ -120,6 +120,23 @@ fn two_testnets_at_once_each_deliver_every_block_and_leave_nothing() {
 
 /// If each block were charged with its whole window, the mean would be over 4.5.
 #[test]
+#[ignore = "long: .ci/run runs it"]
+fn a_harness_that_wakes_late_does_not_count_what_follows_a_window() {
+    // With no declared rate, the proposer measures its link as soon as its cap has ended.
+    let bench = Bench::new("");
+    let scenario = SCENARIO.replace("mbps = 8", "mbps = 100, declared = false");
+    fs::write(bench.path("small.toml"), format!("tail_s = 12{scenario}")).unwrap();
+    let mut harness = bench.start(&["--blocks", "1"]);
+    await_line(&mut harness, "answered at");
+    signal("STOP", &harness.id().to_string());
+    std::thread::sleep(Duration::from_secs(10));
+    signal("CONT", &harness.id().to_string());
+    let text = printed(&harness.wait_with_output().unwrap());
+    let summary: Value = serde_json::from_str(text.lines().last().unwrap()).expect(&text);
+    assert_eq!(summary["promises"]["P4"], "held", "{text}");
+}
+
+#[test]
 fn short_slots_do_not_multiply_the_traffic_of_a_block() {
     let bench = Bench::new("[node]\nslot_s = 0.6");
     let text = printed(&bench.start(&["--blocks", "8"]).wait_with_output().unwrap());
