@@ -140,6 +140,11 @@ impl Egress {
         }
     }
 
+    /// The time between two bursts of live pieces that fill the uplink.
+    pub fn burst_time(&self) -> Duration {
+        millis(self.tuning.queue_ms) / 2
+    }
+
     /// When it is worth waking up for a piece, since a burst of them can go.
     pub fn room_at(&self, pace: Pace) -> Time {
         let (free_at, most) = self.queue_of(pace);

@@ -1,5 +1,7 @@
 //! The questions that a driver can ask. None of them changes anything.
 
+use std::time::Duration;
+
 use swell_codec::{Layout, Root};
 
 use super::{HOUSEKEEPING, Live};
@@ -179,6 +181,11 @@ impl Live {
     /// capped at present. Further ones must get no answer; the peers will try again.
     pub fn affordable_handshakes(&self) -> Option<usize> {
         self.egress.affordable_handshakes(self.cx.now)
+    }
+
+    /// How long a driver may let packets gather, at a cost of a few percent of the time of the blocks that are moving.
+    pub fn affordable_delay(&self) -> Duration {
+        self.transfers.affordable_delay(self.cx.now, env!(self)).min(self.egress.burst_time())
     }
 
     /// The estimate of its uplink, in bytes a second, or zero while a live block needs that.

@@ -6,7 +6,7 @@ use swell_codec::Root;
 
 use super::downlink::Room;
 use super::transfer::Transfer;
-use super::{FLOWING, Places, Transfers, scheduler};
+use super::{Env, FLOWING, Places, Transfers, scheduler};
 use crate::catalog::Meaning;
 use crate::egress::WINDOW;
 use crate::signal::{Alias, Goal};
@@ -16,7 +16,22 @@ use crate::{BlockId, IndexSet, PeerId, Time};
 /// subscribers finish. Otherwise one peer that kept asking could hold up all background work.
 pub(super) const STRAGGLERS: Duration = Duration::from_millis(1500);
 
+/// A block can afford a delay on each hop of one part in so many of its time on the slowest links, and of its age.
+const AFFORDABLE_PARTS: (u32, u32) = (64, 16);
+
 impl Transfers {
+    /// The least delay on each hop that any moving transfer can afford. Only plain live blocks can afford any.
+    pub fn affordable_delay(&self, now: Time, env: &Env) -> Duration {
+        let moving = self.memory.iter().filter(|it| now - it.used_at() < FLOWING);
+        let (pace, (of_time, of_age)) = (scheduler::pace(env), AFFORDABLE_PARTS);
+        let delay = |it: &Transfer| match it.is_live() && it.label().is_block() && !it.has_recipe()
+        {
+            true => (scheduler::time_at(it, pace) / of_time).min(it.age(now) / of_age),
+            false => Duration::ZERO,
+        };
+        moving.map(delay).min().unwrap_or_default()
+    }
+
     /// Whether a live block is on the wire here.
     pub fn is_flowing(&self, now: Time) -> bool {
         self.flowing_bytes(now) > 0

@@ -1,8 +1,7 @@
 //! The network thread: it owns the protocol and the transport, and never waits for anything else.
 //!
 //! Each turn takes in errands and datagrams, sends what the protocol has ready, and hands slow work
-//! to the workers. Waking costs more than a packet does, so while traffic flows the thread sleeps a
-//! whole tick between turns and finds a batch waiting. When it is idle, a packet wakes it at once.
+//! to the workers. [`sleep`] decides when the next turn is.
 
 mod addresses;
 mod clients;
@@ -12,6 +11,7 @@ pub mod inbox;
 mod items;
 mod prepare;
 pub mod sets;
+mod sleep;
 mod snapshot;
 pub mod streams;
 mod workers;
@@ -19,7 +19,6 @@ mod workers;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swell_codec::{Encoded, Root};
 use swell_protocol::custody::{self, DiskJob, DiskNews, SupplyError};
 use swell_protocol::explain::Origin;
@@ -46,16 +45,11 @@ use inbox::Inbox;
 pub use items::{Items, SharedStock};
 pub use prepare::Preparation;
 use sets::Sets;
+use sleep::Ticker;
 pub use workers::Workers;
-
-/// On a fast link the tick is cut to the time in which this much can arrive: 128 packets.
-const BATCH_BYTES: f64 = 190_000.0;
 
 /// Where there are helpers, about this many packets are read or chosen at a time, so that their work begins early.
 const TURN_PACKETS: usize = 512;
-
-/// The longest tick while helpers work. It is about one of their steps.
-const HELPED_TICK: Duration = Duration::from_micros(200);
 
 /// How often the wall clock is read again, damage is reported, and waits that are over are ended.
 const CHORE_INTERVAL: Duration = Duration::from_secs(1);
@@ -97,21 +91,14 @@ impl Driver {
     /// Runs until it is told to stop, or the data directory proves to be another's, which is an error.
     /// It returns once that is free again.
     pub fn run(mut self, mut inbox: Inbox) -> Result<(), OpenError> {
-        let mut last_traffic = self.now.real;
+        let mut ticker = Ticker::new(&self);
         let mut log = Log::default();
         while !inbox.is_stopping() && self.refusal.is_none() {
             log.intercept();
-            let datagrams = self.datagrams();
             let more = self.turn(&mut inbox);
-            let traffic = self.datagrams() > datagrams;
-            let flowing = traffic
-                && !self.transport.is_buffer_tight(self.now.time)
-                && self.now.real < last_traffic + 2 * self.tick;
-            if traffic {
-                last_traffic = self.now.real;
-            }
+            let tick = ticker.after_turn(&self);
             if !more {
-                self.sleep(&inbox, flowing);
+                self.sleep(&inbox, tick);
             }
         }
         self.now = self.clock.now();
@@ -227,38 +214,6 @@ impl Driver {
         if let Some(late) = blocks.find(|of| of.block.root == root && of.origin == Origin::Live) {
             let (ms, bound) = (took.as_millis() as u64, late.bound);
             tracing::info!(slot, %root, ms, ?bound, "a block came late; swell explain says why");
-        }
-    }
-
-    fn datagrams(&self) -> u64 {
-        let counters = self.transport.counters();
-        counters.sent_datagrams + counters.received_datagrams
-    }
-
-    /// Sleeps until there is work. While traffic is `flowing`, only an errand cuts the tick short.
-    fn sleep(&mut self, inbox: &Inbox, flowing: bool) {
-        let Now { real, time } = self.now;
-        let has_help = self.transport.helpers.is_active();
-        let until = if has_help {
-            real + self.tick.min(HELPED_TICK)
-        } else if flowing {
-            let batch = Duration::from_secs_f64(BATCH_BYTES / self.swarm().live().downlink());
-            real + self.tick.min(self.clock.real(batch))
-        } else {
-            let deadline = self.engine.deadline().min(self.transport.deadline());
-            let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
-            let held = self.transport.socket().next_due();
-            held.unwrap_or(timer).min(timer).min(self.next_chores)
-        };
-        let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
-        // Helpers may share the socket's lock.
-        let socket = (!flowing && !has_help).then(|| self.transport.socket());
-        let fds = std::iter::once(inbox.fd()).chain(socket.as_ref().map(|socket| socket.fd()));
-        let mut fds = Vec::from_iter(fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
-        // An interrupted sleep is only an early turn.
-        poll(&mut fds, timeout.as_ref()).ok();
-        if !fds[0].revents().is_empty() {
-            inbox.silence();
         }
     }
 }

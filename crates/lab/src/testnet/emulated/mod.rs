@@ -15,20 +15,21 @@
 //! A datagram for another machine has no room for a stamp, and the clock there is not ours. So it
 //! really waits for its departure, leaves unchanged, and its delay counts from when it is read.
 
-use std::cmp::Ordering;
-use std::collections::binary_heap::PeekMut;
-use std::collections::{BinaryHeap, VecDeque};
+mod in_flight;
+
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use swell_node::{Burst, Route, Socket, UdpSocket};
 
+use self::in_flight::{Held, InFlight, Rest};
 use super::board::{Board, Count, monotonic};
 use super::setup::Setup;
 use crate::links::{
@@ -40,8 +41,6 @@ use crate::plan::{Bottleneck, Link, Loss};
 const STAMP_BYTES: usize = 8;
 /// A stamped burst must still fit one UDP send.
 const MAX_SEGMENTS: usize = 65_507 / (MAX_DATAGRAM_BYTES + STAMP_BYTES);
-/// Half a second at 4 Gbps. Beyond it datagrams are dropped, and counted against the host.
-const MAX_IN_FLIGHT: usize = 160_000;
 /// As many as the kernel's socket might hand over at once.
 const DELIVERY_BATCH: usize = 128;
 /// Datagrams for another machine that depart this close together wait for each other.
@@ -66,8 +65,7 @@ pub struct Emulated {
     stamped: Vec<u8>,
     /// For other machines, in order of departure. The uplink's queue bounds it.
     departing: VecDeque<Departing>,
-    in_flight: BinaryHeap<Held>,
-    reads: u64,
+    in_flight: InFlight,
     /// Behind the downlink's cap, whose queue bounds it.
     queued: VecDeque<Held>,
     last_arrival: Duration,
@@ -98,43 +96,6 @@ struct Departing {
     bytes: Vec<u8>,
     segment_bytes: usize,
 }
-
-/// A received datagram that is not yet due. The greatest is the earliest.
-struct Held {
-    due: Duration,
-    read: u64,
-    sender: usize,
-    /// The bottleneck that it is on its way to, if it has one still to pass.
-    bottleneck: Option<usize>,
-    route: Route,
-    bytes: BytesMut,
-}
-
-impl Packet for Held {
-    fn wire_bytes(&self) -> usize {
-        self.bytes.len() + HEADER_BYTES
-    }
-}
-
-impl Ord for Held {
-    fn cmp(&self, other: &Self) -> Ordering {
-        (other.due, other.read).cmp(&(self.due, self.read))
-    }
-}
-
-impl PartialOrd for Held {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Held {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for Held {}
 
 impl Emulated {
     /// Puts validator `index`'s link in front of its socket.
@@ -171,8 +132,7 @@ impl Emulated {
             rng,
             stamped: Vec::new(),
             departing: VecDeque::new(),
-            in_flight: BinaryHeap::new(),
-            reads: 0,
+            in_flight: InFlight::default(),
             queued: VecDeque::new(),
             last_arrival: Duration::ZERO,
         }
@@ -213,15 +173,15 @@ impl Emulated {
         departures: &[(Option<Duration>, &[u8])],
     ) {
         self.stamped.clear();
-        let mut run_began = None;
+        let (mut run_began, mut sent, mut egress_bytes) = (None, 0, 0);
         for &(due, datagram) in departures {
             let Some(due) = due else {
                 self.board.add(self.index, Count::UplinkDrops, 1);
                 self.board.add(self.index, Count::UplinkDropBytes, datagram.len() + HEADER_BYTES);
                 continue;
             };
-            self.board.add(self.index, Count::Sent, 1);
-            self.board.add(self.index, Count::EgressBytes, datagram.len() + HEADER_BYTES);
+            sent += 1;
+            egress_bytes += datagram.len() + HEADER_BYTES;
             if self.paths[peer].stamped {
                 self.stamped.extend((due.as_nanos() as u64).to_le_bytes());
                 self.stamped.extend_from_slice(datagram);
@@ -236,6 +196,8 @@ impl Emulated {
                 self.departing.push_back(Departing { due, route, bytes, segment_bytes });
             }
         }
+        self.board.add(self.index, Count::Sent, sent);
+        self.board.add(self.index, Count::EgressBytes, egress_bytes);
         if !self.stamped.is_empty() {
             let segment_bytes = segment_bytes + STAMP_BYTES;
             let burst = Burst { route, bytes: &self.stamped, segment_bytes };
@@ -272,27 +234,21 @@ impl Emulated {
             let path = &self.paths[sender];
             let leg = self.routes.leg(sender, self.index, None);
             let delay = if leg.is_delayed { path.delay } else { Duration::ZERO };
-            for datagram in burst.bytes.chunks(burst.segment_bytes) {
-                let (departure, bytes) = match datagram.split_first_chunk() {
-                    Some((stamp, bytes)) if path.stamped => {
-                        (Duration::from_nanos(u64::from_le_bytes(*stamp)), bytes)
-                    }
-                    _ => (clock(), datagram),
-                };
-                if self.in_flight.len() == MAX_IN_FLIGHT {
-                    self.board.add(self.index, Count::HostDrops, 1);
-                    continue;
-                }
+            let segment_bytes = burst.segment_bytes;
+            if self.in_flight.is_full() {
+                let datagrams = burst.bytes.len().div_ceil(segment_bytes);
+                return self.board.add(self.index, Count::HostDrops, datagrams);
+            }
+            let mut unread = BytesMut::from(burst.bytes);
+            while !unread.is_empty() {
+                let mut bytes = unread.split_to(segment_bytes.min(unread.len()));
+                let stamp = path.stamped.then(|| bytes.try_get_u64_le().ok()).flatten();
+                let departure = stamp.map_or_else(&clock, Duration::from_nanos);
                 let due = departure + jittered(delay, self.jitter, &mut self.rng);
-                self.reads += 1;
-                self.in_flight.push(Held {
-                    due,
-                    read: self.reads,
-                    sender,
-                    bottleneck: leg.bottleneck,
-                    route,
-                    bytes: bytes.into(),
-                });
+                let keeps_order = path.stamped && self.jitter.is_zero();
+                let stamped = if keeps_order { unread.split() } else { BytesMut::new() };
+                let first = Held { due, sender, bottleneck: leg.bottleneck, route, bytes };
+                self.in_flight.push(first, Rest { stamped, segment_bytes, delay });
             }
         })
     }
@@ -301,9 +257,10 @@ impl Emulated {
     fn land(&mut self, now: Duration) {
         let (board, index) = (&self.board, self.index);
         let own = board.condition(index);
+        let mut ingress_bytes = 0;
         let mut settle = |held: Held, fate| match fate {
             Fate::Delivered(due) => {
-                board.add(index, Count::IngressBytes, held.wire_bytes());
+                ingress_bytes += held.wire_bytes();
                 self.queued.push_back(Held { due, ..held });
             }
             Fate::Lost => board.add(index, Count::Lost, 1),
@@ -311,7 +268,7 @@ impl Emulated {
         };
         let downlink = &mut self.downlink;
         downlink.shaper.set_rate(own.link.scaled(1.0 / self.stretch).down_bps);
-        while let Some(held) = pop_due(&mut self.in_flight, now) {
+        while let Some(held) = self.in_flight.pop_due(now) {
             if let Some(shared) = held.bottleneck {
                 let cap = &self.bottlenecks[shared];
                 let charge = |paid_at| cap.charge(paid_at, held.due, now, held.wire_bytes());
@@ -322,7 +279,8 @@ impl Emulated {
                 let leg = self.routes.leg(held.sender, index, Some(shared));
                 let delay = self.paths[held.sender].delay;
                 let due = if leg.is_delayed { departure + delay } else { departure };
-                self.in_flight.push(Held { due, bottleneck: leg.bottleneck, ..held });
+                self.in_flight
+                    .push(Held { due, bottleneck: leg.bottleneck, ..held }, Rest::default());
             } else if board.condition(held.sender).reaches(&own) {
                 // A sender that was descheduled may have sent this after a later one had landed.
                 self.last_arrival = self.last_arrival.max(held.due);
@@ -330,6 +288,7 @@ impl Emulated {
             }
         }
         downlink.advance(now, &mut self.rng, settle);
+        board.add(index, Count::IngressBytes, ingress_bytes);
     }
 
     fn receive_at(
@@ -340,7 +299,7 @@ impl Emulated {
         let now = clock();
         // What the kernel still has may be due before what we have, so nothing lands until then.
         let unread = self.read(clock);
-        if !unread || self.in_flight.len() == MAX_IN_FLIGHT {
+        if !unread || self.in_flight.is_full() {
             self.land(now);
         }
         for _ in 0..DELIVERY_BATCH {
@@ -363,10 +322,6 @@ impl Emulated {
         let departing = self.departing.front().map(|run| run.due);
         [up, down, receiving, sharing, departing].into_iter().flatten().min()
     }
-}
-
-fn pop_due(in_flight: &mut BinaryHeap<Held>, now: Duration) -> Option<Held> {
-    in_flight.peek_mut().filter(|held| held.due <= now).map(PeekMut::pop)
 }
 
 fn validator_at(address: SocketAddr, first_port: u16, paths: &[Path]) -> Option<usize> {
@@ -405,6 +360,10 @@ impl Socket for Emulated {
 
     fn receive(&mut self, _now: Instant, deliver: &mut dyn FnMut(Route, BytesMut)) -> bool {
         self.receive_at(monotonic, deliver)
+    }
+
+    fn is_false_alarm(&mut self) -> bool {
+        !self.read(monotonic)
     }
 
     fn flush(&mut self, _now: Instant) {

@@ -69,6 +69,8 @@ impl Openers {
 
 /// Adds what these bursts have brought to `arrivals`, in order.
 pub fn open(openers: &Openers, bursts: &mut [Received<'_>], arrivals: &mut Vec<Arrival>) {
+    // A full downlink interleaves its senders' bursts.
+    bursts.sort_by_key(|burst| burst.route.remote);
     for bursts in bursts.chunk_by_mut(|a, b| a.route == b.route) {
         let route = bursts[0].route;
         let datagrams = bursts.iter_mut().flat_map(|it| it.bytes.chunks_mut(it.segment_bytes));

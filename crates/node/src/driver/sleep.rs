@@ -1,0 +1,97 @@
+//! When the network thread next wakes.
+//!
+//! Waking costs as much as dozens of packets do. So while traffic flows, the thread sleeps a whole *tick* between turns and
+//! finds a batch waiting, as a network card moderates its interrupts. When it is idle, a packet wakes it at once.
+//! journal/cpu-on-capped-links.md has the measurements.
+
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::inbox::Inbox;
+use super::{CHORE_INTERVAL, Driver};
+use crate::clock::Now;
+use crate::socket::SOCKET_BUFFER_BYTES;
+
+/// On a fast link the tick is cut to the time in which this much can arrive: 128 packets.
+const BATCH_BYTES: f64 = 190_000.0;
+/// A long block lengthens the tick by this factor at most.
+const MAX_LENGTHENING: u32 = 3;
+/// What can arrive in such a tick fills at most this share of the socket's buffer.
+const BUFFER_SHARE: f64 = 0.25;
+/// The longest tick while helpers work. It is about one of their steps.
+const HELPED_TICK: Duration = Duration::from_micros(200);
+
+/// Chooses each tick.
+pub struct Ticker {
+    buffer_bytes: f64,
+    /// How many datagrams have come and gone, and when the last did.
+    traffic: (u64, Instant),
+    tick: Duration,
+}
+
+impl Ticker {
+    pub fn new(driver: &Driver) -> Self {
+        let buffer = driver.transport.socket().buffer_use();
+        let buffer_bytes = buffer.map_or(SOCKET_BUFFER_BYTES, |it| it.limit_bytes) as f64;
+        Self { buffer_bytes, traffic: (0, driver.now.real), tick: driver.tick }
+    }
+
+    /// The tick that follows a turn, if traffic flows.
+    pub fn after_turn(&mut self, driver: &Driver) -> Option<Duration> {
+        let (Now { real, time }, counters) = (driver.now, driver.transport.counters());
+        let datagrams = counters.sent_datagrams + counters.received_datagrams;
+        let is_flowing = datagrams > self.traffic.0
+            && real
+                < std::mem::replace(&mut self.traffic, (datagrams, real)).1
+                    + 2 * self.tick.max(driver.tick);
+        if driver.transport.helpers.is_active() {
+            return Some(driver.tick.min(HELPED_TICK));
+        }
+        if !is_flowing || driver.transport.is_buffer_tight(time) {
+            self.tick = driver.tick;
+            return None;
+        }
+        let live = driver.swarm().live();
+        let time_for =
+            |bytes: f64| driver.clock.real(Duration::from_secs_f64(bytes / live.downlink()));
+        let longest = time_for(BUFFER_SHARE * self.buffer_bytes).min(MAX_LENGTHENING * driver.tick);
+        let affordable = driver.clock.real(live.affordable_delay()).min(longest);
+        self.tick = driver.tick.min(time_for(BATCH_BYTES)).max(affordable);
+        Some(self.tick)
+    }
+}
+
+impl Driver {
+    /// Sleeps until there is work. Only an errand cuts a `tick` short.
+    pub(super) fn sleep(&mut self, inbox: &Inbox, tick: Option<Duration>) {
+        let Now { real, time } = self.now;
+        let errands = PollFd::from_borrowed_fd(inbox.fd(), PollFlags::IN);
+        let has_errand = if let Some(tick) = tick {
+            wait([errands], real + tick) == [true]
+        } else {
+            let deadline = self.engine.deadline().min(self.transport.deadline());
+            let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
+            let (timer, mut socket) = (timer.min(self.next_chores), self.transport.socket());
+            loop {
+                let until = socket.next_due().map_or(timer, |due| due.min(timer));
+                let datagrams = PollFd::from_borrowed_fd(socket.fd(), PollFlags::IN);
+                let [has_errand, is_readable] = wait([errands.clone(), datagrams], until);
+                if has_errand || !is_readable || Instant::now() >= until || !socket.is_false_alarm()
+                {
+                    break has_errand;
+                }
+            }
+        };
+        if has_errand {
+            inbox.silence();
+        }
+    }
+}
+
+/// Waits for any of these descriptors, and says which are ready. An interrupted wait is only a short one.
+fn wait<const N: usize>(mut fds: [PollFd<'_>; N], until: Instant) -> [bool; N] {
+    let timeout = Timespec::try_from(until.saturating_duration_since(Instant::now())).ok();
+    poll(&mut fds, timeout.as_ref()).ok();
+    fds.map(|fd| !fd.revents().is_empty())
+}
