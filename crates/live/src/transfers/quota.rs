@@ -115,6 +115,8 @@ pub(super) struct Conditions {
     /// True if withholders have been seen lately. They may take seeds too.
     pub has_withholders: bool,
     pub is_backlogged: bool,
+    /// True if the block is this node's own, and waits for the seeds of its last.
+    pub is_uplink_behind: bool,
 }
 
 /// The share of the slowest links' time that live blocks have lately taken: an exponential moving average.
@@ -168,7 +170,7 @@ impl LoadMeter {
     /// The quota of the block that was counted last.
     ///
     /// Relays are limited from the second large block on, since a backlog takes long to drain. Seeds are limited only
-    /// once the load has lasted, by which time withholders have shown themselves.
+    /// once the load has lasted, by which time withholders have shown themselves, or once they queue at their proposer.
     pub fn quota(&self, conditions: &Conditions, tuning: Tuning) -> Quota {
         let expected = conditions.slot_takes.div_duration_f64(conditions.slot);
         let affordable = |load: f64, margin: f64| {
@@ -182,7 +184,9 @@ impl LoadMeter {
         let is_wary = conditions.has_withholders && !conditions.is_backlogged;
         let passed_on = if is_wary { 1.0 - tuning.withheld } else { 1.0 };
         let seed_margin = tuning.seed_margin_for(lanes) + tuning.seeds_per_loss * loss;
-        let seeds = affordable(self.load, relay_margin)
+        let cannot_wait = conditions.is_uplink_behind && conditions.lanes >= MANY_LANES;
+        let seeds_load = if cannot_wait { self.load.max(expected) } else { self.load };
+        let seeds = affordable(seeds_load, relay_margin)
             .map(|it| (it + seed_margin - relay_margin) / passed_on);
         // A receiver's own lane brings all of its seeds, so the other lanes need bring less.
         let own = (seed_margin - relay_margin) / (conditions.lanes.max(2) - 1) as f64;
@@ -206,7 +210,15 @@ mod tests {
         let (slot, slot_takes) = (ms(250), ms(takes_ms));
         (0..slots).for_each(|at| meter.add(START + ms(250 * at), slot_takes, slot, tuning));
         meter.quota(
-            &Conditions { slot_takes, slot, lanes: 8, loss, has_withholders, is_backlogged: false },
+            &Conditions {
+                slot_takes,
+                slot,
+                lanes: 8,
+                loss,
+                has_withholders,
+                is_backlogged: false,
+                is_uplink_behind: false,
+            },
             tuning,
         )
     }

@@ -237,6 +237,10 @@ impl Transfers {
     /// Gives a block that has just gone live its quota, and its place unless its slot has yet to begin.
     pub(super) fn enqueue(&mut self, now: Time, id: BlockId, env: &Env) {
         let is_backlogged = !self.lag(env).is_zero();
+        let is_seeding_another = self
+            .memory
+            .iter()
+            .any(|it| it.id().slot != id.slot && it.is_seeding() && it.label().is_block());
         let Some(transfer) = self.memory.get_mut(id) else { return };
         let (takes, slot) = (time_at(transfer, pace(env)), env.peers.members.slot_duration());
         let is_exception = self.load.count(now, takes, slot, self.tuning.quota);
@@ -247,6 +251,7 @@ impl Transfers {
             loss: env.peers.capacity.usual_loss(),
             has_withholders: env.peers.scores.has_withholders(now),
             is_backlogged,
+            is_uplink_behind: transfer.is_own() && is_seeding_another,
         };
         let is_long = transfer.held().layout().block_bytes() >= LOCAL_QUOTA_BYTES;
         let quota =
