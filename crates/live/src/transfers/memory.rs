@@ -40,6 +40,9 @@ const BLOCKS_PER_PROPOSER: usize = 64;
 const BLOCKS_OF_MEMORY: u64 = 6;
 /// A chain of small blocks still gets this much.
 const MIN_BYTES: u64 = 16 << 20;
+/// While memory has more than this, blocks of at least the second length leave as soon as they are delivered.
+const AMPLE_BYTES: u64 = 64_000_000;
+const LONG_BLOCK_BYTES: u64 = 4_000_000;
 /// The cache for askers is one part in this many of all.
 const CACHE_PART: u64 = 6;
 /// A block stays live for at least this long, which is twice its deadline.
@@ -88,6 +91,18 @@ struct Entry {
 impl Entry {
     fn new(transfer: Box<Transfer>) -> Self {
         Self { is_changed: false, is_reported_late: false, place: None, counted_bytes: 0, transfer }
+    }
+
+    /// Whether it is a long live block that has its verdict, as have all the peers that this node feeds.
+    fn is_long_and_delivered(&self) -> bool {
+        let transfer = &self.transfer;
+        transfer.held().layout().block_bytes() >= LONG_BLOCK_BYTES
+            && use_of(transfer) == Use::Live
+            && transfer.label().is_block()
+            && transfer.held().has_verdict()
+            && transfer.is_idle()
+            && !(transfer.is_owed() || transfer.is_spreading() || transfer.is_rationing())
+            && !transfer.may_stand_in()
     }
 
     /// Whether it is a block that has its verdict and is saved, and that nobody is drawing on.
@@ -464,10 +479,21 @@ impl Memory {
         }
         self.quotas.retain(|_, quotas| quotas.is_in_force(now));
         self.shed_cache();
+        self.shed_delivered(cx, env);
         self.measure_progress(now, downlink);
         // Live blocks become old without asking for room, and every tick goes through them all.
         while self.count(Use::Fetch) > self.max_count
             && let Some(position) = self.least_useful(Use::Fetch, env)
+        {
+            self.close(cx, position, env);
+        }
+    }
+
+    /// Long blocks in short slots would fill all the room, long after anybody needs them. The disk serves latecomers.
+    fn shed_delivered(&mut self, cx: &mut Cx, env: &Env) {
+        while let Some(position) = self.entries.iter().position(Entry::is_long_and_delivered)
+            && self.iter().map(Transfer::bytes).sum::<u64>()
+                > AMPLE_BYTES.max(self.entries[position].transfer.bytes())
         {
             self.close(cx, position, env);
         }
