@@ -22,8 +22,8 @@ use super::repairing::Round;
 use super::{Keeper, validator_key};
 use crate::cx::Cx;
 use crate::ledger::{Blocks, Digests};
-use crate::pins;
 use crate::repair::{Candidate, Lister};
+use crate::{links, pins};
 
 /// A block of an expired slot is not worth a fetch with less than this left.
 const LEAST_LEFT: Duration = Duration::from_secs(1);
@@ -109,6 +109,8 @@ impl Keeper {
                 _ if number + 1 < count => Sequel::Page,
                 _ if found.len() > pages * per_page => Sequel::More,
                 _ if self.is_unread() && topic == Topic::Blocks => Sequel::Unread,
+                // A follower may have no other list to go by.
+                _ if links::is_follower(peer) && self.may_lack_blocks() => Sequel::Unread,
                 // An emptied keeper is not ready until it has this node's records, since this disk may go next.
                 _ if self.outbox.is_catching_up(peer) && topic == Topic::Blocks => Sequel::Soon,
                 _ => Sequel::End,

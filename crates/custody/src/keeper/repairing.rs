@@ -182,9 +182,12 @@ impl Repairing {
 
 impl Keeper {
     pub(super) fn is_refilling(&self) -> bool {
-        self.repairing.round == Round::Listing
-            || self.jobs.awaited().next().is_some()
-            || self.outbox.is_awaited()
+        self.may_lack_blocks() || self.outbox.is_awaited()
+    }
+
+    /// True while readiness waits for lists, or for what they have shown.
+    pub(super) fn may_lack_blocks(&self) -> bool {
+        self.repairing.round == Round::Listing || self.jobs.awaited().next().is_some()
     }
 
     /// True if repair has compared its headers with its peers' since the start, and since the last pause,

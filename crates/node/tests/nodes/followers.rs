@@ -81,16 +81,21 @@ async fn followers_get_live_and_old_blocks_from_validators_and_from_each_other()
 
 #[tokio::test]
 async fn a_follower_is_ready_only_with_the_blocks_that_its_disk_lacked() {
-    let cluster = Cluster::new(STAKED + 1);
+    let cluster = Cluster::new(STAKED + 2);
     let start = |index| node(&cluster, index, &[]).other_followers(1).start().unwrap();
     let nodes = Vec::from_iter((0..STAKED).map(start));
     ready(&nodes).await;
     let root = nodes[0].publish(0, block(0, 1_000_000)).await.unwrap().root();
     eventually(async || !nodes[1].custody(root).unwrap().is_empty()).await;
 
-    let follower = node(&cluster, STAKED, &[1, 2]).start().unwrap();
-    ready(std::slice::from_ref(&follower)).await;
-    assert!(!follower.custody(root).unwrap().is_empty());
+    // The second one's only upstream lacks the block too at first.
+    let first = node(&cluster, STAKED, &[1, 2]).other_followers(1).start().unwrap();
+    let second = node(&cluster, STAKED + 1, &[STAKED]).start().unwrap();
+    let check = async |follower| {
+        ready(std::slice::from_ref(follower)).await;
+        assert!(!follower.custody(root).unwrap().is_empty());
+    };
+    tokio::join!(check(&first), check(&second));
 }
 
 #[tokio::test]
