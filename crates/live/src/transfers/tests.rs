@@ -482,3 +482,16 @@ fn a_holder_that_many_ask_sends_each_chunk_once_before_it_sends_many_twice() {
     let sent = [(); 88].map(|()| rig.next().unwrap().piece.id);
     assert!((0..64).all(|index| sent.contains(&Chunk(index))));
 }
+
+#[test]
+fn a_long_block_affords_a_delay_as_it_ages_unless_another_transfer_moves() {
+    let mut rig = Rig::new();
+    let delay =
+        |rig: &mut Rig| rig.world.call(|cx, env| rig.transfers.affordable_delay(cx.now, env));
+    rig.announce(Sample::new(SLOT, 2048).header);
+    assert_eq!(delay(&mut rig), Duration::ZERO);
+    rig.world.wait(ms(16));
+    assert_eq!(delay(&mut rig), ms(1));
+    rig.fetch(Sample::new(OLD, 32).header, Goal::Block);
+    assert_eq!(delay(&mut rig), Duration::ZERO);
+}

@@ -40,6 +40,20 @@ fn memory_holds_a_few_of_the_largest_blocks_and_many_small_ones() {
 }
 
 #[test]
+fn delivered_long_blocks_leave_oldest_first_and_one_that_is_owed_stays() {
+    let mut rig = Rig::new();
+    rig.transfers.memory = Memory::new(1 << 30, feeds::Tuning::default());
+    let blocks = [SLOT - 2, SLOT - 1, SLOT].map(|slot| Sample::new(slot, 8192));
+    blocks.iter().for_each(|block| _ = rig.announce(block.header));
+    // Its lane-mates are owed a copy of this seed.
+    let seed = rig.own_lane(&blocks[0]).iter().take(1).collect();
+    rig.give(PROPOSER, &blocks[0], seed, Hop::Seed);
+    blocks.iter().for_each(|block| _ = rig.verdict(block));
+    rig.tick_after(NANO);
+    assert_eq!(slots(&rig), [SLOT - 2, SLOT]);
+}
+
+#[test]
 fn a_live_block_always_gets_room_from_the_cache_first_and_from_what_is_awaited_last() {
     let mut rig = Rig::new();
     let awaited = Sample::new(SLOT - 2, 32);
