@@ -85,7 +85,8 @@ class Roster:
 
     def lane_chunks(self, node, layout):
         if self.lane_count == 1 and len(self.validators) > 1:
-            return set(range(min(layout.n, layout.k + max(192, layout.k // 5))))
+            parity = layout.k // 5 if layout.k // 5 >= 128 else 192
+            return set(range(min(layout.n, layout.k + parity)))
         groups = range(self.lane[node], layout.groups, self.lane_count)
         return {index for g in groups for index in layout.group(g)}
 

@@ -247,8 +247,10 @@ pub struct Pieces {
 impl FromIterator<Chunk> for Pieces {
     fn from_iter<I: IntoIterator<Item = Chunk>>(chunks: I) -> Self {
         let mut chunks = Vec::from_iter(chunks);
-        chunks.sort_by_key(|chunk| (chunk.proof.root(), chunk.index));
-        chunks.dedup_by_key(|chunk| (chunk.proof.root(), chunk.index));
+        if !chunks.is_sorted_by(|a, b| a.index < b.index && a.proof.root() == b.proof.root()) {
+            chunks.sort_by_key(|chunk| (chunk.proof.root(), chunk.index));
+            chunks.dedup_by_key(|chunk| (chunk.proof.root(), chunk.index));
+        }
         let groups = chunks.chunk_by(|a, b| a.proof == b.proof);
         Self { proofs: groups.map(|group| group[0].proof.clone()).collect(), chunks }
     }

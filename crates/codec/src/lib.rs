@@ -39,6 +39,7 @@ mod buffer;
 mod code;
 mod commitment;
 mod draft;
+mod early;
 mod encoded;
 mod encoder;
 mod evidence;
@@ -55,12 +56,13 @@ mod tree;
 pub use buffer::Buffer;
 pub use commitment::{Chunk, Commitment, Pieces, Proof, Rejected};
 pub use draft::{Draft, Holes};
+pub use early::Written;
 pub use encoded::{Encoded, encode};
-pub use encoder::{Encoder, Written};
+pub use encoder::Encoder;
 pub use evidence::{BadEvidence, Evidence};
 pub use hashed::Hashed;
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
-pub use rebuild::{TooFew, Verdict, prepare, rebuild, rebuild_from};
+pub use rebuild::{Rebuilder, TooFew, Verdict, prepare, rebuild, rebuild_from};
 pub use root::{BadRoot, Root};
 
 /// The least data worth handing to another thread. Splitting a 2 MB block any finer saved a

@@ -5,13 +5,17 @@
 //! that codeword, and its tree matches. If it does not, no codeword's tree can match, whichever
 //! chunks were chosen. So every node reaches the same verdict alone.
 
+use std::ops::Range;
 use std::sync::Arc;
+
+use rayon::ThreadPool;
 
 use crate::{
     Chunk, Commitment, Encoded, Evidence, Layout, Pieces,
     buffer::MIN_KEPT_BYTES,
     code::bands::Codeword,
     commitment::distinct,
+    early::FirstPass,
     encoded::{self, Chunks},
     hash::Hash,
 };
@@ -58,11 +62,68 @@ pub fn rebuild(commitment: &Commitment, mut pieces: Pieces) -> Result<Verdict, T
 pub fn rebuild_from(commitment: &Commitment, checked: &mut Vec<Chunk>) -> Result<Verdict, TooFew> {
     let layout = commitment.layout();
     *checked = choose(commitment, std::mem::take(checked))?;
-    let (chunks, leaves) = decode(layout, checked);
-    if let Some(encoded) = Encoded::verify(commitment, chunks, leaves) {
-        return Ok(Verdict::Available(Arc::new(encoded)));
+    Ok(judge(commitment, decode(layout, checked), checked))
+}
+
+/// The verdict that the codeword through `k` checked chunks gives.
+fn judge(
+    commitment: &Commitment,
+    (chunks, leaves): (Chunks, Vec<Hash>),
+    checked: &mut Vec<Chunk>,
+) -> Verdict {
+    match Encoded::verify(commitment, chunks, leaves) {
+        Some(encoded) => Verdict::Available(Arc::new(encoded)),
+        None => Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.drain(..).collect()))),
     }
-    Ok(Verdict::Invalid(Arc::new(Evidence::new(*commitment, checked.drain(..).collect()))))
+}
+
+/// A rebuild from a block's originals, which begins on a pool while they still arrive. It is of no use if any is lacking.
+pub struct Rebuilder {
+    commitment: Commitment,
+    pass: FirstPass,
+}
+
+impl Rebuilder {
+    /// It takes twice the block's memory at once.
+    pub fn new(commitment: Commitment, pool: Arc<ThreadPool>) -> Self {
+        Self { commitment, pass: FirstPass::new(commitment.layout(), pool) }
+    }
+
+    /// Goes on for as long as `held` can give all the chunks of the next range, in order. It never waits.
+    pub fn advance(&mut self, mut held: impl FnMut(Range<u32>) -> Option<Vec<Chunk>>) {
+        while let Range { start, end } = self.pass.next_task()
+            && start < end
+            && let Some(chunks) = held(start as u32..end as u32)
+            && self.are_chunks(&chunks, start as u32..end as u32)
+        {
+            self.pass.start_task(chunks);
+        }
+    }
+
+    fn are_chunks(&self, chunks: &[Chunk], indexes: Range<u32>) -> bool {
+        chunks.iter().map(Chunk::index).eq(indexes)
+            && chunks.iter().all(|chunk| chunk.proof().root() == self.commitment.root())
+    }
+
+    /// Has the pool give `then` what [`rebuild_from`] would, if `checked` are all the originals in order. Otherwise it
+    /// gives them back. It never waits.
+    pub fn finish(
+        mut self,
+        mut checked: Vec<Chunk>,
+        then: impl FnOnce(Verdict, Vec<Chunk>) + Send + 'static,
+    ) -> Result<(), Vec<Chunk>> {
+        if !self.are_chunks(&checked, 0..self.commitment.layout().k()) {
+            return Err(checked);
+        }
+        self.advance(|range| Some(checked[range.start as usize..range.end as usize].to_vec()));
+        let (commitment, pool) = (self.commitment, self.pass.pool.clone());
+        self.pass.end(move |written| {
+            pool.spawn_fifo(move || {
+                then(judge(&commitment, written.complete(), &mut checked), checked);
+            });
+        });
+        Ok(())
+    }
 }
 
 /// Exactly `k` distinct chunks of this root, in order. Originals are preferred: with all of them,

@@ -27,8 +27,9 @@ impl Tree {
         let mut nodes = vec![[0; HASH_BYTES]; 2 * width];
         let groups = hash::groups(&leaves, layout.group_size() as usize);
         nodes[width..][..groups.len()].copy_from_slice(&groups);
-        for i in (1..width).rev() {
-            nodes[i] = hash::inner(&nodes[2 * i], &nodes[2 * i + 1]);
+        for level in (0..layout.path_len()).rev() {
+            let (parents, children) = nodes[1 << level..4 << level].split_at_mut(1 << level);
+            parents.copy_from_slice(&hash::inners(children));
         }
         Self { layout, leaves, nodes }
     }

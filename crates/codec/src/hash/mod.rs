@@ -33,6 +33,11 @@ pub(crate) fn groups(leaves: &[Hash], group_size: usize) -> Vec<Hash> {
     keyed_hashes(GROUP, &Vec::from_iter(leaves.chunks(group_size).map(<[_]>::as_flattened)))
 }
 
+/// The [`inner`] node above each pair of `children`.
+pub(crate) fn inners(children: &[Hash]) -> Vec<Hash> {
+    keyed_hashes(INNER, &Vec::from_iter(children.chunks(2).map(<[_]>::as_flattened)))
+}
+
 #[cfg(not(feature = "batch-hashing"))]
 fn keyed_hashes(key: &Hash, inputs: &[&[u8]]) -> Vec<Hash> {
     inputs.iter().map(|input| blake3::keyed_hash(key, input).into()).collect()

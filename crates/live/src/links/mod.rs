@@ -60,6 +60,8 @@ const MAX_SCOUTS: usize = 400;
 /// long it may save that up. An honest peer that catches up on 100 slots uses about half.
 const REQUESTS_PER_S: f64 = 200.0;
 const REQUEST_BURST: Duration = Duration::from_secs(2);
+/// On a fast local network, fewer keys than this may together ask for as much as so many.
+const LOCAL_KEYS: usize = 32;
 /// While this many messages wait to go to a peer, its further requests are not taken.
 const MAX_BACKLOG: usize = 64;
 /// Nor while their sets take so much. The rest of the queue has room for the answers to one window.
@@ -97,10 +99,15 @@ struct Session {
     they_keep: bool,
 }
 
+/// The scale of the limit on requests. A few keys on a fast local network can move hundreds of blocks a second.
+fn request_scale(scale: usize, local_keys: Option<usize>) -> usize {
+    local_keys.map_or(scale, |keys| scale.max(LOCAL_KEYS / keys.max(1)))
+}
+
 impl Session {
-    fn set_scale(&mut self, scale: usize) {
+    fn set_scale(&mut self, scale: usize, local_keys: Option<usize>) {
         self.link.set_scale(scale);
-        self.requests.set_rate(REQUESTS_PER_S * scale as f64);
+        self.requests.set_rate(REQUESTS_PER_S * request_scale(scale, local_keys) as f64);
         self.spare.set_rate(SPARE.0 * scale as f64);
     }
 
@@ -121,6 +128,9 @@ pub(crate) struct Links {
     requests: Requests,
     /// The scale of the limits on messages, less one.
     extra_scale: usize,
+    /// How many keys may have a link.
+    keys: usize,
+    is_fast_and_local: bool,
     dials: FxHashMap<PeerId, Dial>,
     dials_under_way: usize,
     /// How many of those are a search's.
@@ -240,9 +250,16 @@ impl Links {
 
     /// So many keys may have a link, and the limits on messages have this [scale](crate::Membership::scale).
     pub fn set_keys(&mut self, keys: usize, scale: usize) {
-        self.requests.set_keys(keys, scale);
-        self.extra_scale = scale - 1;
-        self.sessions.values_mut().for_each(|session| session.set_scale(scale));
+        let local_keys = self.is_fast_and_local.then_some(keys);
+        self.requests.set_keys(keys, request_scale(scale, local_keys));
+        (self.keys, self.extra_scale) = (keys, scale - 1);
+        self.sessions.values_mut().for_each(|session| session.set_scale(scale, local_keys));
+    }
+
+    pub fn set_fast_and_local(&mut self, is_so: bool) {
+        if std::mem::replace(&mut self.is_fast_and_local, is_so) != is_so {
+            self.set_keys(self.keys, 1 + self.extra_scale);
+        }
     }
 
     pub fn limit_dials(&mut self, limit: Option<usize>) {
@@ -296,7 +313,7 @@ impl Links {
             we_keep: true,
             they_keep: true,
         };
-        session.set_scale(1 + self.extra_scale);
+        session.set_scale(1 + self.extra_scale, self.is_fast_and_local.then_some(self.keys));
         let earlier = self.sessions.insert(peer, Box::new(session));
         assert!(earlier.is_none(), "two sessions with one peer");
         self.linked.push(peer);

@@ -170,6 +170,25 @@ impl Live {
         self.is_follower() || self.transfers.is_decoding(block)
     }
 
+    /// True if every contact is near and the link is fast.
+    pub fn is_fast_and_local(&self) -> bool {
+        self.peers.capacity.is_fast_and_local()
+    }
+
+    /// True if a block is arriving, and will probably be rebuilt from its originals alone.
+    pub fn expects_originals(&self, block: BlockId) -> bool {
+        self.is_fast_and_local() && self.transfers.expects_originals(block)
+    }
+
+    /// These chunks of a block, if all of them are in memory.
+    pub fn chunk_range(
+        &self,
+        block: BlockId,
+        indexes: std::ops::Range<u32>,
+    ) -> Option<Vec<swell_codec::Chunk>> {
+        self.transfers.chunk_range(block, indexes)
+    }
+
     /// True if a block that this node is publishing could be lost if it stopped now. A set's only validator
     /// is needed until its followers have the block.
     pub fn is_needed(&self) -> bool {

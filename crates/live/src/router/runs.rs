@@ -25,7 +25,7 @@ impl Live {
             && self.peers.links.get(peer).is_some()
             && !self.announcements.is_deferred(peer, pieces[0].alias);
         let meaning = is_plain.then(|| self.announcements.meaning(peer, pieces[0].alias))?;
-        let checked = self.transfers.check_run(meaning, pieces)?;
+        let checked = self.transfers.check_run(meaning, run)?;
 
         let sample = self.peers.links.on_run(now, peer, run);
         self.peers.capacity.on_arrival(now, sample.bytes);

@@ -155,6 +155,7 @@ impl Live {
             lateness: now - self.timers.tick_at.min(self.timers.housekeeping_at),
         };
         capacity.tick(&mut self.cx, &view);
+        links.set_fast_and_local(capacity.is_fast_and_local());
     }
 
     fn housekeeping(&mut self) {

@@ -90,18 +90,18 @@ struct Log {
 
 impl Log {
     /// Appends a piece unless it is there, and returns the feeds that waited for one.
-    fn append(&mut self, id: PieceId) -> Vec<PeerId> {
+    fn append(&mut self, id: PieceId) -> Option<Vec<PeerId>> {
         let is_new = match id {
             PieceId::Proof(group) => self.proofs.insert(group.into()),
             PieceId::Chunk(index) => self.chunks.insert(index.into()),
         };
         if !is_new {
-            return Vec::new();
+            return None;
         }
         self.order.push(id);
         // Most of them will be idle again before the next piece comes.
-        let room = Vec::with_capacity(self.idle.len());
-        std::mem::replace(&mut self.idle, room)
+        let room = (!self.idle.is_empty()).then(|| Vec::with_capacity(self.idle.len()))?;
+        Some(std::mem::replace(&mut self.idle, room))
     }
 }
 
@@ -427,13 +427,15 @@ impl Feeds {
     }
 
     pub fn add_seed(&mut self, id: PieceId) {
-        let idle = self.seeds.append(id);
-        self.wake(idle);
+        if let Some(idle) = self.seeds.append(id) {
+            self.wake(idle);
+        }
     }
 
     pub fn add_to_lane(&mut self, id: PieceId) {
-        let idle = self.lane.append(id);
-        self.wake(idle);
+        if let Some(idle) = self.lane.append(id) {
+            self.wake(idle);
+        }
     }
 
     /// More pieces are in memory, so those who asked for others look again.

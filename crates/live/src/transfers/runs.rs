@@ -1,4 +1,6 @@
-//! The chunks of a [run](crate::wire::Run), which come and go together.
+//! The chunks of a [run](Run), which come and go together.
+
+use std::ops::Range;
 
 use swell_codec::Chunk;
 
@@ -6,8 +8,8 @@ use super::{Checked, Env, Pick, Transfers, purpose_of};
 use crate::catalog::Meaning;
 use crate::cx::Cx;
 use crate::signal::{Alias, Signal};
-use crate::wire::{Hop, Piece, PieceId};
-use crate::{PeerId, Purpose};
+use crate::wire::{Hop, Piece, PieceId, Run};
+use crate::{BlockId, PeerId, Purpose};
 
 /// A run whose chunks are all good, and are all new or all held.
 pub(crate) struct CheckedRun {
@@ -16,14 +18,30 @@ pub(crate) struct CheckedRun {
 }
 
 impl Transfers {
+    /// True if a block is arriving by a single lane, which has brought no parity.
+    pub fn expects_originals(&self, id: BlockId) -> bool {
+        self.memory.get(id).is_some_and(|it| {
+            it.fetcher().is_some()
+                && it.epoch().is_some_and(|epoch| epoch.lanes().count() == 1)
+                && it.held().chunks().end() <= it.held().layout().k()
+        })
+    }
+
+    /// These chunks of a block, if all of them are in memory.
+    pub fn chunk_range(&self, id: BlockId, indexes: Range<u32>) -> Option<Vec<Chunk>> {
+        let held = self.memory.get(id)?.held();
+        let has_all = indexes.clone().rev().all(|index| held.chunks().contains(index));
+        has_all.then(|| indexes.map(|index| held.chunk(index)).collect())
+    }
+
     /// Checks a run, if it is for one transfer alone and that takes pieces from anybody.
-    pub fn check_run(&self, meaning: Meaning, pieces: &[Piece]) -> Option<CheckedRun> {
+    pub fn check_run(&self, meaning: Meaning, run: &Run) -> Option<CheckedRun> {
         let Meaning::Block(alias) = meaning else { return None };
         let transfer = self.memory.by_alias(alias).filter(|it| !it.is_serving())?;
         if self.memory.of_root(transfer.id().root).nth(1).is_some() {
             return None;
         }
-        Some(CheckedRun { alias, new: transfer.held().check_run(pieces)? })
+        Some(CheckedRun { alias, new: transfer.held().check_run(run.pieces(), run.hashed())? })
     }
 
     /// Takes in a run that has just been checked, and returns what its bytes are to be counted as.

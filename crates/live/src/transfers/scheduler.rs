@@ -65,7 +65,7 @@ const MAX_LOOKS: usize = 16;
 /// Two blocks' ways to a node differ by about this much at most, so neither waits longer for the other.
 const MAX_OVERLAP: Duration = Duration::from_millis(150);
 /// The surplus of a shorter block costs a local network less than a millisecond.
-const LOCAL_QUOTA_BYTES: u64 = 500_000;
+const LOCAL_QUOTA_BYTES: u64 = 50_000;
 /// A live block is late after this long.
 pub(super) const DEADLINE: Duration = Duration::from_secs(2);
 

@@ -428,11 +428,16 @@ impl Transfer {
             let lane = live.epoch.lanes().chunks(live.my_lane, layout);
             // The order is that of the seeds, which begin with parity beside a recipe.
             let first = if self.draft.is_some() { layout.k() } else { 0 };
-            let mut lane = Vec::from_iter(lane.intersection(self.held.chunks()).iter());
-            lane.sort_by_key(|&index| index < first);
-            for index in lane {
-                self.feeds.add_to_lane(PieceId::Proof(layout.group_of(index) as u16));
-                self.feeds.add_to_lane(PieceId::Chunk(index as u16));
+            let lane = lane.intersection(self.held.chunks());
+            for part in [first..layout.n(), 0..first] {
+                let mut group_end = 0;
+                for index in lane.intersection(&part.into()).runs().into_iter().flatten() {
+                    if index >= group_end {
+                        group_end = layout.chunks_of(layout.group_of(index)).end;
+                        self.feeds.add_to_lane(PieceId::Proof(layout.group_of(index) as u16));
+                    }
+                    self.feeds.add_to_lane(PieceId::Chunk(index as u16));
+                }
             }
         }
     }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use swell_codec::{
-    Chunk, Commitment, Encoded, Evidence, Layout, PACKET_CHUNK_BYTES, Pieces, Proof, Verdict,
+    Chunk, Commitment, Encoded, Evidence, Hashed, Layout, PACKET_CHUNK_BYTES, Pieces, Proof,
+    Verdict,
 };
 
 use crate::wire::{Message, Piece, PieceId};
@@ -129,23 +130,23 @@ impl Verified {
             PieceId::Chunk(_) => {
                 let Content::Partial { proofs, .. } = &self.content else { return Err(offence) };
                 let Some(proof) = &proofs[group as usize] else { return Ok(Checked::Uncheckable) };
-                self.add_chunk(check_chunk(proof, piece).ok_or(offence)?);
+                self.add_chunk(check_chunk(proof, piece, piece.hashed.as_deref()).ok_or(offence)?);
             }
         }
         Ok(Checked::New)
     }
 
     /// Checks chunks of one group, and gives those that are new. It gives `None` unless the proof is held, all are
-    /// good, and all are new or all held. The k-th chunk must be the last.
-    pub fn check_run(&self, pieces: &[Piece]) -> Option<Vec<Chunk>> {
+    /// good, and all are new or all held. The k-th chunk must be the last. They may have been `hashed`.
+    pub fn check_run(&self, pieces: &[Piece], hashed: &[Hashed]) -> Option<Vec<Chunk>> {
         let group = self.group_of(pieces.first()?.id)?;
         let proof = match &self.content {
             Content::Whole(encoded) => &encoded.proof(group),
             Content::Partial { proofs, .. } => proofs[group as usize].as_ref()?,
         };
         let mut new = Vec::with_capacity(pieces.len());
-        for piece in pieces {
-            let chunk = check_chunk(proof, piece)?;
+        for (nth, piece) in pieces.iter().enumerate() {
+            let chunk = check_chunk(proof, piece, hashed.get(nth))?;
             new.extend(Some(chunk).filter(|it| !self.chunks.contains(it.index())));
         }
         let passes_k = (self.count + 1..self.count + new.len() as u32).contains(&self.layout().k());
@@ -256,7 +257,8 @@ impl Verified {
         indexes.iter().map(|index| self.chunk(index)).collect()
     }
 
-    fn chunk(&self, index: u32) -> Chunk {
+    /// A chunk that is held.
+    pub fn chunk(&self, index: u32) -> Chunk {
         assert!(self.chunks.contains(index), "a chunk that is not held");
         match &self.content {
             Content::Whole(encoded) => encoded.chunk(index),
@@ -274,9 +276,9 @@ impl Verified {
     }
 }
 
-fn check_chunk(proof: &Proof, piece: &Piece) -> Option<Chunk> {
+fn check_chunk(proof: &Proof, piece: &Piece, hashed: Option<&Hashed>) -> Option<Chunk> {
     let PieceId::Chunk(index) = piece.id else { return None };
-    match piece.hashed.clone() {
+    match hashed.cloned() {
         Some(hashed) => proof.check_hashed(index.into(), hashed).ok(),
         None => proof.check_chunk(index.into(), piece.bytes.clone()).ok(),
     }

@@ -7,6 +7,7 @@ mod addresses;
 mod clients;
 mod crew;
 mod disk;
+mod early;
 pub mod inbox;
 mod items;
 mod prepare;
@@ -142,6 +143,7 @@ impl Driver {
             self.engine.on_flushed();
         }
         self.start_work();
+        self.workers.rebuild_early(self.engine.swarm().live());
         self.transport.socket().flush(self.now.real);
         more || errands == inbox::CAPACITY
     }
@@ -251,6 +253,7 @@ impl Host for Driver {
 
     fn flush(&mut self) {
         self.transport.set_standby(self.now, self.swarm().is_standby());
+        self.transport.is_fast_and_local = self.swarm().live().is_fast_and_local();
         self.transport.flush(self.now);
     }
 

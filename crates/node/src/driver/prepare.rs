@@ -39,6 +39,11 @@ impl Driver {
         {
             return;
         }
+        if swarm.live().expects_originals(header.id())
+            && swarm.live().recipe_layout(header.id()).is_none()
+        {
+            return self.workers.early.on_announced(header);
+        }
         // A recipe is rebuilt before its block, and is still in memory then.
         let layouts =
             Vec::from_iter(swarm.live().recipe_layout(header.id()).into_iter().chain([layout]));

@@ -19,7 +19,7 @@ const BATCH_BYTES: f64 = 190_000.0;
 const MAX_LENGTHENING: u32 = 3;
 /// What can arrive in such a tick fills at most this share of the socket's buffer.
 const BUFFER_SHARE: f64 = 0.25;
-/// The longest tick while helpers work. It is about one of their steps.
+/// The longest tick while helpers work, or on a fast local network. It is about one read of a helper's.
 const HELPED_TICK: Duration = Duration::from_micros(200);
 
 /// Chooses each tick.
@@ -51,6 +51,9 @@ impl Ticker {
         if !is_flowing || driver.transport.is_buffer_tight(time) {
             self.tick = driver.tick;
             return None;
+        }
+        if driver.transport.is_fast_and_local {
+            return Some(driver.tick.min(HELPED_TICK));
         }
         let live = driver.swarm().live();
         let time_for =

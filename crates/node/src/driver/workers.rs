@@ -9,11 +9,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rayon::ThreadPool;
-use swell_codec::{Commitment, Layout, Pieces};
+use swell_codec::{Chunk, Commitment, Layout, Pieces, Verdict};
 use swell_protocol::BlockId;
-use swell_protocol::live::Input;
+use swell_protocol::live::{Input, Live};
 
 use super::crew::pool;
+use super::early::{Early, EarlyRebuilds};
 use super::inbox::Mailer;
 use crate::status::QueueDrops;
 
@@ -21,6 +22,9 @@ use crate::status::QueueDrops;
 /// turn of another thread. This is long enough for its part of a 16 MB block.
 #[cfg(target_os = "linux")]
 const CODING_SLICE: Duration = Duration::from_millis(30);
+
+/// So many chunks are freed in less time than it takes to wake a thread.
+const FEW_CHUNKS: usize = 1024;
 
 /// Asks that this thread, when it has a core, keep it for [`CODING_SLICE`]. Its share of the core is
 /// the same, and a thread with the usual slice may still interrupt it. Linux heeds this from 6.12 on.
@@ -65,6 +69,7 @@ pub struct Workers {
     mailer: Mailer,
     coding: Arc<ThreadPool>,
     rebuilds: Rebuilds,
+    pub early: EarlyRebuilds,
     pub dropped: QueueDrops,
 }
 
@@ -73,7 +78,13 @@ impl Workers {
         let coding = Arc::new(pool("coding", coding_threads, 3)?);
         coding.broadcast(|_| lengthen_slice());
         coding.spawn_fifo(warm_up);
-        Ok(Self { mailer, coding, rebuilds: Rebuilds::default(), dropped: QueueDrops::default() })
+        Ok(Self {
+            mailer,
+            coding,
+            rebuilds: Rebuilds::default(),
+            early: EarlyRebuilds::default(),
+            dropped: QueueDrops::default(),
+        })
     }
 
     pub fn coding_pool(&self) -> Arc<ThreadPool> {
@@ -94,15 +105,29 @@ impl Workers {
         });
     }
 
+    /// Goes on with the rebuilds that have begun before their last chunks.
+    pub fn rebuild_early(&mut self, live: &Live) {
+        self.early.advance(live, &self.coding);
+    }
+
     /// Queues a rebuild, and drops those that are no longer awaited. The protocol bounds the blocks
     /// that it waits for, so a starved pool holds no more chunks than the protocol does.
     pub fn rebuild(
         &mut self,
         block: BlockId,
         commitment: Commitment,
-        pieces: Pieces,
+        mut pieces: Pieces,
         is_awaited: impl Fn(BlockId) -> bool,
     ) {
+        if let Some(Early { rebuilder, permit }) = self.early.take(block) {
+            let mailer = self.mailer.clone();
+            let finished = rebuilder.finish(pieces.chunks, move |verdict, chunks| {
+                drop(permit);
+                deliver(&mailer, block, verdict, chunks);
+            });
+            let Err(chunks) = finished else { return };
+            pieces.chunks = chunks;
+        }
         let mut queue = self.rebuilds.queue();
         let before = queue.len();
         queue.retain(|&(earlier, ..)| earlier != block && is_awaited(earlier));
@@ -114,15 +139,22 @@ impl Workers {
         self.coding.spawn_fifo(move || {
             let Some((block, commitment, mut pieces)) = rebuilds.take_next() else { return };
             match swell_codec::rebuild_from(&commitment, &mut pieces.chunks) {
-                Ok(verdict) => mailer.send_blocking(move |driver| {
-                    driver.handle(Input::Rebuilt(block, verdict));
-                    // The protocol has let go of the chunks, so this frees them.
-                    driver.workers.coding.spawn_fifo(move || drop(pieces));
-                }),
+                Ok(verdict) => deliver(&mailer, block, verdict, pieces.chunks),
                 Err(error) => tracing::error!(?block, %error, "a rebuild was asked for too early"),
             }
         });
     }
+}
+
+/// Gives the protocol the verdict that these chunks have led to.
+fn deliver(mailer: &Mailer, block: BlockId, verdict: Verdict, chunks: Vec<Chunk>) {
+    mailer.send_blocking(move |driver| {
+        driver.handle(Input::Rebuilt(block, verdict));
+        // The protocol has let go of the chunks, so this frees them.
+        if chunks.len() > FEW_CHUNKS {
+            driver.workers.coding.spawn_fifo(move || drop(chunks));
+        }
+    });
 }
 
 /// The codec builds its tables on first use, which the first block must not wait for.

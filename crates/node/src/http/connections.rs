@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -104,6 +104,7 @@ pub struct Connection {
     id: u64,
     /// True if it has come over TLS, and so may be from any host.
     is_remote: bool,
+    stream: Weak<Mutex<Box<dyn Stream>>>,
     pools: Arc<Pools>,
     activity: Mutex<Activity>,
     evicted: watch::Sender<bool>,
@@ -154,6 +155,13 @@ impl Connection {
     /// Notes that it carries an event stream. Those are quiet by nature, so they are evicted last.
     pub fn mark_streaming(&self) {
         locked(&self.activity).is_streaming = true;
+    }
+
+    /// Has the kernel wake this thread only once so many bytes can be read. A socket may ignore that.
+    pub fn wake_at(&self, bytes: usize) {
+        if let Some(stream) = self.stream.upgrade().filter(|_| !self.is_remote) {
+            locked(&stream).set_low_water(bytes);
+        }
     }
 
     /// Closes the connection. A request that has no answer yet is first refused.

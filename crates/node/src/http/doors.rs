@@ -32,6 +32,15 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 pub trait Stream: AsyncRead + AsyncWrite + AsFd + Unpin + Send {
     /// True if the client has closed its end, whether or not all that it sent has been read.
     fn has_hung_up(&self) -> bool;
+
+    /// Sets how many bytes must be there for the socket to count as readable. A failure changes nothing.
+    #[expect(unsafe_code, reason = "socket2 lacks this option")]
+    fn set_low_water(&self, bytes: usize) {
+        let (fd, bytes) = (std::os::fd::AsRawFd::as_raw_fd(&self.as_fd()), bytes as libc::c_int);
+        let (value, length) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the kernel reads only the `length` bytes of `bytes`.
+        unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) };
+    }
 }
 
 macro_rules! streams {

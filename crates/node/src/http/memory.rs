@@ -39,6 +39,13 @@ const FAIR_HOLD: Duration = Duration::from_secs(2);
 /// length then gains little, and little is copied twice.
 const EARNEST_PART: usize = 8;
 
+/// A long body is read so much at a time. Its sender pays for each time that it wakes this thread.
+const BATCH_BYTES: usize = 256 << 10;
+/// So much of its end is read as it comes. It is a batch, and all that hyper may have read ahead.
+const UNBATCHED_BYTES: usize = 2 * BATCH_BYTES;
+/// If a batch takes longer than this, the rest is read as it comes too.
+const BATCH_PATIENCE: Duration = Duration::from_millis(20);
+
 /// Bytes that connections hold.
 pub struct Budget {
     limit: usize,
@@ -164,13 +171,39 @@ impl Receiving {
     /// Gives `sink` the whole body, which must have its declared length. The sink must not block.
     pub async fn copy_to(mut self, mut sink: impl Write) -> Result<Hold, Failure> {
         let (mut next, mut copied) = (Some(Bytes::from(std::mem::take(&mut self.start))), 0);
+        let mut batching = (self.length > Some(2 * UNBATCHED_BYTES))
+            .then(|| Batching::begin(self.hold.connection.clone()));
         while let Some(part) = next {
             sink.write_all(&part).map_err(|_| cut_short())?;
             copied += part.len();
             drop(part);
+            batching.take_if(|_| Some(copied + UNBATCHED_BYTES) >= self.length);
+            if batching.is_some()
+                && let Ok(part) = timeout(BATCH_PATIENCE, self.parts.next()).await
+            {
+                next = part.transpose().map_err(|_| cut_short())?;
+                continue;
+            }
+            batching = None;
             next = self.next_part().await?;
         }
         if Some(copied) == self.length { Ok(self.hold.whole()) } else { Err(cut_short()) }
+    }
+}
+
+/// While this lives, a connection is read only when [`BATCH_BYTES`] have come.
+struct Batching(Arc<Connection>);
+
+impl Batching {
+    fn begin(connection: Arc<Connection>) -> Self {
+        connection.wake_at(BATCH_BYTES);
+        Self(connection)
+    }
+}
+
+impl Drop for Batching {
+    fn drop(&mut self) {
+        self.0.wake_at(1);
     }
 }
 

@@ -1,10 +1,10 @@
 //! The threads that read, open and hash, or seal and send, for the [bypass](super::bypass).
 //!
 //! The network thread does that work itself while it keeps up, which costs the least CPU. Once it falls behind, it
-//! has *readers* empty the socket and *senders* send its batches. Each starts when it is first needed. Readers take
+//! has helpers empty the socket and send its batches. Each starts when it is first needed. Those that read take
 //! turns at the socket, and their results are collected in that order, so the protocol sees no reordering.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -17,13 +17,13 @@ use super::wire::{Wire, lock};
 use crate::clock::Now;
 use crate::socket::Received;
 
-/// With more readers or senders than this, the network thread is the limit.
-const MAX_THREADS: usize = 4;
+/// With more helpers than this, the network thread is the limit.
+const MAX_THREADS: usize = 3;
 /// The network thread is behind when so many packets wait for it: twice what a tick should bring.
 pub const BEHIND_PACKETS: usize = 256;
 /// It then has help for this long.
 const HELP_SPAN: Duration = Duration::from_millis(10);
-/// Fewer packets than this take less time than waking a sender does.
+/// Fewer packets than this take less time than waking a helper does.
 const MIN_SENT_PACKETS: usize = 24;
 /// Less than this in the socket is not worth waking a reader.
 const MIN_READ_BYTES: usize = 40_000;
@@ -36,10 +36,9 @@ const MAX_UNCOLLECTED: usize = 4096;
 pub struct Helpers {
     max_threads: usize,
     until: Time,
-    readers: Vec<Helper>,
+    threads: Vec<Helper>,
     reads: Arc<Reads>,
-    senders: Vec<Helper>,
-    /// The sender that was given each session's last batch.
+    /// The helper that was given each session's last batch.
     last_senders: HashMap<ConnectionHandle, usize>,
 }
 
@@ -71,12 +70,15 @@ impl Helpers {
 
     /// True if a helper is at work or has left results. It wakes nobody for those.
     pub fn is_active(&self) -> bool {
-        self.senders.iter().any(Helper::is_busy) || self.is_reading()
+        self.threads.iter().any(|it| it.jobs(Work::Send) > 0) || self.is_reading()
     }
 
     pub(super) fn is_reading(&self) -> bool {
-        !self.readers.is_empty()
-            && (self.readers.iter().any(Helper::is_busy) || lock(&self.reads.done).datagrams > 0)
+        !self.threads.is_empty() && (self.readers() > 0 || lock(&self.reads.done).datagrams > 0)
+    }
+
+    fn readers(&self) -> usize {
+        self.threads.iter().map(|it| it.jobs(Work::Read)).sum()
     }
 
     /// The network thread has had to deal with so many packets at once.
@@ -96,11 +98,10 @@ impl Helpers {
         if wanted > 1 {
             self.until = now.time + HELP_SPAN;
         }
-        let busy = self.readers.iter().filter(|reader| reader.is_busy()).count();
-        for _ in busy..wanted.min(self.max_threads) {
-            let Some(reader) = least_busy(&mut self.readers, self.max_threads, wire) else { break };
+        for _ in self.readers()..wanted.min(self.max_threads) {
+            let Some(helper) = self.choose(Work::Read, wire) else { break };
             let (reads, openers) = (self.reads.clone(), openers.clone());
-            self.readers[reader].run(move |wire| while reads.read_once(wire, &openers) {});
+            self.threads[helper].run(Work::Read, move |wire| reads.read_once(wire, &openers));
         }
         self.is_reading()
     }
@@ -119,7 +120,7 @@ impl Helpers {
         done.reads.contains_key(&done.next)
     }
 
-    /// Sends a session's batch, here or on a sender. If it `follows` one that has yet to go, it takes the same sender.
+    /// Sends a session's batch, here or on a helper. If it `follows` one that has yet to go, it takes the same one.
     pub(super) fn send(
         &mut self,
         now: Now,
@@ -130,27 +131,36 @@ impl Helpers {
         let is_worth_waking = now.time < self.until && batch.len() >= MIN_SENT_PACKETS;
         let sender = match follows {
             true => self.last_senders.get(&handle).copied(),
-            false if is_worth_waking => least_busy(&mut self.senders, self.max_threads, wire),
+            false if is_worth_waking => self.choose(Work::Send, wire),
             false => None,
         };
         let Some(sender) = sender else { return batch.send(now.real, wire) };
         self.last_senders.insert(handle, sender);
-        self.senders[sender].run(move |wire| batch.send(now.real, wire));
+        self.threads[sender].send(move |wire| batch.send(now.real, wire));
     }
 
     /// Waits until a session's batches have gone.
     pub(super) fn finish_sending(&mut self, handle: ConnectionHandle) {
         if let Some(sender) = self.last_senders.remove(&handle) {
             let (done, wait) = mpsc::channel::<()>();
-            self.senders[sender].run(move |_| drop(done));
+            self.threads[sender].send(move |_| drop(done));
             wait.recv().ok();
         }
     }
 
-    /// How many readers and how many senders have been started.
+    /// The first of the helpers with the least of this work, and then of any. It is a new one if all have some.
+    fn choose(&mut self, work: Work, wire: &Wire) -> Option<usize> {
+        let load = |it: &Helper| (it.jobs(work), it.jobs(Work::Read) + it.jobs(Work::Send));
+        if self.threads.len() < self.max_threads && self.threads.iter().all(|it| load(it) > (0, 0))
+        {
+            self.threads.extend(wire.with_own_socket().and_then(Helper::start));
+        }
+        (0..self.threads.len()).min_by_key(|&nth| load(&self.threads[nth]))
+    }
+
     #[cfg(test)]
-    pub(super) fn started(&self) -> (usize, usize) {
-        (self.readers.len(), self.senders.len())
+    pub(super) fn started(&self) -> usize {
+        self.threads.len()
     }
 }
 
@@ -175,20 +185,19 @@ impl Reads {
     }
 }
 
-/// The first of the helpers with the fewest jobs, which is a new one if all have some.
-fn least_busy(helpers: &mut Vec<Helper>, max: usize, wire: &Wire) -> Option<usize> {
-    if helpers.len() < max && helpers.iter().all(Helper::is_busy) {
-        helpers.extend(wire.with_own_socket().and_then(Helper::start));
-    }
-    (0..helpers.len()).min_by_key(|&nth| Arc::strong_count(&helpers[nth].unfinished))
+#[derive(Clone, Copy)]
+enum Work {
+    Read,
+    Send,
 }
 
-type Job = Box<dyn FnOnce(&mut Wire) + Send>;
+/// It says whether it is to run again, after the jobs that have come meanwhile.
+type Job = Box<dyn FnMut(&mut Wire) -> bool + Send>;
 
 struct Helper {
     jobs: mpsc::Sender<(Job, Arc<()>)>,
-    /// Each job holds a clone until it is done.
-    unfinished: Arc<()>,
+    /// For each kind of work. A job holds a clone until it is done.
+    unfinished: [Arc<()>; 2],
     /// It is dropped after `jobs`, whose end stops the thread.
     _thread: Joined,
 }
@@ -210,17 +219,31 @@ impl Helper {
         let log = tracing::dispatcher::get_default(Clone::clone);
         let run = move || {
             let _log = tracing::dispatcher::set_default(&log);
-            queue.into_iter().for_each(|(job, _unfinished)| job(&mut wire));
+            let mut ready = VecDeque::new();
+            while let Some(mut job) = ready.pop_front().or_else(|| queue.recv().ok()) {
+                let goes_on = job.0(&mut wire);
+                ready.extend(queue.try_iter().chain(goes_on.then_some(job)));
+            }
         };
         let thread = std::thread::Builder::new().name("swell-packets".into()).spawn(run).ok()?;
-        Some(Self { jobs, unfinished: Arc::default(), _thread: Joined(Some(thread)) })
+        Some(Self { jobs, unfinished: Default::default(), _thread: Joined(Some(thread)) })
     }
 
-    fn is_busy(&self) -> bool {
-        Arc::strong_count(&self.unfinished) > 1
+    fn jobs(&self, work: Work) -> usize {
+        Arc::strong_count(&self.unfinished[work as usize]) - 1
     }
 
-    fn run(&self, job: impl FnOnce(&mut Wire) + Send + 'static) {
-        self.jobs.send((Box::new(job), self.unfinished.clone())).expect("a helper has panicked");
+    fn run(&self, work: Work, job: impl FnMut(&mut Wire) -> bool + Send + 'static) {
+        let unfinished = self.unfinished[work as usize].clone();
+        self.jobs.send((Box::new(job), unfinished)).expect("a helper has panicked");
+    }
+
+    /// Queues a job that runs once, after all earlier ones of its kind.
+    fn send(&self, job: impl FnOnce(&mut Wire) + Send + 'static) {
+        let mut job = Some(job);
+        self.run(Work::Send, move |wire| {
+            job.take().into_iter().for_each(|job| job(wire));
+            false
+        });
     }
 }

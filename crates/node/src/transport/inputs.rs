@@ -23,11 +23,15 @@ enum Entry {
 }
 
 impl Entry {
-    fn pieces_mut(&mut self) -> &mut [Piece] {
+    /// Its chunks that have yet to be hashed.
+    fn unhashed(&self) -> &[Piece] {
         match self {
-            Self::Ready(Input::Run(_, run)) => run.pieces_mut(),
-            Self::Ready(Input::Packet(_, packet)) => packet.piece.as_mut_slice(),
-            _ => &mut [],
+            Self::Ready(Input::Run(_, run)) if run.hashed().is_empty() => run.pieces(),
+            Self::Ready(Input::Packet(
+                _,
+                Packet { piece: Some(piece @ Piece { id: PieceId::Chunk(_), .. }), .. },
+            )) => std::slice::from_ref(piece),
+            _ => &[],
         }
     }
 }
@@ -67,7 +71,18 @@ impl Inputs {
         if self.fresh.is_empty() {
             return;
         }
-        hash_chunks(self.fresh.iter_mut().flat_map(Entry::pieces_mut));
+        let mut chunks = Vec::with_capacity(self.fresh_packets);
+        chunks.extend(self.fresh.iter().flat_map(Entry::unhashed).map(|piece| piece.bytes.clone()));
+        let hashed = &mut Hashed::all(chunks);
+        for entry in self.fresh.iter_mut().filter(|entry| !entry.unhashed().is_empty()) {
+            match entry {
+                Entry::Ready(Input::Run(_, run)) => run.take_hashes(hashed),
+                Entry::Ready(Input::Packet(_, Packet { piece: Some(piece), .. })) => {
+                    piece.hashed = hashed.next().map(Box::new);
+                }
+                _ => {}
+            }
+        }
         self.entries.extend(self.fresh.drain(..));
         self.fresh_packets = 0;
     }
@@ -86,16 +101,6 @@ impl Inputs {
             Entry::Packet(peer, bytes) => decode(peer, bytes),
         })
     }
-}
-
-/// Hashes the chunks among these pieces side by side, unless that has been done.
-pub fn hash_chunks<'a>(pieces: impl Iterator<Item = &'a mut Piece>) {
-    let is_due =
-        |piece: &&mut Piece| matches!(piece.id, PieceId::Chunk(_)) && piece.hashed.is_none();
-    let mut chunks = Vec::with_capacity(pieces.size_hint().0);
-    chunks.extend(pieces.filter(is_due));
-    let hashes = Hashed::all(chunks.iter().map(|piece| piece.bytes.clone()).collect());
-    chunks.into_iter().zip(hashes).for_each(|(piece, hashed)| piece.hashed = Some(hashed));
 }
 
 fn decode(peer: PeerId, bytes: Bytes) -> Input {

@@ -135,6 +135,8 @@ pub struct Transport {
     arrivals: Vec<Arrival>,
     openers: Openers,
     pub helpers: Helpers,
+    /// True if every contact is near and the link is fast.
+    pub is_fast_and_local: bool,
     warnings: Budget,
 }
 
@@ -171,6 +173,7 @@ impl Transport {
             arrivals: Vec::new(),
             openers: Openers::default(),
             helpers: Helpers::default(),
+            is_fast_and_local: false,
             warnings: Budget::default(),
         }
     }

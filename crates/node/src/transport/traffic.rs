@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use quinn_proto::ConnectionHandle;
+use swell_protocol::FollowerId;
 use swell_protocol::live::Input;
 
 use super::Transport;
@@ -87,7 +88,10 @@ impl Transport {
         for &handle in &self.active {
             let Some(session) = &mut self.sessions[handle.0] else { continue };
             let follows = session.bypass.as_ref().is_some_and(|bypass| bypass.outbox.is_busy());
-            if let Some(batch) = session.send_outgoing(now, &mut self.wire) {
+            if let Some(mut batch) = session.send_outgoing(now, &mut self.wire) {
+                // A follower may be far, even from a local network.
+                batch.may_reorder =
+                    self.is_fast_and_local && session.peer().and_then(FollowerId::of).is_none();
                 self.helpers.send(now, &mut self.wire, (handle, batch), follows);
             }
         }

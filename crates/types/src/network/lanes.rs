@@ -19,8 +19,9 @@ const MIN_MEMBERS: usize = 4;
 /// Beside a whole block, a node keeps at most one parity chunk for so many originals. With the
 /// proofs, that is under 1.3 times the block.
 const ORIGINALS_PER_KEPT_PARITY: u32 = 5;
-/// That limit is never below this many chunks: 270 kB, or many pages of a disk.
-const MIN_KEPT_PARITY: u32 = 192;
+/// If that would be fewer chunks than the first of these, the limit is the second: 270 kB, or many pages of a disk.
+/// With its proofs, so short a block takes over 1.3 times its length in any case.
+const SHORT_BLOCK_PARITY: [u32; 2] = [128, 192];
 /// A lone validator has no peer to repair from, so its limit is never below 2 MB.
 const MIN_LONE_PARITY: u32 = 1536;
 
@@ -119,11 +120,21 @@ impl Lanes {
     /// the first of the lane's parity, which mends damage.
     pub fn whole_custody(&self, lane: usize, layout: Layout) -> IndexSet {
         let is_lone = self.count() == 1 && self.members[0].len() == 1;
-        let least = if is_lone { MIN_LONE_PARITY } else { MIN_KEPT_PARITY };
-        let limit = least.max(layout.k() / ORIGINALS_PER_KEPT_PARITY) as usize;
+        let mut left = match layout.k() / ORIGINALS_PER_KEPT_PARITY {
+            share if is_lone => share.max(MIN_LONE_PARITY),
+            share if share < SHORT_BLOCK_PARITY[0] => SHORT_BLOCK_PARITY[1],
+            share => share,
+        };
         let mut chunks = IndexSet::from(0..layout.k());
         let parity = self.chunks(lane, layout).difference(&chunks);
-        chunks.add_all(&parity.iter().take(limit).collect());
+        for run in parity.runs() {
+            let kept = left.min(run.end - run.start);
+            if kept == 0 {
+                break;
+            }
+            chunks.insert_run(run.start..run.start + kept);
+            left -= kept;
+        }
         chunks
     }
 

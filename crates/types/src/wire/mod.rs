@@ -110,7 +110,7 @@ pub struct Piece {
     /// Its content.
     pub bytes: Bytes,
     /// The same with its hash, if the receiver's transport has computed that. It is not on the wire.
-    pub hashed: Option<Hashed>,
+    pub hashed: Option<Box<Hashed>>,
 }
 
 /// Names a piece within its block.

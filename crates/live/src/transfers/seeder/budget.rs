@@ -53,6 +53,8 @@ const CARRIED_GAIN: f64 = 10.0;
 const USUAL_BLOCK_S: f64 = 1.4;
 /// What is free is reckoned again this often. The pace may be saved up for twice as long.
 const STEP: Duration = Duration::from_millis(4);
+/// On a fast local network, a budget that holds seeds back is reckoned again this soon.
+const LOCAL_STEP: Duration = Duration::from_micros(200);
 /// What a packet has beside its piece's bytes and its framing.
 const PIECE_FIELDS_BYTES: usize = 12;
 
@@ -202,6 +204,12 @@ impl Budget {
             self.limit += (presumed - freed).max(0.0);
         }
         self.paced_at().min(self.review_at)
+    }
+
+    /// Brings the next review forward to when a local network has answered, and gives its time.
+    pub fn hasten_review(&mut self, now: Time) -> Time {
+        self.review_at = self.review_at.min(now + LOCAL_STEP);
+        self.review_at
     }
 
     /// When the next piece may go, by the last review.

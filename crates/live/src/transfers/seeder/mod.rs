@@ -475,6 +475,10 @@ impl Seeder {
             self.entries.is_header_taken = true;
             self.entries.readmit(peer);
         }
+        // There a whole block can take less time than one retry.
+        if env.peers.capacity.is_fast_and_local() {
+            self.unblock();
+        }
         let (lanes, layout) = (self.epoch.lanes(), self.layout);
         let contacts = env.overlays.of(&self.epoch).contacts();
         if let Some(lane) = lanes.lane_of(peer).filter(|&lane| self.is_drawn(peer, lane, contacts))

@@ -41,6 +41,9 @@ impl Seeder {
         self.budget.note_carried(env.peers.capacity.uplink_load());
         self.blocked_until = self.budget.ready_at(now, || self.entries.fates(links));
         if now < self.blocked_until {
+            if env.peers.capacity.is_fast_and_local() {
+                self.blocked_until = self.blocked_until.min(self.budget.hasten_review(now));
+            }
             return None;
         }
         let contacts = env.overlays.of(&self.epoch).contacts();

@@ -103,7 +103,7 @@ impl Transfer {
                     cx.counters.received_bytes.total(),
                 );
                 if is_seed {
-                    self.report_first_seed(cx, env);
+                    self.report_seeds(cx, env);
                 }
                 self.decode_if_ready(cx, env);
             }

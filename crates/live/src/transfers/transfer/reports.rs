@@ -33,12 +33,17 @@ impl Transfer {
         }
     }
 
-    /// With one lane, the proposer waits to hear that an entry has taken the header.
-    pub(super) fn report_first_seed(&mut self, cx: &mut Cx, env: &Env) {
-        if self
-            .live
-            .as_ref()
-            .is_some_and(|it| it.reports.chunks == 0 && it.epoch.lanes().count() == 1)
+    /// With one lane, the proposer waits to hear that an entry has taken the header. It also risks less than a whole block
+    /// on its only entry, which on a fast local network has that much long before its next report is due.
+    pub(super) fn report_seeds(&mut self, cx: &mut Cx, env: &Env) {
+        let Some(live) = self.live.as_ref().filter(|it| it.epoch.lanes().count() == 1) else {
+            return;
+        };
+        let is_half_way =
+            (live.reports.chunks..self.held.count()).contains(&(self.held.layout().k() / 2));
+        let is_only_entry = || live.epoch.roster().validators().len() == 2;
+        if live.reports.chunks == 0
+            || (is_half_way && is_only_entry() && env.peers.capacity.is_fast_and_local())
         {
             self.report(cx, env);
         }

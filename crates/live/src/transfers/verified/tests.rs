@@ -45,7 +45,7 @@ fn wrong_bytes_and_impossible_numbers_are_offences_whatever_is_held() {
             );
         }
         for index in [0, 1, 128, u16::MAX] {
-            for hashed in [None, Hashed::all(vec![chunk.bytes.clone()]).next()] {
+            for hashed in [None, Hashed::all(vec![chunk.bytes.clone()]).next().map(Box::new)] {
                 let piece = Piece { id: Chunk(index), hashed, ..chunk.clone() };
                 assert_eq!(held.check(&piece), Err(Offence::BadChunk));
             }

@@ -39,11 +39,17 @@ impl Socket {
             active_at: Instant::now(),
             blocked_since: None,
         });
-        let evicted = watch::Sender::new(false);
-        let connection =
-            Arc::new(Connection { id, is_remote, pools: pools.clone(), activity, evicted });
-        pools.admit(&pools.strangers, &connection, Shed::Stranger);
         let stream = Arc::new(Mutex::new(stream));
+        let evicted = watch::Sender::new(false);
+        let connection = Arc::new(Connection {
+            id,
+            is_remote,
+            stream: Arc::downgrade(&stream),
+            pools: pools.clone(),
+            activity,
+            evicted,
+        });
+        pools.admit(&pools.strangers, &connection, Shed::Stranger);
         Self { stream, connection, send_buffer_bytes: SEND_BUFFER_BYTES, lingering: None }
     }
 }

@@ -9,13 +9,13 @@ use std::sync::{Arc, Mutex};
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::ConnectionHandle;
+use swell_codec::Hashed;
 use swell_protocol::wire::{MAX_PACKET_BYTES, Run, RunDecoder};
 
 use super::cipher::{Header, Key, ReceiveKeys, Secret};
 use crate::socket::{Received, Route};
 use crate::transport::endpoint::MAX_DATAGRAM_BYTES;
 use crate::transport::frame::Fragment;
-use crate::transport::inputs::hash_chunks;
 use crate::transport::wire::lock;
 
 /// A shorter run is left to the network thread, which hashes it side by side with others.
@@ -112,6 +112,7 @@ fn open_sealed(
     let mut keys = lock(&opener.keys);
     genuine.retain(|(header, _)| keys.accept(header.number));
     drop(keys);
+    genuine.sort_by_key(|(header, _)| header.number);
 
     arrivals.extend((genuine.len()..count).map(|_| Arrival::Stray));
     let mut add = |opened| arrivals.push(Arrival::Sealed(opener.clone(), opened));
@@ -135,7 +136,8 @@ fn collect_runs(mut frames: &[&[u8]], mut add: impl FnMut(Opened)) {
         (used, frames) = frames.split_at(taken.max(1));
         match decoder.finish().filter(|run| run.pieces().len() >= MIN_RUN_CHUNKS) {
             Some(mut run) => {
-                hash_chunks(run.pieces_mut().iter_mut());
+                let chunks = run.pieces().iter().map(|piece| piece.bytes.clone()).collect();
+                run.take_hashes(&mut Hashed::all(chunks));
                 add(Opened::Run(run));
             }
             None => used.iter().for_each(|it| add(Opened::Frame(Bytes::copy_from_slice(it)))),

@@ -1,17 +1,19 @@
 //! Writes a batch of packets as sealed datagrams, and sends them in as few system calls as their lengths allow.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use quinn_proto::Transmit;
-use swell_protocol::wire::{FRAMING_BYTES, Packet};
+use swell_protocol::wire::{FRAMING_BYTES, Packet, Piece, PieceId};
 
 use super::cipher::{HEADER_BYTES, Header, Key, SendKeys, TAG_BYTES};
 use crate::socket::{Route, is_too_long};
 use crate::transport::frame::{FRAGMENT_HEADER_BYTES, Fragment};
 use crate::transport::wire::{self, Wire};
+
+/// Packets change places only among so many, which one acknowledgement covers.
+const MAX_REORDERED: usize = 128;
 
 /// What a session shares with its batches.
 #[derive(Default)]
@@ -35,7 +37,9 @@ impl Outbox {
 pub struct Batch {
     packets: Vec<Packet>,
     route: Route,
-    numbers: Range<u64>,
+    first_number: u64,
+    /// True if packets may overtake each other, which on a slow path would look like loss.
+    pub may_reorder: bool,
     key: Arc<Key>,
     /// A longer packet is split.
     frame_bytes: usize,
@@ -86,7 +90,8 @@ impl Batch {
         Self {
             packets,
             route,
-            numbers,
+            first_number: numbers.start,
+            may_reorder: false,
             key,
             frame_bytes,
             asking_bytes,
@@ -101,23 +106,45 @@ impl Batch {
         self.packets.len()
     }
 
-    pub fn send(mut self, now: Instant, wire: &mut Wire) {
-        let (packets, mut whole) = (std::mem::take(&mut self.packets), Vec::new());
+    /// Each packet's first number and length, in the order of sending.
+    ///
+    /// A short block has a proof after every few chunks, and each would end a burst. Its proofs then go first.
+    /// A receiver that reads them together with the chunks puts them back in order.
+    fn plan(&self) -> Vec<(&Packet, u64, usize)> {
+        let mut next = self.first_number;
+        let mut plan = Vec::from_iter(self.packets.iter().map(|packet| {
+            let (number, packet_bytes) = (next, packet.encoded_len());
+            next += frames(packet_bytes, self.frame_bytes).0 as u64;
+            (packet, number, packet_bytes)
+        }));
+        let goes_first = |it: &Packet| {
+            it.stamp.is_some() && !matches!(it.piece, Some(Piece { id: PieceId::Chunk(_), .. }))
+        };
+        for part in plan.chunks_mut(MAX_REORDERED).filter(|_| self.may_reorder) {
+            if part.iter().filter(|it| goes_first(it.0)).count() > MAX_REORDERED / 16 {
+                part.sort_by_key(|it| !goes_first(it.0));
+            }
+        }
+        plan
+    }
+
+    pub fn send(self, now: Instant, wire: &mut Wire) {
+        let mut whole = Vec::new();
         wire.buffer.clear();
-        let mut writer = Writer { batch: &mut self, now, wire, segment_bytes: 0 };
-        for packet in &packets {
-            let packet_bytes = packet.encoded_len();
-            let asks = packet_bytes >= writer.batch.asking_bytes;
-            let (count, each) = frames(packet_bytes, writer.batch.frame_bytes);
+        let mut writer = Writer { batch: &self, now, wire, segment_bytes: 0 };
+        for (packet, number, packet_bytes) in self.plan() {
+            let header = Header { asks: packet_bytes >= self.asking_bytes, padding: 0, number };
+            let (count, each) = frames(packet_bytes, self.frame_bytes);
             if count == 1 {
-                writer.write(asks, each, 0, |buffer| packet.encode(buffer));
+                writer.write(header, each, |buffer| packet.encode(buffer));
                 continue;
             }
             whole.clear();
             packet.encode(&mut whole);
-            let (id, room) = (writer.batch.numbers.start as u32, each - FRAGMENT_HEADER_BYTES);
+            let (id, room) = (number as u32, each - FRAGMENT_HEADER_BYTES);
             for (index, part) in (0..).zip(whole.chunks(room)) {
-                writer.write(asks, each, room - part.len(), |buffer| {
+                let (padding, number) = ((room - part.len()) as u8, number + u64::from(index));
+                writer.write(Header { padding, number, ..header }, each, |buffer| {
                     buffer.extend_from_slice(&Fragment::header(id, index, count as u8));
                     buffer.extend_from_slice(part);
                 });
@@ -129,7 +156,7 @@ impl Batch {
 
 /// Fills the wire's buffer with one burst at a time.
 struct Writer<'a> {
-    batch: &'a mut Batch,
+    batch: &'a Batch,
     now: Instant,
     wire: &'a mut Wire,
     /// The length of the burst's first datagram. Only its last may be shorter.
@@ -137,16 +164,14 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    /// Adds a datagram whose `frame` and `padding` together have so many `bytes`.
-    fn write(&mut self, asks: bool, bytes: usize, padding: usize, frame: impl Fn(&mut Vec<u8>)) {
+    /// Adds a datagram whose `frame` and padding together have so many `bytes`.
+    fn write(&mut self, header: Header, bytes: usize, frame: impl Fn(&mut Vec<u8>)) {
         let datagram_bytes = HEADER_BYTES + bytes + TAG_BYTES;
         if datagram_bytes > self.segment_bytes {
             self.flush();
             self.segment_bytes = datagram_bytes;
         }
-        let number = self.batch.numbers.next().expect("every datagram has a number reserved");
-        let (buffer, header) =
-            (&mut self.wire.buffer, Header { asks, padding: padding as u8, number });
+        let buffer = &mut self.wire.buffer;
         let end = buffer.len() + datagram_bytes;
         buffer.extend_from_slice(&header.to_bytes());
         frame(buffer);

@@ -142,7 +142,7 @@ fn readers_keep_the_order_of_a_real_socket() {
         network.run(ms(5));
         assert!(network.take_heard(1) == heard(0, &bursts.concat()));
     }
-    assert!(network.transport(1).helpers.started().0 > 0);
+    assert!(network.transport(1).helpers.started() > 0);
 }
 
 #[test]
@@ -175,7 +175,7 @@ fn helpers_deliver_each_peers_packets_in_order_and_count_every_byte() {
             assert!(from_peer.eq(&expected(peer)), "from {peer}, at an MTU of {mtu}");
             assert!(network.take_heard(peer) == expected(0), "to {peer}, at an MTU of {mtu}");
         }
-        assert!(network.transport(0).helpers.started().1 > 0);
+        assert!(network.transport(0).helpers.started() > 0);
         let sent_bytes: u64 = (0..6).map(|node| network.counters(node).sent_bytes).sum();
         assert!(sent_bytes <= network.accounted_bytes);
     }
@@ -191,7 +191,7 @@ fn nothing_overtakes_the_packets_that_a_helper_has_yet_to_send() {
             packets[part].iter().for_each(|packet| network.send(0, 1, packet));
             network.transport(0).flush(now);
         }
-        assert!(network.transport(0).helpers.started().1 > 0);
+        assert!(network.transport(0).helpers.started() > 0);
         assert_eq!(network.transport(0).connections().0, 1);
         packets[500..].iter().for_each(|packet| network.send(0, 1, packet));
         if closes {

@@ -317,7 +317,7 @@ impl Network {
                             heard.push(Heard::Packet(peer.index(), packet))
                         }
                         Input::Run(peer, mut run) => {
-                            run.pieces_mut().iter_mut().for_each(|piece| piece.hashed = None);
+                            run.take_hashes(&mut std::iter::empty());
                             heard.extend(
                                 run.into_packets().map(|it| Heard::Packet(peer.index(), it)),
                             );
