@@ -101,7 +101,7 @@ impl IndexSet {
 
     /// The members, as runs of consecutive numbers.
     pub fn runs(&self) -> Vec<Range<u32>> {
-        let mut runs: Vec<Range<u32>> = Vec::new();
+        let mut runs: Vec<Range<u32>> = Vec::with_capacity(self.run_count() as usize);
         for (&word, at) in self.0.iter().zip(0..) {
             let mut rest = word;
             while rest != 0 {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use swell_codec::{Encoded, Root};
 use swell_node::items::Hint;
 use swell_protocol::live::Cut;
@@ -21,6 +22,8 @@ use crate::chain::Chain;
 use crate::history::{self, Digest, Event, ROOTLESS, Record, TRAFFIC_WINDOW_S};
 use crate::plan::{Action, Conduct, DiskState, Step};
 
+/// A node hashes the whole roster as it starts, so a large set starts on several threads, with so many for each at least.
+const STARTS_PER_THREAD: usize = 256;
 /// A node that has only just started says to try again in a moment. The block's clock runs on.
 const PUBLISH_RETRY: Duration = Duration::from_millis(100);
 /// No node drafts a block that is older than this, or than three slots.
@@ -100,7 +103,8 @@ impl World {
             machine.start(&stage, Duration::ZERO, DiskState::Kept);
             machine
         };
-        let machines: Vec<_> = (0..count).map(start).collect();
+        let machines: Vec<_> =
+            (0..count).into_par_iter().with_min_len(STARTS_PER_THREAD).map(start).collect();
         let mut world = Self {
             ticker: Ticker::new(&stage, &machines),
             machines,

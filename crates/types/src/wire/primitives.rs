@@ -1,5 +1,7 @@
 //! Numbers, sets and headers as bytes. Every read checks its bounds.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes};
 use swell_codec::{Commitment, Root};
 
@@ -293,6 +295,14 @@ impl Header {
     }
 }
 
+fn write_runs(runs: &[Range<u32>], sink: &mut impl Sink) {
+    let mut end = 0;
+    for run in runs {
+        sink.put(&(run.start - end)).put(&(run.end - run.start));
+        end = run.end;
+    }
+}
+
 /// Either `2 x runs` and then a gap and a length for each run, or `2 x bytes + 1` and then a
 /// bitmap, whichever is shorter.
 impl Field for IndexSet {
@@ -300,15 +310,10 @@ impl Field for IndexSet {
         let bitmap_bytes = self.end().div_ceil(8);
         // A run takes two bytes at least, and any peer can ask for a set that has thousands.
         if 2 * self.run_count() <= bitmap_bytes {
-            let mut end = 0;
-            let steps: Vec<[u32; 2]> = (self.runs().into_iter())
-                .map(|run| [run.start - std::mem::replace(&mut end, run.end), run.end - run.start])
-                .collect();
-            let mut as_runs = Count(0);
-            steps.as_flattened().iter().for_each(|step| step.write(&mut as_runs));
+            let (runs, mut as_runs) = (self.runs(), Count(0));
+            write_runs(&runs, &mut as_runs);
             if as_runs.0 <= bitmap_bytes as usize {
-                sink.put(&(2 * steps.len() as u32));
-                return steps.as_flattened().iter().for_each(|step| step.write(sink));
+                return write_runs(&runs, sink.put(&(2 * runs.len() as u32)));
             }
         }
         sink.put(&(2 * bitmap_bytes + 1)).raw(&self.to_bitmap());
