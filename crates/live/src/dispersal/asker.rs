@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
+use super::PACED_MESSAGES;
 use crate::cx::Cx;
 use crate::overlay::Contacts;
 use crate::peers::Peers;
 use crate::signal::Signal;
+use crate::timing::HOUSEKEEPING;
 use crate::wire::Message;
 use crate::{Header, IndexSet, PeerId, Time};
 
@@ -103,7 +105,9 @@ impl Asker {
             requests.extend(self.choose_links(signers, peers));
         }
         self.attempts += 1;
-        self.ask_at = cx.now + RETRY;
+        // A collector has time to pass on half of a large lane.
+        let rounds = epoch.lanes().members(0).len() / (2 * PACED_MESSAGES * Message::MAX_RECEIPTS);
+        self.ask_at = cx.now + RETRY.max(HOUSEKEEPING * rounds as u32);
         requests
     }
 

@@ -219,7 +219,7 @@ impl Certifier {
     }
 }
 
-fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {
+pub(super) fn stake_of(epoch: &Epoch, key: &PublicKey) -> u64 {
     epoch.find(key).map_or(0, |peer| epoch.stake(peer))
 }
 

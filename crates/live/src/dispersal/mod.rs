@@ -11,6 +11,7 @@
 mod asker;
 mod certifier;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -47,6 +48,10 @@ const COLLECTED_HEIGHTS: u64 = 8;
 /// thousands of rounds, and a question for each would close a link.
 const MAX_ASKING: usize = 16;
 
+/// Among many lanes, a collector has only so many messages under way to the proposer, with the richest signers first.
+/// Thousands of receipts at once would pass the proposer's limit on messages, and their repeats would fill its downlink.
+const PACED_MESSAGES: usize = 4;
+
 /// Others' interest in the receipts for one block.
 struct Requests {
     header: Header,
@@ -67,9 +72,17 @@ struct Requests {
 }
 
 impl Requests {
-    fn pass_on(&mut self, cx: &mut Cx, peers: &Peers) {
-        let (block, collected) = (self.header.id(), std::mem::take(&mut self.collected));
+    fn pass_on(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers) {
+        let (block, mut collected) = (self.header.id(), std::mem::take(&mut self.collected));
         let Some(proposer) = proposer_of(&self.header, peers) else { return };
+        if let Some(epoch) = peers.members.epoch_of(block.slot)
+            && let Some(link) = peers.links.get(proposer)
+            && overlays.of(epoch).contacts().has_many_lanes()
+        {
+            let room = PACED_MESSAGES.saturating_sub(link.live_backlog()) * Message::MAX_RECEIPTS;
+            collected.sort_by_cached_key(|it| Reverse(certifier::stake_of(epoch, &it.signer)));
+            self.collected = collected.split_off(room.min(collected.len()));
+        }
         for batch in collected.chunks(Message::MAX_RECEIPTS) {
             cx.send(proposer, Message::Receipts(block, List(batch.to_vec())));
         }
@@ -312,7 +325,7 @@ impl Dispersal {
             }
         }
         for requests in self.requests.values_mut().filter(|it| !it.collected.is_empty()) {
-            requests.pass_on(cx, peers);
+            requests.pass_on(cx, overlays, peers);
         }
     }
 

@@ -191,3 +191,32 @@ fn a_receipt_is_not_repeated_once_its_chunks_are_lost() {
     rig.dispersal.on_stock_lost(rig.header.id().root);
     assert_eq!(rig.want(PeerId(3), false), []);
 }
+
+#[test]
+fn among_many_lanes_a_collector_sends_the_richest_first_and_waits_for_acknowledgements() {
+    let mut list = validators(0..1200);
+    list.iter_mut().zip(1..).for_each(|(validator, stake)| validator.stake = stake);
+    let mut world = World::with(config(ME), epoch(list), SLOT);
+    let mut mates = sorted(world.mates());
+    mates.retain(|&mate| mate != PROPOSER);
+    world.link(mates.iter().copied().chain([PROPOSER]));
+    let mut rig = Rig { world, dispersal: Dispersal::default(), header: header(SLOT) };
+    rig.want(PROPOSER, true);
+    for &mate in &mates {
+        assert!(rig.hear(mate, rig.signed(mate)).is_empty());
+    }
+    let receipts = Vec::from_iter(mates.iter().rev().map(|&mate| rig.signed(mate)));
+    let batch = |it: &[_]| (PROPOSER, Message::Receipts(rig.header.id(), List(it.to_vec())));
+    let expected = Vec::from_iter(receipts.chunks(Message::MAX_RECEIPTS).map(batch));
+    assert!(expected.len() > 2 * PACED_MESSAGES);
+
+    for round in expected.chunks(PACED_MESSAGES) {
+        assert_eq!(rig.tend(), round);
+        for (peer, message) in round.iter().cloned() {
+            rig.world.peers.links.send(&mut rig.world.cx, peer, message);
+        }
+        let packets = rig.world.poll_links();
+        assert_eq!(rig.tend(), []);
+        packets.iter().for_each(|(peer, packet)| rig.world.acknowledge(*peer, packet));
+    }
+}
