@@ -41,6 +41,8 @@ const RENEWAL_CHANCE: f64 = 1.0 / 500.0;
 /// Up to so many lanes, a node tries so many more contacts in each at once, which is a region's members of a lane.
 const FEW_LANES: usize = 16;
 const MAX_TRIALS: usize = 4;
+/// With more lanes, it tries none while it has this many links outside its own. Most nodes have about 125.
+const MAX_LINKS_FOR_TRIALS: usize = 200;
 
 /// Even the slowest member has room for this many subscribers.
 pub(super) const MIN_ROOM: usize = 4;
@@ -58,6 +60,8 @@ pub(crate) struct Contacts {
     me: Option<PeerId>,
     /// Whether this node keeps its uplink for a block of its own, and so carries nothing of its lane.
     pub(super) is_reserved: bool,
+    /// True while a large set that started together may still be visiting each other, and measuring its links.
+    pub(super) is_crowded: bool,
     /// This node's own backlog.
     pub(super) backlog_ms: u16,
     cost: CostModel,
@@ -87,6 +91,11 @@ impl Contacts {
 
     pub fn lane_count(&self) -> usize {
         self.by_lane.len()
+    }
+
+    /// True if there are so many lanes that one more contact in each must be weighed against the number of links.
+    pub fn has_many_lanes(&self) -> bool {
+        self.lane_count() > FEW_LANES
     }
 
     pub fn seat(&self, peer: PeerId) -> Option<&Seat> {
@@ -224,6 +233,7 @@ impl Contacts {
             epoch,
             me: view.me,
             is_reserved: false,
+            is_crowded: false,
             backlog_ms: 0,
         };
         for lane in 0..count {
@@ -280,6 +290,22 @@ impl Contacts {
     /// both grow with the set, and so leave ever fewer links for that.
     pub(super) fn trials(&self) -> usize {
         (MAX_TRIALS * FEW_LANES.pow(2)).div_ceil(self.lane_count().pow(2)).min(MAX_TRIALS)
+    }
+
+    /// False if this node has too many links to try one more member in each of many lanes.
+    pub(super) fn has_room_for_trials(&self, view: &View) -> bool {
+        let mates = self.my_lane().map_or(0, |lane| self.by_lane[lane].len());
+        !self.has_many_lanes() || view.links.linked().len() < mates + MAX_LINKS_FOR_TRIALS
+    }
+
+    /// How many of the first members in this node's order of a flooded lane are kept. Until links have been
+    /// measured, slow members have too many subscribers, which looks like a flood.
+    pub(super) fn flood_contacts(&self) -> usize {
+        if self.is_crowded && self.has_many_lanes() {
+            1
+        } else {
+            self.cost.tuning.flood_contacts as usize
+        }
     }
 
     fn keep_for(&mut self, cx: &mut Cx, peer: PeerId, linger: Duration, view: &View) {

@@ -33,6 +33,10 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// Over so many validators that start together visit each other for this long. Meanwhile a coming proposer,
 /// which has the most links, leaves the last draw of each lane until its turn is next.
 const CROWDED_START: (usize, Duration) = (256, Duration::from_secs(10));
+/// A proposer leaves out the last draw of each lane if it would otherwise have more links than this. Peers
+/// add up to 60 while a block spreads, or as they visit a hub.
+/// Attackers that dial in can cost it that one draw, and no more.
+const MAX_PLANNED_LINKS: usize = 340;
 /// A contact that was heard from this lately needs no probe before a block.
 const JUST_HEARD: Duration = Duration::from_millis(100);
 /// The links that a node keeps to the members of an epoch that it is not in.
@@ -316,6 +320,8 @@ impl Overlay {
     /// A node that `is_hidden` has no address at which it is dialled. No link to it comes back unless it dials.
     fn tend(&mut self, cx: &mut Cx, turn: Turn, takers: usize, is_hidden: bool, view: &View) {
         self.contacts.is_reserved = turn == Turn::Next;
+        self.contacts.is_crowded = cx.now - self.created_at < CROWDED_START.1
+            && self.contacts.epoch().roster().validators().len() > CROWDED_START.0;
         self.contacts.survey(cx.now, view);
         self.contacts.judge_flood(cx.now, self.subscribers.len(), takers, view);
         let mut dials = view.links.dial_room();
@@ -324,7 +330,7 @@ impl Overlay {
             self.contacts.draw(cx, 0, OUTSIDER_LINKS, &mut dials, view);
             return self.link_from_outside(cx, is_hidden, view);
         };
-        let mut retries = Vec::new();
+        let (mut retries, sample_size) = (Vec::new(), self.sample_size(cx.now, turn, view));
         for lane in 0..self.contacts.lane_count() {
             if lane == my_lane || self.contacts.is_full_mesh() {
                 // A dead lane-mate is always tried again. Others are tried again before our turn.
@@ -332,7 +338,7 @@ impl Overlay {
                 retries
                     .extend(self.link_standing(cx, lane, view).into_iter().filter(|_| is_retried));
             } else {
-                self.contacts.draw(cx, lane, self.sample_size(cx.now, turn), &mut dials, view);
+                self.contacts.draw(cx, lane, sample_size, &mut dials, view);
             }
             if lane != my_lane {
                 self.providers.tend(cx, lane, &mut self.contacts, view);
@@ -351,23 +357,34 @@ impl Overlay {
     }
 
     /// How many members of each other lane are drawn by lot.
-    fn sample_size(&self, now: Time, turn: Turn) -> usize {
+    fn sample_size(&self, now: Time, turn: Turn, view: &View) -> usize {
         let Tuning { entries, sample_share, standing_sample, max_copies, .. } =
             self.contacts.cost().tuning;
         let lanes = self.contacts.lane_count();
         // A lane's entries copy its share of the block to every member.
         let validators = self.contacts.epoch().roster().validators().len();
         let copies = validators as f64 / lanes.pow(2) as f64;
-        let is_crowded = validators > CROWDED_START.0 && now - self.created_at < CROWDED_START.1;
         let full =
             ((entries * sample_share) as usize / lanes).max((copies / max_copies).ceil() as usize);
         match turn {
             Turn::Far => 0,
             // A standing sample doubles a node's links, so it is kept only where it may be needed.
             Turn::Unknown => full.min(standing_sample as usize),
-            Turn::Near if is_crowded => full.saturating_sub(1),
+            Turn::Near if self.contacts.is_crowded => full.saturating_sub(1),
+            _ if self.lacks_links(now, full, view) => full.saturating_sub(1),
             Turn::Near | Turn::Next => full,
         }
+    }
+
+    /// True if a sample of this `size` in each of many lanes would take this node beyond [`MAX_PLANNED_LINKS`].
+    /// A sample that is larger than the standing one is needed for copying, whatever it costs.
+    fn lacks_links(&self, now: Time, size: usize, view: &View) -> bool {
+        let lanes = self.contacts.lane_count();
+        let sample = (0..lanes).flat_map(|lane| self.contacts.sample(now, lane));
+        let drawn = sample.filter(|&peer| view.links.get(peer).is_some()).count();
+        self.contacts.has_many_lanes()
+            && size <= self.contacts.cost().tuning.standing_sample as usize
+            && view.links.linked().len() - drawn + size * (lanes - 1) > MAX_PLANNED_LINKS
     }
 
     /// Links to the contacts that the deal gives. Gives those that seem down, and could be tried again.

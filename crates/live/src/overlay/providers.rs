@@ -123,13 +123,14 @@ impl Providers {
         }
         let wanted = contacts.cost().tuning.contacts as usize;
         if contacts.is_lane_flooded(lane) {
-            contacts.keep_first(cx, lane, contacts.cost().tuning.flood_contacts as usize, view);
+            contacts.keep_first(cx, lane, contacts.flood_contacts(), view);
         }
         self.reconsider(cx, lane, contacts, view);
         let more = if is_orphaned {
             1
         } else {
-            contacts.trials() * usize::from(self.is_overloaded(lane, contacts))
+            let searches = self.is_overloaded(lane, contacts) && contacts.has_room_for_trials(view);
+            contacts.trials() * usize::from(searches)
         };
         contacts.widen_beyond_sample(cx, lane, wanted + more, view);
         for standby in self.alternatives(now, lane, contacts, view).take(wanted - 1) {

@@ -331,3 +331,13 @@ fn the_peer_that_was_tried_longest_ago_is_dialled_first() {
         assert_eq!(order, pick!(failed, peer if mates.contains(peer) => *peer));
     }
 }
+
+#[test]
+fn among_many_lanes_peers_that_dial_in_cost_a_proposer_one_draw_and_no_more() {
+    for (visitors, drawn) in [(0, 3), (MAX_PLANNED_LINKS as u32, 2), (1000, 2)] {
+        let mut rig = Rig::of(World::new(4000));
+        rig.world.link((10..10 + visitors).map(PeerId));
+        rig.world.wait(CROWDED_START.1);
+        assert_eq!(rig.sample_after(12, Turn::Next).len(), drawn);
+    }
+}

@@ -19,6 +19,9 @@ pub(super) const QUERY_GAP: Duration = Duration::from_millis(150);
 pub(super) const QUERIED_MEMBERS: usize = 3;
 /// A lane that brings nothing while others flow dials this many members if it has fewer to ask. The next may fail too.
 pub(super) const SPARES: usize = 2;
+/// Among many lanes it first asks so many times. Each has few chunks and is often late for everybody, and
+/// thousands of dials would swamp its members.
+const PATIENT_QUERIES: u32 = 2;
 /// A challenger that has claimed chunks begins to send them within a round trip and this long.
 pub(super) const ANSWER_TIME: Duration = Duration::from_millis(50);
 /// A member that was left may be tried once more, since a liar can outrun it for a moment.
@@ -55,8 +58,10 @@ impl LaneMonitor {
         if !is_due {
             return;
         }
+        let is_patient =
+            view.overlay.contacts().has_many_lanes() && lane.attempts < PATIENT_QUERIES;
         let is_short = match trouble {
-            Trouble::Withheld if is_outrun => untried.len() < SPARES,
+            Trouble::Withheld if is_outrun && !is_patient => untried.len() < SPARES,
             Trouble::Withheld | Trouble::Slow => untried.is_empty(),
             Trouble::NoSource => untried.len() < SPARES || lane.attempts > 0,
         };
