@@ -65,6 +65,8 @@ tunable! {
 /// Differences of fewer chunks than this are noise, or of less than this share of a short lane.
 const NOISE: f64 = 2.0;
 const NOISE_SHARE: f64 = 0.125;
+/// One of many lanes must be behind by this many times the noise. Its entries take up to 200 ms to copy each chunk.
+const MANY_LANES_NOISE: f64 = 1.5;
 /// A lane is judged on what it brought in the last two or three of these, so a lie that begins late shows.
 const INTERVAL: Duration = Duration::from_millis(200);
 /// The most earlier sources that a lane keeps track of.
@@ -410,7 +412,9 @@ impl LaneMonitor {
         let is_nearly_done = lane.owed.map_or(f64::from(lane.count) >= most, |(all, left)| {
             f64::from(all - left) >= NEARLY_DONE * f64::from(all)
         });
-        let is_lagging = brought + self.noise < self.tuning.lagging * owed && !is_nearly_done;
+        let gain = if view.overlay.contacts().has_many_lanes() { MANY_LANES_NOISE } else { 1.0 };
+        let is_lagging =
+            brought + gain * self.noise < self.tuning.lagging * owed && !is_nearly_done;
         if (is_unheard && now - self.started_at >= millis(self.tuning.probe_after_ms))
             || (is_lagging && now - link.heard_at() > self.grace)
         {
