@@ -1,6 +1,8 @@
 //! The command line. Each subcommand is a module with its `Args` and its `run`.
 
+mod blocks;
 mod bls_key;
+mod certificate;
 mod client;
 mod doctor;
 mod drain;
@@ -68,6 +70,10 @@ enum Command {
     Get(get::Args),
     /// Read a slot's block as it arrives, before it ends
     Read(stream::Args),
+    /// List a slot's blocks
+    Blocks(blocks::Args),
+    /// Get any block's certificate, through a running validator
+    Certificate(certificate::Args),
     /// Show a running validator's peers, lanes, blocks and custody
     Status(status::Args),
     /// Have other validators confirm all that a running one holds, so that its disk may be wiped
@@ -142,6 +148,8 @@ fn main() -> ExitCode {
         Command::Ahead(args) => items::ahead(args),
         Command::Get(args) => get::run(args),
         Command::Read(args) => stream::run(args),
+        Command::Blocks(args) => blocks::run(args),
+        Command::Certificate(args) => certificate::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Explain(args) => explain::run(args),

@@ -123,7 +123,11 @@ pub async fn verify_certificate(
     let too_large = |_| Failure::bad_request(format!("send {MAX_BYTES} bytes at most"));
     let (bytes, _hold) = uploads.receive(body, client, MAX_BYTES, Turn::First, too_large).await?;
     let certificate = match format {
-        Format::Json => serde_json::from_slice(&bytes).map_err(Failure::bad_request)?,
+        Format::Json => serde_json::from_slice(&bytes).map_err(|error| {
+            Failure::bad_request(format!(
+                "this is no certificate in JSON: {error}; for a binary one, add ?format=binary"
+            ))
+        })?,
         Format::Binary => AnyCertificate::from_bytes(&bytes).map_err(Failure::bad_request)?,
     };
     Ok(Json(node.verify_certificate(certificate).await?))

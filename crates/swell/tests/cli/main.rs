@@ -10,6 +10,7 @@ mod explain;
 mod following;
 mod inputs;
 mod operating;
+mod proposers;
 mod remote;
 mod roster;
 mod sets;
