@@ -5,8 +5,24 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// The hash that names a block. It depends on the block's bytes and on nothing else.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Root([u8; 32]);
+
+/// The order of the bytes. Comparing them as two numbers spares every lookup in a table its calls of `memcmp`.
+impl Ord for Root {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let half = |root: &Self, at: usize| u128::from_be_bytes(root.0.as_chunks().0[at]);
+        half(self, 0).cmp(&half(other, 0)).then_with(|| half(self, 1).cmp(&half(other, 1)))
+    }
+}
+
+impl PartialOrd for Root {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// Text that does not spell a [`Root`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

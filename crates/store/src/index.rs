@@ -86,11 +86,12 @@ impl Index {
                     || (old.origin != Origin::Saved
                         && (old.segment, old.offset) < (segment, offset))
             };
-            if entry.claims.get(&claim.key()).is_none_or(is_newer) {
-                let stored = StoredClaim { claim, stamp, segment, offset, bytes, origin };
+            if entry.claims.get(&claim.key()).is_none_or(|old| is_newer(old)) {
+                let stored = Box::new(StoredClaim { claim, stamp, segment, offset, bytes, origin });
                 self.may_have_garbage |= entry.claims.insert(stored.claim.key(), stored).is_some();
             }
         }
+        entry.parts.reserve_exact(has_chunks.into());
         entry.parts.extend(has_chunks.then_some(part));
         self.may_have_garbage |= entry.parts.len() > space::MAX_PARTS;
         self.recount(root);

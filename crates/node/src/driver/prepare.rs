@@ -19,6 +19,8 @@ pub struct Preparation {
     slot_duration: Duration,
     /// The last slot for which memory was got ready before its block.
     turn: Slot,
+    /// The length of the last block that was announced.
+    last_block_bytes: Option<u64>,
     /// When to get memory ready for the block that is arriving, and for the next one.
     due: [Option<(Instant, Vec<Layout>)>; 2],
 }
@@ -26,7 +28,7 @@ pub struct Preparation {
 impl Preparation {
     pub fn new(config: &Config) -> Self {
         let Config { max_block_bytes, slot_duration, .. } = *config;
-        Self { max_block_bytes, slot_duration, turn: 0, due: [None, None] }
+        Self { max_block_bytes, slot_duration, turn: 0, last_block_bytes: None, due: [None, None] }
     }
 }
 
@@ -34,6 +36,7 @@ impl Driver {
     /// Arranges to get memory ready for another's block that has begun to arrive. Not now, when its
     /// first chunks are awaited downstream, and not at the same moment as other nodes on this host.
     pub(super) fn expect(&mut self, header: &Header) {
+        self.preparation.last_block_bytes = Some(header.commitment.layout().block_bytes());
         let (swarm, layout) = (self.swarm(), header.commitment.layout());
         if header.slot < swarm.calendar().before(swarm.slot(), 1) || header.proposer == swarm.key()
         {
@@ -84,14 +87,18 @@ impl Driver {
         if self.preparation.turn >= next || !(is_own || has_parts) {
             return;
         }
-        let status = self.swarm().status();
-        let uplink = if is_own { status.up_mbps * BYTES_PER_MBIT } else { f64::INFINITY };
-        let on_time = uplink.min(self.swarm().live().slow_downlink()) * TIME_ON_LINK_S;
-        let bytes = status.blocks.last().map_or(on_time as u64, |block| block.block_bytes);
-        // Links that have not been measured yet give no guess. One too high would be kept for long.
-        if status.blocks.is_empty() && bytes == 0 {
-            return;
-        }
+        let guess = || {
+            let status = self.swarm().status();
+            let uplink = if is_own { status.up_mbps * BYTES_PER_MBIT } else { f64::INFINITY };
+            let on_time = uplink.min(self.swarm().live().slow_downlink()) * TIME_ON_LINK_S;
+            // Links that have not been measured yet give no guess. One too high would be kept for long.
+            status
+                .blocks
+                .last()
+                .map(|it| it.block_bytes)
+                .or((on_time >= 1.0).then_some(on_time as u64))
+        };
+        let Some(bytes) = self.preparation.last_block_bytes.or_else(guess) else { return };
         self.preparation.turn = next;
         // A receiver lets this slot's block pass first.
         let at = if is_own {

@@ -14,7 +14,8 @@ pub(crate) struct Entry {
     pub commitment: Commitment,
     /// The batches that have chunks.
     pub parts: Vec<Part>,
-    pub claims: BTreeMap<ClaimKey, StoredClaim>,
+    /// They are boxed, since a map's smallest node has room for eleven.
+    pub claims: BTreeMap<ClaimKey, Box<StoredClaim>>,
     /// True once the last claim has been deleted. The parts stay listed until their files go, since a
     /// segment that is read late may have another claim.
     pub is_deleted: bool,
@@ -126,8 +127,8 @@ impl Entry {
         }
         let saved = self.chunks(|part| part.batch.chunks.clone());
         let lost = saved.difference(&chunks).difference(&unsynced);
-        let aged = |stored: &StoredClaim| (stored.claim.clone(), ages.observe(stored.stamp));
-        let mut claims = Vec::from_iter(self.claims.values().map(aged));
+        let aged = self.claims.values().map(|it| (it.claim.clone(), ages.observe(it.stamp)));
+        let mut claims = Vec::from_iter(aged);
         // Damage has taken the claims, so the chunks get a whole retention.
         if claims.is_empty() {
             claims.push((Claim::Fetched { header: None, slot: None }, Duration::ZERO));

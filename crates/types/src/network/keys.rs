@@ -29,8 +29,23 @@ impl SignatureWork {
 }
 
 /// A validator's identity.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// The order of the bytes, by the quick comparison of roots.
+impl Ord for PublicKey {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        swell_codec::Root::from_bytes(self.0).cmp(&swell_codec::Root::from_bytes(other.0))
+    }
+}
+
+impl PartialOrd for PublicKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// A signature by a [`SecretKey`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
