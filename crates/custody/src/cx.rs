@@ -15,6 +15,8 @@ use crate::{DiskJob, Output, View};
 
 /// The price of the requests that may go to one peer between two ticks. It is half of the link's rate limit.
 pub const PRICE_PER_TICK: usize = 24;
+/// With a higher scale, one tick's requests could overfill a link's queue.
+const MAX_SCALE: usize = 32;
 /// A link that is dialled for repair or for a drain is kept for this long after the last need.
 pub const LINGER: Duration = Duration::from_secs(2);
 
@@ -44,6 +46,11 @@ impl Env<'_> {
         !self.config.upstreams.is_empty()
     }
 
+    /// The factor for the work of one tick, which must grow with the number of blocks in a second.
+    pub fn scale(&self) -> usize {
+        self.members.scale().min(MAX_SCALE)
+    }
+
     /// The later of this node's slot and the current slot of over a third of the stake.
     pub fn frontier(&self) -> Slot {
         self.members.slot().max(self.view.proven)
@@ -69,7 +76,8 @@ impl Cx<'_> {
 
     /// The price that may still go to a peer before the next tick.
     pub fn budget(&self, peer: PeerId) -> usize {
-        let left = PRICE_PER_TICK - self.spent.get(&peer).unwrap_or(&0);
+        let spent = self.spent.get(&peer).copied().unwrap_or(0);
+        let left = (PRICE_PER_TICK * self.scale()).saturating_sub(spent);
         if self.is_clogged(peer) { 0 } else { left }
     }
 

@@ -60,10 +60,10 @@ impl Fetches {
         self.decided.clear();
     }
 
-    /// A verdict ends the root's order. Returns true if it had one.
-    pub fn on_verdict(&mut self, root: Root) -> bool {
+    /// A verdict ends the root's order. Returns its priority, if it had one.
+    pub fn on_verdict(&mut self, root: Root) -> Option<Priority> {
         self.decided.insert(root);
-        self.standing.remove(&root).is_some()
+        self.standing.remove(&root).map(|fetch| fetch.priority)
     }
 
     /// Brings one root's order up to date. `sought` is its search, with what the ledger knows of it.

@@ -1,7 +1,7 @@
 //! The order in which the parts hear of each event.
 
 use swell_codec::Root;
-use swell_types::seam::{Command, Report, Standing};
+use swell_types::seam::{Command, Priority, Report, Standing};
 use swell_types::wire::Control;
 use swell_types::wire::lookup::Lookup;
 use swell_types::{Absence, Config, Event, Membership, PeerId, Slot, Time};
@@ -134,10 +134,12 @@ impl Parts {
                 self.update_fetch(cx, header.id().root);
             }
             Report::Verdict(commitment, ..) => {
-                let was_ordered = self.fetches.on_verdict(commitment.root());
+                let ended = self.fetches.on_verdict(commitment.root());
                 self.end_client(commitment.root());
                 self.announce_block(cx, commitment);
-                if was_ordered {
+                // A client's order takes no place, and with many proposers there are too many to review all after each.
+                let frees_place = |it| cx.scale() == 1 || !matches!(it, Priority::Client(_));
+                if ended.is_some_and(frees_place) {
                     self.update_fetches(cx, Review::Queued);
                 }
             }

@@ -117,8 +117,8 @@ impl Keeper {
 
     fn offer(&mut self, cx: &mut Cx, peer: PeerId) {
         let Some(nonce) = self.drain.nonce else { return };
-        for _ in 0..OFFERS_PER_TICK {
-            if cx.budget(peer) <= PRICE_PER_TICK / 2 {
+        for _ in 0..OFFERS_PER_TICK * cx.scale() {
+            if cx.budget(peer) <= PRICE_PER_TICK * cx.scale() / 2 {
                 return;
             }
             let roots = self.drain.next_offer(cx.now, peer, ROOTS_PER_MESSAGE).into_iter();

@@ -52,7 +52,7 @@ impl Live {
             is_live: link.silent_since().is_none(),
             is_contact,
             rtt: link.rtt(),
-            backlog: link.backlog(),
+            backlog: link.backlog() / self.cx.scale,
         };
         let epoch = self.peers.members.current_epoch();
         let validators = links.linked().iter().filter_map(|&peer| {

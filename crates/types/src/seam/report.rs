@@ -70,6 +70,7 @@ pub struct Link {
     /// The smallest recent round trip, once the peer has acknowledged something.
     pub rtt: Option<Duration>,
     /// The messages that wait to go to the peer. A link with 512 is closed.
+    /// It is divided by the [scale](crate::Membership::scale), as the link's own limits grow with that.
     pub backlog: usize,
 }
 
