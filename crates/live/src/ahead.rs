@@ -136,10 +136,14 @@ impl Ahead {
         }
     }
 
+    /// True if the slot has a blob whose confirmation is overdue.
+    pub fn is_any_late(&self, now: Time, slot: Slot) -> bool {
+        self.due_times(slot).any(|due_at| now > due_at)
+    }
+
     /// Whether any blob of the slot has been late.
     pub fn has_been_late(&self, now: Time, slot: Slot) -> bool {
-        self.due_times(slot).any(|due_at| now > due_at)
-            || self.slots.get(&slot).is_some_and(|items| items.was_late)
+        self.is_any_late(now, slot) || self.slots.get(&slot).is_some_and(|items| items.was_late)
     }
 
     pub fn on_taken(&mut self, now: Time, slot: Slot, item_bytes: u64, begins_at: Time) {
@@ -216,6 +220,12 @@ impl Ahead {
         if blob.lacking == 0 {
             self.confirm(cx, id);
         }
+    }
+
+    /// The blobs that this peer has yet to confirm.
+    pub fn awaited_from(&self, peer: PeerId) -> Vec<BlockId> {
+        let awaited = self.unconfirmed.iter().filter(|(_, blob)| blob.awaited.contains(peer.0));
+        awaited.map(|(&id, _)| id).collect()
     }
 
     pub fn is_confirmed(&self, id: BlockId) -> bool {

@@ -42,6 +42,8 @@ const GROWING: Duration = Duration::from_secs(1);
 /// The questions each second for whole blocks, and for custody. Each costs about so many bytes.
 const URGENT_QUESTIONS_PER_S: f64 = 200.0;
 const CUSTODY_QUESTIONS_PER_S: f64 = 100.0;
+/// Blobs have a budget of their own, since a proposer can sign hundreds and send none.
+const BLOB_QUESTIONS_PER_S: f64 = 100.0;
 const QUESTION_BYTES: f64 = 250.0;
 /// Where those for whole blocks are too few, lookups half way to overdue may have this share of upkeep, to ask
 /// the links that they never have. That is one question for each root and validator at most.
@@ -278,6 +280,7 @@ pub(crate) struct Holders {
     urgent_budget: Bucket,
     custody_budget: Bucket,
     overdue_budget: Bucket,
+    blob_budget: Bucket,
 }
 
 impl Holders {
@@ -288,6 +291,7 @@ impl Holders {
             roomy: Default::default(),
             urgent_budget: Bucket::new(URGENT_QUESTIONS_PER_S, burst),
             custody_budget: Bucket::new(CUSTODY_QUESTIONS_PER_S, burst),
+            blob_budget: Bucket::new(BLOB_QUESTIONS_PER_S, burst),
             overdue_budget: Bucket::new(URGENT_QUESTIONS_PER_S, WAVE_GAP),
         }
     }
@@ -316,8 +320,11 @@ impl Holders {
         let lookup =
             self.lookups.entry(label.id().root).or_insert_with(|| HolderLookup::new(now, label));
         lookup.ends_at = now + LINGER;
-        let mut budget =
-            if seek.is_urgent { &mut self.urgent_budget } else { &mut self.custody_budget };
+        let mut budget = match label {
+            Label::Blob(_) => &mut self.blob_budget,
+            _ if seek.is_urgent => &mut self.urgent_budget,
+            _ => &mut self.custody_budget,
+        };
         if !seek.is_short || now < lookup.wave_at {
             return;
         }
@@ -348,7 +355,7 @@ impl Holders {
         let ask = |&peer: &PeerId| {
             peers.links.try_ask(cx, peer, watch(label, &peers.members), seek.is_urgent)
         };
-        let is_brief = is_backlog && lookup.waves == 0;
+        let is_brief = (is_backlog || !label.is_block()) && lookup.waves == 0;
         let most = if is_brief { BACKLOG_PEERS } else { first_wave << lookup.waves.min(2) };
         let asked = Vec::from_iter(unasked.iter().copied().filter(ask).take(most));
         budget.spend(now, asked.len());
@@ -435,8 +442,9 @@ impl Holders {
     ) -> bool {
         let Some(lookup) = self.lookups.get_mut(&root) else { return false };
         let Some(asked) = lookup.asked.get_mut(&peer) else { return false };
-        let has_answered =
-            std::mem::replace(asked, Asked { at: cx.now, wait: None }).wait.is_none();
+        // A peer does not report by itself that it has more of a blob.
+        let wait = asked.wait.filter(|_| !lookup.label.is_block());
+        let has_answered = std::mem::replace(asked, Asked { at: cx.now, wait }).wait.is_none();
         let chunks = chunks.intersection(&(0..lookup.label.commitment().layout().n()).into());
         if lookup.whole.contains(peer.0)
             || lookup.claims.get(&peer).is_some_and(|old| !old.is_subset(&chunks))
@@ -504,7 +512,8 @@ impl Holders {
 fn watch(label: &Label, members: &Membership) -> Message {
     match label.header().filter(|header| members.live_slots().contains(&header.slot)) {
         Some(header) => Message::Watch(Box::new(*header)),
-        None => Message::WatchRoot(label.id().root),
+        None if label.is_block() => Message::WatchRoot(label.id().root),
+        None => Message::Query(label.id()),
     }
 }
 

@@ -14,8 +14,8 @@ use crate::{MAX_SLICE_BYTES, MAX_SLICES, Output, Slice, Slot, Time};
 
 tunable! {
     /// A slice is cut once it would be this long. Shorter ones spend more on proofs, and a longer last
-    /// one delays its block.
-    slice_kb = 400.0, at least 1.0;
+    /// one delays its block. From 721 kB on, 16 chunks share a proof.
+    slice_kb = 730.0, at least 1.0;
     /// A slice is cut once its first byte has waited this long.
     wait_ms = 150.0;
 }
@@ -149,9 +149,10 @@ impl Streams {
         stream.cut = stream.cut.max(cut);
     }
 
-    /// The length for which a stream's account is yet to be paid.
-    pub fn take_unpaid(&mut self, now: Time, slot: Slot) -> u64 {
-        let Some(stream) = self.own.get_mut(&slot).filter(|it| it.is_waiting()) else {
+    /// The length for which a stream's account is yet to be paid. Time counts while bytes wait, or slices `are_late`.
+    pub fn take_unpaid(&mut self, now: Time, slot: Slot, are_late: bool) -> u64 {
+        let is_sending = |it: &&mut Stream| it.is_waiting() || (are_late && it.cut < Cut::Last);
+        let Some(stream) = self.own.get_mut(&slot).filter(is_sending) else {
             return 0;
         };
         let least =

@@ -24,5 +24,6 @@ mod scarce;
 mod seeds;
 mod shapes;
 mod simulator;
+mod streams;
 mod traffic;
 mod upload;

@@ -3,7 +3,7 @@
 use crate::harness::{Outcome, plan, run};
 
 /// Blocks of the first length travel whole, and those of the second in chunks.
-const SIZES_MB: [f64; 2] = [0.02, 0.044];
+const SIZES_MB: [f64; 2] = [0.02, 0.067];
 
 /// Ten validators, of which `per_slot` publish 20 kB in each of 12 slots of half a second.
 fn several(per_slot: usize, blocks: &str, rest: &str) -> Outcome {
@@ -99,12 +99,14 @@ fn several_proposers_stream_their_blocks_in_slices() {
 
 #[test]
 fn a_third_that_floods_makes_honest_blocks_half_as_slow_again_at_most() {
-    let blocks = "count = 8\nsize_mb = 0.05\nproposers_per_slot = 6";
-    let rest = "[node]\nslot_s = 0.5\n[[adversaries]]\nwho = { count = 4 }\ndo = ['honest']";
-    let [calm_s, flooded_s] = [0.05, 0.4].map(|mb| {
-        let attackers = format!("by_attackers = {{ per_slot = 2, size_mb = {mb} }}");
-        let outcome = run(plan(16, &format!("[blocks]\n{blocks}\n{attackers}\n{rest}")));
-        outcome.holds(&["P2a", "P2e"]).summary.p99_s.unwrap()
-    });
-    assert!(flooded_s <= 1.5 * calm_s, "{flooded_s} s against {calm_s} s");
+    for honest_mb in [0.05, SIZES_MB[0], SIZES_MB[1]] {
+        let blocks = format!("count = 8\nsize_mb = {honest_mb}\nproposers_per_slot = 6");
+        let rest = "[node]\nslot_s = 0.5\n[[adversaries]]\nwho = { count = 4 }\ndo = ['honest']";
+        let [calm_s, flooded_s] = [honest_mb, 0.4].map(|mb| {
+            let attackers = format!("by_attackers = {{ per_slot = 2, size_mb = {mb} }}");
+            let outcome = run(plan(16, &format!("[blocks]\n{blocks}\n{attackers}\n{rest}")));
+            outcome.holds(&["P2a", "P2e"]).summary.p99_s.unwrap()
+        });
+        assert!(flooded_s <= 1.5 * calm_s, "{flooded_s} s against {calm_s} s");
+    }
 }

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use swell_codec::Root;
 use tracing::debug;
 
+use super::recent::Recent;
 use super::{Catalog, Refusal};
 use crate::cx::Cx;
 use crate::label::Label;
@@ -28,6 +29,11 @@ const MAX_HELD: usize = 4;
 /// memory. It announces a block again when it reads that back.
 const MAX_ALIASES: usize = 1024;
 
+/// The same where a slot has so many `proposers`. Each adds six seconds of the shortest slots.
+fn max_aliases(proposers: usize) -> usize {
+    MAX_ALIASES + 120 * proposers.saturating_sub(1).min(256)
+}
+
 /// What an alias on a peer's piece stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Meaning {
@@ -41,12 +47,12 @@ pub(crate) enum Meaning {
 
 #[derive(Default)]
 struct Names {
-    /// The peer's aliases, each with ours for the same block. Newest last. Several can have one of
+    /// The peer's aliases, each with ours for the same block. Several can have one of
     /// ours, since a fetch takes the pieces of every twin that cannot be judged.
-    aliases: Vec<(Alias, Alias)>,
+    aliases: Recent<Alias>,
     /// The roots of the aliases that the peer takes for known, whatever has become of their records here.
-    /// A later fetch of such a root gets no Announce of its own. Newest last.
-    roots: Vec<(Alias, Root)>,
+    /// A later fetch of such a root gets no Announce of its own.
+    roots: Recent<Root>,
     refused: IndexSet,
     /// The block of which the peer was last told to send no more.
     stopped: Option<Alias>,
@@ -76,7 +82,7 @@ impl Names {
         new: Held,
     ) {
         for old in held.drain(..(held.len() + 1).saturating_sub(most)) {
-            if self.aliases.iter().all(|&(theirs, _)| theirs != old.alias) {
+            if self.aliases.get(old.alias).is_none() {
                 self.refuse(cx, peer, (old.alias, old.label.id()), Dropped::FutureHeader);
             }
         }
@@ -110,8 +116,8 @@ impl Announcements {
 
     pub fn meaning(&self, peer: PeerId, theirs: Alias) -> Meaning {
         let Some(names) = self.names.get(&peer) else { return Meaning::Unknown };
-        match names.aliases.iter().rev().find(|(alias, _)| *alias == theirs) {
-            Some(&(_, ours)) => Meaning::Block(ours),
+        match names.aliases.get(theirs) {
+            Some(ours) => Meaning::Block(ours),
             None if names.refused.contains(theirs.into()) => Meaning::Refused,
             None => Meaning::Unknown,
         }
@@ -144,19 +150,18 @@ impl Announcements {
         let label = label.into();
         let (id, most) = (label.id(), self.max_held());
         let names = self.names.entry(peer).or_default();
-        names.aliases.retain(|&(alias, _)| alias != theirs);
+        names.aliases.remove(theirs);
         let held = self.held.entry(peer).or_default();
         let earlier = held.extract_if(.., |held| held.alias == theirs).next();
         let since = earlier.filter(|held| held.label == label).map(|held| held.since);
         if since.is_none() || judged.is_ok() {
             names.refused.remove(theirs.into());
-            names.roots.retain(|&(alias, _)| alias != theirs);
+            names.roots.remove(theirs);
         }
         let since = since.unwrap_or(cx.now);
         let refusal = match judged {
             Ok(ours) => {
-                names.aliases.drain(..(names.aliases.len() + 1).saturating_sub(MAX_ALIASES));
-                names.aliases.push((theirs, ours));
+                names.aliases.insert(theirs, ours, max_aliases(self.proposers));
                 None
             }
             Err(Refusal::Forged) => {
@@ -219,14 +224,14 @@ impl Announcements {
     /// Forgets what peers call the blocks that had these aliases of ours.
     pub fn prune(&mut self, ours: &IndexSet) {
         for names in self.names.values_mut() {
-            names.aliases.retain(|&(_, alias)| !ours.contains(alias.into()));
+            names.aliases.remove_where(|alias| ours.contains(alias.into()));
         }
     }
 
     /// A peer has given an alias to a root. It gets its meaning from [`recall_root`](Self::recall_root).
     pub fn on_root(&mut self, peer: PeerId, theirs: Alias, root: Root) {
         let names = self.names.entry(peer).or_default();
-        names.aliases.retain(|&(alias, _)| alias != theirs);
+        names.aliases.remove(theirs);
         names.refused.insert(theirs.into());
         if let Some(held) = self.held.get_mut(&peer) {
             held.retain(|held| held.alias != theirs);
@@ -239,10 +244,7 @@ impl Announcements {
 
     /// The peer will not announce this alias again, though it has no meaning here, or only for as long as a record lasts.
     pub fn note_root(&mut self, peer: PeerId, theirs: Alias, root: Root) {
-        let roots = &mut self.names.entry(peer).or_default().roots;
-        roots.retain(|&(alias, _)| alias != theirs);
-        roots.drain(..(roots.len() + 1).saturating_sub(MAX_ALIASES));
-        roots.push((theirs, root));
+        self.names.entry(peer).or_default().roots.insert(theirs, root, MAX_ALIASES);
     }
 
     /// Gives such an alias to the `asker` of its root, unless it has a meaning or may yet get one. Says whether it did.
@@ -255,11 +257,9 @@ impl Announcements {
         let is_lost = !matches!(self.meaning(peer, theirs), Meaning::Block(_))
             && !self.is_deferred(peer, theirs);
         let Some(names) = self.names.get_mut(&peer).filter(|_| is_lost) else { return false };
-        let root = names.roots.iter().find(|it| it.0 == theirs).map(|it| it.1);
-        let Some(ours) = root.and_then(asker) else { return false };
+        let Some(ours) = names.roots.get(theirs).and_then(asker) else { return false };
         names.refused.remove(theirs.into());
-        names.aliases.drain(..(names.aliases.len() + 1).saturating_sub(MAX_ALIASES));
-        names.aliases.push((theirs, ours));
+        names.aliases.insert(theirs, ours, max_aliases(self.proposers));
         true
     }
 

@@ -27,6 +27,7 @@ pub(crate) struct BlobRecord {
     /// It shares the blocks' aliases.
     pub alias: Alias,
     pub seen_at: Time,
+    pub is_rebuilt: bool,
 }
 
 impl BlobRecord {
@@ -49,6 +50,11 @@ impl Catalog {
 
     pub(super) fn blobs_of(&self, slot: Slot) -> impl Iterator<Item = &BlobRecord> {
         self.blobs.range(BlockId::in_slots(slot..=slot)).map(|(_, record)| record)
+    }
+
+    /// True if this blob's proposer is not known to have signed a block for its slot.
+    pub fn awaits_block(&self, blob: BlockId) -> bool {
+        self.blocks_of(blob).next().is_none()
     }
 
     /// The recipe that this block's or blob's proposer has sent for its slot.
@@ -120,9 +126,15 @@ impl Catalog {
         let header = Arc::clone(header);
         self.checks.on_useful();
         let alias = self.aliases.take(cx, header.id());
-        let earlier = self.blobs.insert(header.id(), BlobRecord { header, alias, seen_at: cx.now });
+        let record = BlobRecord { header, alias, seen_at: cx.now, is_rebuilt: false };
+        let earlier = self.blobs.insert(record.header.id(), record);
         assert!(earlier.is_none(), "a blob is added twice");
         alias
+    }
+
+    /// Notes that a blob has been decoded. Returns false if it had been already.
+    pub fn on_blob_rebuilt(&mut self, id: BlockId) -> bool {
+        self.blobs.get_mut(&id).is_some_and(|it| !std::mem::replace(&mut it.is_rebuilt, true))
     }
 
     /// Forgets the blobs that are no longer wanted, and returns the aliases that they had.

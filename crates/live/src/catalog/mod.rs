@@ -12,6 +12,7 @@ mod announcements;
 mod blobs;
 mod checks;
 mod evidence;
+mod recent;
 mod sightings;
 mod slices;
 

@@ -25,6 +25,22 @@ impl Catalog {
         own.filter_map(|(_, blob)| Some((blob, blob.header.content().slice()?)))
     }
 
+    /// The known slices of a stream that has no block yet, by offset.
+    pub fn open_stream(&self, id: BlockId) -> Vec<(&BlobRecord, Slice)> {
+        let mut slices =
+            Vec::from_iter(self.awaits_block(id).then(|| self.stream_of(id)).into_iter().flatten());
+        slices.sort_by_key(|(_, slice)| (slice.offset, slice.bytes));
+        slices
+    }
+
+    /// One slice of each stream.
+    pub fn streams(&self) -> Vec<BlockId> {
+        let slices = self.blobs.iter().filter(|(_, blob)| blob.is_slice());
+        let mut ids = Vec::from_iter(slices.map(|(&id, _)| id));
+        ids.dedup_by_key(|id| (id.slot, id.proposer));
+        ids
+    }
+
     /// How much of a block its known slices hold.
     pub fn streamed_bytes(&self, id: BlockId) -> u64 {
         self.stream_of(id).map(|(_, slice)| u64::from(slice.bytes)).sum()

@@ -30,6 +30,8 @@ const WHEN_CONFIRMED: f64 = WORST_COST - 0.3;
 /// This share of a stream's bytes counts as confirmed from the start, which pays for their slices at once.
 /// They are sure to be in the block, and a client waits for them.
 const STREAM_TRUST: f64 = 0.66;
+/// That share of so many of its newest bytes always counts, and of what its time earns. A slow stream has no savings, and could not pay for its next slice.
+const NEWEST_BYTES: f64 = 64_000.0;
 /// The cache takes a call's items within this long.
 const CACHE_TIME: Duration = Duration::from_millis(250);
 /// The accounts of so many slots are kept, which without rounds is all that are retained. Old ones are only reported.
@@ -74,8 +76,9 @@ pub(super) struct Budget {
     capped_until: Time,
     item_bytes: f64,
     confirmed_bytes: f64,
-    /// The part of `item_bytes` that is of a stream.
+    /// The part of `item_bytes` that is of a stream, and the part of that which is not only paid for its time.
     streamed_bytes: f64,
+    written_bytes: f64,
     /// What the blobs that have begun are expected to cost.
     promised: f64,
     /// What the advance had gained when the first item came.
@@ -88,7 +91,10 @@ impl Budget {
     }
 
     fn earned(&self) -> f64 {
-        let trusted_bytes = self.confirmed_bytes.max(STREAM_TRUST * self.streamed_bytes);
+        let older_bytes = (self.written_bytes - self.confirmed_bytes - NEWEST_BYTES).max(0.0);
+        let newest_bytes = (self.streamed_bytes - self.confirmed_bytes - older_bytes).max(0.0);
+        let trusted_bytes = (self.confirmed_bytes + STREAM_TRUST * newest_bytes)
+            .max(STREAM_TRUST * self.streamed_bytes);
         AT_ONCE * self.item_bytes + WHEN_CONFIRMED * trusted_bytes
     }
 
@@ -160,18 +166,31 @@ impl Egress {
             item_bytes: 0.0,
             confirmed_bytes: 0.0,
             streamed_bytes: 0.0,
+            written_bytes: 0.0,
             promised: 0.0,
             gained_before: first_call.map_or(self.cap.gained(now), |(_, gained)| gained),
         });
         budget.item_bytes += item_bytes as f64;
-        budget.capped_until = ends_at + WINDOW;
+        // A chain that tells the slots may stay in one for much longer than was expected.
+        let paid_at =
+            if item_bytes > 0 { now } else { budget.capped_until.before(WINDOW).min(now) };
+        budget.capped_until = ends_at.max(paid_at) + WINDOW;
         self.review_items(now);
     }
 
-    /// The same for more bytes of a stream.
-    pub fn on_streamed(&mut self, now: Time, slot: Slot, bytes: u64, ends_at: Time) {
+    /// The same for more `bytes` of a stream, of which so many have been `written` in all.
+    pub fn on_streamed(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        [bytes, written]: [u64; 2],
+        ends_at: Time,
+    ) {
         self.on_items(now, slot, bytes, ends_at);
-        self.budget(slot).into_iter().for_each(|budget| budget.streamed_bytes += bytes as f64);
+        if let Some(budget) = self.budget(slot) {
+            budget.streamed_bytes += bytes as f64;
+            budget.written_bytes = written as f64;
+        }
         self.review_items(now);
     }
 
@@ -187,8 +206,8 @@ impl Egress {
         let gained = self.cap.gained(now);
         for (&slot, items) in &mut self.items {
             let Some(budget) = &mut items.budget else { continue };
+            budget.limit = (budget.earned() + budget.gained_before - gained) as usize;
             if now < budget.capped_until {
-                budget.limit = (budget.earned() + budget.gained_before - gained) as usize;
                 let debt = (budget.cost(gained) - budget.earned()).max(0.0);
                 let rate = (release_rate(0) - debt / WINDOW.as_secs_f64()).max(1.0);
                 self.cap.begin_advance(now, Advance::Items(slot), rate, budget.capped_until);

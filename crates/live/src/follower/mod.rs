@@ -52,7 +52,7 @@ pub(crate) enum Reason {
     /// It was announced in a live slot, and has not been reported late.
     Live,
     Ordered,
-    /// It is a slice, which nobody waits for.
+    /// It is a slice of a stream.
     Slice,
 }
 
@@ -328,7 +328,6 @@ impl Follower {
         let (before, at) = std::mem::replace(&mut self.served, (total, now));
         self.review_uplink(now, total - before, now - at);
         self.share_ceiling();
-        self.tend_slices(now);
         self.give_up_stalled(cx, now - at, is_ordered);
         let has_resumed = |id: BlockId| self.arrivals.iter().any(|it| it.id.root == id.root);
         for (id, _) in self.dropped.extract_if(.., |&mut (id, at)| now > at && !has_resumed(id)) {

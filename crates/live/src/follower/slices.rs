@@ -8,11 +8,11 @@ use swell_codec::Verdict;
 use super::{Follower, Reason};
 use crate::serving::MAX_FEEDS;
 use crate::transfers::Verified;
-use crate::{BlobHeader, BlockId, MAX_SLICE_BYTES, Slot, Time};
+use crate::{BlockId, MAX_SLICE_BYTES, Time};
 
 /// So many slices are gathered at once. The other feeds are kept for blocks.
 const MAX_GATHERED: usize = MAX_FEEDS / 2;
-/// A slice that has gained nothing for this long is given up, since its upstreams have dropped it.
+/// A slice that has gained nothing for this long is given up, and is asked for afresh.
 const GIVE_UP: Duration = Duration::from_secs(2);
 /// The latest slices are kept for this node's own followers: so many, and so many bytes with their parity.
 const MAX_KEPT: (usize, u64) = (64, 4 * MAX_SLICE_BYTES);
@@ -21,23 +21,13 @@ const MAX_KEPT: (usize, u64) = (64, 4 * MAX_SLICE_BYTES);
 pub(super) struct Slices {
     /// Each slice that has been rebuilt, oldest first. The older ones have lost their chunks.
     rebuilt: VecDeque<(BlockId, Option<Verified>, Time)>,
-    /// The last slot of which a slice was passed over. Its block must be fetched whole anyway.
-    skipped: Option<Slot>,
 }
 
 impl Follower {
-    /// Decides whether to ask an upstream for a slice that it has announced.
-    pub fn wants_slice(&mut self, header: &BlobHeader) -> bool {
-        let id = header.id();
-        if self.slices.rebuilt.iter().any(|it| it.0 == id) {
-            return false;
-        } else if self.arrival(id.root).is_some() {
-            return true;
-        }
-        if self.arrivals.iter().filter(|it| it.reason == Reason::Slice).count() >= MAX_GATHERED {
-            self.slices.skipped = Some(id.slot);
-        }
-        self.slices.skipped != Some(id.slot)
+    /// True if this slice is being gathered, or one more may be.
+    pub fn has_room_for_slice(&self, id: BlockId) -> bool {
+        self.arrival(id.root).is_some()
+            || self.arrivals.iter().filter(|it| it.reason == Reason::Slice).count() < MAX_GATHERED
     }
 
     /// The chunks that this node has of a slice.
@@ -66,10 +56,10 @@ impl Follower {
         }
     }
 
-    /// Housekeeping. Drops the slices that nobody will send or ask for any more.
-    pub(super) fn tend_slices(&mut self, now: Time) {
-        for (_, held, since) in &mut self.slices.rebuilt {
-            held.take_if(|_| now - *since > GIVE_UP);
+    /// Housekeeping. Drops the slices that have stalled, and those that nobody will ask for any more.
+    pub fn tend_slices(&mut self, now: Time, awaits_block: impl Fn(BlockId) -> bool) {
+        for (id, held, since) in &mut self.slices.rebuilt {
+            held.take_if(|_| now - *since > GIVE_UP && !awaits_block(*id));
         }
         let slices = self.arrivals.iter().filter(|it| it.reason == Reason::Slice);
         let stalled = slices.filter(|it| now - it.gained_at > GIVE_UP).map(|it| it.id.root);

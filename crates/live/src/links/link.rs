@@ -62,6 +62,8 @@ pub(crate) struct Link {
     announcing: Vec<Alias>,
     reports: VecDeque<Message>,
     grant: Bucket,
+    /// True if the next piece is to ask for a prompt acknowledgement.
+    pub prompts_next: bool,
     /// No piece goes while this many datagrams are in flight: those that the grant keeps on the path, and `queued`.
     window: usize,
     queued: ReceiveWindow,
@@ -89,6 +91,7 @@ impl Link {
             messages_at: Time::ZERO,
             announcing: Vec::new(),
             reports: VecDeque::new(),
+            prompts_next: false,
             grant: Bucket::new(MIN_GRANT, GRANT_CREDIT),
             window: DEFAULT_PACKETS,
             queued: ReceiveWindow::default(),
@@ -342,7 +345,8 @@ impl Link {
         {
             packet.ack = self.inbound.ack(now, intake()).map(Box::new);
         }
-        let urgent = shipment.hop == Hop::Seed && now >= self.prompt_at;
+        let urgent = std::mem::take(&mut self.prompts_next)
+            || (shipment.hop == Hop::Seed && now >= self.prompt_at);
         if urgent {
             self.prompt_at = now + PROMPT_GAP;
         }

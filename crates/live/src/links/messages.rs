@@ -29,6 +29,11 @@ impl Links {
         self.with_link(peer, |link| link.repeat_next());
     }
 
+    /// Has the next piece for a peer acknowledged at once.
+    pub fn prompt_next(&mut self, peer: PeerId) {
+        self.with_link(peer, |link| link.prompts_next = true);
+    }
+
     /// Queues a control message, if the peer is connected. A peer that takes none loses its link.
     pub fn send(&mut self, cx: &mut Cx, peer: PeerId, message: Message) {
         if let Some(session) = self.sessions.get_mut(&peer) {

@@ -11,7 +11,8 @@ use crate::signal::Alias;
 use crate::transfers::{PLAIN_COST, travels_whole};
 use crate::wire::Message;
 use crate::{
-    BlobHeader, BlockId, Checked, Content, Dropped, Header, Membership, Output, Recipe, Slot, Time,
+    BlobHeader, BlockId, Checked, Content, Dropped, Header, Membership, Output, PeerId, Recipe,
+    Slot, Time,
 };
 
 /// Holes are spread unevenly over a draft's columns, so they need this many times their length in parity.
@@ -90,16 +91,25 @@ impl Live {
     pub(super) fn seek_confirmation(&mut self, id: BlockId, bytes: u64, item_bytes: u64) {
         let now = self.cx.now;
         let epoch = self.peers.members.epoch_of(id.slot).expect("a proposer has an epoch");
+        let is_alone = epoch.roster().validators().len() == 1;
         let contacts = self.overlays.of(epoch).contacts();
         let sample = (0..contacts.lane_count()).flat_map(|lane| contacts.sample(now, lane));
-        let sample = sample.filter(|&peer| self.peers.links.is_live(peer));
+        let (live, others): (Vec<_>, _) = sample.partition(|&peer| self.peers.links.is_live(peer));
+        // A node that is cut off asks those that it cannot reach yet.
+        let sample = if live.is_empty() { others } else { live }.into_iter();
         let take = Duration::from_secs_f64(bytes as f64 / contacts.cost().pace);
         for peer in self.ahead.on_sent(&mut self.cx, id, (item_bytes, take), sample) {
-            self.transfers.announce(&mut self.cx, peer, id);
-            self.cx.send(peer, Message::Query(id));
+            self.ask_to_confirm(peer, id);
         }
-        if epoch.roster().validators().len() == 1 {
+        if is_alone {
             self.ahead.confirm(&mut self.cx, id);
+        }
+    }
+
+    pub(super) fn ask_to_confirm(&mut self, peer: PeerId, blob: BlockId) {
+        if self.peers.links.get(peer).is_some() {
+            self.transfers.announce(&mut self.cx, peer, blob);
+            self.cx.send(peer, Message::Query(blob));
         }
     }
 
@@ -190,21 +200,24 @@ impl Live {
             self.transfers.tie_to_block(self.cx.now, header);
         }
         if header.content().slice().is_some() {
-            self.announce_slice(header, alias);
+            for follower in Vec::from_iter(self.serving.ids()) {
+                self.announce_slice(follower.connection(), header.id());
+            }
         }
         alias
     }
 
     /// k chunks of a blob have been decoded. An inconsistent blob is simply of no use.
     pub(super) fn on_blob_rebuilt(&mut self, header: &Arc<BlobHeader>, verdict: &Verdict) {
+        let is_first = self.catalog.on_blob_rebuilt(header.id());
         if self.is_follower() {
             self.follower.keep_slice(self.cx.now, header.id(), verdict);
         }
         let cx = &mut self.cx;
         self.transfers.on_verdict(cx, header.id(), verdict, env!(self));
         let bytes = match verdict {
-            Verdict::Available(encoded) => Some(encoded.block()),
-            Verdict::Invalid(_) => None,
+            Verdict::Available(encoded) if is_first => Some(encoded.block()),
+            _ => None,
         };
         let output = match header.content() {
             Content::Items => bytes.map(|bytes| Output::Items(header.id(), bytes)),

@@ -45,6 +45,7 @@ impl Live {
                 let live = live.filter(|record| record.may_flow(members)).map(|record| record.id());
                 let newest = Vec::from_iter(live.rev().take(MAX_GREETING));
                 newest.into_iter().rev().for_each(|block| self.announce_to(id, block));
+                self.greet_with_slices(id);
             }
             Input::Packet(_, packet) => {
                 self.cx.counters.received_bytes.add(Purpose::Follower, packet.wire_bytes());
@@ -86,6 +87,9 @@ impl Live {
                 let is_live = record.may_flow(&self.peers.members);
                 let is_capped = self.egress.limits(self.cx.now, record.alias);
                 self.serving.on_follow(&mut self.cx, id, (record, is_live), stripe, is_capped);
+            }
+            Message::WantSlices(slot, key, offset) => {
+                self.on_want_slices(id.connection(), slot, key, offset)
             }
             Message::Stop(block) => self.serving.on_stop(id, block.root),
             // This key takes this node for an upstream, and may find an open seat once it is no guest.

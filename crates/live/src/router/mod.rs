@@ -122,6 +122,7 @@ mod requests;
 mod roots;
 mod runs;
 mod signals;
+mod stream_gaps;
 mod streams;
 mod subjects;
 mod timers;
@@ -275,6 +276,7 @@ impl Live {
         self.transfers.on_link_up(cx, peer);
         self.peers.capacity.on_link_up(cx, peer);
         cx.report(Report::LinkUp(peer));
+        self.ahead.awaited_from(peer).into_iter().for_each(|blob| self.ask_to_confirm(peer, blob));
     }
 
     /// Panics if any part has broken one of its own rules. Tests, the simulator and the fuzzers call

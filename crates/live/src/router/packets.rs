@@ -203,6 +203,7 @@ impl Live {
             Message::Extra(block, chunks) => {
                 self.transfers.on_extra(cx, peer, block, chunks, env!(self))
             }
+            Message::WantSlices(slot, key, offset) => self.on_want_slices(peer, slot, key, offset),
             Message::Stop(block) => self.transfers.on_stop(peer, block),
             Message::Refuse(block) => self.transfers.on_refuse(cx, peer, block, env!(self)),
             Message::Want { block, proofs, chunks } => {

@@ -131,10 +131,13 @@ impl Live {
     }
 
     /// Whether a validator must look elsewhere for one of this node's own blocks. Nobody needs a blob, so
-    /// none is served beyond its block's cap.
+    /// none is served beyond its block's cap, or once others have confirmed it.
     pub(super) fn refuses(&mut self, id: BlockId, peer: PeerId) -> bool {
         if let Some(blob) = self.catalog.blob(id) {
-            return self.egress.has_capped(self.cx.now, blob.alias);
+            let is_own_part =
+                id.proposer == self.peers.members.key() && blob.header.content().block().is_none();
+            return self.egress.has_capped(self.cx.now, blob.alias)
+                || (is_own_part && self.ahead.is_confirmed(id) && self.catalog.awaits_block(id));
         }
         let is_capped = self.egress.is_capped();
         self.egress.draws.refuses(&mut self.cx, (id.root, peer), is_capped, &self.peers)

@@ -2,6 +2,7 @@
 
 use super::Live;
 use crate::catalog::Stage;
+use crate::label::Label;
 use crate::seam::Report;
 use crate::signal::{Seek, Shipment, Signal};
 use crate::transfers::is_slow_for;
@@ -122,7 +123,8 @@ impl Live {
                 self.catalog.on_gathered(now, block, first_chunk_at)
             }
             Signal::Seek(block, seek) => {
-                let Some(label) = self.label_of(block) else { return };
+                let blob = self.catalog.blob(block).map(|it| Label::Blob(it.header.clone()));
+                let Some(label) = blob.or_else(|| self.label_of(block)) else { return };
                 // A relayed root is asked only of the links that have shown it.
                 let seek =
                     Seek { is_short: seek.is_short && !self.transfers.is_relaying(block), ..seek };

@@ -14,13 +14,14 @@ use crate::label::Label;
 use crate::serving::Source;
 use crate::signal::Alias;
 use crate::streams::Room;
-use crate::wire::Message;
 use crate::{BlobHeader, BlockId, Checked, Offence, Output, PeerId, Slice, Slot};
 
 /// A slice is not cut while the slowest downlinks need this long for those that are unconfirmed.
 const WINDOW_S: f64 = 0.6;
-/// The pieces of any slice cost as much as a blob of this length is expected to.
-const LEAST_COST_BYTES: u64 = 20_000;
+/// Entries that begin to withhold waste about so many slices before the monitors show it.
+const INSURED_SLICES: u64 = 5;
+/// A slice is priced as if it were this much longer, since even the shortest has 32 chunks and as many proofs.
+const FIXED_COST_BYTES: u64 = 20_000;
 
 /// This node's own streams.
 impl Live {
@@ -56,9 +57,15 @@ impl Live {
         for slot in Vec::from_iter(self.streams.slots()) {
             let may_go = self.may_stream(slot) && self.signable.contains(&slot);
             if may_go {
-                let unpaid = self.streams.take_unpaid(now, slot);
+                let unpaid = self.streams.take_unpaid(now, slot, self.ahead.is_any_late(now, slot));
                 self.ahead.on_taken(now, slot, 0, now);
-                self.egress.on_streamed(now, slot, unpaid, self.peers.members.end_of(slot));
+                let written = self.streams.sent_bytes(slot) + self.streams.waiting_bytes(slot);
+                self.egress.on_streamed(
+                    now,
+                    slot,
+                    [unpaid, written],
+                    self.peers.members.end_of(slot),
+                );
             }
             // Slices would gain nothing behind a backlog, and would add to it even if their block were then refused.
             let room = if may_go && !self.advice().may_refuse() {
@@ -74,9 +81,8 @@ impl Live {
         let now = self.cx.now;
         let pace = self.overlays.of(self.peers.members.current_epoch()).contacts().cost().pace;
         let members = &self.peers.members;
-        let affordable = self.egress.room_for_items(slot);
         Room {
-            affordable: if affordable >= LEAST_COST_BYTES { affordable } else { 0 },
+            affordable: self.egress.room_for_items(slot).saturating_sub(FIXED_COST_BYTES),
             window: self.ahead.window(now, slot, (pace * WINDOW_S) as u64),
             gap: Duration::from_secs(1) / slices_per_s(slot, members) as u32,
             // Each of several proposers has a share of its own, which the others cannot take.
@@ -92,8 +98,11 @@ impl Live {
             let bytes = blob.commitment().layout().block_bytes();
             // A process that has lost its disk may be sent a slice of its predecessor.
             if self.catalog.blob(header.id()).is_none() {
-                self.egress.begin_items(slot, bytes.max(LEAST_COST_BYTES));
+                self.egress.begin_items(slot, bytes + FIXED_COST_BYTES);
                 self.open_blob(&header, Some(blob.clone()));
+                if self.egress.room_for_items(slot) >= INSURED_SLICES * bytes {
+                    self.transfers.insure(header.id());
+                }
                 self.seek_confirmation(header.id(), bytes, slice.bytes.into());
                 self.cx.output(Output::Slice(Arc::clone(&header), blob.block()));
             }
@@ -105,14 +114,6 @@ impl Live {
 
 /// Slices between an upstream and its followers.
 impl Live {
-    pub(super) fn announce_slice(&mut self, header: &Arc<BlobHeader>, alias: Alias) {
-        for id in Vec::from_iter(self.serving.ids().filter(|&id| self.is_for(id, header.id()))) {
-            let message = Message::AnnounceBlob(alias, header.clone());
-            self.egress.prepay(self.cx.now, id.connection(), alias, message.wire_bytes());
-            self.serving.send(id, message);
-        }
-    }
-
     pub(super) fn on_upstream_slice(
         &mut self,
         from: PeerId,
@@ -121,7 +122,8 @@ impl Live {
     ) {
         let id = header.id();
         let judged = self.at_cost_of(from, id, |live| live.admit_blob(&header));
-        let is_wanted = judged.is_ok() && self.follower.wants_slice(&header);
+        let is_wanted = self.catalog.blob(id).is_some_and(|it| !it.is_rebuilt)
+            && self.follower.has_room_for_slice(id);
         let upstream = &mut self.follower.upstreams[from.index()];
         upstream.on_alias(alias, id, is_wanted);
         if judged == Err(Refusal::Forged) {
@@ -146,7 +148,7 @@ impl<'a> SliceSources<'a> {
     pub fn of(&self, id: BlockId, own_room: Option<u64>) -> Source<'a> {
         let is_reserved = own_room.is_some_and(|room| {
             !self.ahead.is_confirmed(id)
-                || room < self.streams.waiting_bytes(id.slot) + LEAST_COST_BYTES
+                || room < self.streams.waiting_bytes(id.slot) + FIXED_COST_BYTES
         });
         match self.transfers.blob(id).or_else(|| self.follower.slice(id)) {
             Some(held) if !is_reserved && held.has_verdict() => Source::Whole(held),

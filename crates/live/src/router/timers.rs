@@ -195,6 +195,7 @@ impl Live {
         self.plan_fetches();
         self.peers.links.linked().to_vec().into_iter().for_each(|peer| self.review_grant(peer));
         self.peers.links.tend(&mut self.cx);
+        self.tend_streams();
         self.tend_followers();
         self.tend_upstreams();
         let capacity = &self.peers.capacity;
@@ -275,6 +276,9 @@ impl Live {
                 .raise(Signal::Lost(peer, Shipment { alias: block, id: piece.id, hop: piece.hop }));
             self.route();
             return None;
+        }
+        if self.transfers.ends_whole_block(&piece, purpose) {
+            self.peers.links.prompt_next(peer);
         }
         let intake = || self.peers.capacity.intake(now, peer);
         let packet = self.peers.links.carry(&self.cx, peer, piece, intake);

@@ -149,6 +149,7 @@ impl Live {
 
     pub(super) fn tend_upstreams(&mut self) {
         if self.is_follower() {
+            self.follower.tend_slices(self.cx.now, |id| self.catalog.awaits_block(id));
             self.follower.tend(&mut self.cx, |root| self.fetches.get(root).is_some());
             self.follower.tend_deputy(&mut self.cx, &self.peers.members);
             // With no contacts, a follower cannot measure its uplink as a validator does.

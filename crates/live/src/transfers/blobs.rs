@@ -1,6 +1,6 @@
 //! Opening the transfers of blobs, and tying a recipe to its block.
 //!
-//! A blob is in memory only while it is live. It is never fetched by name or read from a disk.
+//! A blob is in memory only while it is live. It is never read from a disk, and is fetched by name only until its block is signed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use swell_codec::Encoded;
 
-use super::memory::Use;
+use super::memory::{IDLE, Use};
 use super::quota::Quota;
 use super::scheduler::{DEADLINE, Tier};
 use super::seeder::{Findings, Seeder};
@@ -18,9 +18,6 @@ use crate::catalog::BlobRecord;
 use crate::cx::Cx;
 use crate::label::Label;
 use crate::{BlobHeader, BlockId, Content, IndexSet, Membership, PeerId, Slot, Time};
-
-/// The slices that began within this time before their stream's end may hold up its block.
-const LAST_SLICES: Duration = Duration::from_millis(150);
 
 impl Transfers {
     /// Starts to receive a blob whose header is new, or to seed it if it is this node's `own`.
@@ -61,12 +58,12 @@ impl Transfers {
             let tuning = self.tuning.limit.with_loss(env.peers.capacity.usual_loss());
             transfer.limit_to(header.commitment().layout().k(), tuning);
         }
-        self.hand_on_findings(header.id());
+        self.hand_on_findings(cx.now, header.id());
     }
 
     /// A transfer of this node's own begins with what the others of its slot have shown of the entries,
     /// and any other of the uplink.
-    pub(super) fn hand_on_findings(&mut self, id: BlockId) {
+    pub(super) fn hand_on_findings(&mut self, now: Time, id: BlockId) {
         if self.memory.get_mut(id).and_then(Transfer::seeder_mut).is_none() {
             return;
         }
@@ -81,10 +78,20 @@ impl Transfers {
         if std::mem::replace(slot, id.slot) != id.slot {
             *findings = Findings::default();
         }
-        let of_slot = self.memory.iter_mut().filter(|transfer| transfer.id().slot == id.slot);
+        let is_stale = |it: &Transfer| it.label().is_slice() && now - it.used_at() > IDLE;
+        let of_slot = self.memory.iter_mut().filter(|it| it.id().slot == id.slot && !is_stale(it));
         let mut seeders: Vec<_> = of_slot.filter_map(Transfer::seeder_mut).collect();
         findings.update(seeders.iter().map(|seeder| &**seeder));
         seeders.iter_mut().for_each(|seeder| seeder.learn(findings));
+    }
+
+    /// Lets this node's own slice rely on few entries, since its stream can afford to send it again.
+    pub fn insure(&mut self, slice: BlockId) {
+        self.memory
+            .get_mut(slice)
+            .and_then(Transfer::seeder_mut)
+            .into_iter()
+            .for_each(Seeder::insure);
     }
 
     /// Tells a block's seeder how much of its allowance its `items` have left, and how many of their
@@ -106,7 +113,7 @@ impl Transfers {
         let turn = block.id().same_turn();
         let slices =
             self.memory.iter_mut().filter(|it| it.label().is_slice() && turn.contains(&it.id()));
-        slices.filter(|it| it.age(now) < LAST_SLICES).for_each(Transfer::hurry);
+        slices.for_each(|it| it.hurry(now));
         let Some(transfer) = self.memory.get_mut(block.id()).filter(|it| !it.is_whole()) else {
             return;
         };
@@ -195,7 +202,7 @@ impl Transfers {
         }
     }
 
-    /// Gives this node's own blob to a peer that is to confirm it.
+    /// Gives a peer the header of a blob that is in memory, unless this link has carried it.
     pub fn announce(&mut self, cx: &mut Cx, peer: PeerId, id: BlockId) {
         if let Some(transfer) = self.memory.get_mut(id) {
             transfer.announce(cx, peer);

@@ -36,6 +36,8 @@ use crate::{BlockId, Dropped, PeerId, Time};
 const MAX_BLOCKS: usize = 128;
 /// Each further proposer of a slot adds room for so many live blocks that are not over, and as many slices.
 const BLOCKS_PER_PROPOSER: usize = 64;
+/// Blocks of up to this length may exceed the limits for a moment, by 8 MB in all at most.
+const SMALL_BLOCK_BYTES: u64 = 32_000;
 /// All blocks together may take this many times the largest: three, with their parity.
 const BLOCKS_OF_MEMORY: u64 = 6;
 /// A chain of small blocks still gets this much.
@@ -52,7 +54,7 @@ pub(super) const LIVE_GIVE_UP: Duration = Duration::from_secs(15);
 /// A block in a backlog stays live for up to this long. As an old block it would wait for all later ones.
 const MAX_QUEUED: Duration = Duration::from_secs(30);
 /// An old block that gains nothing, or that nobody uses, leaves after this long.
-const IDLE: Duration = Duration::from_millis(1500);
+pub(super) const IDLE: Duration = Duration::from_millis(1500);
 /// An overdue fetch is given this long, in which its rescue has tried every holder.
 const OVERDUE_IDLE: Duration = Duration::from_secs(6);
 /// While other fetches wait for its place, an old block that gets nowhere keeps it for this long.
@@ -108,11 +110,13 @@ impl Entry {
     /// Whether it is a block that has its verdict and is saved, and that nobody is drawing on.
     fn is_spent(&self, now: Time) -> bool {
         let transfer = &self.transfer;
-        matches!(use_of(transfer), Use::Live | Use::Fetch)
+        let idle = now - transfer.used_at();
+        idle > FLOWING
+            && matches!(use_of(transfer), Use::Live | Use::Fetch)
             && transfer.label().is_block()
             && transfer.held().has_verdict()
             && !(transfer.is_own() || transfer.is_rationing())
-            && now - transfer.used_at() > if transfer.is_owed() { IDLE } else { FLOWING }
+            && (idle > IDLE || !transfer.is_owed())
     }
 }
 
@@ -126,6 +130,8 @@ pub(super) struct Memory {
     /// The quotas of the blocks that have lately left. There is one for each block of the catalog at most.
     quotas: FxHashMap<BlockId, Quotas>,
     progress: Progress,
+    /// How many blocks have been opened since room was last made.
+    unchecked: usize,
 }
 
 impl Memory {
@@ -139,6 +145,7 @@ impl Memory {
             entries: Table::default(),
             quotas: FxHashMap::default(),
             progress: Progress::default(),
+            unchecked: 0,
         }
     }
 
@@ -240,15 +247,9 @@ impl Memory {
         purpose: Use,
         env: &Env,
     ) -> Option<&mut Transfer> {
-        if self.by_alias(named.1).is_none() {
-            let now = cx.now;
-            // Fetches keep their places, so only what nobody needs makes up for those.
-            while purpose == Use::Live
-                && (self.count(purpose) >= self.max_count
-                    || self.iter().map(Transfer::bytes).sum::<u64>() >= self.max_bytes)
-                && let Some(position) = self.entries.iter().position(|it| it.is_spent(now))
-            {
-                self.close(cx, position, env);
+        if self.by_alias(named.1).is_none() && !self.has_known_room(cx, &named.0, purpose) {
+            if purpose == Use::Live {
+                self.close_spent(cx, env);
             }
             while self.is_full(purpose, env) {
                 let position = self.least_useful(purpose, env)?;
@@ -256,6 +257,31 @@ impl Memory {
             }
         }
         Some(&mut self.entry(cx.now, named)?.transfer)
+    }
+
+    /// Fetches keep their places, so only blocks that nobody needs make up for those.
+    fn close_spent(&mut self, cx: &mut Cx, env: &Env) {
+        let (mut count, mut position) = (self.count(Use::Live), 0);
+        let mut bytes = self.iter().map(Transfer::bytes).sum::<u64>();
+        while (count >= self.max_count || bytes >= self.max_bytes)
+            && let Some(skipped) =
+                self.entries[position..].iter().position(|it| it.is_spent(cx.now))
+        {
+            position += skipped;
+            let spent = &self.entries[position];
+            count -= usize::from(spent.place().is_none() && use_of(&spent.transfer) == Use::Live);
+            bytes -= spent.transfer.bytes();
+            self.close(cx, position, env);
+        }
+    }
+
+    /// True if a live block may be opened without a look at all the others. Where blocks are many, room is made for
+    /// several small ones at a time.
+    fn has_known_room(&mut self, cx: &Cx, label: &Label, purpose: Use) -> bool {
+        let is_small = label.commitment().layout().block_bytes() <= SMALL_BLOCK_BYTES;
+        self.unchecked =
+            if purpose == Use::Live && is_small { (self.unchecked + 1) % cx.scale } else { 0 };
+        self.unchecked > 0
     }
 
     /// The same for a fetch that has been given a place.
@@ -413,7 +439,8 @@ impl Memory {
     ///   when newer blocks have left its slot behind and it is neither coming nor queued, or after [`LIVE_GIVE_UP`].
     /// - **Live and complete.** After [`LIVE_FOR`] it stops being live as soon as it is idle, and
     ///   after a slot's time in any case. A block that is still being seeded, or is queued for a peer, stays for longer.
-    /// - **A blob** leaves memory when it has been idle, and never becomes old.
+    /// - **A blob** leaves memory when it has been idle, and never becomes old. Until its block is signed it stays for
+    ///   longer, since a peer that has stalled can get its bytes in no other way.
     /// - **Old.** A fetch that has stalled is stopped. The block leaves memory once it is idle,
     ///   unless it is being decoded .
     pub fn tend(&mut self, cx: &mut Cx, env: &Env) {
@@ -431,8 +458,17 @@ impl Memory {
         self.entries.remove_where(|transfer| {
             let is_busy =
                 transfer.fetcher().is_some() || transfer.is_decoding() || transfer.is_spreading();
-            let patience = if is_busy { live_for } else { IDLE };
-            !transfer.label().is_block() && now - transfer.used_at() > patience
+            let label = transfer.label();
+            let is_awaited = label.is_items() && env.catalog.awaits_block(label.id());
+            let is_unconfirmed = transfer.seeder().is_some_and(|it| !it.is_stopped());
+            let patience = match is_awaited {
+                true if is_busy || is_unconfirmed => 2 * LIVE_GIVE_UP,
+                true if label.is_slice() => Duration::MAX,
+                true if !transfer.is_own() => LIVE_FOR,
+                _ if is_busy => live_for,
+                _ => IDLE,
+            };
+            !label.is_block() && now - transfer.used_at() > patience
         });
         let is_backlogged = self.iter().any(|it| it.is_owed() && now - it.used_at() < FLOWING);
         let blocks = self.entries.touch_all().iter_mut().filter(|e| e.transfer.label().is_block());

@@ -215,7 +215,7 @@ impl Transfers {
                 self.tuning.seeder,
             );
             transfer.try_entries(cx, env);
-            self.hand_on_findings(record.id());
+            self.hand_on_findings(cx.now, record.id());
             self.enqueue(cx.now, record.id(), env);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swell_codec::Root;
+use swell_codec::{PACKET_CHUNK_BYTES, Root};
 
 use super::downlink::Room;
 use super::transfer::Transfer;
@@ -10,11 +10,14 @@ use super::{Env, FLOWING, Places, Transfers, scheduler};
 use crate::catalog::Meaning;
 use crate::egress::WINDOW;
 use crate::signal::{Alias, Goal};
-use crate::{BlockId, IndexSet, PeerId, Time};
+use crate::wire::{Hop, Piece};
+use crate::{BlockId, IndexSet, PeerId, Purpose, Time};
 
 /// Sending alone counts for this long after the last chunk came, which is when the slowest
 /// subscribers finish. Otherwise one peer that kept asking could hold up all background work.
 pub(super) const STRAGGLERS: Duration = Duration::from_millis(1500);
+/// So few segments leave together with their header, whose acknowledgement is prompt.
+const FEW_SEGMENTS: usize = 2;
 
 /// A block can afford a delay on each hop of one part in so many of its time on the slowest links, and of its age.
 const AFFORDABLE_PARTS: (u32, u32) = (64, 16);
@@ -70,6 +73,16 @@ impl Transfers {
 
     pub fn is_proposer(&self, peer: PeerId, of: Meaning) -> bool {
         matches!(of, Meaning::Block(a) if self.memory.by_alias(a).is_some_and(|t| t.is_proposer(peer)))
+    }
+
+    /// True if no further segment may follow this piece, so that its loss would show only after a delayed acknowledgement.
+    pub fn ends_whole_block(&self, piece: &Piece, purpose: Purpose) -> bool {
+        piece.hop == Hop::Copy
+            && (purpose == Purpose::Resend || piece.bytes.len() < PACKET_CHUNK_BYTES)
+            && self
+                .memory
+                .by_alias(piece.alias)
+                .is_some_and(|it| it.is_whole() && it.held().segments().count() > FEW_SEGMENTS)
     }
 
     /// The most peers that draw on one live block here.

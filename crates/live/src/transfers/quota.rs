@@ -75,8 +75,9 @@ impl Quota {
     /// The quota of a slice. A stream may fill the links, and its seeds are paid for as they go, so both are least.
     pub fn of_slice(loss: f64, lanes: usize, tuning: Tuning) -> Self {
         let times = |margin: f64| Some((1.0 + margin + tuning.per_loss * loss).min(ALL_CHUNKS));
+        let own = (tuning.seed_margin_for(lanes) - tuning.margin) / (lanes.max(2) - 1) as f64;
         Self {
-            relays: times(tuning.margin),
+            relays: times((tuning.margin - own).max(0.0)),
             seeds: times(tuning.seed_margin_for(lanes)),
             needed_seeds: Some(tuning.needed_seeds(loss)),
         }

@@ -66,6 +66,8 @@ const MAX_LOOKS: usize = 16;
 const MAX_OVERLAP: Duration = Duration::from_millis(150);
 /// The surplus of a shorter block costs a local network less than a millisecond.
 const LOCAL_QUOTA_BYTES: u64 = 50_000;
+/// From this [scale](crate::Membership::scale) on, packets cost more than links do, so idle links are not filled with margins.
+const CROWDED_SCALE: usize = 4;
 /// A live block is late after this long.
 pub(super) const DEADLINE: Duration = Duration::from_secs(2);
 
@@ -259,6 +261,8 @@ impl Transfers {
                 Quota::when_local(&conditions, self.tuning.quota)
             } else if is_exception {
                 Quota::default()
+            } else if env.peers.members.scale() >= CROWDED_SCALE && !conditions.has_withholders {
+                self.load.quota(&conditions, super::QuotaTuning { fill: 0.0, ..self.tuning.quota })
             } else {
                 self.load.quota(&conditions, self.tuning.quota)
             };
@@ -490,7 +494,7 @@ impl Transfers {
             if chosen.is_some() && priority.pace() == Pace::Scavenger {
                 self.turns.on_sent(!transfer.is_live());
             }
-            if is_excess && rank != Rank::Entry {
+            if is_excess && pick.hop != Hop::Seed {
                 self.shares.on_excess(now, pick.peer, piece.bytes.len() + FRAMING_BYTES, env);
             }
             let is_proof = matches!(pick.id, PieceId::Proof(_));

@@ -17,6 +17,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::memory::LIVE_GIVE_UP;
+use super::quota::ALL_CHUNKS;
 use super::scheduler::pace;
 use super::{Env, FLOWING};
 use crate::bucket::Bucket;
@@ -47,22 +48,35 @@ pub(super) struct Position {
     pub place: Time,
 }
 
-/// An exponential moving average of bytes a second.
+/// A rate in bytes a second: an exponential moving average, or that of the current slot if it is higher.
 #[derive(Default)]
 struct Rate {
-    value: f64,
+    average: f64,
     counted_at: Time,
+    /// The slot in which bytes last came, and all that came in it.
+    slot: (Slot, f64),
 }
 
 impl Rate {
+    fn average_at(&self, now: Time, members: &Membership) -> f64 {
+        self.average * (-(now - self.counted_at).div_duration_f64(averaging(members))).exp()
+    }
+
+    fn slot_bytes(&self, members: &Membership) -> f64 {
+        if self.slot.0 == members.slot() { self.slot.1 } else { 0.0 }
+    }
+
     fn at(&self, now: Time, members: &Membership) -> f64 {
-        self.value * (-(now - self.counted_at).div_duration_f64(averaging(members))).exp()
+        let of_slot = self.slot_bytes(members) / members.slot_duration().as_secs_f64();
+        self.average_at(now, members).max(of_slot)
     }
 
     fn add(&mut self, at: Time, bytes: f64, members: &Membership) {
         let counted_at = at.max(self.counted_at);
-        let value = self.at(counted_at, members) + bytes / averaging(members).as_secs_f64();
-        *self = Self { value, counted_at };
+        let average =
+            self.average_at(counted_at, members) + bytes / averaging(members).as_secs_f64();
+        *self =
+            Self { average, counted_at, slot: (members.slot(), self.slot_bytes(members) + bytes) };
     }
 }
 
@@ -131,15 +145,20 @@ impl Shares {
     /// So many bytes of a block in excess have gone to a peer.
     pub fn on_excess(&mut self, now: Time, peer: PeerId, bytes: usize, env: &Env) {
         let members = &env.peers.members;
-        let (epoch, used) = (members.current_epoch(), self.fair_rate.at(now, members));
+        let [fair, total] = [&self.fair_rate, &self.total_rate].map(|it| it.at(now, members));
+        let epoch = members.current_epoch();
         let contacts = env.overlays.of(epoch).contacts();
-        let downlink = contacts.claimed_downlink(peer).unwrap_or(pace(env)).max(1.0);
-        let fill = if self.total_rate.at(now, members) > downlink { EXCESS_FILL } else { 1.0 };
-        let room = (fill * downlink - used).max(LEAST_EXCESS * downlink);
+        // A peer measures its uplink before its downlink.
+        let uplink = Some(contacts.uplink(peer)).filter(|&it| it > 0.0).unwrap_or(f64::INFINITY);
+        let downlink = contacts.claimed_downlink(peer).unwrap_or(uplink.min(pace(env))).max(1.0);
+        let fill = if total > EXCESS_FILL * downlink { EXCESS_FILL } else { 1.0 };
+        // Every validator is an entry too, and the seeds of a flood keep to no limit.
+        let seeds = ALL_CHUNKS * (total - fair) / epoch.roster().validators().len() as f64;
+        let room = (fill * downlink - fair - seeds).max(LEAST_EXCESS * downlink);
         let part = contacts.my_lane().map_or(1.0, |lane| {
             // Any number of a lane's members may be its entries.
             let is_mate = epoch.lanes().lane_of(peer) == Some(lane);
-            let senders = if is_mate { epoch.lanes().members(lane).len().isqrt() } else { 1 };
+            let senders = if is_mate { 2 * epoch.lanes().members(lane).len().isqrt() } else { 1 };
             contacts.share(lane) / senders as f64
         });
         let rate = (part * room).max(1.0);

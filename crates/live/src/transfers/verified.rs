@@ -9,6 +9,7 @@ use swell_codec::{
     Verdict,
 };
 
+use super::transfer::MAX_WHOLE_BYTES;
 use crate::wire::{Message, Piece, PieceId};
 use crate::{BlockId, IndexSet, Offence};
 
@@ -106,7 +107,7 @@ impl Verified {
         let (PieceId::Chunk(index), layout) = (id, self.layout()) else { return None };
         let start = u32::from(index).checked_sub(layout.n())? as usize * PACKET_CHUNK_BYTES;
         let bytes = layout.block_bytes() as usize;
-        (layout.chunk_bytes() < PACKET_CHUNK_BYTES && start < bytes.max(1))
+        (layout.block_bytes() <= MAX_WHOLE_BYTES && start < bytes.max(1))
             .then(|| start..bytes.min(start + PACKET_CHUNK_BYTES))
     }
 

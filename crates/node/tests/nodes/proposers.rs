@@ -76,7 +76,11 @@ async fn streams_of_one_slot_are_read_by_their_proposers() {
         let mut writer = node.open_stream(0).await.unwrap();
         writer.write(&bytes).unwrap();
         let root = writer.finish().await.unwrap().root();
-        assert_eq!(reader.next().await.unwrap(), StreamPart::Slice(bytes));
+        let mut read = Vec::new();
+        while let StreamPart::Slice(slice) = reader.next().await.unwrap() {
+            read.extend_from_slice(&slice);
+        }
+        assert!(read == bytes);
         let end = StreamEnd::Available { root, block_bytes: 600_000 };
         assert_eq!(reader.next().await.unwrap(), StreamPart::End(end));
     }

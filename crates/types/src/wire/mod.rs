@@ -232,6 +232,8 @@ pub enum Message {
     Reserve(BlockId, bool),
     /// Send me so many more chunks of your lane of this block than your quota, or fewer if the number is negative.
     Extra(BlockId, i16),
+    /// Announce the next few slices that you have of this slot's and proposer's stream, from this offset on.
+    WantSlices(Slot, PublicKey, u32),
     /// A message about the certificate that a client wants.
     Certify(Box<Certify>),
     /// A message about who sends a follower its upstream's own blocks.
@@ -245,6 +247,8 @@ impl Message {
     pub const MAX_BATCH: usize = 7;
     /// The most receipts in one message, for the same reason.
     pub const MAX_RECEIPTS: usize = 6;
+    /// The most slices that are announced in answer to one message.
+    pub const MAX_SLICES: usize = 8;
 
     /// The block that this node is moving, if the message is part of that work. Answers to a peer's
     /// questions name none, since the peer chose to cause them.
@@ -279,6 +283,7 @@ impl Message {
             // The next piece makes the receiver announce the block again.
             Self::Refuse(_) | Self::Subscribe { .. } => 4,
             Self::Deputy(_) => 4,
+            Self::WantSlices(..) => Self::MAX_SLICES,
             Self::Query(_) | Self::Watch(_) | Self::WatchRoot(_) => 2,
             Self::Whom(_) | Self::Reached(_) => 2,
             Self::Headers(headers) => headers.len().max(1),

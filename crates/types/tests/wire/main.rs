@@ -130,6 +130,7 @@ fn example_packets(header: Header, receipt: &Receipt) -> Vec<(&'static str, Pack
         ("AnnounceBlob, a recipe", saying(blob(Content::Recipe { block: header, parity: 600 }))),
         ("Reserve", saying(Message::Reserve(block, true))),
         ("Extra", saying(Message::Extra(block, -40))),
+        ("WantSlices", saying(Message::WantSlices(block.slot, block.proposer, 70_000))),
         ("WantShare", saying(wire::Certify::WantShare { block, lane: true }.into())),
         (
             "Shares",

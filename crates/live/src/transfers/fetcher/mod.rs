@@ -399,9 +399,11 @@ impl Fetcher {
     /// Checks the deadlines, and asks for more. The `window` is lowered by what is on its way.
     pub fn tick(&mut self, cx: &mut Cx, held: &Verified, window: &mut Window, env: &Env) {
         self.is_paused = false;
-        // A blob stays on its lanes. If they fail it, the block's own chunks take its place.
-        if self.follows_lanes() && self.label.is_block() && self.has_stalled(cx.now, held) {
+        let is_sought = self.may_ask_by_name(held, env);
+        if self.follows_lanes() && is_sought && self.has_stalled(cx.now, held) {
             self.leave_lanes(cx);
+        } else if !self.follows_lanes() && !is_sought {
+            return;
         }
         self.keep_proposer(cx, env);
         self.tend_sparing(cx, held, env);
@@ -419,11 +421,22 @@ impl Fetcher {
             }
             _ => lookup.is_none_or(|lookup| self.ask(cx, lookup, held, window, env)),
         };
-        let is_urgent = self.goal == Goal::Block;
+        let is_urgent = self.goal == Goal::Block && self.label.is_block();
         let whole = lookup.into_iter().flat_map(HolderLookup::whole_holders);
         let whole = whole.filter(|peer| !window.slow.contains(peer.0));
         let is_short = is_short || (is_urgent && whole.count() < self.tuning.holders as usize);
         cx.raise(Signal::Seek(self.id(), Seek { is_urgent, is_short }));
+    }
+
+    /// Once a blob's block is signed, the block's own chunks make up for what the lanes do not bring. Items of which the
+    /// lanes have brought under half may have been given to one validator alone, which all would then ask.
+    fn may_ask_by_name(&self, held: &Verified, env: &Env) -> bool {
+        let has_one_lane = || env.peers.members.current_epoch().lanes().count() == 1;
+        self.label.is_block()
+            || (env.catalog.awaits_block(self.id())
+                && (self.label.is_slice()
+                    || 2 * held.count() >= held.layout().k()
+                    || has_one_lane()))
     }
 
     /// Under load, requests by name add to the queues that make a block slow. So it stays on its lanes for longer.

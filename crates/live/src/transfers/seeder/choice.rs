@@ -125,7 +125,7 @@ impl Seeder {
         let fit = tiers.iter().filter(|&&(tier, _)| tier != Tier::Poor).count();
         let even_limit = self.entry_limit(now, lane, fit, contacts, peers);
         let nearest = self.lanes[lane].nearest.get_or_init(|| self.pick_nearest(&tiers, peers));
-        let limit = |peer| match nearest.len() {
+        let usual_limit = |peer| match nearest.len() {
             0 => even_limit,
             count => self.budget.tiered_limit(
                 now,
@@ -133,6 +133,12 @@ impl Seeder {
                 [count, fit],
                 nearest.contains(&peer),
             ),
+        };
+        let trusted_limit =
+            self.tuning.trusted_share * self.share(lane, contacts) * f64::from(self.layout.k());
+        let limit = |peer| match self.is_insured && self.earlier.is_good(peer) {
+            true => usual_limit(peer).max(trusted_limit),
+            false => usual_limit(peer),
         };
         let has_had_news = now - self.started_at >= millis(self.tuning.monitor_ms);
         let is_pair = self.lanes.len() == 1 && tiers.len() <= 2 && has_had_news;

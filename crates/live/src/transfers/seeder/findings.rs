@@ -62,6 +62,10 @@ impl Seeder {
         self.has_work() && self.budget.is_losing()
     }
 
+    pub fn insure(&mut self) {
+        self.is_insured = self.is_short;
+    }
+
     pub fn beware(&mut self) {
         self.budget.beware();
     }

@@ -103,6 +103,8 @@ tunable! {
     loaded_lead = 3.0;
     /// The way to an entry of a short block counts this many times, since some receivers are back where it began.
     detour = 1.5;
+    /// An entry that has passed on a stream's earlier slices may have this share of its lane's part of an insured one.
+    trusted_share = 0.7;
     /// Each group goes whole to one entry if there are this many for the square of the lanes.
     whole_groups = 64.0;
     /// In each lane, proofs go this share of the block's chunks ahead of their own. A proof has then
@@ -124,7 +126,7 @@ pub(super) struct Seeder {
     block: BlockId,
     /// A blob has no allowance of its own.
     is_block: bool,
-    /// True if the block has gone before monitors can speak. Its time is then mostly that of its paths.
+    /// True if the block or slice has gone before monitors can speak. Its time is then mostly that of its paths.
     is_short: bool,
     layout: Layout,
     epoch: Arc<Epoch>,
@@ -133,6 +135,8 @@ pub(super) struct Seeder {
     entries: Entries,
     monitors: Monitors,
     earlier: Findings,
+    /// True if it is a slice whose stream has earned enough to send its latest slices again.
+    is_insured: bool,
     /// The most chunks to place.
     limit: u32,
     /// So many are enough unless something goes wrong. The rest are *spare*.
@@ -199,7 +203,7 @@ impl Seeder {
             copyable = copyable.min((bytes / (entries * layout.chunk_bytes()) as f64) as u32);
         }
         let takes_s = layout.block_bytes() as f64 / contacts.cost().pace;
-        let is_short = label.is_block()
+        let is_short = (label.is_block() || label.is_slice())
             && lanes as usize >= MANY_LANES
             && takes_s < millis(tuning.monitor_ms).as_secs_f64();
         let mut seeder = Self {
@@ -222,6 +226,7 @@ impl Seeder {
             entries: Entries::default(),
             monitors: Monitors::new(layout.n()),
             earlier: Findings::default(),
+            is_insured: false,
             budget: Budget::new(now, layout, contacts.cost(), tuning),
             burst: None,
             owed_proofs: VecDeque::new(),
@@ -232,7 +237,7 @@ impl Seeder {
             is_once: false,
             is_lean: false,
         };
-        if is_short && contacts.is_full_mesh() {
+        if is_short && label.is_block() && contacts.is_full_mesh() {
             seeder.budget.count_on_whole_set();
         }
         seeder.lay_out(0);
@@ -371,6 +376,10 @@ impl Seeder {
     /// The block has spread, and needs no more seeds.
     pub fn stop(&mut self) {
         self.is_stopped = true;
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped
     }
 
     /// Seeds stop at the first tick at which most monitors hold k chunks, and none has reported fewer.

@@ -33,7 +33,9 @@ tunable! {
     /// That is so many chunks at most, which cost a slow link 25 ms.
     max_spare = 200.0;
     /// The same for the slices that are under way when their stream ends, so that few wait for the farthest lanes.
-    last_spare = 0.4;
+    last_spare = 0.3;
+    /// Those are the slices that began within this time.
+    last_slices_ms = 200.0;
     /// A receiver says More when nothing has come for this long.
     dry_ms = 150.0;
     /// The same before the first chunk, whose path is longer than that of the header.
@@ -107,8 +109,12 @@ impl Transfer {
     }
 
     /// Raises the limit of a slice whose stream has ended. A client now waits for it.
-    pub fn hurry(&mut self) {
-        let (Some(limit), Some(live)) = (&mut self.limit, &self.live) else { return };
+    pub fn hurry(&mut self, now: Time) {
+        let is_last = |it: &&mut Limit| now - self.started_at < millis(it.tuning.last_slices_ms);
+        let Some((limit, live)) = self.limit.as_mut().filter(is_last).zip(self.live.as_ref())
+        else {
+            return;
+        };
         let spare = limit.tuning.last_spare * f64::from(self.held.layout().k());
         let spare = spare.min(limit.tuning.max_spare) as u32;
         limit.chunks += spare;

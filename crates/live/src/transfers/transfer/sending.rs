@@ -130,12 +130,13 @@ impl Transfer {
         }
     }
 
-    /// Says what is held of a blob. Its proposer is told only when that is all of it.
+    /// Says what is held of a blob. Its proposer is told only when that is all of it. This node's own blob is
+    /// offered only while it is unconfirmed, since others then may not have it.
     pub fn on_blob_query(&mut self, cx: &mut Cx, peer: PeerId) {
         if self.is_proposer(peer) {
             self.owes_confirmation = true;
             self.confirm_if_owed(cx);
-        } else if !self.is_own() {
+        } else if self.seeder().is_none_or(|it| self.label.is_items() && !it.is_stopped()) {
             let held = self.rationed(self.held.chunks().clone(), false);
             cx.send(peer, Message::Holding(self.id(), held));
         }
@@ -223,6 +224,8 @@ impl Transfer {
     fn seed_rank(&self) -> Rank {
         match &self.state {
             State::Publishing(seeder) if seeder.has_only_spares() => Rank::LateEntry,
+            // The queue of ordinary seeds is longer, and would leave no room for the blocks that go before these.
+            _ if self.ticket().is_some_and(|it| it.is_excess()) => Rank::LateEntry,
             _ => Rank::Entry,
         }
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use swell_codec::{Encoded, PACKET_CHUNK_BYTES};
+use swell_codec::Encoded;
 
 use super::{State, Transfer};
 use crate::cx::Cx;
@@ -29,6 +29,8 @@ use crate::transfers::scheduler::{pace, time_at};
 use crate::wire::{Message, Piece, PieceId};
 use crate::{Epoch, Incident, IndexSet, Offence, PeerId, Time};
 
+/// Up to this length, the proposer's cap pays for three entries.
+pub(crate) const MAX_WHOLE_BYTES: u64 = 66_000;
 /// An entry copies at most so many bytes of one block to its lane, which take 100 Mbit/s 80 ms.
 const MAX_COPIED_BYTES: u64 = 1_000_000;
 /// After the first announcement, the lane has this long to bring the block. Each further wait is twice the last.
@@ -50,7 +52,7 @@ pub(crate) fn travels_whole(label: &Label, epoch: &Epoch) -> bool {
     let layout = label.commitment().layout();
     label.is_block()
         && epoch.has_several_proposers()
-        && layout.chunk_bytes() < PACKET_CHUNK_BYTES
+        && layout.block_bytes() <= MAX_WHOLE_BYTES
         && layout.block_bytes() * epoch.lanes().members(0).len() as u64 <= MAX_COPIED_BYTES
 }
 
@@ -104,6 +106,8 @@ impl Transfer {
         let is_due = matches!(&self.state, State::PublishingWhole(it) if !it.is_over() && cx.now >= it.due_at);
         let Some(epoch) = self.epoch().filter(|_| is_due).cloned() else { return };
         let (lane, wait) = (self.pushing_lane(&epoch), ENTRY_TIME + self.extra_wait(env));
+        let copied_bytes =
+            self.held.layout().block_bytes() as f64 * epoch.lanes().members(lane).len() as f64;
         let State::PublishingWhole(entries) = &mut self.state else { return };
         let (contacts, links) = (env.overlays.of(&epoch).contacts(), &env.peers.links);
         let mut peers = Vec::from_iter(contacts.all_live(links));
@@ -118,8 +122,12 @@ impl Transfer {
         peers.sort_by_cached_key(|&peer| {
             let is_doubted = !links.answers(peer) || env.peers.scores.is_avoided(cx.now, peer);
             // Liars can be the nearest, so later entries are drawn by lot.
-            let rtt = (entries.rounds == 0).then(|| links.rtt(peer).unwrap_or(Duration::MAX));
-            (epoch.lanes().lane_of(peer) != Some(lane), is_doubted, rtt)
+            let delay = (entries.rounds == 0).then(|| {
+                let uplink = contacts.uplink(peer).min(contacts.cost().mean_uplink).max(1.0);
+                links.rtt(peer).unwrap_or(Duration::MAX) / 2
+                    + Duration::from_secs_f64(copied_bytes / uplink)
+            });
+            (epoch.lanes().lane_of(peer) != Some(lane), is_doubted, delay)
         });
         peers.truncate(entries.rounds + 1);
         entries.rounds += usize::from(!peers.is_empty());
