@@ -18,7 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md), and [coding in bands](coding-in-bands.md).
 - [Recipes](recipes.md): not sending what a validator already has. [Blobs](blobs.md): how they travel.
-- [Streams of slices](streams-of-slices.md), which end as a plain block.
+- [Streams of slices](streams-of-slices.md), which end as a plain block, and [slices that stall](slices-that-stall.md).
 - [Keeping the proposer under its cap](the-upload-cap.md), [that cap as a credit](the-cap-as-credit.md), and [a first hop that corrects itself](the-first-hop.md).
 - [Liars that withhold](withholding.md), [a third that colludes](colluders.md), and [seeds that must be confirmed](confirmed-seeds.md).
 - [What each tuning value is worth](ablations.md).
@@ -47,7 +47,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [In the field](in-the-field.md): where entries are checked, TLS on a second address, and events that resume.
 - [What a real chain needed](chain-api.md), [rounds and old blocks](rounds-and-history.md), and [a chain on CometBFT](cometbft.md).
 - [Several proposers in a slot](several-proposers.md), and [aggregate certificates](aggregate-certificates.md).
-- [Many blocks at once](many-blocks-at-once.md): one order, floods, and small blocks that travel whole.
+- [Many blocks at once](many-blocks-at-once.md): one order, floods, and small blocks that travel whole. [What such a block costs](the-cost-of-a-small-block.md).
 - [The links of a large set](links-in-a-large-set.md): hubs, and contacts on trial.
 - [Followers](followers.md): full nodes that get what validators can spare.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).

@@ -47,4 +47,4 @@ With blocks of the largest size the room is as it was. No fixed room can do ther
 
 ## What is left
 
-Links allow 168 offers and 670 listed headers a second, and repair checks 1,000 signatures and begins 512 fetches. Those are calculated from the limits. So at thousands of blocks a second, a drain or a refill lasts most of a retention.
+Links allow 168 offers and 670 listed headers a second, and repair checks 1,000 signatures and begins 512 fetches. Those are calculated from the limits. So at thousands of blocks a second, a drain or a refill lasts most of a retention. [Drains have since been mended](the-cost-of-a-small-block.md).

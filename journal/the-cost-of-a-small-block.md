@@ -1,0 +1,42 @@
+# The cost of a small block
+
+[Whole blocks](many-blocks-at-once.md#small-blocks-travel-whole) made small blocks cheap on the wire. This is about everything else.
+
+## On real nodes
+
+`cargo bench --workspace --bench small_blocks -- 12 2000 50 60` runs twelve validators in one process. Each publishes 2 kB every 50 ms. These are single runs of a development build on a busy host.
+
+| for each block, at each node | before | after | the least possible |
+|---|--:|--:|--:|
+| CPU | 1.49 ms | 1.0 ms | about 0.2 ms, for four signature operations |
+| memory, while it is retained | 9 kB | 4.7 kB | |
+| disk | 29 kB | 29 kB | 2 kB |
+| blocks drained a second | 168 | 1,130 | |
+| blocks refilled a second | 305 | 430 | |
+
+- Each verdict that a client waited for reviewed every fetch. That is quadratic, and was 35% of the CPU of 100 simulated validators at 2,000 blocks a second.
+- The node built its whole status in every slot, to learn whether its turn was near.
+- Roots and keys were compared through `memcmp`, in every table.
+- Custody's offers and requests had the limits of one proposer. They now grow with `Membership::scale`, up to 32 times.
+
+**What we suspected wrongly.** The tick still visits every transfer, since that is 2% of the CPU.
+
+**What is left.** Signatures are a third of the engine's CPU. One receipt for many blocks would save part of that, but each certificate would then carry a Merkle path for each signer.
+The disk holds each proof twice, and a manifest fills a page. Both need a new format.
+
+## Blocks just too large to travel whole
+
+In `proposers/everybody`, a block has so few chunks that every lane's rounding and spare counted. With many proposers each lane now gets the least quota, and a receiver asks for what it lacks.
+The download of eight slots fell from 1.68 to 1.30, and their time rose from 0.25 s to 0.27 s. Blocks travel whole up to 66 kB, and no longer 43 kB.
+
+## Floods again
+
+| `a-third-floods`, seed 1; with no flood it was 0.52 s | worst third |
+|---|--:|
+| before | 0.63 |
+| the rate of blocks in excess follows from what a slot's honest blocks leave | 0.44 |
+
+Among 16 validators with honest blocks of 20 kB, a flood still made 0.32 s into 0.85 s. Refunding whole blocks' grants did nothing, nor did a lower fill.
+The cause was at the liars' entries: seeds in excess were allowed a longer queue than relays, so honest relays starved there, and their entries were taken for late. With that mended it is 0.30 s.
+
+It is not mended before links have been measured. A flood from a network's first second makes 0.25 to 0.36 s into 0.77 to 0.91 s.
