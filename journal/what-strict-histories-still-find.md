@@ -48,6 +48,11 @@ Readiness waited 60 s for pins that nobody had, in about one history in twenty. 
 - A peer had named a pin, and had then lost or deleted it. It looked like a busy holder. Its reply to the search now withdraws its word.
 - A relay had once said that it was fetching some pin. That kept all other pins waiting after this one had arrived. The wait now ends with the relayed pin.
 
+## A block that was owed and hidden
+
+With short slots, a block is listed for a few more heights than it is served. If a jump stopped the chain within those heights, the block stayed on disk, owed and not servable.
+Repair then fetched it again and again, and a restarted node was not ready until the files went, 30 s later. A hidden block now has no job.
+
 ## A follower behind a trickle
 
 The record showed that a live block of 1.7 MB was unfinished at that follower for the whole 26 s, and was never reported late. So it was gaining, slowly, and an upstream serves live blocks first.

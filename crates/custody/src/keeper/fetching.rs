@@ -43,6 +43,7 @@ impl Keeper {
         let root = entry.commitment.root();
         if self.saving.buffer.verdict(root).is_some()
             || !entry.is_owed(cx.now, &self.ledger.retention)
+            || self.ledger.is_hidden(entry)
         {
             return None;
         }

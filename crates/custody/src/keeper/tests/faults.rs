@@ -286,3 +286,17 @@ fn known_issue_l11_custody_from_before_a_long_stop_is_listed_or_left_out() {
     net.run(5);
     assert!(net.listing(0, root).is_some(), "the client must ask again");
 }
+
+#[test]
+fn a_block_that_a_jump_has_just_expired_is_not_fetched_again() {
+    for heights in [121, 128, 135, 136] {
+        let mut net = Net::new(4, 0, |config| {
+            config.retained_slots = Some(120);
+            config.slot_duration = std::time::Duration::from_millis(200);
+        });
+        published(&mut net, 0..4);
+        net.slot += heights;
+        (0..4).for_each(|node| net.tell(node, net.slot));
+        assert!(!net.run_until(5, |net| net.keeper(1).fetch_count() > 0), "{heights}");
+    }
+}
