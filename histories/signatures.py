@@ -20,6 +20,8 @@ class Checker(Handover):
         # The nodes that are known to have seen such a header, and have not lost their disks since.
         self.witnesses: dict[tuple[int, int], set[int]] = collections.defaultdict(set)
         self.twin_until: dict[int, float] = {}
+        # The turns that were first signed while their validator could reach no other.
+        self.signed_alone: set[tuple[int, int]] = set()
 
     def forget_disk(self, number: int, is_safe: bool) -> None:
         for witnesses in self.witnesses.values():
@@ -53,14 +55,20 @@ class Checker(Handover):
     def add_signature(self, record: Record, signer: int) -> None:
         turn = signer, record["slot"]
         roots, witnesses = self.signatures[turn], self.witnesses[turn]
+        process = record["node"] + TWIN * record.get("is_twin", False)
+        others = (it for it in range(len(self.nodes)) if it != signer and not self.is_follower(it))
+        if not roots and all(self.were_apart(signer, it, self.now, self.now) for it in others):
+            self.signed_alone.add(turn)
         if roots and record["root"] not in roots:
-            if witnesses:
+            if turn in self.signed_alone and witnesses == {signer, signer + TWIN} - {process}:
+                # docs/guarantees.md lists this among the cases that no rule can tell.
+                self.counts["second signatures that only a cut-off twin had seen"] += 1
+            elif witnesses:
                 self.fail(record, "a key signs two roots for a slot")
             else:
                 # docs/guarantees.md assumes that this does not happen.
                 self.counts["second signatures after every witness lost its disk"] += 1
         roots.add(record["root"])
-        process = record["node"] + TWIN * record.get("is_twin", False)
         witnesses.update([process], (it for it, _ in record.get("receipts", [])))
 
     def on_tempt(self, record: Record, _: Node) -> None:

@@ -53,6 +53,11 @@ Readiness waited 60 s for pins that nobody had, in about one history in twenty. 
 With short slots, a block is listed for a few more heights than it is served. If a jump stopped the chain within those heights, the block stayed on disk, owed and not servable.
 Repair then fetched it again and again, and a restarted node was not ready until the files went, 30 s later. A hidden block now has no job.
 
+## Two second signatures that no peer could show
+
+In one history a sole validator's twin signed, and was killed with its disk 0.25 s later. In another a validator signed while cut off, and was killed before it had met its twin.
+In both, the other process then heard from its peers, none of which had seen the first header. Both are assumptions of signing, and the checker now counts them apart.
+
 ## A follower behind a trickle
 
 The record showed that a live block of 1.7 MB was unfinished at that follower for the whole 26 s, and was never reported late. So it was gaining, slowly, and an upstream serves live blocks first.
