@@ -231,7 +231,10 @@ class Model(World):
 
     def default(self, record, kind, debts):
         """A node has not given what it owes."""
-        if all(self.is_over_for_quorum(record["node"], debt) for debt in debts):
+        # A later get of a pinned block adds no time to the pin.
+        pinned = {debt.height for debt in debts if debt.told and debt.why != "verdict"}
+        first = [debt for debt in debts if debt.why != "verdict" or debt.height not in pinned]
+        if all(self.is_over_for_quorum(record["node"], debt) for debt in first):
             return self.counts.update(["reads of pins from heights that were out of reach"])
         if self.nodes[record["node"]].is_old:
             del self.nodes[record["node"]].debts[record["block"]]

@@ -175,7 +175,8 @@ class World:
     def were_apart(self, one: int, other: int, start: float, end: float) -> bool:
         node = self.nodes[other]
         cuts = [cut[:2] for cut in self.cuts if (one in cut[2]) != (other in cut[2])]
-        spans = node.pauses + node.stops + cuts
+        # A link outlasts a short pause or cut.
+        spans = node.stops + [span for span in node.pauses + cuts if span[1] - span[0] > 2]
         return one != other and any(began <= end and start <= ended for began, ended in spans)
 
     def was_troubled(self, node, start, end, kinds=None):

@@ -27,7 +27,7 @@ That patch let a claim hold a poll back for as long as it was repeated. Three bo
 - One validator is believed for a retention beyond the proven slot, where it was believed for the leeway.
 - A claim further off is remembered with the pin, in memory. If the node's own chain gets there while the pin exists, the pin takes that slot.
 
-So a liar can have a pin kept for one more retention, and a wild boast changes nothing.
+So a liar can have a pin kept for one more retention, and a wild boast changes nothing. A true lead of over a retention looks like such a boast, unless the chain catches up quickly.
 
 In two of the four, nobody within reach had been told the true height: the chain had gone on beyond a partition, or without telling any validator.
 The node then sees a supply and a fast run of slots, just as it does on a fast chain, whose pins must expire. We considered leaving a pin without a slot until the chain has moved.
@@ -38,7 +38,8 @@ two thirds of the stake lagged, and the debt is over by the highest height of an
 
 Four former validators had seen the first signature. Their set had expired, so the restored node refused their dials, and it signed 0.4 s after its start.
 Dials from unknown keys cannot be evidence, or any stranger could take a turn. But the node's own roster showed that the chain has had other validators.
-Such a node now treats silence as every other validator treats too few answers, and refuses the slots that it could have signed before it started.
+Such a node can have no quorum of witnesses, so it now refuses the slots that it could have signed before it started.
+The first version judged that before the node had been given all its sets, so it passed its unit test and never fired on a real start.
 A chain that has only ever had one validator loses no turn. With told slots the rule would halt the chain, so there a set's last slot remains the remedy.
 
 ## Two needless waits

@@ -111,7 +111,7 @@ impl Signer {
         let is_in_step = !self.standing.is_behind && !self.standing.is_outvoted;
         let is_free = self.inquiry(now).is_some_and(|inquiry| match signed {
             Some(_) => inquiry.is_over(),
-            None => inquiry.clears(slot, members),
+            None => inquiry.clears(slot, members, self.config.has_had_peers),
         });
         let may_sign = is_in_step && members.has_set(slot) && is_free;
         may_sign.then_some(()).ok_or(PublishError::CatchingUp)
@@ -343,6 +343,9 @@ impl Signer {
 
     /// The slot, a proposer or a set has changed.
     pub fn on_chain(&mut self, now: Time, members: &Membership) {
+        let mut held = members.expired_since(0).iter().chain(members.epochs());
+        self.config.has_had_peers |= held
+            .any(|epoch| epoch.first_slot() <= members.slot() && members.count_others(epoch) > 0);
         self.wake(now, members);
         self.review(now, members);
     }

@@ -53,6 +53,8 @@ pub struct Config {
     pub earliest_slot: Option<Slot>,
     /// Whether an earlier process has run on this disk.
     pub has_run: bool,
+    /// True if a validator set that has begun, even one that has expired, has another validator.
+    pub has_had_peers: bool,
     /// The keys of a follower's upstreams. Upstream `i` is `PeerId(i)`. A validator has none.
     pub upstreams: Vec<PublicKey>,
     /// Seeds every random choice. Peers should not be able to guess it.
@@ -81,6 +83,7 @@ impl Config {
             last_recorded: None,
             earliest_slot: None,
             has_run: false,
+            has_had_peers: false,
             upstreams: Vec::new(),
             seed,
         }

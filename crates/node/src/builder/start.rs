@@ -54,6 +54,10 @@ impl Builder {
         let known = timetable.as_ref().map(Timetable::slot).or(self.slot);
         let slot = known.unwrap_or_else(|| guess_slot(calendar, given_slot, store.told(), &held));
         config.earliest_slot = timetable.is_none().then_some(given_slot);
+        let begun = self.sets.iter().filter(|set| set.first_slot <= slot);
+        let key = config.key.public();
+        config.has_had_peers =
+            begun.flat_map(|set| set.roster.validators()).any(|it| it.key != key);
         if let Some(slot) = self.slot.filter(|_| timetable.is_none()) {
             store.note_told(slot);
         }

@@ -111,3 +111,14 @@ async fn a_set_that_was_missed_can_be_given_after_a_later_one() {
     node.set_validators(set(10, 19)).await.unwrap();
     node.publish(10, block(1, 1000)).await.unwrap();
 }
+
+#[tokio::test]
+async fn the_last_of_several_validators_does_not_sign_the_slot_in_which_it_starts() {
+    const SLOT_MS: u64 = 3_600_000;
+    let cluster = Cluster::new(2);
+    let builder = cluster.builder(0).then(Cluster::set(5, &cluster.validators[..1]));
+    let builder = builder.slot_duration(Duration::from_millis(SLOT_MS));
+    let node = builder.genesis_unix_ms(swell_node::unix_ms() - 500 * SLOT_MS).start().unwrap();
+    let refused = node.publish(500, block(1, 1000)).await.map(drop);
+    assert!(matches!(refused, Err(Error::Refused(PublishError::CatchingUp))), "{refused:?}");
+}

@@ -7,7 +7,7 @@
 //!   were shown are refused.
 //! - With fewer, the node waits for a few seconds. It then also refuses every slot that it could have
 //!   signed before the inquiry began.
-//! - A set's only validator needs no answer. But if it hears nobody and has had peers, they may know of a signature
+//! - A set's only validator needs no answer. But if it has had peers, any of them may know of a signature
 //!   that its disk lacks. It then refuses those slots too, unless slots are told: that chain would halt.
 
 mod questions;
@@ -48,8 +48,6 @@ pub(crate) struct Inquiry {
     /// The verdict on each set that has live or future slots, by its first slot.
     sets: BTreeMap<Slot, Verdict>,
     is_over: bool,
-    /// True if an earlier set has had other validators.
-    has_had_peers: bool,
     /// A twin may be active and only between two dials, as when peers have restarted. So answers are put off
     /// until one witness has this much.
     pub needs: Continuity,
@@ -116,21 +114,19 @@ impl Inquiry {
             wait: Wait::Running,
             sets: complete.map(|epoch| (epoch.first_slot(), Verdict::Complete)).collect(),
             is_over: is_alone,
-            has_had_peers: has_had_peers(members),
             needs: Continuity::None,
             reported: None,
         }
     }
 
     /// True if the evidence shows that this key has not signed `slot`.
-    pub fn clears(&self, slot: Slot, members: &Membership) -> bool {
+    pub fn clears(&self, slot: Slot, members: &Membership, has_had_peers: bool) -> bool {
         let Some(epoch) = members.epoch_of(slot) else { return false };
+        let is_unwitnessed = has_had_peers && members.count_others(epoch) == 0;
+        if is_unwitnessed && members.follows_clock() && could_sign(self.first_slot, slot, members) {
+            return false;
+        }
         match (self.sets.get(&epoch.first_slot()), self.wait) {
-            (Some(Verdict::Complete), _)
-                if self.has_had_peers && !self.has_answers() && members.follows_clock() =>
-            {
-                !could_sign(self.first_slot, slot, members)
-            }
             (Some(Verdict::Complete), _) => !self.is_shown_credibly(slot, epoch, members),
             (Some(&Verdict::Partial(_, theirs)), Wait::Over(ours)) => {
                 let start = if members.follows_clock() { ours } else { ours.max(theirs) };
@@ -295,7 +291,7 @@ impl Inquiry {
 
     fn update_wait(&mut self, now: Time, members: &Membership) {
         let slot = members.slot();
-        if self.is_alone() {
+        if members.count_others(members.current_epoch()) == 0 {
             self.first_slot = self.first_slot.min(slot);
         }
         self.wait = match self.wait {
@@ -369,12 +365,6 @@ impl Inquiry {
 fn could_sign(start: Slot, slot: Slot, members: &Membership) -> bool {
     let [round, first] = members.calendar().following(start, members.leeway() - 1);
     slot <= round || (slot <= first && slot == members.calendar().before(slot, 0))
-}
-
-fn has_had_peers(members: &Membership) -> bool {
-    let current = members.current_epoch().first_slot();
-    let mut held = members.expired_since(0).iter().chain(members.epochs());
-    held.any(|epoch| epoch.first_slot() < current && members.count_others(epoch) > 0)
 }
 
 /// The most other validators that any set has.

@@ -179,9 +179,10 @@ fn a_sole_validator_that_has_had_peers_refuses_the_slots_that_it_could_have_sign
         let alone = Roster::new(net.epoch.roster().validators()[..1].to_vec()).unwrap();
         let next = Arc::new(net.epoch.next(20, alone, [0; 32], Arc::new(Listed(vec![0]))));
         let Node { signer, members, config, .. } = &mut net.nodes[0];
-        _ = members.add_epoch(&next);
         members.begin_slot(net.now, 5000);
         *signer = Signer::new(config.clone(), members, net.now);
+        members.add_epoch(&next);
+        signer.on_chain(net.now, members);
         net.run(5.0);
         assert_eq!([net.signs(5000), net.signs(5001)], [signs; 2], "{founders}, {follows_clock}");
         net.begin(5050);
