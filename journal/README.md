@@ -48,7 +48,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What a real chain needed](chain-api.md), [rounds and old blocks](rounds-and-history.md), and [a chain on CometBFT](cometbft.md).
 - [Several proposers in a slot](several-proposers.md), and [aggregate certificates](aggregate-certificates.md).
 - [Many blocks at once](many-blocks-at-once.md): one order, floods, and small blocks that travel whole. [What such a block costs](the-cost-of-a-small-block.md).
-- [The links of a large set](links-in-a-large-set.md): hubs, and contacts on trial.
+- [The links of a large set](links-in-a-large-set.md): hubs, contacts on trial, and a flood of receipts.
 - [Followers](followers.md): full nodes that get what validators can spare.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).
 - [Getting ready to release](releasing.md), and [upgrading one node at a time](upgrades.md), which wire version 3 gave up.
@@ -79,6 +79,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A quicker CI](a-quicker-ci.md).
 - [Scenarios near their limits](scenarios-near-their-limits.md), and what was done when their seeds failed.
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
+- [Cheaper simulations](cheaper-simulations.md): what grew with the set, and the flat profile that is left.
 - [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
 - [An audit of the new core](audit-of-the-new-core.md), [of items, rounds and followers](audit-of-items-rounds-and-followers.md), and [of the ledger and signing](audit-of-the-ledger.md), on real processes.

@@ -6,9 +6,12 @@
 |---|--:|--:|--:|--:|
 | before | 1,200 | 0.52 | 685 | 2 |
 | [credits](the-cap-as-credit.md), and 64 visits a second to a hub while no block is live | 4,000 | 0.63 | 1,673 | 73 |
-| 24 visits a second whatever blocks come later, and one contact on trial in each lane | 4,000 | not measured | not measured | |
+| 24 visits a second whatever blocks come later, and one contact on trial in each lane | 4,000 | 2.58 | 459 | 13 |
+| paced receipts, later dials for a late lane, one contact for a flood in the first 10 s, and a smaller sample above 360 links | 4,000 | 0.59 | 413 | 2 |
+| no trials above 200 links outside the lane, and a smaller sample above 340 | 4,000 | **0.57** | **391** | 0 |
 
-**The last row is the present code, and its run was stopped after 40 minutes of a core.** So the bound of 400 is not shown.
+The last three rows are one run each of seed 0, and the rules were chosen by looking at that seed. Each run costs 18 minutes of a core or more, so the changes of a row were not measured alone.
+**No rule enforces 400.** A node takes every link that a validator dials, so a popular core member that is also a hub and a proposer can have more.
 
 ## Who has the links
 
@@ -24,7 +27,29 @@ That is by arithmetic, and was not traced. With 32 lanes a node now tries one at
 
 A core member links to its whole lane, which is a 32nd of the set. So 10,000 validators need about 440 links, whatever these rules do.
 
-## What the runs cost
+## What a count of each second showed
 
-`four-thousand` took 47 minutes of a core and 8 GB. Searches in trees took a fifth of one profile; the likely source is the test for a quorum, which summed over the whole set before it tried the sample, and now tries the sample first.
-One block of `ten-thousand` had not ended after 116 minutes of a core and 21 GB.
+We counted each node's links by who had dialled them, and by their age. A core member has 128 mates, dials 60 others, and is dialled by 60, or by up to 120 if it is fast and central.
+Hubs were no longer at the top. Three things came on top of that. The rules for them apply only beyond 16 lanes, which is about 1,100 validators.
+
+| when | links | cause | rule |
+|---|--:|---|---|
+| 5 to 13 s after the start | 115 | A slow member has taken subscribers by its first guess at its link. The count, three and one in each lane, is that of a flood's contacts and a trial | one contact for a flood in the first 10 s; no trials at a node with many links |
+| before a turn | 93 | the sample: three in each lane | two, if three would make too many |
+| during a block | 55 | a lane of seven chunks is late for everybody, and all dial two of its members | ask the known contacts twice first |
+
+Attackers can raise a node's count by dialling it. So the count costs the sample only one draw, and never affects the contacts that are kept in a flood.
+
+## The proposer was late for the next blocks
+
+The slowest pairs were all one validator: the first block's proposer, on the slowest link, with 2.58, 1.55 and 0.81 s for the next three. Every proposer received about 9 MB in 6 s, and other nodes under 2.
+
+**Wrong guess:** that everybody dialled it. It was receipts. There are 0.8 MB of them, and 32 collectors sent all at once. That is near the limit on all peers' messages, and repeats count towards that limit too.
+A probe repeats every message that is unacknowledged, so the excess probably kept itself going. We traced only the run with the fix.
+
+A collector now has four messages under way, richest signers first, and the proposer waits for half a lane before it asks others. That validator then had the next blocks in 0.49 and 0.44 s.
+It still receives each message nearly four times, probably because its credit holds back acknowledgements. Collectors also go on after the certificate, since no message stops them.
+
+A model with 32 lanes and 400 validators did not show this: the cost grows with the set.
+
+[Cheaper simulations](cheaper-simulations.md) has what these runs cost.

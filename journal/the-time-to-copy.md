@@ -101,3 +101,17 @@ which was 0.12 of its block and took it over 2.4. Reports now go to the peers th
 
 A smaller sample would save headers and lengthen the copying. The seven entries of a lane copy a block each, on top of the 1.2 that they relay like everybody. So the busiest uplink is more than twice as loaded as the median.
 Entries would have to send their subscribers away to change that, and they do not know beforehand that they have been drawn.
+
+## Fewer races among many lanes
+
+With wire version 3 we forked the simulator again, 2 s before the first block of seed 31000. Its proposer is on the slowest link, in Singapore. Each row is one run, and includes the rows above it.
+
+| | p50 | p99 | slowest | lanes moved, a node |
+|---|--:|--:|--:|--:|
+| before | 1.794 | 1.880 | 2.06 | 1.07 |
+| a withheld lane dials ahead only after two queries | 1.796 | 1.868 | 1.98 | 0.99 |
+| **a lane lags only when it is three chunks behind, not two** | 1.784 | **1.848** | 1.96 | 0.52 |
+| one silent link does not have all links probed | 1.768 | 1.830 | 1.87 | 0.26 |
+
+The first two changes are kept, beyond 16 lanes only. They were not measured under attack at that size; among 250 validators, the first had cost tiny blocks about 40 ms.
+The last is not kept, since those probes are how a node notices that many peers have failed together.

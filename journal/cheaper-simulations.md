@@ -1,0 +1,39 @@
+# Cheaper simulations
+
+**Problem.** Simulations took 250 of CI's 400 minutes of CPU. One block of `ten-thousand` had not ended after 116 minutes of a core.
+No history may change, and no check may be dropped.
+
+**Result.** Sets of thousands cost about half as much. **CI's scenarios gained only 0 to 17%**, which is far less than we wanted.
+
+These are CPU-seconds of incremental dev builds on an overloaded machine. Pairs marked * ran side by side; the others differ in load too, which moves such figures by up to a third.
+
+| | validators | before | after | history |
+|---|--:|--:|--:|---|
+| `attacks/dripped-seeds` * | 8 | 119 | 116 | the same |
+| `attacks/found-headless-pieces`, one block * | 100 | 87 | 72 | the same |
+| `custody/aimed-liars-150` * | 150 | 139 | 143 | the same |
+| `links/wrong-estimate-storm`, two blocks, without the last three changes | 250 | 46 | 44 | the same |
+| `scale/four-thousand`, likewise | 4,000 | 2,800, on an earlier commit | 1,440 | not compared |
+
+## The changes
+
+They were not timed one by one. Each share is that of the profile before the change, and so is the most that it can have gained.
+
+| change | share | in |
+|---|--:|---|
+| A quorum is weighed by those who answered. An epoch lists its peers and stakes, where each key was looked up in a tree. Searches and repair go through the roster only if they need it | 20%, for all searches in trees; it grows with the set | 1,200 validators |
+| Liars look only at the tactics that are due, and do not search 4,096 old messages for each new one | 15% | `compressible-attack` |
+| A datagram holds its packet in a box, and there are only as many bags as the threads need | 7%, for all copying; 5% is left | `wrong-estimate-storm` |
+| Messages that arrive in order skip the queue, and a meter's paths are a hash table | 3% | the same |
+| A control packet is measured before its time only if that can change the time | 9% | `found-headless-pieces` |
+| glibc keeps 4,096 freed blocks of each size. This costs up to 40% more memory | 6% | the same |
+| The calling thread is one of the pool, and a tick is shared from 64 units of work, not 256 | none; wall time fell by 14 and 35% in the two larger pairs | |
+
+One of these was wrong at first: repair skipped its search for validators behind NAT where a pin still needed the answer. A unit test caught it, and ten equal histories had not.
+
+## What is left
+
+The profiles are flat, and no function has over 5%. Most of the time seems to go on first touches of a link's state, which other nodes have pushed out of the cache; this machine has no counters to show that.
+The largest parts are the poll for control packets (9%), custody's tally of its peers' answers (7 to 10%), and the overlay's housekeeping (5%). Trains of padding are half of the bytes of a short run.
+
+We did not build a look-ahead that runs one machine for several ticks. Validators of one region are 1.5 to 3 ms apart, which allows one tick or two.
