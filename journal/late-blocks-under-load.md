@@ -41,6 +41,11 @@ On seed 4 of `small_blocks_wait_for_a_large_one` it leaves 6 late pairs of 624, 
 Ignoring doubt altogether left 3, but would give the last seeds to any near liar.
 At first the rule applied everywhere, and took `brief-storm` from 1.98 to 2.01 s. Equal links have no room for an uneven load, so it now applies only where uplink is plentiful.
 
+## Small blocks from Asia
+
+The nearest fifth of a lane shared a small block's seeds. From Singapore the second nearest of ten is often in Frankfurt, so Tokyo waited 0.21 s.
+Fewer entries now share them where the same budget allows it, which for 100 kB is one in each lane. On six seeds of `small-blocks`, the pairs over 0.19 s fell from 87 to 23, and the worst third from 0.184 to 0.180 s.
+
 ## Refusals
 
 Slots of 1 s on links of 2 Mbps; the slowest accepted block, in seconds. Each row adds to the one above.

@@ -253,6 +253,12 @@ impl Budget {
         share * self.growth(now) * if is_near { near } else { far }
     }
 
+    /// True if the [limits](Self::tiered_limit) of so many nearest entries in each lane add up to k chunks.
+    pub fn can_carry_block(&self, [nearest, entries]: [usize; 2]) -> bool {
+        let each = self.tiered_limit(self.started_at, 1.0, [nearest, entries], true);
+        each * nearest as f64 >= self.layout.k().into()
+    }
+
     /// How many chunks may be at risk at one of so many `entries`, in a lane with this `share`.
     pub fn entry_limit(&self, now: Time, share: f64, entries: usize) -> f64 {
         let part = (ONE_LIAR_IN * share / entries.max(1) as f64).min(1.0);
@@ -339,6 +345,16 @@ mod tests {
             assert!(wasted < budget.wastable() + 0.01, "{bytes}");
             assert!(honest > f64::from(layout.k()) - 0.01, "{bytes}");
         }
+    }
+
+    #[test]
+    fn one_entry_of_ten_can_carry_a_lane_only_of_a_small_block() {
+        let can_carry = [100_000, 1_000_000].map(|bytes| {
+            let layout = Layout::of(bytes).unwrap();
+            let budget = Budget::new(Time::ZERO, layout, &network(None), Tuning::default());
+            budget.can_carry_block([1, 10])
+        });
+        assert_eq!(can_carry, [true, false]);
     }
 
     #[test]

@@ -178,7 +178,7 @@ impl Seeder {
         })
     }
 
-    /// The nearest fifth of a lane's `entries`, if a small block's budget can risk all that is needed on those. No piece
+    /// The nearest fifth of a lane's `entries` or fewer, if a small block's budget can risk all that is needed on those. No piece
     /// then crosses an ocean and comes back, wherever the proposer is.
     fn pick_nearest(&self, entries: &[(Tier, PeerId)], peers: &Peers) -> Vec<PeerId> {
         let fit = entries.iter().filter(|&&(tier, _)| tier != Tier::Poor);
@@ -187,7 +187,9 @@ impl Seeder {
             return Vec::new();
         }
         nearest.sort_by_key(|&peer| peers.links.rtt(peer).unwrap_or(Duration::MAX));
-        nearest.truncate((nearest.len() + NEAREST_PART / 2) / NEAREST_PART);
+        let (all, fifth) = (nearest.len(), (nearest.len() + NEAREST_PART / 2) / NEAREST_PART);
+        let fewest = (1..fifth).find(|&count| self.budget.can_carry_block([count, all]));
+        nearest.truncate(fewest.unwrap_or(fifth));
         nearest
     }
 
