@@ -249,6 +249,18 @@ fn requests_beyond_a_peers_rate_are_declined_but_its_pieces_are_not() {
 }
 
 #[test]
+fn only_a_few_keys_on_a_fast_local_network_have_a_higher_rate() {
+    let burst = (REQUESTS_PER_S * REQUEST_BURST.as_secs_f64()) as usize;
+    for (keys, is_local, scale) in [(4, true, 8), (4, false, 1), (17, true, 1)] {
+        let mut world = one_link();
+        world.peers.links.set_keys(keys, 1);
+        world.peers.links.set_fast_and_local(is_local);
+        let taken = (0..9999).take_while(|&nth| receive(&mut world, nth, true, None));
+        assert_eq!(taken.count(), scale * burst + 1);
+    }
+}
+
+#[test]
 fn a_message_that_a_probe_repeats_does_not_count_twice_in_a_links_limit() {
     let mut world = one_link();
     let watch = Message::Watch(Box::new(header(1)));

@@ -286,6 +286,10 @@ impl Transport {
             self.wire.counters().dropped.unsendable += 1;
             return;
         };
+        if session.outgoing.len() == session.outgoing.capacity() {
+            // Doubling would move a long batch several times.
+            session.outgoing.reserve(7 * session.outgoing.len());
+        }
         session.outgoing.push(packet);
         self.activate(handle);
     }

@@ -101,3 +101,11 @@ fn it_still_gets_a_block_in_time_with_loss_or_with_an_entry_that_dies() {
         assert!(receivers.all(|node| network.has(node, &block)), "{size} validators, loss {loss}");
     }
 }
+
+#[test]
+fn the_only_entry_of_a_fast_local_network_is_not_kept_waiting_for_its_own_report() {
+    let (mut network, block) = (fast_network(2), Sample::new(SLOT, 2000));
+    network.publish(1, &block);
+    network.run(ms(30));
+    assert!(network.has(0, &block));
+}

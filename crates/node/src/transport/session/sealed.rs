@@ -5,7 +5,8 @@ use std::sync::Arc;
 use swell_protocol::live::Input;
 use swell_protocol::wire::{FRAMING_BYTES, Malformed, Packet};
 
-use super::{Session, Stage, join};
+use super::receiving::join;
+use super::{Session, Stage};
 use crate::clock::Now;
 use crate::socket::Route;
 use crate::transport::budget::Priority;

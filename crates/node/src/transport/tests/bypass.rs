@@ -51,6 +51,25 @@ fn sealed_packets_of_every_length_arrive_in_order_and_every_byte_is_counted() {
 }
 
 #[test]
+fn a_short_blocks_proofs_do_not_break_up_its_bursts_on_a_fast_local_network() {
+    let mut packets = burst(36, CHUNK_BYTES);
+    for piece in packets.iter_mut().step_by(3).flat_map(|packet| &mut packet.piece) {
+        (piece.id, piece.bytes) = (PieceId::Proof(0), piece.bytes.slice(..288));
+    }
+    for (is_local, bursts) in [(false, 13), (true, 2)] {
+        let mut network = confirmed_pair(false);
+        network.transport(0).is_fast_and_local = is_local;
+        // Whatever QUIC has due goes now.
+        send(&mut network, &burst(8, 8), false);
+        let before = network.counters(0).sent_bursts;
+        send(&mut network, &packets, false);
+        assert_eq!(network.counters(0).sent_bursts - before, bursts);
+        network.run(ms(100));
+        assert!(network.take_heard(1)[8..] == heard(0, &packets));
+    }
+}
+
+#[test]
 fn a_sealed_datagram_that_is_replayed_changed_or_reflected_is_dropped() {
     let mut network = confirmed_pair(false);
     let (packets, [first, second]) = (burst(40, CHUNK_BYTES), [0, 1].map(|it| address(it, false)));
