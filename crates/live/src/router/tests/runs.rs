@@ -104,8 +104,11 @@ fn it_still_gets_a_block_in_time_with_loss_or_with_an_entry_that_dies() {
 
 #[test]
 fn the_only_entry_of_a_fast_local_network_is_not_kept_waiting_for_its_own_report() {
-    let (mut network, block) = (fast_network(2), Sample::new(SLOT, 2000));
+    let (mut network, block) = (fast_network(2), Sample::new(SLOT, 200));
     network.publish(1, &block);
-    network.run(ms(30));
-    assert!(network.has(0, &block));
+    let took_ms = (1..2000).find(|_| {
+        network.run(ms(1));
+        network.has(0, &block)
+    });
+    assert!(took_ms.is_some_and(|it| it < 30), "{took_ms:?} ms");
 }

@@ -114,6 +114,7 @@ pub struct ReceiveKeys {
     secret: Secret,
     /// One more than the highest number that has been accepted.
     end: u64,
+    accepted: u64,
     /// The keys of that number's era and its two neighbours, each at its era modulo three.
     keys: [Option<Arc<Key>>; 3],
     /// It is empty until the first datagram.
@@ -122,7 +123,7 @@ pub struct ReceiveKeys {
 
 impl ReceiveKeys {
     pub fn new(secret: Secret) -> Self {
-        Self { secret, end: 0, keys: Default::default(), window: Vec::new() }
+        Self { secret, end: 0, accepted: 0, keys: Default::default(), window: Vec::new() }
     }
 
     /// The key for a number, unless that is so far off that the datagram is a forgery or a replay.
@@ -147,7 +148,14 @@ impl ReceiveKeys {
         }
         self.end = self.end.max(number + 1);
         let (seen, bit) = (&mut self.window[word as usize % WINDOW_WORDS], 1 << (number % 64));
-        std::mem::replace(seen, *seen | bit) & bit == 0
+        let is_new = std::mem::replace(seen, *seen | bit) & bit == 0;
+        self.accepted += u64::from(is_new);
+        is_new
+    }
+
+    /// How many datagrams have been accepted, and how many are known to have been sent.
+    pub fn counts(&self) -> [u64; 2] {
+        [self.accepted, self.end]
     }
 }
 

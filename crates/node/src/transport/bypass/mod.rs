@@ -5,7 +5,7 @@
 //! travels beside DTLS (RFC 5764). journal/the-bypass.md has the measurements.
 //!
 //! QUIC still makes and ends connections, follows addresses, finds the MTU and carries all light traffic. It also
-//! carries the bursts unless the peer keeps confirming that sealed datagrams arrive, which this module decides.
+//! carries the bursts unless the peer keeps confirming that most sealed datagrams arrive, which this module decides.
 
 mod cipher;
 mod opening;
@@ -32,16 +32,17 @@ const CONFIRMED_FOR: Duration = Duration::from_millis(200);
 const PATIENCE: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(500)];
 /// A receiver confirms no more often than this.
 const CONFIRMATION_GAP: Duration = Duration::from_millis(50);
-/// The time between trials doubles from the first of these to the second.
+/// It confirms only if this share has arrived since its last confirmation. A firewall may ration what is not QUIC.
+const LEAST_ARRIVED: f64 = 2.0 / 3.0;
+/// The time between trials doubles from the first of these to the second, and falls again while the bypass works.
 const TRIAL_GAPS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(32)];
 
 /// Whether this node's sealed datagrams are known to reach the peer.
 #[derive(Clone, Copy)]
 enum State {
-    /// They are not. One is tried at this time, and the next after this gap.
+    /// They are not. One is tried at this time.
     Closed {
         trial_at: Time,
-        gap: Duration,
     },
     Confirmed {
         at: Time,
@@ -52,8 +53,6 @@ enum State {
         bytes: usize,
     },
 }
-
-const UNTRIED: State = State::Closed { trial_at: Time::ZERO, gap: TRIAL_GAPS[0] };
 
 /// How a session's waiting packets are to be sent.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,12 +66,17 @@ pub enum Way {
 /// One connection's bypass, in both directions.
 pub struct Bypass {
     state: State,
+    trial_gap: Duration,
     keys: SendKeys,
     pub outbox: Arc<Outbox>,
     pub opener: Arc<Opener>,
     /// For split packets whose sealed datagrams were not read together.
     pub fragments: Fragments,
     confirm_at: Time,
+    /// The opener's counts, as they were at the last confirmation.
+    counts: [u64; 2],
+    /// When a question last came, if it went unanswered because of losses.
+    refused_at: Option<Time>,
 }
 
 impl Bypass {
@@ -88,12 +92,15 @@ impl Bypass {
             false => (of_other, of_dialler),
         };
         Some(Box::new(Self {
-            state: UNTRIED,
+            state: State::Closed { trial_at: Time::ZERO },
+            trial_gap: TRIAL_GAPS[0],
             keys: SendKeys::new(own),
             outbox: Arc::default(),
             opener: Arc::new(Opener::new(handle, peers)),
             fragments: Fragments::default(),
             confirm_at: Time::ZERO,
+            counts: [0; 2],
+            refused_at: None,
         }))
     }
 
@@ -101,14 +108,15 @@ impl Bypass {
     pub fn choose(&mut self, now: Time, packets: usize, rtt: Duration) -> Way {
         let patience = PATIENCE[1].min(PATIENCE[0] + 2 * rtt);
         if matches!(self.state, State::Asking { since, .. } if now - since > patience) {
-            self.close();
+            self.close(now);
         }
         match self.state {
             _ if self.outbox.is_busy() => Way::Sealed,
             _ if packets < MIN_PACKETS => Way::Quic,
             State::Closed { trial_at, .. } if now < trial_at => Way::Quic,
-            State::Closed { gap, .. } => {
-                self.state = State::Closed { trial_at: now + gap, gap: TRIAL_GAPS[1].min(2 * gap) };
+            State::Closed { .. } => {
+                self.state = State::Closed { trial_at: now + self.trial_gap };
+                self.trial_gap = TRIAL_GAPS[1].min(2 * self.trial_gap);
                 Way::Trial
             }
             State::Confirmed { .. } | State::Asking { .. } => Way::Sealed,
@@ -135,23 +143,35 @@ impl Bypass {
         Batch::new(&self.outbox, &mut self.keys, route, packets, frame_bytes, asking_bytes)
     }
 
-    /// The path has changed or failed, and must be tried again.
-    pub fn close(&mut self) {
+    /// The path has changed or failed, and must be tried again. That is at once, unless it has failed lately.
+    pub fn close(&mut self, now: Time) {
         if !matches!(self.state, State::Closed { .. }) {
-            self.state = UNTRIED;
+            self.state =
+                State::Closed { trial_at: now + self.trial_gap.saturating_sub(2 * TRIAL_GAPS[0]) };
         }
     }
 
     pub fn on_confirmation(&mut self, now: Time) {
+        if let State::Asking { .. } = self.state {
+            self.trial_gap = TRIAL_GAPS[0].max(self.trial_gap * 3 / 4);
+        }
         self.state = State::Confirmed { at: now };
     }
 
     /// The peer has asked for a confirmation. Says whether to send one.
     pub fn on_question(&mut self, now: Time) -> bool {
-        let is_due = now >= self.confirm_at;
-        if is_due {
-            self.confirm_at = now + CONFIRMATION_GAP;
+        if now < self.confirm_at {
+            return false;
         }
-        is_due
+        let counts = self.opener.counts();
+        let [arrived, sent] = [0, 1].map(|nth| (counts[nth] - self.counts[nth]) as f64);
+        // A question that follows a refusal and a pause is a new trial.
+        let is_trial = self.refused_at.is_some_and(|at| now - at > TRIAL_GAPS[0] / 2);
+        let confirms = is_trial || arrived >= LEAST_ARRIVED * sent;
+        self.refused_at = (!confirms).then_some(now);
+        if confirms {
+            (self.confirm_at, self.counts) = (now + CONFIRMATION_GAP, counts);
+        }
+        confirms
     }
 }

@@ -48,6 +48,10 @@ impl Opener {
     pub(super) fn new(handle: ConnectionHandle, secret: Secret) -> Self {
         Self { handle, keys: Mutex::new(ReceiveKeys::new(secret)) }
     }
+
+    pub(super) fn counts(&self) -> [u64; 2] {
+        lock(&self.keys).counts()
+    }
 }
 
 /// The links' openers, each under the address that its handshake has proved.

@@ -12,8 +12,8 @@ use crate::socket::{Route, is_too_long};
 use crate::transport::frame::{FRAGMENT_HEADER_BYTES, Fragment};
 use crate::transport::wire::{self, Wire};
 
-/// Packets change places only among so many, which one acknowledgement covers.
-const MAX_REORDERED: usize = 128;
+/// Packets change places only among so many, so that an acknowledgement still covers all since the last.
+const MAX_REORDERED: usize = 96;
 
 /// What a session shares with its batches.
 #[derive(Default)]

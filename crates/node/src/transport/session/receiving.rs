@@ -126,7 +126,7 @@ impl Session {
         let paid = std::mem::replace(&mut self.paid_frames, totals);
         let [others, challenges, datagrams] = [0, 1, 2].map(|kind| totals[kind] - paid[kind]);
         if challenges > 0 {
-            self.bypass.iter_mut().for_each(|bypass| bypass.close());
+            self.bypass.iter_mut().for_each(|bypass| bypass.close(now));
         }
         // When our address changes, an honest peer puts a challenge beside each datagram for a round trip.
         let unpaid = others + challenges.saturating_sub(datagrams);

@@ -132,6 +132,20 @@ fn bursts_arrive_again_soon_after_the_mtu_falls_or_either_address_changes() {
 }
 
 #[test]
+fn a_path_that_rations_sealed_datagrams_is_tried_ever_more_seldom() {
+    for loss in [0.5, 0.9, 1.0] {
+        let (mut network, packets) = (confirmed_pair(false), burst(40, 8));
+        network.conditions().sealed_loss = Some(loss);
+        for _ in 0..600 {
+            send(&mut network, &packets, false);
+            network.run(ms(49));
+        }
+        let arrived = network.take_heard(1).len() as f64 / (600 * packets.len()) as f64;
+        assert!(arrived > 0.95, "{arrived} at a loss of {loss}");
+    }
+}
+
+#[test]
 fn a_bypass_that_works_stays_open_through_use_and_rest() {
     let (mut network, packets) = (confirmed_pair(false), burst(10, CHUNK_BYTES));
     for gap_ms in [30; 100].into_iter().chain([6000, 30, 190, 600, 30]) {

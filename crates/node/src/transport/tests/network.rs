@@ -32,6 +32,8 @@ pub enum Heard {
 pub struct Conditions {
     pub delay: Duration,
     pub loss: f64,
+    /// The share of sealed datagrams that is lost, in place of `loss`.
+    pub sealed_loss: Option<f64>,
     /// Longer IP packets are dropped silently.
     pub mtu: usize,
     /// If set, `mtu` applies only to what this address sends.
@@ -122,6 +124,7 @@ impl Network {
         let conditions = Conditions {
             delay: Duration::from_millis(20),
             loss: 0.0,
+            sealed_loss: None,
             mtu: 1500,
             mtu_only_from: None,
             mtu_is_known: false,
@@ -375,7 +378,9 @@ impl Socket for Port {
             return Err(io::Error::from_raw_os_error(libc::EMSGSIZE));
         }
         for datagram in burst.bytes.chunks(burst.segment_bytes) {
-            if fits(datagram.len()) && !conditions.random.random_bool(conditions.loss) {
+            let loss =
+                conditions.sealed_loss.filter(|_| datagram[0] < 0x40).unwrap_or(conditions.loss);
+            if fits(datagram.len()) && !conditions.random.random_bool(loss) {
                 let due = now + conditions.delay;
                 let (from, to) = match conditions.moved {
                     Some((inner, outer)) if self.0 == inner => (outer, burst.route.remote),
