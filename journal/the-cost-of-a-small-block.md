@@ -40,3 +40,6 @@ Among 16 validators with honest blocks of 20 kB, a flood still made 0.32 s into 
 The cause was at the liars' entries: seeds in excess were allowed a longer queue than relays, so honest relays starved there, and their entries were taken for late. With that mended it is 0.30 s.
 
 It is not mended before links have been measured. A flood from a network's first second makes 0.25 to 0.36 s into 0.77 to 0.91 s.
+
+The tighter limit at first slowed the example DAG from 13 rounds a second to 1.6, and no test showed it. Its links are not yet measured, so all its honest blocks count as in excess.
+The limit is now tight only while under 45% of the last 64 blocks are in excess.

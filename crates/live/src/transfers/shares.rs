@@ -30,6 +30,8 @@ const MAX_SHARES: f64 = 1.5;
 /// Where a downlink cannot carry all blocks, those in excess fill it up to the first of these shares. They always have the second.
 const EXCESS_FILL: f64 = 0.8;
 const LEAST_EXCESS: f64 = 0.1;
+/// If a greater share of the blocks is in excess, some are honest, and the links are too slow or not yet measured.
+const MAX_FLOOD_SHARE: f64 = 0.45;
 /// Blocks are taken to need this many times their bytes, which allows for their margins.
 const HEADROOM: f64 = 1.2;
 /// A short block's proofs and messages cost as much again as its bytes, up to so many.
@@ -84,6 +86,8 @@ impl Rate {
 pub(super) struct Shares {
     /// The clock of each proposer that has lately published.
     clocks: FxHashMap<PublicKey, Time>,
+    /// Whether each of the last blocks was in excess, with the newest in the lowest bit, and how many are recorded.
+    history: (u64, u32),
     /// For each live slot, when its first block came, and the rate of the slowest links then.
     slots: BTreeMap<Slot, (Time, f64)>,
     /// The rates of the blocks that are not in excess, and of all.
@@ -130,12 +134,20 @@ impl Shares {
         let allowed = (SAVED_SLOTS * members.slot_duration() + FLOWING).min(LIVE_GIVE_UP / 2);
         let is_long = takes * proposers > members.slot_duration().mul_f64(MAX_SHARES);
         let is_excess = proposers > 1 && (is_long || *clock - came_at > allowed);
+        self.history =
+            (self.history.0 << 1 | u64::from(is_excess), u64::BITS.min(self.history.1 + 1));
         let cost = HEADROOM * (bytes + bytes.min(BLOCK_OVERHEAD));
         self.total_rate.add(came_at, cost, members);
         if !is_excess {
             self.fair_rate.add(came_at, cost, members);
         }
         Position { is_excess, place: begins_at + takes * (proposers - 1) }
+    }
+
+    /// True if so few blocks are in excess that all of them may be liars'.
+    fn is_flood(&self) -> bool {
+        let (were_excess, count) = self.history;
+        f64::from(were_excess.count_ones()) <= MAX_FLOOD_SHARE * f64::from(count)
     }
 
     pub fn has_room_for_excess(&self, now: Time, peer: PeerId) -> bool {
@@ -152,13 +164,16 @@ impl Shares {
         let uplink = Some(contacts.uplink(peer)).filter(|&it| it > 0.0).unwrap_or(f64::INFINITY);
         let downlink = contacts.claimed_downlink(peer).unwrap_or(uplink.min(pace(env))).max(1.0);
         let fill = if total > EXCESS_FILL * downlink { EXCESS_FILL } else { 1.0 };
+        let free = fill * downlink - fair;
         // Every validator is an entry too, and the seeds of a flood keep to no limit.
         let seeds = ALL_CHUNKS * (total - fair) / epoch.roster().validators().len() as f64;
-        let room = (fill * downlink - fair - seeds).max(LEAST_EXCESS * downlink);
+        let is_flood = self.is_flood();
+        let room = (if is_flood { free - seeds } else { free }).max(LEAST_EXCESS * downlink);
         let part = contacts.my_lane().map_or(1.0, |lane| {
             // Any number of a lane's members may be its entries.
             let is_mate = epoch.lanes().lane_of(peer) == Some(lane);
-            let senders = if is_mate { 2 * epoch.lanes().members(lane).len().isqrt() } else { 1 };
+            let mates = epoch.lanes().members(lane).len().isqrt() * if is_flood { 2 } else { 1 };
+            let senders = if is_mate { mates } else { 1 };
             contacts.share(lane) / senders as f64
         });
         let rate = (part * room).max(1.0);
