@@ -1,5 +1,8 @@
 //! Several proposers in each slot.
 
+use swell_lab::plan::{Overrides, Plan};
+use swell_lab::scenario::Scenario;
+
 use crate::harness::{Outcome, plan, run};
 
 /// Blocks of the first length travel whole, and those of the second in chunks.
@@ -109,4 +112,18 @@ fn a_third_that_floods_makes_honest_blocks_half_as_slow_again_at_most() {
         });
         assert!(flooded_s <= 1.5 * calm_s, "{flooded_s} s against {calm_s} s");
     }
+}
+
+/// Before links have been measured, such blocks all count as in excess of their shares.
+#[test]
+fn long_blocks_from_everybody_are_not_held_back_like_a_flood() {
+    let scenario = Scenario::parse(
+        "warm_up_s = 1
+         validators = { count = 4, classes = [{ name = 'all', mbps = 1000, declared = false }] }
+         node = { slot_s = 0.1 }
+         blocks = { count = 10, size_mb = 0.5, proposers_per_slot = 4 }",
+    );
+    let plan = Plan::resolve(&scenario.unwrap(), Overrides::default()).unwrap();
+    let p99_s = run(plan).holds(&["P2a"]).summary.p99_s.unwrap();
+    assert!(p99_s <= 0.6, "{p99_s} s");
 }
