@@ -6,7 +6,7 @@ import dataclasses
 import math
 from typing import Any
 
-from model import Model
+from model import SAVE_SECONDS, Model
 from world import Debt, Node, indexes_of, k_of
 
 Record = dict[str, Any]
@@ -95,6 +95,14 @@ class Handover(Model):
 
     def is_draining(self, number: int, since: float) -> bool:
         return number in self.drains and self.drains[number].confirmed_at < since
+
+    def judged_debts(self, record: Record, node: Node) -> list[Debt]:
+        debts: list[Debt] = super().judged_debts(record, node)
+        drain = self.drains.get(record["node"])
+        if not drain or record["op"] != "custody":
+            return debts
+        # A draining node serves a block that has come since, but to list it would confirm it.
+        return [it for it in debts if it.run is None or it.since - SAVE_SECONDS < drain.asked_at]
 
     def on_drain(self, record: Record, node: Node) -> None:
         drain = self.drains.setdefault(record["node"], Drain(record["t0"]))

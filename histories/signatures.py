@@ -9,6 +9,9 @@ from cluster import TWIN
 from handover import Handover, Record
 from world import Node
 
+# Two processes with one key find each other within this long, if they can reach a peer.
+MEET_SECONDS = 2
+
 
 class Checker(Handover):
     """This class adds the rules for signatures to those that it inherits."""
@@ -20,7 +23,8 @@ class Checker(Handover):
         # The nodes that are known to have seen such a header, and have not lost their disks since.
         self.witnesses: dict[tuple[int, int], set[int]] = collections.defaultdict(set)
         self.twin_until: dict[int, float] = {}
-        # The turns that were first signed while their validator could reach no other.
+        self.twin_since: dict[int, float] = {}
+        # The turns that were first signed by a cut-off process that need not know of its twin.
         self.signed_alone: set[tuple[int, int]] = set()
 
     def forget_disk(self, number: int, is_safe: bool) -> None:
@@ -29,7 +33,7 @@ class Checker(Handover):
         super().forget_disk(number, is_safe)
 
     def on_twin_starts(self, record: Record, _: Node) -> None:
-        self.twin_until[record["node"]] = math.inf
+        self.twin_since[record["node"]], self.twin_until[record["node"]] = record["t"], math.inf
 
     def on_twin_ends(self, record: Record, _: Node) -> None:
         self.twin_until[record["node"]] = record["t"]
@@ -52,12 +56,19 @@ class Checker(Handover):
         if drain and not any(self.had_twin(number, drain.asked_at) for number in self.twin_until):
             super().on_drain_state(record, node)
 
+    def is_alone_unawares(self, number: int) -> bool:
+        """True if a validator is cut off, and has been since its two processes could first meet."""
+        others = [it for it in range(len(self.nodes)) if it != number and not self.is_follower(it)]
+        starts = [end for _, end in self.nodes[number].stops if end <= self.now]
+        first = max([self.twin_since.get(number, self.now), *starts]) + MEET_SECONDS
+        times = [self.now, *range(math.ceil(first), int(self.now))]
+        return all(self.were_apart(number, it, time, time) for it in others for time in times)
+
     def add_signature(self, record: Record, signer: int) -> None:
         turn = signer, record["slot"]
         roots, witnesses = self.signatures[turn], self.witnesses[turn]
         process = record["node"] + TWIN * record.get("is_twin", False)
-        others = (it for it in range(len(self.nodes)) if it != signer and not self.is_follower(it))
-        if not roots and all(self.were_apart(signer, it, self.now, self.now) for it in others):
+        if not roots and self.is_alone_unawares(signer):
             self.signed_alone.add(turn)
         if roots and record["root"] not in roots:
             if turn in self.signed_alone and witnesses == {signer, signer + TWIN} - {process}:
