@@ -59,6 +59,11 @@ Repair then fetched it again and again, and a restarted node was not ready until
 In one history a sole validator's twin signed, and was killed with its disk 0.25 s later. In another a validator signed while cut off, and was killed before it had met its twin.
 In both, the other process then heard from its peers, none of which had seen the first header. Both are assumptions of signing, and the checker now counts them apart.
 
+## A slow survey
+
+Among 140 real nodes, 60% had a new set, and one of the other 56 was still ready after 50 s. Most of its contacts agreed with it, so it asked one stranger a second, a pace meant for a single liar.
+It had already found 49% that differed. A node now hurries once over a third do. The next run passed, but so had earlier ones, and the in-memory network does not show the fault.
+
 ## A follower behind a trickle
 
 The record showed that a live block of 1.7 MB was unfinished at that follower for the whole 26 s, and was never reported late. So it was gaining, slowly, and an upstream serves live blocks first.

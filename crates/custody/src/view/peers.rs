@@ -255,19 +255,23 @@ impl Peers {
         }
         let count = std::mem::take(&mut self.extra_polls);
         self.poll_links(cx, count);
-        if let Some(pace) = self.survey_pace(cx, local, needs_proof) {
+        if let Some(pace) = self.survey_pace(cx, local, setup, needs_proof) {
             self.survey(cx, setup, pace);
         }
     }
 
     /// How fast to reach the validators that are not linked, if at all.
-    fn survey_pace(&self, cx: &Cx, local: Local, needs_proof: bool) -> Option<Pace> {
+    fn survey_pace(&self, cx: &Cx, local: Local, setup: &Setup, needs_proof: bool) -> Option<Pace> {
         let epoch = cx.quorum.epoch();
         let is_large = quorum::is_large(epoch);
         let are_links_too_few = |since: Time| {
             !cx.complete_quorum(epoch, cx.live_peers()) || cx.now - since > LINKS_PATIENCE
         };
-        let is_in_doubt = self.dissent > if is_large { Dissent::Some } else { Dissent::None };
+        let is_in_doubt = match self.dissent {
+            Dissent::None => false,
+            Dissent::Some => !is_large || self.tally(cx, setup).is_set_disputed(),
+            Dissent::Most => true,
+        };
         let is_outvoted = cx.view.is_outvoted();
         if needs_proof || (is_in_doubt && !self.survey.is_complete()) || (is_outvoted && !is_large)
         {

@@ -202,6 +202,12 @@ impl Tally<'_> {
         self.are_most_contacts(|record| self.is_ahead(record))
     }
 
+    /// True if so many validators use another set that one of them is honest.
+    pub fn is_set_disputed(&self) -> bool {
+        let differing = self.those(self.epoch(), |record| self.has_other_set(record));
+        Weight::of(self.epoch(), differing).includes_honest()
+    }
+
     pub fn dissent(&self) -> Dissent {
         let differs = |record: &Record| {
             record.setup.as_ref().is_some_and(|other| !setup::is_compatible(self.setup, other))
