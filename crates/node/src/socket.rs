@@ -149,12 +149,6 @@ pub trait Socket: Send {
         None
     }
 
-    /// Called when the descriptor has woken an idle node. A socket that holds datagrams back can take them in here,
-    /// and return true. The node then sleeps on until [`next_due`](Self::next_due).
-    fn is_false_alarm(&mut self) -> bool {
-        false
-    }
-
     /// Called at the end of every turn.
     fn flush(&mut self, _now: Instant) {}
 

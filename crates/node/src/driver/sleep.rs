@@ -75,16 +75,9 @@ impl Driver {
         } else {
             let deadline = self.engine.deadline().min(self.transport.deadline());
             let timer = real + self.clock.real((deadline - time).min(CHORE_INTERVAL));
-            let (timer, mut socket) = (timer.min(self.next_chores), self.transport.socket());
-            loop {
-                let until = socket.next_due().map_or(timer, |due| due.min(timer));
-                let datagrams = PollFd::from_borrowed_fd(socket.fd(), PollFlags::IN);
-                let [has_errand, is_readable] = wait([errands.clone(), datagrams], until);
-                if has_errand || !is_readable || Instant::now() >= until || !socket.is_false_alarm()
-                {
-                    break has_errand;
-                }
-            }
+            let socket = self.transport.socket();
+            let until = socket.next_due().unwrap_or(timer).min(timer).min(self.next_chores);
+            wait([errands, PollFd::from_borrowed_fd(socket.fd(), PollFlags::IN)], until)[0]
         };
         if has_errand {
             inbox.silence();

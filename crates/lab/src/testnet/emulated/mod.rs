@@ -362,10 +362,6 @@ impl Socket for Emulated {
         self.receive_at(monotonic, deliver)
     }
 
-    fn is_false_alarm(&mut self) -> bool {
-        !self.read(monotonic)
-    }
-
     fn flush(&mut self, _now: Instant) {
         self.flush_at(monotonic());
     }
