@@ -43,3 +43,4 @@ It is not mended before links have been measured. A flood from a network's first
 
 The tighter limit at first slowed the example DAG from 13 rounds a second to 1.6, and no test showed it. Its links are not yet measured, so all its honest blocks count as in excess.
 The limit is now tight only while under 45% of the last 64 blocks are in excess.
+Only then do their seeds have the lower rank. When all proposers outran the links, it left the busiest relay no turn for its own blocks, which took 17 s in place of 12 s.

@@ -159,9 +159,13 @@ impl Ticket {
         self.position.is_excess
     }
 
+    pub fn is_flood(self) -> bool {
+        self.position.is_flood
+    }
+
     pub fn at(now: Time) -> Self {
         Self {
-            position: Position { is_excess: false, place: now },
+            position: Position { is_excess: false, place: now, is_flood: false },
             through_at: now,
             debt: Duration::ZERO,
             is_oversized: false,

@@ -48,6 +48,8 @@ pub(super) struct Position {
     pub is_excess: bool,
     /// The lowest goes first.
     pub place: Time,
+    /// True if it is in excess while most others are not.
+    pub is_flood: bool,
 }
 
 /// A rate in bytes a second: an exponential moving average, or that of the current slot if it is higher.
@@ -141,7 +143,8 @@ impl Shares {
         if !is_excess {
             self.fair_rate.add(came_at, cost, members);
         }
-        Position { is_excess, place: begins_at + takes * (proposers - 1) }
+        let is_flood = is_excess && self.is_flood();
+        Position { is_excess, place: begins_at + takes * (proposers - 1), is_flood }
     }
 
     /// True if so few blocks are in excess that all of them may be liars'.

@@ -225,7 +225,7 @@ impl Transfer {
         match &self.state {
             State::Publishing(seeder) if seeder.has_only_spares() => Rank::LateEntry,
             // The queue of ordinary seeds is longer, and would leave no room for the blocks that go before these.
-            _ if self.ticket().is_some_and(|it| it.is_excess()) => Rank::LateEntry,
+            _ if self.ticket().is_some_and(|it| it.is_flood()) => Rank::LateEntry,
             _ => Rank::Entry,
         }
     }
