@@ -1,7 +1,7 @@
 # Runs and lent connections
 
 **The problem.** After [the first work on the data path](data-path.md), a node moved 1.2 to 1.4 Gbit/s at 9 to 9.8 CPU-ms a MB. A 16 MB block spent 80 ms travelling.
-5 Gbit/s needs about 20 ms, and the goal for CPU is 5 ms a MB. **Travel now takes 31 to 38 ms, and neither goal is met.**
+5 Gbit/s needs about 20 ms, and the goal for CPU is 5 ms a MB. **Travel now takes 31 to 38 ms, and neither goal is met.** [The bypass](the-bypass.md) later replaced lending.
 
 **The measure** is the workload of `bench/throughput/run.py`, with 40 blocks. *EPYC* is a 32-core virtual machine with AVX2, whose speed differed by a sixth between instances.
 *Xeon* is eight cores of a busy host. Four nodes fill those, so only CPU time means much there.
