@@ -1,7 +1,7 @@
 # The bypass
 
 **The problem.** After [runs and lent connections](runs-and-lent-connections.md), a node moved 2.33 to 2.44 Gbit/s at 7.2 CPU-ms a MB. The goal is 5 Gbit/s at 5.
-**It now moves @HEAD@ on the EPYC, so neither goal is met there.** On the Xeon the CPU time is met.
+**It now moves 2.7 to 3.1 Gbit/s at 5.5 to 6.1 on the EPYC, so neither goal is met there.** On the Xeon the CPU time is met.
 
 **The measure** is the workload of `bench/throughput/run.py`: four validators, 40 blocks of 16 MB, two at a time, data in memory.
 *EPYC* is a quiet virtual machine of 32 cores with AVX2. *Xeon* is eight cores of a busy host with GFNI and AVX-512. Four nodes fill those, so only CPU time means much there.
@@ -91,7 +91,19 @@ Datagrams over 1,500 bytes were not built. The measure's MTU rules them out, as 
 
 ## Results
 
-@RESULTS@
+These ran on one instance of the EPYC, but for the second row. [The manual](../docs/performance.md#where-the-link-is-no-limit) has a disk, one core, and the other sizes and interfaces.
+
+| | Gbit/s | CPU-ms a MB | memory, MB |
+|---|--:|--:|--:|
+| 02005d91, one run | 0.75 | 12.6 | 344 |
+| 6d2dd3fe | 2.33 to 2.44 | 7.2 to 7.3 | |
+| now, three runs | 2.70 to 2.81 | 5.9 to 6.1 | 202 to 229 |
+
+Another instance gave 2.85 and 3.06 Gbit/s, at 5.5. With one core each, the same nodes take 4.1 CPU-ms a MB, so threads cost nearly a third of the CPU time.
+
+Blocks of 100 kB went from 0.11 to 0.24 Gbit/s on the Xeon, and from 0.10 to 0.16 on the EPYC. Two at a time, they are bound by the 5 ms that each takes.
+Through the handle they did not gain. In the run that was traced, one node took its link for 300 Mbps, kept the usual limit on requests, and declined 336 packets.
+The handle at 128 MB went from 0.86 to 3.5 Gbit/s on the Xeon. Why it had been slower than HTTP was not traced.
 
 ## What bounds it now
 
