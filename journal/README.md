@@ -79,6 +79,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [The known issues after the ledger](known-issues-after-the-ledger.md), and [earlier ones in figures](known-issues-in-figures.md).
 - [What strict histories still find](what-strict-histories-still-find.md).
 - [A quicker CI](a-quicker-ci.md).
+- [Tests on a starved host](tests-on-a-starved-host.md).
 - [Scenarios near their limits](scenarios-near-their-limits.md), and what was done when their seeds failed.
 - [Emulated links](emulated-links.md), and [the simulator](simulator.md).
 - [Cheaper simulations](cheaper-simulations.md): what grew with the set, and the flat profile that is left.

@@ -1,8 +1,7 @@
 //! The estimate of one direction of the link, as a state machine.
 //!
-//! A state says what the link is offered,
-//! by real traffic and by trains. A reading of either is an event, and [`Controller::step`] is the
-//! table.
+//! A state says what the link is offered, by real traffic and by trains. A reading of either is an
+//! event, and [`Controller::step`] has the transitions.
 //!
 //! Real traffic never takes the estimate below what peers have just acknowledged. But peers choose
 //! whom a relay sends to, so all who report on it may be liars. A train's helpers are drawn by lot.
