@@ -3,7 +3,8 @@
 **Problem.** Simulations took 250 of CI's 400 minutes of CPU. One block of `ten-thousand` had not ended after 116 minutes of a core.
 No history may change, and no check may be dropped.
 
-**Result.** Sets of thousands cost about half as much. **CI's scenarios gained only 0 to 17%**, which is far less than we wanted.
+**Result.** Sets of thousands cost about half as much, and all three blocks of `ten-thousand` take a release build 72 minutes of a core and 18 GB.
+**CI's scenarios gained only 0 to 17%**, which is far less than we wanted.
 
 These are CPU-seconds of incremental dev builds on an overloaded machine. Pairs marked * ran side by side; the others differ in load too, which moves such figures by up to a third.
 

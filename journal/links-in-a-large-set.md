@@ -52,4 +52,11 @@ It still receives each message nearly four times, probably because its credit ho
 
 A model with 32 lanes and 400 validators did not show this: the cost grows with the set.
 
+## On fresh seeds
+
+**The bound of 400 was missed.** With seed 52011, three nodes had 442, 409 and 408 links. They were the proposers of the slots 12 to 16 s after the start, so they drew their samples while the start's trials were at their peak.
+
+**One certificate among 10,000 validators took 6.98 s** (seed 52010), and the other two were in time. That proposer had sent 2.39 blocks, so its credit was spent.
+We suspect the pacing: a collector now waits for acknowledgements, which that credit must pay for. This was not traced, and we have no run of that size without the pacing to compare.
+
 [Cheaper simulations](cheaper-simulations.md) has what these runs cost.

@@ -115,3 +115,5 @@ With wire version 3 we forked the simulator again, 2 s before the first block of
 
 The first two changes are kept, beyond 16 lanes only. They were not measured under attack at that size; among 250 validators, the first had cost tiny blocks about 40 ms.
 The last is not kept, since those probes are how a node notices that many peers have failed together.
+
+The whole scenario then had a p99 of 1.816 s on the fresh seed 52010, where two of three proposers were on the slowest link.
