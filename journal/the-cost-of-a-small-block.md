@@ -29,6 +29,8 @@ The disk holds each proof twice, and a manifest fills a page. Both need a new fo
 In `proposers/everybody`, a block has so few chunks that every lane's rounding and spare counted. With many proposers each lane now gets the least quota, and a receiver asks for what it lacks.
 The download of eight slots fell from 1.68 to 1.30, and their time rose from 0.25 s to 0.27 s. Blocks travel whole up to 66 kB, and no longer 43 kB.
 
+The slowest pair of a whole run rose from 1.1 s to 6.1 s on one seed. We have not traced whether that comes from the quota or from the tighter limit on floods below.
+
 ## Floods again
 
 | `a-third-floods`, seed 1; with no flood it was 0.52 s | worst third |
