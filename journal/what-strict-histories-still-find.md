@@ -15,6 +15,18 @@ Of all, 56 had rolls, 55 backups, 66 replays, 51 NAT, 65 twins and 32 copied fol
 | 1 | a follower did not get a supplied block in 26 s from its only reachable upstream | probably [a grant that duplicates could not raise](#a-follower-behind-a-trickle) | mended |
 | 1 | the same | It waited over 45 s for five blocks, where others gave up after 14 s | [mended](#two-needless-waits) |
 
+After the first mends below, 456 more ran on four builds, and 434 were clean:
+
+| histories | what the checker saw | cause |
+|--:|---|---|
+| 12 | old blocks were not deleted | N-keep9 |
+| 4 | the same, or a short list | faults of the checker, which are mended |
+| 2 | a pin ended early | No validator within reach knew the true height. In one, the node also lacked the later sets |
+| 1 | a certificate was not valid | W1: most of the stake lacked the next set |
+| 1 | a second signature | [twins that were kept apart](#two-second-signatures-that-no-peer-could-show) |
+| 1 | a calm node was not ready | [mended](#a-block-that-was-owed-and-hidden) |
+| 1 | validators lost their turns | probably a starved host |
+
 ## A minority that is ahead
 
 In two of the first four, some validators were at the true height, and the quorum caught up within seconds. We tried holding a poll back for 5 s
