@@ -48,10 +48,35 @@ It took `real-links-storm` from 150 to 127. There the median rose from 1.26 to 1
 
 On one EPYC, whose host took cores away, all this and the bypass of QUIC took the network and packet threads from 304 to 338 ms a block to 186 to 242.
 
+## Every run on the EPYC
+
+The last column is how long the machine's cores waited for the host's, in all. Instance A had the first form of these changes, and C the last. The first run on each instance is starred.
+
+| scenario | instance, build | worst third, s | CPU-ms | MB | waited, s |
+|---|---|--:|--:|--:|--:|
+| full-blocks | A, before* | 1.89 | 560 | 144 | 78 |
+| | A | 1.78 | 325 | 140 | 51 |
+| | B* | 1.75 | 379 | 140 | 7 |
+| | B, fat LTO | 1.73 | 276 | 135 | 2 |
+| | C | 1.70, 1.65 | 297, 262 | 140, 138 | 21, 1 |
+| fast-chain | A, before | 5.45 | 386 | 717 | 145 |
+| | A | 0.67 | 167 | 293 | 27 |
+| | B | 0.48 | 203 | 257 | 1 |
+| | B, fat LTO | 0.49 | 154 | 256 | 5 |
+| | C | 0.48, 2.49, 3.80 | 167, 242, 243 | 260, 402, 567 | 20, 128, 97 |
+| full-links | A, before | 0.49 | 26 | 143 | 16 |
+| | A | 0.36 | 24 | 126 | 15 |
+| | B | 0.40 | 22 | 143 | 2 |
+| | B, fat LTO | 0.42 | 23 | 141 | 75 |
+| | C* | 0.92 | 36 | 152 | 327 |
+
+The seeds of C's three slow runs gave 0.51, 0.48 and 0.35 s in the simulator. A third of the last one, stretched 1.7 times on the Xeon, gave 0.34.
+A's `fast-chain` also had the limit on seeds that proved wrong for three lanes, and its slowest block was the one that this delays.
+
 ## Memory
 
 Blocks stayed until six times `max_block_bytes` was full. Now one of 4 MB or more leaves as soon as every peer that the node feeds has it, while memory holds over 64 MB.
-`fast-chain` then took 256 to 293 MB. On the Xeon, its busiest node still had six blocks' worth of coding buffers, and 44 MB of heap for chunks.
+`fast-chain` then took 256 to 293 MB while it kept up. On the Xeon, its busiest node still had six blocks' worth of coding buffers, and 44 MB of heap for chunks.
 
 ## The tail of `full-links`
 
