@@ -226,3 +226,23 @@ fn a_pin_that_a_relay_has_brought_does_not_prolong_the_wait_for_one_that_nobody_
     assert!(net.hold([3], shared));
     assert_eq!(net.keeper(3).unobtainable(), [sole]);
 }
+
+#[test]
+fn a_pin_is_not_dated_by_the_quorum_of_a_guessed_slot_in_an_earlier_set() {
+    let mut net = Net::new(8, 0, only_slots_count);
+    net.replace_sets(&[(0, 0..4), (50, 3..8)], false);
+    (3..8).for_each(|node| net.stop(node));
+    net.start_untold(3);
+    let root = supplied(&mut net, [3]);
+    net.run(30);
+    net.tell(3, 60);
+    net.run(10);
+    net.slot = 110;
+    (4..8).for_each(|node| net.start(node));
+    (0..4).for_each(|node| net.tell(node, 110));
+    net.run(30);
+    net.advance(99);
+    assert!(!net.listing(3, root).unwrap().chunks.is_empty());
+    net.advance(40);
+    assert!(net.run_until(2000, |net| net.nodes[3].disk.roots.is_empty()));
+}

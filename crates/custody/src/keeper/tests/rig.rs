@@ -164,6 +164,11 @@ impl Net {
     }
 
     pub fn start(&mut self, node: usize) {
+        self.start_untold(node);
+        self.tell(node, self.slot);
+    }
+
+    pub fn start_untold(&mut self, node: usize) {
         self.starts = self.starts.wrapping_add(1);
         let (config, disk) = (self.config(node), self.nodes[node].disk.clone());
         let slot = if config.slots_follow_clock { self.slot } else { disk.reached };
@@ -181,7 +186,6 @@ impl Net {
             let restored = Restored { commitment, claims, chunks, unsynced };
             self.disk_says(node, DiskNews::Restored(Box::new(restored)));
         }
-        self.tell(node, self.slot);
     }
 
     pub fn stop(&mut self, node: usize) {
