@@ -365,6 +365,8 @@ impl Peers {
         let in_force = cx.quorum.epoch().fingerprint();
         if std::mem::replace(&mut self.surveyed, in_force) != in_force {
             self.survey.restart();
+            // Another set's quorum may lag behind this one's.
+            cx.env.view.poll = None;
         }
         let dissent = self.tally(cx, setup).dissent();
         match (std::mem::replace(&mut self.dissent, dissent), dissent) {
