@@ -22,7 +22,7 @@ After the first mends below, 456 more ran on four builds, and 434 were clean:
 | 12 | old blocks were not deleted | N-keep9 |
 | 4 | the same, or a short list | faults of the checker, which are mended |
 | 1 | a pin ended early | No validator within reach knew the true height |
-| 1 | the same | Probably a stale poll, which is not mended. A restarted node had guessed slot 0, and heard a quorum of that slot's set. It kept that poll when its chain told it an old slot of a later set |
+| 1 | the same | Probably a stale poll. A unit test shows that fault, which is mended; the history was not replayed. A restarted node had guessed slot 0, and heard a quorum of that slot's set. It kept that poll when its chain told it an old slot of a later set |
 | 1 | a certificate was not valid | W1: most of the stake lacked the next set |
 | 1 | a second signature | [twins that were kept apart](#two-second-signatures-that-no-peer-could-show) |
 | 1 | a calm node was not ready | [mended](#a-block-that-was-owed-and-hidden) |
