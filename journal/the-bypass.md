@@ -1,7 +1,7 @@
 # The bypass
 
 **The problem.** After [runs and lent connections](runs-and-lent-connections.md), a node moved 2.33 to 2.44 Gbit/s at 7.2 CPU-ms a MB. The goal is 5 Gbit/s at 5.
-**It now moves 2.7 to 3.1 Gbit/s at 5.5 to 6.1 on the EPYC, so neither goal is met there.** On the Xeon the CPU time is met.
+**It now moves 2.7 to 3.1 Gbit/s at 5.5 to 6.1 on the EPYC, and 4.1 to 4.5 at 5.4 to 5.9 on a whole Xeon. So neither goal is met.**
 
 **The measure** is the workload of `bench/throughput/run.py`: four validators, 40 blocks of 16 MB, two at a time, data in memory.
 *EPYC* is a quiet virtual machine of 32 cores with AVX2. *Xeon* is eight cores of a busy host with GFNI and AVX-512. Four nodes fill those, so only CPU time means much there.
@@ -100,6 +100,16 @@ These ran on one instance of the EPYC, but for the second row. [The manual](../d
 | now, three runs | 2.70 to 2.81 | 5.9 to 6.1 | 202 to 229 |
 
 Another instance gave 2.85 and 3.06 Gbit/s, at 5.5. With one core each, the same nodes take 4.1 CPU-ms a MB, so threads cost nearly a third of the CPU time.
+
+These took turns on all 32 cores of the Xeon, while it was idle.
+
+| | Gbit/s | CPU-ms a MB | upload, encoding, travel, rebuilding, download, ms |
+|---|--:|--:|---|
+| 02005d91, two runs | 0.58, 0.63 | 15.0, 14.5 | 8, 17, 213, 19, 4 |
+| 6d2dd3fe, two runs | 2.95, 2.78 | 7.2, 7.6 | 8, 7, 50, 7, 5 |
+| now, five runs | 4.12 to 4.51 | 5.4 to 5.9 | 7, 6, 26, 6, 5 |
+
+Travel is half of a block's time there. On eight of those cores, three runs gave 2.9 to 3.3 Gbit/s at 4.0 to 4.5 CPU-ms a MB.
 
 Blocks of 100 kB went from 0.11 to 0.24 Gbit/s on the Xeon, and from 0.10 to 0.16 on the EPYC. Two at a time, they are bound by the 5 ms that each takes.
 Through the handle they did not gain. In the run that was traced, one node took its link for 300 Mbps, kept the usual limit on requests, and declined 336 packets.
