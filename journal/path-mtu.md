@@ -89,3 +89,16 @@ validator is ready in 1.5 to 1.6 s, with or without A records.
 Where only bursts with an ACK frame were too long, finding that out lost 138 to 273 packets, and the test failed now and then. A trace showed why: ACK frames grew by a byte at a time,
 and each longer datagram replaced the sample. Keeping a sample that was as long as a lost one gained nothing, since the first sample was replaced too.
 A longer datagram is now a further sample, and 400 runs lost 93 to 168. That uncovered a second fault: a late acknowledgement, of a datagram from before the MTU fell, undid the decision.
+
+## Reordering on a narrow path
+
+A connection kept four incomplete packets. At an MTU of 1,280 every chunk has two fragments, so a path that reorders pushed chunks out before their second half came, and reordering became loss.
+The bound is now on fragments: 64, which four of the longest packets could already hold. So a hostile peer can pin no more of them than before.
+
+Five real nodes at 100 Mbps sent blocks of 2 MB through a relay that added 30 ms. It then narrowed the MTU to 1,280, held a tenth of the packets for up to 30 ms more, and repeated a tenth.
+Each build had six runs, three at a time and in turn, on a busy machine. Before the change of path a block took 0.3 to 0.6 s.
+
+| the slowest node, s | four packets | 64 fragments |
+|---|---|---|
+| the block that met the change | 3.4 to 5.2 | 1.1 to 1.8 |
+| the next three | 1.1 to 2.5 | 0.4 to 1.4 |

@@ -15,8 +15,9 @@ pub const BASE_FRAME_BYTES: usize = 1000;
 
 const MAX_FRAGMENTS: usize = MAX_PACKET_BYTES.div_ceil(BASE_FRAME_BYTES - FRAGMENT_HEADER_BYTES);
 
-/// A packet's fragments are sent together, so only reordering leaves several packets incomplete.
-const MAX_INCOMPLETE: usize = 4;
+/// How many fragments a connection may hold. On a narrow path each chunk has two, so this many chunks can wait
+/// for a reordered fragment. Only four of the longest packets can.
+const MAX_HELD_FRAGMENTS: usize = 4 * (MAX_FRAGMENTS - 1);
 
 /// An incomplete packet is dropped once ids have moved on by this much, long before they wrap. A packet that was
 /// joined from two others would get an honest peer banned.
@@ -26,9 +27,10 @@ const MAX_ID_DISTANCE: u32 = 1 << 20;
 #[derive(Debug, PartialEq, Eq)]
 pub enum Joined {
     Packet(Bytes),
-    Incomplete,
-    /// The packet is incomplete, and an older incomplete packet was dropped to make room for it.
-    Evicted,
+    /// The packet is incomplete, and so many older incomplete packets were dropped to make room for it.
+    Incomplete {
+        evicted: u64,
+    },
 }
 
 /// The fragmentation state of one connection, for both directions.
@@ -69,11 +71,17 @@ impl Fragments {
             parts.into_iter().flatten().for_each(|part| packet.put(part));
             return Ok(Joined::Packet(packet.freeze()));
         }
-        let is_full = self.incomplete.len() == MAX_INCOMPLETE;
-        if is_full {
-            self.incomplete.pop_front();
-        }
         self.incomplete.push_back((fragment.id, parts));
-        Ok(if is_full { Joined::Evicted } else { Joined::Incomplete })
+        let mut evicted = 0;
+        while self.reserved_fragments() > MAX_HELD_FRAGMENTS {
+            self.incomplete.pop_front();
+            evicted += 1;
+        }
+        Ok(Joined::Incomplete { evicted })
+    }
+
+    /// An incomplete packet can come to hold all its fragments but one.
+    fn reserved_fragments(&self) -> usize {
+        self.incomplete.iter().map(|(_, parts)| parts.len() - 1).sum()
     }
 }

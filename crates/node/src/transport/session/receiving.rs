@@ -147,8 +147,7 @@ pub(super) fn join(
 ) -> Result<Option<Bytes>, Malformed> {
     match fragments.join(fragment)? {
         Joined::Packet(packet) => return Ok(Some(packet)),
-        Joined::Evicted => wire.counters().dropped.incomplete += 1,
-        Joined::Incomplete => {}
+        Joined::Incomplete { evicted } => wire.counters().dropped.incomplete += evicted,
     }
     Ok(None)
 }
