@@ -8,6 +8,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Topology](topology.md): lanes, and how subscriptions settle with no coordinator.
 - [What a certificate proves](certificates.md), and why every node keeps the whole block.
 - [One ledger, and repair that never ends](ledger-and-repair.md).
+- [What a minority knows](what-a-minority-knows.md): the slot of a pin, and a later validator set.
 - [A ledger of many blocks](a-ledger-of-many-blocks.md).
 - [One signing rule](one-signing-rule.md), which survives backups and spares.
 - [The live path behind a seam](live-path-behind-a-seam.md), and [a core of parts](a-core-of-parts.md).

@@ -74,6 +74,8 @@ pub struct Membership {
     is_out_of_step: bool,
     /// The first slot of an epoch that peers have shown to be theirs, although this node is out of step.
     confirmed_epoch: Option<Slot>,
+    /// From this slot on, an honest validator has a set that this node lacks.
+    unknown_set_from: Option<Slot>,
     /// This node's first turn beyond the near slots, once it has been looked for in this slot.
     far_turn: OnceLock<Option<Slot>>,
 }
@@ -99,6 +101,7 @@ impl Membership {
             slots_follow_clock: config.slots_follow_clock,
             is_out_of_step: false,
             confirmed_epoch: None,
+            unknown_set_from: None,
             far_turn: OnceLock::new(),
         }
     }
@@ -160,6 +163,22 @@ impl Membership {
     /// Names the epoch whose stakes are [trusted](Self::trusts_stakes) although this node is out of step.
     pub fn set_confirmed_epoch(&mut self, first_slot: Option<Slot>) {
         self.confirmed_epoch = first_slot;
+    }
+
+    /// True if peers have shown that `slot` belongs to a later set than this node has for it.
+    pub fn is_in_unknown_set(&self, slot: Slot) -> bool {
+        let own = self.epoch_of(slot).map(|epoch| epoch.first_slot());
+        self.unknown_set_from.is_some_and(|from| own < Some(from) && from <= slot)
+    }
+
+    /// Names the first slot that [is in an unknown set](Self::is_in_unknown_set).
+    pub fn set_unknown_set_from(&mut self, first_slot: Option<Slot>) {
+        self.unknown_set_from = first_slot;
+    }
+
+    /// True if a block of `slot` may be certified by the stakes of `epoch`, which is this node's set for it.
+    pub fn may_certify(&self, epoch: &Epoch, slot: Slot) -> bool {
+        self.trusts_stakes(epoch) && self.has_set(slot) && !self.is_in_unknown_set(slot)
     }
 
     /// Sets what [`is_out_of_step`](Self::is_out_of_step) returns.

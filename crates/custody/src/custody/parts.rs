@@ -179,7 +179,11 @@ impl Parts {
                 }
                 header.id().root
             }
-            _ => return self.monitor.on_report(cx, self.local(cx), report),
+            _ => {
+                self.monitor.on_report(cx, self.local(cx), report);
+                let testimony = self.monitor.take_testimony();
+                return testimony.into_iter().for_each(|it| self.keeper.on_testimony(cx, it));
+            }
         };
         self.update_fetch(cx, root);
         self.answer_requests(cx, root);

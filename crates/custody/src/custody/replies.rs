@@ -18,10 +18,11 @@ fn wants_conclusion(peer: PeerId, scope: Scope) -> bool {
     links::is_follower(peer) || scope == Scope::Quorum
 }
 
-/// The sets that may still owe a block. There are none to ask if this node lacks the named slot's set.
+/// The sets that may still owe a block. There are none to ask if this node lacks the named slot's set, or the latest.
 fn owing_epochs<'a>(cx: &Env<'a>, named_slot: Option<Slot>) -> Vec<&'a Epoch> {
     let named = named_slot.map(|slot| cx.members.epoch_of(slot));
-    if matches!(named, Some(None)) {
+    if matches!(named, Some(None)) || cx.view.unknown_set_from.is_some_and(|it| it <= cx.frontier())
+    {
         return Vec::new();
     }
     let begun = cx.members.epochs().iter().filter(|epoch| epoch.first_slot() <= cx.frontier());

@@ -1,12 +1,11 @@
-//! Follows the slot: gives pins their slots, deletes what has ended, and says which validator sets stay.
+//! Follows the slot: deletes what has ended, and says which validator sets stay.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swell_codec::Root;
-use swell_types::{BlockId, ClaimKey, Config, Membership, Slot, Time};
+use swell_types::{BlockId, Config, Membership, Slot, Time};
 
 use super::Keeper;
+use super::dating::has_outrun;
 use crate::cx::Cx;
 use crate::ledger::{Blocks, OnDisk};
 use crate::{DiskJob, Output};
@@ -50,11 +49,6 @@ pub(super) struct Expiry {
     pub started: (Time, Slot),
     /// True if the clock's slots have run ahead of this process's running time.
     pub has_leapt: bool,
-    /// The number of live heights that have had a block while a much later slot was on record, and the last of them.
-    live_heights: u64,
-    last_live_height: u64,
-    /// The pins that got their slots while a peer claimed a far later one, each with that slot.
-    disputed: BTreeMap<(Root, ClaimKey), Slot>,
     scan: Scan,
     unread: Unread,
     swept_at: Time,
@@ -75,11 +69,6 @@ impl Expiry {
     pub fn on_reached(&mut self, slot: Slot) {
         self.reached = self.reached.max(slot);
         self.reached_before = self.reached_before.and(Some(slot));
-    }
-
-    pub fn on_live_block(&mut self, height: u64) {
-        self.live_heights +=
-            u64::from(std::mem::replace(&mut self.last_live_height, height) != height);
     }
 
     pub fn on_restored(&mut self) {
@@ -126,9 +115,7 @@ impl Keeper {
         } else if is_jump {
             self.ledger.find_jumps(cx.now, Some(previous));
         }
-        let (calendar, (started_at, first_slot)) = (cx.members.calendar(), self.expiry.started);
-        let slots_run = (cx.now - started_at).div_duration_f64(cx.config.slot_duration) as u64;
-        self.expiry.has_leapt = slot > calendar.after(first_slot, slots_run + calendar.leeway);
+        self.expiry.has_leapt = has_outrun(cx, self.expiry.started);
         if slot > self.expiry.reached {
             self.set_reached(cx, slot);
         }
@@ -140,19 +127,7 @@ impl Keeper {
         Vec::from_iter(kept).into_iter().for_each(|root| self.review(cx, root));
     }
 
-    /// A chain that comes to a disputed slot within the pin's life had been behind, so the pin takes that slot.
-    fn settle_disputes(&mut self, cx: &mut Cx) {
-        let settled = self.expiry.disputed.extract_if(.., |_, slot| *slot <= cx.members.slot());
-        for ((root, key), slot) in Vec::from_iter(settled) {
-            let own = self.ledger.get(root).and_then(|entry| entry.lease(key)?.claim.slot());
-            if own.is_some_and(|own| own < slot) {
-                self.ledger.set_slot(cx.now, root, key, Some(slot));
-                self.review(cx, root);
-            }
-        }
-    }
-
-    fn set_reached(&mut self, cx: &mut Cx, slot: Slot) {
+    pub(super) fn set_reached(&mut self, cx: &mut Cx, slot: Slot) {
         self.expiry.reached = slot;
         cx.disk(DiskJob::Reached(slot));
     }
@@ -165,7 +140,7 @@ impl Keeper {
             self.expiry.swept_at = cx.now;
             cx.disk(DiskJob::Age(elapsed));
             self.candidates.forget_old(cx.now);
-            self.expiry.disputed.retain(|&(root, _), _| self.ledger.get(root).is_some());
+            self.end_doubts(cx);
             if !is_slot_guessed(cx) {
                 match self.ledger.retention.first_false_slot() {
                     Some(_) if !cx.members.has_set(cx.members.slot()) => {}
@@ -190,67 +165,6 @@ impl Keeper {
             }
             self.free_rooms(root);
             self.review(cx, root);
-        }
-    }
-
-    /// The slot of a new claim that has none from a signature. By the clock it needs no poll, since its
-    /// running time alone covers the retention.
-    pub(super) fn slot_by_clock(cx: &Cx) -> Option<Slot> {
-        cx.config.slots_follow_clock.then(|| cx.frontier())
-    }
-
-    /// While some claim has no slot, the time at or after which a poll must be asked to give it one.
-    pub fn awaits_poll(&self) -> Option<Time> {
-        self.ledger.undated().map(|(_, lease)| lease.since).min()
-    }
-
-    /// Gives a slot to each claim that peers have answered after. It is the highest that is known to have
-    /// been reached, since this node and all its peers may be replaying.
-    fn give_slots(&mut self, cx: &mut Cx) {
-        let known = self.expiry.reached.max(cx.frontier());
-        // A node that drains may never be told a slot again.
-        let polled = cx.view.poll.filter(|_| !is_slot_guessed(cx) || self.drain.is_on());
-        let polled = polled.map(|poll| (poll.asked_at, poll.reached.max(known), poll.claimed));
-        let by_clock = Self::slot_by_clock(cx).map(|slot| (cx.now, slot, slot));
-        let Some((asked_at, slot, claimed)) = by_clock.or(polled) else { return };
-        // The retention of a block that is on its way to the disk counts from its custody event.
-        let is_arriving =
-            |root| self.saving.buffer.get(root).is_some() && !self.saving.writes.has_failed(cx.now);
-        let due = self.ledger.undated().filter(|(entry, lease)| {
-            lease.since <= asked_at && !is_arriving(entry.commitment.root())
-        });
-        for (root, key) in Vec::from_iter(due.map(|it| (it.0.commitment.root(), it.1.claim.key())))
-        {
-            self.ledger.set_slot(cx.now, root, key, Some(slot));
-            self.expiry.disputed.extend((claimed > slot).then_some(((root, key), claimed)));
-            if self.ledger.get(root).is_some_and(|entry| entry.held().is_empty()) {
-                // No save will follow, and a record with no slot would come back as a new pin.
-                self.record_pin(cx, root);
-            }
-
-            self.review(cx, root);
-        }
-    }
-
-    /// A slot that was told in error would keep every later pin for ever. It is known to be false once a
-    /// whole retention of earlier heights has had new blocks in this process, since a replay publishes none.
-    fn forget_false_slot(&mut self, cx: &mut Cx) {
-        let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
-        let beyond = calendar.after(slot, calendar.retained());
-        let later =
-            self.ledger.in_slots(beyond..Slot::MAX).filter(|it| it.1.claim.signed().is_none());
-        let later = Vec::from_iter(later.map(|it| (it.0.commitment.root(), it.1.claim.key())));
-        if later.is_empty() && self.expiry.reached.max(self.records.latest_slot()) < beyond {
-            self.expiry.live_heights = 0;
-        } else if self.expiry.live_heights >= calendar.retained() {
-            self.expiry.live_heights = 0;
-            self.set_reached(cx, slot);
-            self.records.limit_slots(beyond);
-            for (root, key) in later {
-                self.ledger.set_slot(cx.now, root, key, None);
-
-                self.review(cx, root);
-            }
         }
     }
 

@@ -180,7 +180,7 @@ impl Keeper {
         if entry.is_valid.replace(is_valid).is_none() {
             entry.timing = timing;
             if entry.unreported.range(BlockId::in_slots(cx.members.live_slots())).next().is_some() {
-                self.expiry.on_live_block(cx.members.calendar().height(cx.members.slot()));
+                self.dating.on_live_block(cx.members.calendar().height(cx.members.slot()));
             }
             if entry.unreported.is_empty()
                 && (self.requests.contains_key(&root) || entry.lease(ClaimKey::Pinned).is_none())

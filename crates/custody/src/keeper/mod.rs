@@ -8,6 +8,7 @@
 //! | `headers` | which headers become claims, and the verdict events for them |
 //! | `saving` | saves, reads and receipts |
 //! | `expiry` | the slot, deletion, and which validator sets stay |
+//! | `dating` | the slots of pins |
 //! | `repairing` | the repair loop, and when readiness may stop waiting for it |
 //! | `fetching` | what is owed minus what is held |
 //! | `lists` | answering and reading lists |
@@ -15,6 +16,7 @@
 //! | `handover` | both sides of a drain |
 //! | `queries` | what others may ask |
 
+mod dating;
 mod expiry;
 mod fetching;
 mod handover;
@@ -34,6 +36,7 @@ use swell_types::wire::lookup::Lookup;
 use swell_types::wire::repair::Repair;
 use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
+use self::dating::Dating;
 use self::expiry::Expiry;
 use self::handover::Flag;
 pub use self::queries::{Facts, Listing};
@@ -60,6 +63,7 @@ struct Request {
 pub struct Keeper {
     ledger: Ledger,
     expiry: Expiry,
+    dating: Dating,
     saving: Saving,
     requests: BTreeMap<Root, Request>,
     candidates: Candidates,
@@ -89,6 +93,7 @@ impl Keeper {
         Self {
             ledger: Ledger::new(Retention::new(config, members)),
             expiry: Expiry::new(config, members, now),
+            dating: Dating::default(),
             saving: Saving::new(config),
             requests: BTreeMap::new(),
             candidates: Candidates::default(),

@@ -11,6 +11,7 @@ mod survey;
 mod tally;
 mod upstreams;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use swell_types::seam::{Report, Standing};
@@ -26,6 +27,9 @@ use crate::links::{has_room, is_follower};
 /// An idle validator polls one link this often. A follower polls each upstream this often.
 const POLL_GAP: Duration = Duration::from_millis(1500);
 
+/// A validator that claims to be up to so many retentions ahead of the others may be right.
+pub const MAX_LEAD_RETENTIONS: u64 = 10;
+
 /// A poll that a quorum has answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Poll {
@@ -33,8 +37,18 @@ pub struct Poll {
     pub asked_at: Time,
     /// No validator of the quorum has ever been beyond this slot. Liars can raise it only by a retention.
     pub reached: Slot,
+    /// The highest slot that any peer says it has reached, within [`MAX_LEAD_RETENTIONS`].
+    pub(crate) lead: Slot,
     /// The highest slot that any peer says it has reached, however far off.
     pub claimed: Slot,
+}
+
+/// What one peer's answer says of how far the chain has come.
+#[derive(Clone, Debug)]
+pub struct Testimony {
+    /// From the last poll that the peer had answered, until this answer.
+    pub silence: Range<Time>,
+    pub reached: Slot,
 }
 
 /// What the view needs from this node's ledger.
@@ -71,6 +85,8 @@ pub struct View {
     /// How the peers' validator sets and settings compare with this node's.
     pub rosters: RosterStatus,
     confirmed_epoch: Option<Slot>,
+    /// From this slot on, over a third of the stake has a validator set that this node was not given.
+    pub unknown_set_from: Option<Slot>,
     /// The latest poll that a quorum (or a large set's sample, or a follower's upstream) has answered.
     pub poll: Option<Poll>,
 }
@@ -97,7 +113,12 @@ impl View {
     pub fn standing(&self, members: &Membership) -> Standing {
         let (is_behind, is_outvoted) = (self.is_behind(members), self.rosters.outvoted);
         let confirmed_epoch = self.confirmed_epoch.filter(|_| is_behind || is_outvoted);
-        Standing { is_behind, is_outvoted, confirmed_epoch }
+        Standing {
+            is_behind,
+            is_outvoted,
+            confirmed_epoch,
+            unknown_set_from: self.unknown_set_from,
+        }
     }
 }
 
@@ -164,6 +185,14 @@ impl Monitor {
         self.tell_followers(cx, local);
     }
 
+    /// The answer that the last message has brought, if any.
+    pub fn take_testimony(&mut self) -> Option<Testimony> {
+        match &mut self.source {
+            Source::Peers(peers) => peers.testimony.take(),
+            Source::Upstreams(upstreams) => upstreams.testimony.take(),
+        }
+    }
+
     /// A header from beyond the live slots suggests that this node is behind.
     pub fn on_future_header(&mut self) {
         if let Source::Peers(peers) = &mut self.source {
@@ -199,6 +228,7 @@ impl Monitor {
             proven: view.proven,
             aged: view.aged,
             poll: view.poll.map(with_age),
+            lead: view.poll.map_or(0, |poll| poll.lead),
             path: Default::default(),
         };
         match &self.source {

@@ -18,7 +18,7 @@ use swell_types::{Membership, PeerId, Slot, Time};
 use super::relay::{self, Relay};
 use super::survey::{Pace, Survey};
 use super::tally::{Answer, Dissent, Record, Tally};
-use super::{Local, POLL_GAP, View, setup};
+use super::{Local, POLL_GAP, Testimony, View, setup};
 use crate::cx::Cx;
 use crate::links;
 
@@ -77,6 +77,7 @@ pub struct Peers {
     extra_polls: usize,
     /// The conclusions are worked out again at the first tick from this time on.
     review_at: Time,
+    pub testimony: Option<Testimony>,
 }
 
 impl Peers {
@@ -110,6 +111,7 @@ impl Peers {
         if has_new_setup {
             // Those that are not linked may have been given the same set.
             self.restart_survey(cx, setup);
+            cx.env.view.unknown_set_from = None;
         }
         self.review(cx, local, setup);
     }
@@ -206,6 +208,8 @@ impl Peers {
         }
         let answer = Answer { state, asked_at, heard_at: now, own_slot: members.slot() };
         let earlier = self.records.entry(peer).or_default().answer.replace(answer);
+        let silence = earlier.map_or(Time::ZERO, |earlier| earlier.asked_at)..now;
+        self.testimony = Some(Testimony { silence, reached: state.reached });
         let was_ahead = earlier.is_some_and(|earlier| earlier.is_ahead(now, members));
         let is_contact = cx.link(peer).is_some_and(|link| link.is_contact);
         if was_ahead != answer.is_ahead(now, members) {
@@ -392,6 +396,9 @@ impl Peers {
             // The next poll needs the start of the sample again.
             self.survey.rewind();
         }
+        // Peers stop listing a set when the next begins.
+        let earlier = cx.view.unknown_set_from.unwrap_or(Slot::MAX);
+        new.unknown_set_from = new.unknown_set_from.map(|from| from.min(earlier));
         let old = std::mem::replace(&mut cx.env.view, new);
         let state = self.state(cx, local);
         for link in cx.sources().filter(|link| links::has_room(link)) {

@@ -13,7 +13,7 @@ use swell_types::quorum::{self, Weight};
 use swell_types::wire::lookup::{PeerState, Setup};
 use swell_types::{Epoch, IndexSet, Membership, PeerId, RosterStatus, Slot, Time};
 
-use super::{Local, Poll, View, setup};
+use super::{Local, MAX_LEAD_RETENTIONS, Poll, View, setup};
 use crate::cx::Env;
 
 /// A member of a large set is partitioned if it has fewer live links than this.
@@ -103,6 +103,7 @@ impl Tally<'_> {
             aged: self.aged_slot(local),
             rosters,
             confirmed_epoch: self.confirmed_epoch(),
+            unknown_set_from: self.unknown_set_from(),
             poll: if self.has_started && !rosters.outvoted { self.poll(local) } else { None },
         }
     }
@@ -346,6 +347,19 @@ impl Tally<'_> {
         are_enough.then_some(epoch.first_slot())
     }
 
+    /// The earliest slot by which an honest validator begins a later set that this node lacks.
+    fn unknown_set_from(&self) -> Option<Slot> {
+        let is_unknown = |&first: &Slot| {
+            first > self.epoch().first_slot()
+                && self.members.epoch_of(first).is_some_and(|it| it.first_slot() != first)
+        };
+        let named = self.records.iter().filter_map(|(&peer, record)| {
+            let mut firsts = record.setup.as_ref()?.sets.0.iter().map(|set| set.0);
+            Some((peer, Reverse(firsts.find(is_unknown)?)))
+        });
+        quorum::honest_max(self.epoch(), named).map(|Reverse(first)| first)
+    }
+
     /// The latest poll that a quorum of the set in force has answered. Every later set must be heard too,
     /// or it may have gone on while this one replays its history.
     fn poll(&self, local: Local) -> Option<Poll> {
@@ -362,7 +376,10 @@ impl Tally<'_> {
         let last_believed = calendar.after(sure, calendar.retained());
         let is_near = |answer: &Answer| answer.state.reached <= last_believed;
         let near = self.answers().filter(|it| is_near(it.1)).map(|it| it.1.state.reached);
-        let reached = near.fold(reached, Slot::max);
+        // To its followers, this node's own slot is one validator's word too.
+        let own =
+            Some(local.reached).filter(|&it| it <= calendar.after(reached, calendar.retained()));
+        let reached = near.chain(own).fold(reached, Slot::max);
         let counts_from = |answer: &Answer| is_near(answer).then_some(answer.asked_at);
         let answered_at =
             |epoch: &Epoch, are_enough: &dyn Fn(&[PeerId]) -> bool| match are_enough(&[]) {
@@ -387,8 +404,15 @@ impl Tally<'_> {
             let by_any = self.answers().map(|it| it.1.asked_at).max().filter(|_| is_any_enough);
             asked_at = asked_at.min(by_set.max(by_any));
         }
-        let claimed = self.answers().map(|it| it.1.state.reached).fold(reached, Slot::max);
-        Some(Poll { asked_at: asked_at?, reached, claimed })
+        let claims = || self.answers().map(|it| it.1.state.reached).chain([local.reached]);
+        let last_possible = calendar.after(sure, MAX_LEAD_RETENTIONS * calendar.retained());
+        let lead = claims().filter(|&it| it <= last_possible).fold(reached, Slot::max);
+        Some(Poll {
+            asked_at: asked_at?,
+            reached,
+            lead,
+            claimed: claims().fold(reached, Slot::max),
+        })
     }
 
     fn is_partitioned(&self) -> bool {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use swell_types::seam::Report;
 use swell_types::wire::Control;
 use swell_types::wire::lookup::{Lookup, MAX_PATH, Setup, Summary};
-use swell_types::{PeerId, PublicKey, Slot, Time};
+use swell_types::{Calendar, PeerId, PublicKey, Slot, Time};
 
-use super::{Local, POLL_GAP, Poll, setup};
+use super::{Local, POLL_GAP, Poll, Testimony, setup};
 use crate::cx::Cx;
 use crate::links;
 
@@ -34,6 +34,7 @@ pub struct Upstreams {
     mark: [u8; 8],
     /// The position of the upstream whose summary is passed on.
     best: Option<usize>,
+    pub testimony: Option<Testimony>,
 }
 
 impl Upstreams {
@@ -42,6 +43,7 @@ impl Upstreams {
             upstreams: vec![Upstream::default(); count],
             mark: *key.0.first_chunk().expect("it has 32"),
             best: None,
+            testimony: None,
         }
     }
 
@@ -64,7 +66,7 @@ impl Upstreams {
             }
             Report::Message(peer, ref message) => {
                 if let Control::Lookup { message } = &**message {
-                    self.on_message(peer, message);
+                    self.on_message(cx.members.calendar(), peer, message);
                 }
             }
             _ => {}
@@ -82,7 +84,7 @@ impl Upstreams {
         }
     }
 
-    fn on_message(&mut self, peer: PeerId, message: &Lookup) {
+    fn on_message(&mut self, calendar: Calendar, peer: PeerId, message: &Lookup) {
         let Some(upstream) = self.upstreams.get_mut(peer.index()) else { return };
         match message {
             Lookup::Setup { setup } => upstream.setup = Some(setup.clone()),
@@ -99,9 +101,15 @@ impl Upstreams {
                     Some(Poll {
                         asked_at: Time::from_nanos(asked_at),
                         reached,
+                        lead: summary.lead,
                         claimed: summary.slot,
                     })
                 });
+                if summary.lead > *calendar.live(summary.slot).end() {
+                    // An upstream does not say for how long the validator that leads had been silent.
+                    let silence = Time::ZERO..Time::NEVER;
+                    self.testimony = Some(Testimony { silence, reached: summary.lead });
+                }
                 upstream.poll = poll.or(upstream.poll);
                 (upstream.summary, upstream.proven) = (Some(summary.clone()), summary.proven);
             }

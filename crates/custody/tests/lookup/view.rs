@@ -76,6 +76,17 @@ fn the_smaller_side_is_outvoted_until_all_have_the_set() {
 }
 
 #[test]
+fn over_a_third_of_the_stake_shows_a_later_set_and_a_third_does_not() {
+    let mut net = Network::of(9);
+    net.run(4.0);
+    for (given, first_slot) in [(0..3, None), (3..4, Some(5)), (4..9, None)] {
+        net.give_set(given, 5);
+        net.run(1.0);
+        assert_eq!(net.view(8).unknown_set_from, first_slot);
+    }
+}
+
+#[test]
 fn other_settings_outvote_a_node_unless_only_its_limit_is_higher() {
     for (limit, is_outvoted) in [(1_000_000, true), (64_000_000, false)] {
         let mut net = Network::new(validators(4, 4), &[], |node, config| {

@@ -155,8 +155,7 @@ impl Search {
         let members = &at.peers.members;
         let is_enough = Threshold::met_by(&self.epoch, &signers, &self.header.proposer)
             >= Some(goal)
-            && members.trusts_stakes(&self.epoch)
-            && members.has_set(self.header.slot);
+            && members.may_certify(&self.epoch, self.header.slot);
         let parts = if is_enough { owned(parts) } else { Vec::new() };
         match &mut self.tally {
             Tally::Receipts(receipts) if is_enough => {

@@ -183,10 +183,7 @@ impl Certifier {
         let can_wait = signed < live.len() && self.age(cx.now) < PATIENCE;
         let weight = Weight::of(epoch, self.signers.iter().map(PeerId));
         let is_enough = if can_wait { weight.is_majority() } else { weight.includes_honest() };
-        if is_enough
-            && peers.members.trusts_stakes(epoch)
-            && peers.members.has_set(self.header.slot)
-        {
+        if is_enough && peers.members.may_certify(epoch, self.header.slot) {
             self.certify(cx, epoch);
         } else if cx.now >= self.asker.ask_at
             || (self.asker.attempts == 0 && 2 * signed > live.len())

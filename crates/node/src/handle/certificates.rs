@@ -145,7 +145,7 @@ fn epoch_of(driver: &Driver, slot: Slot) -> Result<std::sync::Arc<Epoch>, Error>
     match epoch {
         _ if driver.lacks_set(slot) => Err(Error::Unreadable),
         None => Err(Error::NoValidatorSet(slot)),
-        Some(epoch) if driver.swarm().live().members().trusts_stakes(&epoch) => Ok(epoch),
+        Some(epoch) if driver.swarm().live().members().may_certify(&epoch, slot) => Ok(epoch),
         Some(_) => Err(Error::CatchingUp),
     }
 }

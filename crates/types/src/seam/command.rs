@@ -101,4 +101,6 @@ pub struct Standing {
     pub is_outvoted: bool,
     /// The first slot of an epoch that a quorum still uses, although this node is behind or outvoted.
     pub confirmed_epoch: Option<Slot>,
+    /// From this slot on, an honest validator has a set that this node lacks.
+    pub unknown_set_from: Option<Slot>,
 }

@@ -88,6 +88,8 @@ wire_struct! {
         pub aged: Slot,
         /// The last quorum poll: its age in milliseconds, and the highest slot that it showed.
         pub poll: Option<(u64, Slot)>,
+        /// The highest slot that any one validator has claimed in that poll, if it may be right.
+        pub lead: Slot,
         /// The first bytes of the key of each follower that has passed this on.
         pub path: List<[u8; 8], MAX_PATH>,
     }

@@ -1,5 +1,10 @@
 //! A node that is ready after a wipe has every pin that it had confirmed, if another holder is up.
 
+use std::time::Duration;
+
+use swell_types::wire::Control;
+use swell_types::wire::lookup::Lookup;
+
 use super::*;
 
 /// Supplies a block at a holder and at node 0, and waits for node 0's answer as a client does.
@@ -201,6 +206,72 @@ fn a_pin_counts_from_the_slot_of_one_validator_while_all_others_lag() {
         assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "{lead}, {is_slow}");
         net.advance(40);
         assert!(net.run_until(2000, is_empty), "{lead}, {is_slow}");
+    }
+}
+
+/// Tells so many slots, slowly enough that every claim has had its running time.
+fn walk(net: &mut Net, slots: u64) {
+    net.pause(Duration::from_secs(2000));
+    for _ in 0..slots / 10 {
+        net.advance(10);
+        net.tick();
+    }
+    net.advance(slots % 10);
+}
+
+#[test]
+fn a_pin_counts_from_the_slot_of_a_validator_that_leads_far_or_answers_late() {
+    for lead in [20, 150, 900] {
+        for fault in ["none", "restart", "away", "away until level"] {
+            if lead > 100 && fault == "away until level" {
+                continue;
+            }
+            let mut net = Net::new(4, 0, only_slots_count);
+            net.run(10);
+            net.tell(3, net.slot + lead);
+            if fault.starts_with("away") {
+                net.cut(3);
+            }
+            let root = supplied(&mut net, [0]);
+            net.run(20);
+            let caught_up = if fault == "away until level" { lead } else { 0 };
+            net.advance(caught_up);
+            net.run(1);
+            net.nodes[3].is_cut_off = false;
+            if fault == "restart" {
+                net.restart(0);
+            }
+            net.run(10);
+            walk(&mut net, lead - caught_up + 99);
+            assert!(!net.listing(0, root).unwrap().chunks.is_empty(), "{lead}, {fault}");
+            walk(&mut net, 60);
+            assert!(net.run_until(2000, is_empty), "{lead}, {fault}");
+        }
+    }
+}
+
+#[test]
+fn a_false_lead_keeps_a_pin_for_half_a_retention_of_blocks_or_ten_retentions_of_none() {
+    for (has_blocks, slots) in [(true, 170), (false, 1130)] {
+        let mut net = Net::new(4, 0, only_slots_count);
+        net.tamper = |_, ends, message| {
+            if let Control::Lookup { message: Lookup::Status { state, .. } } = message
+                && ends.0 == 3
+            {
+                state.reached += 500;
+            }
+            ends
+        };
+        net.run(10);
+        let root = supplied(&mut net, [1]);
+        net.run(10);
+        net.pause(Duration::from_secs(2000));
+        for _ in 0..slots {
+            net.advance(1);
+            has_blocks.then(|| published(&mut net, 0..4));
+            net.tick();
+        }
+        assert!(net.run_until(2000, |net| !net.hold([1], root)), "{has_blocks}");
     }
 }
 

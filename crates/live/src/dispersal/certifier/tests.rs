@@ -241,6 +241,15 @@ fn a_proposer_that_has_lost_its_slot_to_a_late_epoch_certifies_nothing() {
 }
 
 #[test]
+fn a_proposer_certifies_nothing_in_a_later_set_that_peers_have_shown() {
+    for (first_slot, count) in [(MY_SLOT, 0), (MY_SLOT + 1, 1)] {
+        let mut rig = Rig::new(validators(0..4), 3);
+        rig.world.peers.members.set_unknown_set_from(Some(first_slot));
+        assert_eq!((1..=3).flat_map(|peer| certificates(&rig.sign(peer))).count(), count);
+    }
+}
+
+#[test]
 fn neither_many_poor_contacts_nor_a_few_rich_ones_show_that_a_block_has_spread() {
     for signers in [1..=1, 2..=9] {
         let mut list = validators(0..11);

@@ -1,0 +1,212 @@
+//! Gives slots to the claims that have none from a signature.
+//!
+//! Where the chain tells the slots, a pin takes its slot from a quorum's poll. The whole quorum may lag, so that
+//! slot is *provisional*: one validator that is ahead can delay it, or have the poll repeated. That validator may lie,
+//! so its word stops counting once the chain has published enough blocks, which a chain that replays does not.
+
+use std::collections::BTreeMap;
+
+use swell_codec::Root;
+use swell_types::{ClaimKey, Slot, Time};
+
+use super::Keeper;
+use super::expiry::is_slot_guessed;
+use crate::cx::Cx;
+use crate::view::{MAX_LEAD_RETENTIONS, Poll, Testimony};
+
+/// Late answers have a pin's poll repeated this often at most. Each time costs two saves.
+const MAX_REPEATS: u8 = 2;
+
+/// A pin whose slot a single validator can still put in doubt.
+#[derive(Clone, Copy, Debug)]
+struct Provisional {
+    /// The `since` of its lease. A new supply of the root has another.
+    since: Time,
+    /// The doubt ends at this count of live heights, or in this slot.
+    last_live_height: u64,
+    last_slot: Slot,
+    repeats: u8,
+    /// The highest [`Poll::lead`] so far. The validator that claimed it may have gone since.
+    lead: Slot,
+}
+
+impl Provisional {
+    fn lasts(&self, cx: &Cx, live_heights: u64) -> bool {
+        live_heights <= self.last_live_height && cx.members.slot() <= self.last_slot
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Dating {
+    /// The number of heights that have had a new block while they were live, and the last of them.
+    live_heights: u64,
+    last_live_height: u64,
+    /// That number when no much later slot was last on record.
+    live_heights_in_step: u64,
+    /// The pins in whose polls a peer has claimed a far later slot, each with that slot and the `since` of its lease.
+    disputed: BTreeMap<(Root, ClaimKey), (Slot, Time)>,
+    provisional: BTreeMap<(Root, ClaimKey), Provisional>,
+    /// The time and the slot of the last tick.
+    ticked: (Time, Slot),
+    /// The last tick at which the slots had outrun their duration, as they do when the chain catches up.
+    hurried_at: Time,
+}
+
+impl Dating {
+    pub fn on_live_block(&mut self, height: u64) {
+        self.live_heights +=
+            u64::from(std::mem::replace(&mut self.last_live_height, height) != height);
+    }
+}
+
+/// True if more slots have begun since an earlier time and slot than their duration explains.
+pub(super) fn has_outrun(cx: &Cx, (at, slot): (Time, Slot)) -> bool {
+    let (calendar, slots) =
+        (cx.members.calendar(), (cx.now - at).div_duration_f64(cx.config.slot_duration) as u64);
+    cx.members.slot() > calendar.after(slot, slots + calendar.leeway)
+}
+
+impl Keeper {
+    /// The slot of a new claim that has none from a signature. By the clock it needs no poll, since its
+    /// running time alone covers the retention.
+    pub(super) fn slot_by_clock(cx: &Cx) -> Option<Slot> {
+        cx.config.slots_follow_clock.then(|| cx.frontier())
+    }
+
+    /// While some claim has no slot, the time at or after which a poll must be asked to give it one.
+    pub fn awaits_poll(&self) -> Option<Time> {
+        self.ledger.undated().map(|(_, lease)| lease.since).min()
+    }
+
+    /// Gives a slot to each claim that peers have answered after. It is the highest that is known to have
+    /// been reached, since this node and all its peers may be replaying.
+    pub(super) fn give_slots(&mut self, cx: &mut Cx) {
+        if has_outrun(cx, std::mem::replace(&mut self.dating.ticked, (cx.now, cx.members.slot()))) {
+            self.dating.hurried_at = cx.now;
+        }
+        // A node that drains may never be told a slot again.
+        let polled = cx.view.poll.filter(|_| !is_slot_guessed(cx) || self.drain.is_on());
+        let known = self.expiry.reached.max(cx.frontier());
+        let polled = polled.map(|poll| Poll { reached: poll.reached.max(known), ..poll });
+        let by_clock = |reached| Poll { asked_at: cx.now, reached, lead: 0, claimed: 0 };
+        let Some(poll) = Self::slot_by_clock(cx).map(by_clock).or(polled) else { return };
+        // The retention of a block that is on its way to the disk counts from its custody event.
+        let is_arriving =
+            |root| self.saving.buffer.get(root).is_some() && !self.saving.writes.has_failed(cx.now);
+        let undated = self.ledger.undated();
+        let due = undated.map(|(entry, it)| (entry.commitment.root(), it.claim.key(), it.since));
+        let due = due.filter(|&(root, _, since)| since <= poll.asked_at && !is_arriving(root));
+        for (root, key, since) in Vec::from_iter(due) {
+            let slot = poll.reached.max(self.possible_lead(cx, (root, key), since, poll));
+            if slot > poll.reached && !self.drain.is_on() {
+                self.dating.disputed.insert((root, key), (slot, since));
+                continue;
+            }
+            self.ledger.set_slot(cx.now, root, key, Some(slot));
+            if poll.claimed > slot {
+                self.dating.disputed.insert((root, key), (poll.claimed, since));
+            }
+            if self.ledger.get(root).is_some_and(|entry| entry.held().is_empty()) {
+                // No save will follow, and a record with no slot would come back as a new pin.
+                self.record_pin(cx, root);
+            }
+            self.review(cx, root);
+        }
+    }
+
+    /// The highest slot that one validator has claimed for a pin, while the pin is provisional, and otherwise 0.
+    fn possible_lead(&mut self, cx: &Cx, pin: (Root, ClaimKey), since: Time, poll: Poll) -> Slot {
+        if cx.config.slots_follow_clock {
+            return 0;
+        }
+        let (calendar, live_heights) = (cx.members.calendar(), self.dating.live_heights);
+        let new = Provisional {
+            since,
+            // Liars may publish during a replay, but they have only a third of the turns.
+            last_live_height: live_heights + calendar.retained() / 2,
+            last_slot: calendar.after(poll.reached, MAX_LEAD_RETENTIONS * calendar.retained()),
+            repeats: 0,
+            lead: 0,
+        };
+        let doubt = self.dating.provisional.entry(pin).or_insert(new);
+        if doubt.since != since {
+            *doubt = new;
+        }
+        doubt.lead = doubt.lead.max(poll.lead);
+        if doubt.lasts(cx, live_heights) { doubt.lead } else { 0 }
+    }
+
+    /// Repeats the poll of each pin that got its slot without this validator's answer, if the validator is ahead.
+    /// One that is level may have been ahead, if this node's chain has been catching up since.
+    pub(crate) fn on_testimony(&mut self, cx: &mut Cx, Testimony { silence, reached }: Testimony) {
+        let Dating { provisional, live_heights, hurried_at, .. } = &mut self.dating;
+        let known = self.expiry.reached.max(cx.frontier());
+        let is_ahead = reached > *cx.members.calendar().live(known).end();
+        if !is_ahead && *hurried_at <= silence.start {
+            return;
+        }
+        let mut repeated = Vec::new();
+        for (&(root, key), doubt) in provisional {
+            let was_missed = silence.start < doubt.since && doubt.since <= silence.end;
+            if was_missed
+                && doubt.repeats < MAX_REPEATS
+                && doubt.lasts(cx, *live_heights)
+                && let Some(lease) = self.ledger.get(root).and_then(|entry| entry.lease(key))
+                && lease.claim.slot().is_some_and(|slot| slot < reached)
+                && (is_ahead
+                    || (doubt.since < *hurried_at && lease.is_owed(cx.now, &self.ledger.retention)))
+            {
+                (doubt.since, doubt.repeats) = (cx.now, doubt.repeats + 1);
+                repeated.push((root, key));
+            }
+        }
+        self.poll_again(cx, repeated);
+    }
+
+    fn poll_again(&mut self, cx: &mut Cx, pins: Vec<(Root, ClaimKey)>) {
+        for (root, key) in pins {
+            self.ledger.set_slot(cx.now, root, key, None);
+            self.review(cx, root);
+        }
+    }
+
+    /// A chain that comes to a disputed slot within the pin's life had been behind, so the pin takes that slot.
+    pub(super) fn settle_disputes(&mut self, cx: &mut Cx) {
+        let settled = self.dating.disputed.extract_if(.., |_, it| it.0 <= cx.members.slot());
+        for ((root, key), (slot, since)) in Vec::from_iter(settled) {
+            let lease = self.ledger.get(root).and_then(|entry| entry.lease(key));
+            if lease.is_some_and(|it| it.since == since && it.claim.slot() < Some(slot)) {
+                self.ledger.set_slot(cx.now, root, key, Some(slot));
+                self.review(cx, root);
+            }
+        }
+    }
+
+    pub(super) fn end_doubts(&mut self, cx: &Cx) {
+        let Dating { disputed, provisional, live_heights, .. } = &mut self.dating;
+        let lease = |&(root, key): &_| self.ledger.get(root)?.lease(key);
+        disputed.retain(|pin, _| lease(pin).is_some());
+        provisional.retain(|pin, doubt| {
+            lease(pin).is_some_and(|it| it.claim.slot().is_none() || doubt.lasts(cx, *live_heights))
+        });
+    }
+
+    /// A slot that was told in error would keep every later pin for ever. It is known to be false once a
+    /// whole retention of earlier heights has had new blocks in this process, since a replay publishes none.
+    pub(super) fn forget_false_slot(&mut self, cx: &mut Cx) {
+        let (calendar, slot) = (cx.members.calendar(), cx.members.slot());
+        let beyond = calendar.after(slot, calendar.retained());
+        let later =
+            self.ledger.in_slots(beyond..Slot::MAX).filter(|it| it.1.claim.signed().is_none());
+        let later = Vec::from_iter(later.map(|it| (it.0.commitment.root(), it.1.claim.key())));
+        let Dating { live_heights, live_heights_in_step, .. } = &mut self.dating;
+        if later.is_empty() && self.expiry.reached.max(self.records.latest_slot()) < beyond {
+            *live_heights_in_step = *live_heights;
+        } else if *live_heights - *live_heights_in_step >= calendar.retained() {
+            *live_heights_in_step = *live_heights;
+            self.set_reached(cx, slot);
+            self.records.limit_slots(beyond);
+            self.poll_again(cx, later);
+        }
+    }
+}
