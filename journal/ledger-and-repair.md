@@ -51,8 +51,8 @@ A chain that supplies each block before it votes would send 32 records in each s
 - **A liar's false drain took every place for fetches,** and kept an emptied node among ten unready for over 130 s (simulated). Honest nodes also sent
   records of those roots to 32 keepers each, which delayed a live block to 7 s. An offered block now comes last, has one place until its
   peer has delivered, and has no record until it is saved.
-- **Every start waited for every missed block.** A node that had missed 144 MB on a 30 Mbps link was unready for over 40 s. A used disk now stops waiting after 10 s
-  for newer blocks that two thirds of the stake have whole.
+- **Every start waited for every missed block.** A node that had missed 144 MB on a 30 Mbps link was unready for over 40 s. We made a used disk stop waiting after 10 s
+  for newer blocks that two thirds of the stake have whole, and then took that back. A restored disk looks the same, and one was ready without ten blocks that it had confirmed.
 - **A jump's age was read from the first block after it,** and that block could be deleted before it was old enough. With frequent restarts, the files
   before the jump then stayed for ever. A start now keeps that one claim too.
 

@@ -97,8 +97,13 @@ impl Drain {
     /// Counts a peer's checked confirmation of a root.
     pub fn on_confirmed(&mut self, root: Root, peer: PeerId, suffice: impl Fn(&IndexSet) -> bool) {
         if self.open.get_mut(&root).is_some_and(|peers| peers.insert(peer.0) && suffice(peers)) {
-            self.open.remove(&root);
+            self.close(root);
         }
+    }
+
+    /// Stops waiting for a root.
+    pub fn close(&mut self, root: Root) {
+        self.open.remove(&root);
     }
 
     /// A peer may come back with an empty disk, so it must confirm the open roots again.

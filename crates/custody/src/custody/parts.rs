@@ -195,6 +195,8 @@ impl Parts {
         }
         self.fetches.on_tick();
         self.update_fetches(cx, Review::All);
+        let is_lost = |root, since| self.search.get(root).is_some_and(|it| it.is_lost(cx, since));
+        self.keeper.waive_parts(is_lost);
         let (keeper, members) = (&self.keeper, cx.members);
         self.search.on_tick(cx, &self.wanted, |root| !is_held(&keeper.facts(root, members)));
         self.wanted.on_tick(cx, |root| {

@@ -43,9 +43,6 @@ enum Unread {
 pub(super) struct Expiry {
     /// The highest slot that this disk has ever reached.
     pub reached: Slot,
-    /// The slot at which an earlier process left this disk, unless the disk is new or has lost files since.
-    pub reached_before: Option<Slot>,
-
     pub started: (Time, Slot),
     /// True if the clock's slots have run ahead of this process's running time.
     pub has_leapt: bool,
@@ -59,16 +56,10 @@ pub(super) struct Expiry {
 impl Expiry {
     pub fn new(config: &Config, members: &Membership, now: Time) -> Self {
         Self {
-            reached_before: config.has_run.then_some(0),
             started: (now, config.earliest_slot.unwrap_or(Slot::MAX).min(members.slot())),
             swept_at: now,
             ..Self::default()
         }
-    }
-
-    pub fn on_reached(&mut self, slot: Slot) {
-        self.reached = self.reached.max(slot);
-        self.reached_before = self.reached_before.and(Some(slot));
     }
 
     pub fn on_restored(&mut self) {

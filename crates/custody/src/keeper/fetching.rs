@@ -18,9 +18,6 @@ use crate::repair::Need;
 
 /// A live block has this long to begin arriving before it is fetched.
 const LIVE_GRACE: Duration = Duration::from_millis(500);
-/// After fetching for this long, a node that has been away asks whether readiness need wait for the rest.
-const LONG_REFILL: Duration = Duration::from_secs(10);
-const COUNTS_PER_TICK: usize = 8;
 
 impl Keeper {
     /// Works out what is missing of a root.
@@ -83,9 +80,6 @@ impl Keeper {
                 && self.saving.buffer.has_spare_room(owner(cx, entry))
         };
         self.jobs.start_fetches(cx, |root| self.ledger.get(root).is_some_and(may_start));
-        if is_connected && is_disk_ready {
-            self.count_holders(cx, elapsed);
-        }
         if !cx.is_follower() {
             let (linked, gone): (Vec<_>, Vec<_>) =
                 self.jobs.holders().into_iter().partition(|&peer| cx.is_live(peer));
@@ -107,24 +101,6 @@ impl Keeper {
                 peer,
                 Repair::Located { id, positions: List(held.map(|(_, at)| at).collect()) },
             );
-        }
-    }
-
-    /// A node with a slow link can take minutes to fetch the blocks that are newer than its disk. It need not
-    /// wait for those that a quorum of others have whole: the next wipe cannot lose them, even if this disk is
-    /// an old copy. An empty disk waits for everything.
-    fn count_holders(&mut self, cx: &mut Cx, elapsed: Duration) {
-        let is_waiting = self.jobs.awaited().next().is_some();
-        let waited = &mut self.repairing.waited;
-        *waited = if is_waiting { *waited + elapsed } else { Duration::ZERO };
-        let Some(last) = self.expiry.reached_before.filter(|_| *waited >= LONG_REFILL) else {
-            return;
-        };
-        for _ in 0..COUNTS_PER_TICK {
-            let Some(root) = self.jobs.begin_count(last..) else { return };
-            for peer in cx.live_peers() {
-                cx.request(peer, Repair::Check { root });
-            }
         }
     }
 }

@@ -9,7 +9,7 @@ use swell_types::seam::Command;
 use swell_types::wire::List;
 use swell_types::wire::repair::{ROOTS_PER_MESSAGE, Repair, confirmation};
 use swell_types::{
-    Claim, ClaimKey, DiskError, IndexSet, Offence, PeerId, PublicKey, Signature, Term,
+    Claim, ClaimKey, DiskError, IndexSet, Offence, PeerId, PublicKey, Signature, Term, Time,
 };
 
 use super::saving::AfterLook;
@@ -79,6 +79,19 @@ impl Keeper {
             && self.drain.open().next().is_none()
             && !self.is_unread()
             && !self.is_refilling()
+    }
+
+    /// Stops waiting for the parts of blocks that repair has sought in vain, and that have been `lost` since a time.
+    /// No peer could ever confirm such a block.
+    pub(crate) fn waive_parts(&mut self, lost: impl Fn(Root, Time) -> bool) {
+        for root in self.jobs.stalled() {
+            if self.drain.is_on()
+                && self.ledger.get(root).is_some_and(|entry| !entry.may_be_whole())
+                && lost(root, self.drain.began_at)
+            {
+                self.drain.close(root);
+            }
+        }
     }
 
     pub(super) fn tick_drain(&mut self, cx: &mut Cx) {

@@ -193,7 +193,7 @@ impl Keeper {
                     self.ledger.tombstones.insert(root, known.unwrap_or_default());
                 }
             }
-            DiskNews::Reached(slot) => self.expiry.on_reached(slot),
+            DiskNews::Reached(slot) => self.expiry.reached = self.expiry.reached.max(slot),
             DiskNews::Pins(records) => self.keep_records(cx, &records),
             DiskNews::Draining(state) => self.on_draining_synced(cx, state),
             DiskNews::Saved(id, result) => self.on_saved(cx, id, result.is_ok()),

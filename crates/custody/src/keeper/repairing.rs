@@ -78,8 +78,6 @@ pub(super) struct Repairing {
     pub served_pins: BTreeMap<PeerId, Digests>,
     /// When a peer last answered a comparison.
     pub answered_at: Option<Time>,
-    /// For how long readiness has been waiting for fetches that could run.
-    pub waited: Duration,
     /// The keepers of the latest sets, and every other peer that a round asks.
     keepers: Vec<PeerId>,
     others: Vec<PeerId>,
@@ -343,9 +341,6 @@ impl Keeper {
         }
         if is_away && state.round != Round::Listing && !cx.is_follower() {
             // Another process may have stood in for this one, and have confirmed blocks with its key.
-            if !self.is_refilling() {
-                self.expiry.reached_before.get_or_insert(0);
-            }
             self.begin_round(cx);
         }
         let roots = self.ledger.roots_after(self.repairing.last_reviewed).take(REVIEWS_PER_TICK);

@@ -155,9 +155,6 @@ impl Keeper {
 
     pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
         if FollowerId::of(peer).is_none() {
-            // A follower counts no stake, and its disk is no block's last copy.
-            self.jobs
-                .on_holder(root, peer, |holders| cx.is_follower() || cx.quorum.is_met(holders));
             self.saving.buffer.on_holder(root, peer);
             self.release_verdicts(cx);
         }
@@ -465,7 +462,6 @@ impl Keeper {
         if !keys.is_empty() {
             // The whole directory may have gone, and the log of records with it.
             self.records.rewrite_by(cx.now);
-            self.expiry.reached_before = None;
         }
         let is_gone = self.ledger.get(root).is_some_and(|entry| entry.held().is_empty());
         if (is_gone || !keys.is_empty()) && !cx.is_follower() {

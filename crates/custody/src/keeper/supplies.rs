@@ -246,7 +246,8 @@ impl Keeper {
         if cx.is_follower() {
             return;
         }
-        cx.outputs.extend(self.records.compact(cx.now, &self.ledger.retention).map(Output::Disk));
+        let rewrite = self.records.compact(cx.now, &self.ledger.retention, cx.members);
+        cx.outputs.extend(rewrite.map(Output::Disk));
         self.outbox.audit(cx.now);
         self.outbox.settle(cx);
         let mut standing = Vec::from_iter(self.outbox.keepers().filter(|&peer| cx.is_live(peer)));

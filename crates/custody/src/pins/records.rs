@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swell_codec::Root;
-use swell_types::{BlockId, PinRecord, PublicKey, Slot, Term, Time};
+use swell_types::{BlockId, Membership, PinRecord, PublicKey, Slot, Term, Time};
 
 use super::place;
 use crate::DiskJob;
@@ -134,7 +134,12 @@ impl Records {
     }
 
     /// If the log is due to be replaced, drops the records that have ended and gives the job for the disk.
-    pub fn compact(&mut self, now: Time, retention: &Retention) -> Option<DiskJob> {
+    pub fn compact(
+        &mut self,
+        now: Time,
+        retention: &Retention,
+        members: &Membership,
+    ) -> Option<DiskJob> {
         if now < self.rewrite_at? && self.appended <= 2 * MAX_RECORDS {
             return None;
         }
@@ -147,7 +152,8 @@ impl Records {
         self.owners.retain(|&key, owner| {
             owner.records.retain(|_, kept| !has_ended(kept));
             records.extend(owner.records.values().map(|kept| (key, kept.at(now))));
-            !owner.records.is_empty()
+            // Without its numbers, an owner's next record would look like a gap.
+            !owner.records.is_empty() || members.find(&key).is_some()
         });
         (self.count, self.appended, self.rewrite_at) = (records.len(), 0, None);
         self.rewrite_by(now + retention.kept() / REWRITES_PER_RETENTION);

@@ -5,13 +5,12 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeFrom;
 use std::time::Duration;
 
 use swell_codec::Root;
 use swell_types::seam::{Fetch, Priority, Progress};
 use swell_types::wire::lookup::Reply;
-use swell_types::{IndexSet, PeerId, Slot, Time};
+use swell_types::{PeerId, Time};
 
 use super::table::{Job, Need, Phase, Table, Wait};
 use crate::cx::Cx;
@@ -129,27 +128,6 @@ impl Jobs {
     pub fn room_for_offers(&self, peer: PeerId) -> usize {
         let room = OFFERS_PER_PEER[usize::from(self.failed_offers.get(&peer) == Some(&0))];
         room.saturating_sub(self.all.with(Wait::Offered(peer)).count())
-    }
-
-    /// Gives the next awaited block of these slots whose holders have not been counted, and begins the count.
-    pub fn begin_count(&mut self, slots: RangeFrom<Slot>) -> Option<Root> {
-        let is_due = |job: &Job| {
-            job.wait == Wait::Awaited
-                && job.whole_at.is_none()
-                && job.need.header.is_some_and(|header| slots.contains(&header.slot))
-        };
-        let (root, _) = self.most_urgent().find(|(_, job)| is_due(job))?;
-        self.all.edit(root, |job| job.whole_at = Some(IndexSet::EMPTY));
-        Some(root)
-    }
-
-    /// Counts a peer that has a whole block. Readiness stops waiting for a block that has ample holders.
-    pub fn on_holder(&mut self, root: Root, peer: PeerId, are_ample: impl Fn(&IndexSet) -> bool) {
-        self.all.edit(root, |job| {
-            if job.whole_at.as_mut().is_some_and(|it| it.insert(peer.0) && are_ample(it)) {
-                (job.wait, job.whole_at) = (Wait::Background, None);
-            }
-        });
     }
 
     /// A peer is back, so the jobs that have waited for it rest no longer.
@@ -359,6 +337,16 @@ impl Jobs {
             let holders = job.listers.clone();
             (Fetch { commitment, header, goal, holders, priority: Priority::Repair }, is_beyond)
         })
+    }
+
+    /// The roots whose fetches have long gained nothing, and have too few chunks on offer.
+    pub fn stalled(&self) -> impl Iterator<Item = Root> {
+        let is_stalled = |job: &&Job| {
+            matches!(job.phase, Phase::Fetching { idle } if idle >= PATIENCE / 2)
+                && job.stalled >= PATIENCE
+                && job.progress.offered < job.need.commitment.layout().k()
+        };
+        self.running().filter(is_stalled).map(|job| job.need.commitment.root())
     }
 
     /// This node's own roots that have no header, and true if any of them still needs a holder.

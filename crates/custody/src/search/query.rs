@@ -197,17 +197,29 @@ impl Query {
         !self.has_prospect(cx, STALL_TIME)
     }
 
+    /// The peers whose replies pass a test, and answer recent questions that were sent since `began_at`.
+    fn fresh(&self, cx: &Env, began_at: Time, test: fn(Reply) -> bool) -> Vec<PeerId> {
+        let since = began_at.max(cx.now.before(DENIAL_TIME));
+        let is_fresh = |it: &Exchange| it.reply.is_some_and(|(it, at)| test(it) && at >= since);
+        self.exchanges.iter().filter(|it| is_fresh(it.1)).map(|it| *it.0).collect()
+    }
+
+    /// True if every validator has denied the block since `began_at`, and their parts cannot rebuild it.
+    pub fn is_lost(&self, cx: &Env, began_at: Time) -> bool {
+        let lacking = self.fresh(cx, began_at, is_denial);
+        let mut all = cx.members.epochs().iter().flat_map(|epoch| quorum::validators(epoch));
+        let mut parts = self.replied(|reply| matches!(reply, Reply::Part { .. }));
+        all.all(|peer| Some(peer) == cx.members.me() || lacking.binary_search(&peer).is_ok())
+            && parts.all(|peer| cx.is_live(peer))
+            && !self.is_offered(cx)
+    }
+
     /// Weighs the replies to the questions that were sent since `began_at`. The block could have been
     /// certified by any of `epochs`.
     pub fn weigh(&self, cx: &Env, began_at: Time, epochs: &[&Epoch]) -> Replies {
         let since = began_at.max(cx.now.before(DENIAL_TIME));
-        let fresh = |test: fn(Reply) -> bool| {
-            let is_fresh = |it: &Exchange| it.reply.is_some_and(|(it, at)| test(it) && at >= since);
-            Vec::from_iter(self.exchanges.iter().filter(|it| is_fresh(it.1)).map(|it| *it.0))
-        };
-        let expired = fresh(|reply| reply == Reply::Expired);
-        let lacking =
-            fresh(|it| matches!(it, Reply::Expired | Reply::NotFound | Reply::Part { .. }));
+        let expired = self.fresh(cx, began_at, |reply| reply == Reply::Expired);
+        let lacking = self.fresh(cx, began_at, is_denial);
         let may_object = cx.sources().any(|link| {
             let patience = STRAGGLER_TIME + 2 * link.rtt.unwrap_or_default();
             let reply = self.exchanges.get(&link.peer).and_then(|exchange| exchange.reply);
@@ -237,6 +249,10 @@ impl Query {
             is_called_expired: is_called_expired && is_denied,
         }
     }
+}
+
+fn is_denial(reply: Reply) -> bool {
+    matches!(reply, Reply::Expired | Reply::NotFound | Reply::Part { .. })
 }
 
 /// True if these peers and this node include a signer of every certificate of the epoch. A block needs no

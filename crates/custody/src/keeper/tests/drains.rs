@@ -60,6 +60,23 @@ fn silence_a_full_disk_and_a_peer_that_drains_confirm_nothing() {
 }
 
 #[test]
+fn a_drain_waits_for_a_half_sent_block_only_while_it_may_be_rebuilt() {
+    for has_rest in [false, true] {
+        let mut net = Net::new(9, 0, by_default);
+        let root = published(&mut net, [1, 2]);
+        let k = net.commitment(root).layout().k();
+        (1..3).for_each(|node| net.stop(node));
+        net.nodes[1].disk.roots.get_mut(&root).unwrap().0 = (0..k / 2).into();
+        net.nodes[2].disk.roots.get_mut(&root).unwrap().0 = (1..k - u32::from(!has_rest)).into();
+        net.start(1);
+        assert!(!drains(&mut net, 1));
+        net.start(2);
+        assert!(net.run_until(120, |net| net.keeper(1).is_safe_to_wipe()));
+        assert_eq!(net.hold(2..9, root), has_rest);
+    }
+}
+
+#[test]
 fn a_drain_outlasts_a_restart_and_confirms_nothing_until_it_is_cancelled() {
     let mut net = Net::new(4, 0, by_default);
     assert!(drains(&mut net, 1));

@@ -376,6 +376,25 @@ fn readiness_waits_for_a_slow_holder_as_long_as_it_delivers() {
 }
 
 #[test]
+fn a_restored_disk_is_not_ready_without_newer_blocks_that_all_others_hold() {
+    let mut net = Net::new(4, 0, |config| config.has_run = true);
+    let backup = net.nodes[1].disk.clone();
+    let roots = [(); 4].map(|()| {
+        net.advance(5);
+        published(&mut net, 0..4)
+    });
+    net.advance(10);
+    [0, 2, 3].into_iter().for_each(|node| net.nodes[node].withholds = true);
+    net.restart_with(1, backup);
+    for root in roots {
+        assert!(!net.run_until(20, |net| !net.keeper(1).status().refilling));
+        net.nodes[0].serves.insert(root);
+    }
+    net.wait_until_ready(1);
+    assert_eq!(net.nodes[1].disk.roots.len(), 4);
+}
+
+#[test]
 fn readiness_waits_for_a_busy_holder_that_offers_one_block_at_a_time() {
     let mut net = Net::new(4, 0, by_default);
     let roots = Vec::from_iter((0..12).map(|_| supplied(&mut net, [0, 1])));

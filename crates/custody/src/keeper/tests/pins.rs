@@ -317,3 +317,14 @@ fn a_pin_is_not_dated_by_the_quorum_of_a_guessed_slot_in_an_earlier_set() {
     net.advance(40);
     assert!(net.run_until(2000, |net| net.nodes[3].disk.roots.is_empty()));
 }
+
+#[test]
+fn a_supply_is_recorded_at_once_after_all_earlier_pins_have_expired() {
+    let mut net = Net::new(4, 0, only_slots_count);
+    confirmed(&mut net, 1);
+    net.run(10);
+    net.advance(120);
+    assert!(net.run_until(2000, is_empty));
+    let root = supplied(&mut net, [0]);
+    assert!(net.nodes[0].recorded.contains(&root));
+}
