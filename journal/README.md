@@ -95,6 +95,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A search that also draws chains and clients](wider-search.md).
 - [Late blocks, traced](late-blocks-traced.md), and how many links a node has.
 - [Faults on separate machines](faults-on-machines.md), and [the soak](soak.md).
+- [Wire version 3 on separate machines](wire-3-on-machines.md): the full size, full links, and real power cuts.
 
 ## Earlier words
 
