@@ -486,6 +486,26 @@ fn parts_from_several_machines_merge_into_the_same_history() {
 }
 
 #[test]
+fn a_history_is_refused_if_one_machine_s_clock_fell_back() {
+    use crate::history::Recorder;
+    let mut script = Script::published("");
+    script.run.parts = 2;
+    let dir = tempfile::tempdir().unwrap();
+    History::new(script.run.clone(), script.records).save(dir.path()).unwrap();
+    let ending_at = |t_s| {
+        let mut recorder = Recorder::create(dir.path(), &script.run, 1).unwrap();
+        recorder.record(&Record { t_s, node: 1, event: Event::End }).unwrap();
+        recorder.flush().unwrap();
+        History::load(dir.path())
+    };
+    assert!(check(&ending_at(END_S).unwrap()).broken(), "nobody got the block");
+    for t_s in [0.0, T0] {
+        let error = ending_at(t_s).unwrap_err().to_string();
+        assert!(error.contains("history-1.jsonl") && error.contains("clock went back"), "{error}");
+    }
+}
+
+#[test]
 fn only_the_proposer_may_publish_and_only_the_same_bytes_again() {
     for (node, other_bytes, broken) in [(0, false, false), (0, true, true), (1, false, true)] {
         let mut script = Script::calm();

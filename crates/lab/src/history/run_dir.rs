@@ -9,11 +9,13 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use super::{History, Record, Run};
+use super::{Event, History, Record, Run};
 
 const RUN_FILE: &str = "run.json";
 /// Deep enough for `RUN_DIR/MACHINE/OUTPUT/run.json`.
 const SEARCH_DEPTH: usize = 3;
+/// No correction of a machine's clock is this large by the end of a run.
+const MAX_CORRECTION_S: f64 = 1.0;
 
 /// Why a run directory could not be written or read.
 #[derive(Debug, thiserror::Error)]
@@ -128,9 +130,17 @@ fn read_run(dir: &Path) -> Result<Run, Error> {
 fn read_part(path: &Path, run: &Run, records: &mut Vec<Record>) -> Result<(), Error> {
     let file = File::open(path).map_err(|error| Error::at(path, error))?;
     let mut lines = BufReader::new(file).lines().enumerate().peekable();
+    let end_s = run.plan.end.as_secs_f64();
     while let Some((index, line)) = lines.next() {
         let bad = |problem: String| Error::at(path, format!("line {}: {problem}", index + 1));
         match serde_json::from_str::<Record>(&line.map_err(|error| bad(error.to_string()))?) {
+            // Nothing is demanded of the time after the first `End`, so this one would excuse the run.
+            Ok(Record { t_s, event: Event::End, .. }) if t_s < end_s - MAX_CORRECTION_S => {
+                return Err(bad(format!(
+                    "ends at {t_s:.1} s of a run of {end_s:.1} s, so this machine's clock went back; \
+                     run it again"
+                )));
+            }
             Ok(record) if record.fits(run) => records.push(record),
             Ok(_) => return Err(bad("names a validator or block that is not in the plan".into())),
             // A harness that was killed leaves half a line, and no `End` record.

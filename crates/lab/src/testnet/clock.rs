@@ -2,8 +2,9 @@
 //!
 //! Each machine first sets the clock from its own time of day and the common start time. From then
 //! on the others ask machine 0 what its clock reads, as NTP does, and correct theirs. An answer was
-//! true at some instant of its round trip, so half of that trip bounds the error. The exchange
-//! carries two numbers and nothing else, and a machine that gets no answer simply runs on.
+//! true at some instant of its round trip, so half of that trip bounds the error. A question
+//! names its run by the start time, since machine 0 may have gone on to another. A machine that gets
+//! no answer simply runs on.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex, Weak};
@@ -74,14 +75,15 @@ impl Agreement {
     pub fn start(
         socket: UdpSocket,
         leader: Option<SocketAddr>,
+        start_at: f64,
         board: Arc<Board>,
     ) -> std::io::Result<Self> {
         socket.set_read_timeout(Some(EXCHANGE_EVERY))?;
         let bound = Arc::new(Mutex::new(None));
         let shared = Arc::downgrade(&bound);
         std::thread::Builder::new().name("clock".into()).spawn(move || match leader {
-            Some(leader) => follow(&socket, leader, &board, &shared),
-            None => lead(&socket, &board, &shared),
+            Some(leader) => follow(&socket, leader, start_at, &board, &shared),
+            None => lead(&socket, start_at, &board, &shared),
         })?;
         Ok(Self(bound))
     }
@@ -92,15 +94,17 @@ impl Agreement {
     }
 }
 
-/// A question is the asker's monotonic time, padded to the size of the answer, which adds the clock.
-type Message = [[u8; 8]; 2];
+/// The asker's monotonic time, the leader's clock or zeros in its place, and the run's start time.
+type Message = [[u8; 8]; 3];
 
-fn lead(socket: &UdpSocket, board: &Board, bound: &Weak<Mutex<Option<Bound>>>) {
+fn lead(socket: &UdpSocket, start_at: f64, board: &Board, bound: &Weak<Mutex<Option<Bound>>>) {
     while let Some(bound) = bound.upgrade() {
         *bound.lock().expect("no holder panics") =
             Some(Bound { error: Duration::ZERO, at: monotonic() });
         let mut message = Message::default();
-        if let Ok((16, from)) = socket.recv_from(message.as_flattened_mut()) {
+        if let Ok((24, from)) = socket.recv_from(message.as_flattened_mut())
+            && message[2] == start_at.to_le_bytes()
+        {
             message[1] = board.clock().to_le_bytes();
             // A lost answer costs nothing: the follower asks again.
             let _ = socket.send_to(message.as_flattened(), from);
@@ -111,11 +115,12 @@ fn lead(socket: &UdpSocket, board: &Board, bound: &Weak<Mutex<Option<Bound>>>) {
 fn follow(
     socket: &UdpSocket,
     leader: SocketAddr,
+    start_at: f64,
     board: &Board,
     bound: &Weak<Mutex<Option<Bound>>>,
 ) {
     while let Some(bound) = bound.upgrade() {
-        if let Some((leader_nanos, better)) = ask(socket, leader) {
+        if let Some((leader_nanos, better)) = ask(socket, leader, start_at) {
             let mut bound = bound.lock().expect("no holder panics");
             if bound.is_none_or(|bound| better.now() < bound.now()) {
                 board.set_clock(better.at, leader_nanos);
@@ -127,9 +132,9 @@ fn follow(
 }
 
 /// The leader's clock, as of the middle of the round trip.
-fn ask(socket: &UdpSocket, leader: SocketAddr) -> Option<(i64, Bound)> {
+fn ask(socket: &UdpSocket, leader: SocketAddr, start_at: f64) -> Option<(i64, Bound)> {
     let sent = monotonic();
-    let question = [(sent.as_nanos() as u64).to_le_bytes(), [0; 8]];
+    let question = [(sent.as_nanos() as u64).to_le_bytes(), [0; 8], start_at.to_le_bytes()];
     socket.send_to(question.as_flattened(), leader).ok()?;
     let mut answer = Message::default();
     while answer[0] != question[0] {
@@ -153,8 +158,8 @@ mod tests {
         };
         let ((leader, asked), (follower, asking)) = (machine("a", 0), machine("b", 60_000_000_000));
         let address = asked.local_addr().unwrap();
-        let _leading = Agreement::start(asked, None, leader.clone()).unwrap();
-        let following = Agreement::start(asking, Some(address), follower.clone()).unwrap();
+        let _leading = Agreement::start(asked, None, 1.0, leader.clone()).unwrap();
+        let following = Agreement::start(asking, Some(address), 1.0, follower.clone()).unwrap();
         let error = loop {
             match following.error() {
                 Some(error) => break error.as_nanos() as i64,
@@ -163,5 +168,17 @@ mod tests {
         };
         let (before, reading, after) = (leader.clock(), follower.clock(), leader.clock());
         assert!((before - error..=after + error).contains(&reading));
+    }
+
+    #[test]
+    fn a_machine_of_another_run_is_not_told_the_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let board = Arc::new(Board::create(&dir.path().join("a"), 0, 0, 0).unwrap());
+        let [asked, asking] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let address = asked.local_addr().unwrap();
+        let _leading = Agreement::start(asked, None, 2.0, board).unwrap();
+        assert!(ask(&asking, address, 2.0).is_some());
+        asking.set_read_timeout(Some(EXCHANGE_EVERY)).unwrap();
+        assert!(ask(&asking, address, 1.0).is_none());
     }
 }

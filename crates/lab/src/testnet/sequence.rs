@@ -73,7 +73,7 @@ impl Harness {
         let socket = UdpSocket::bind(if self.setup.on_loopback() { own } else { any_address(own) })
             .with_context(|| format!("cannot use port {}; give another --port", own.port()))?;
         let leader = (self.setup.part > 0).then(|| self.setup.clock_address(0));
-        Ok(Agreement::start(socket, leader, self.board.clone())?)
+        Ok(Agreement::start(socket, leader, start_at, self.board.clone())?)
     }
 
     fn introduce(&self) {
