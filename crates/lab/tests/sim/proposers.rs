@@ -127,3 +127,24 @@ fn long_blocks_from_everybody_are_not_held_back_like_a_flood() {
     let p99_s = run(plan).holds(&["P2a"]).summary.p99_s.unwrap();
     assert!(p99_s <= 0.6, "{p99_s} s");
 }
+
+/// The blocks take two thirds of the slowest links, and the longest have several shares.
+#[test]
+fn uneven_blocks_that_the_links_can_carry_are_not_held_back_like_a_flood() {
+    let scenario = Scenario::parse(
+        "seed = 1
+         warm_up_s = 15
+         tail_s = 4
+         network.regions = 'world'
+         node.slot_s = 0.4
+         validators.count = 16
+         validators.classes = [{ share = 0.25, mbps = 100 }, { mbps = [100, 500] }]
+         blocks.count = 12
+         blocks.proposers_per_slot = 16
+         blocks.size_mb = 0.085
+         blocks.heavy_tail = { shape = 1.5, max_mb = 1 }",
+    );
+    let plan = Plan::resolve(&scenario.unwrap(), Overrides::default()).unwrap();
+    let max_s = run(plan).holds(&["P2a", "P2e"]).summary.max_s.unwrap();
+    assert!(max_s < 2.0, "{max_s} s");
+}

@@ -249,7 +249,13 @@ impl Transfers {
             .any(|it| it.id().slot != id.slot && it.is_seeding() && it.label().is_block());
         let Some(transfer) = self.memory.get_mut(id) else { return };
         let (takes, slot) = (time_at(transfer, pace(env)), env.peers.members.slot_duration());
-        let is_exception = self.load.count(now, takes, slot, self.tuning.quota);
+        // Among several proposers it is usual for a block to be far longer than the one before.
+        let is_exception = if env.peers.members.has_several_proposers(id.slot) {
+            self.load.add(now, takes, slot, self.tuning.quota);
+            false
+        } else {
+            self.load.count(now, takes, slot, self.tuning.quota)
+        };
         let conditions = Conditions {
             slot_takes: takes * proposers(env),
             slot,
@@ -315,9 +321,9 @@ impl Transfers {
         let Some(transfer) = self.memory.get(id) else { return };
         let (takes, proposer) = (time_at(transfer, pace(env)), transfer.proposer());
         let members = &env.peers.members;
+        let is_shared = members.has_several_proposers(id.slot);
         // Where a slot has several proposers, each slice has been charged as it came.
-        let streamed =
-            env.catalog.streamed_bytes(id) * u64::from(members.has_several_proposers(id.slot));
+        let streamed = env.catalog.streamed_bytes(id) * u64::from(is_shared);
         let bytes = transfer.held().layout().block_bytes().saturating_sub(streamed);
         let position =
             self.shares.on_block(now, (id, WIRE_COST * bytes as f64), pace(env), members);
@@ -328,7 +334,7 @@ impl Transfers {
         let ticket = Ticket {
             position,
             through_at: now + takes,
-            debt,
+            debt: debt.min(self.shares.backlog(now)),
             after,
             is_oversized: takes > DEADLINE,
         };
@@ -340,7 +346,6 @@ impl Transfers {
             it.ticket().is_some_and(|it| it.position <= position && it.through_at > now + patience)
                 && (could_be_on_time || time_at(it, pace(env)) > 2 * takes)
         };
-        let is_shared = members.has_several_proposers(id.slot);
         let is_its_own = |it: &Transfer| {
             it.proposer() == proposer
                 && it.id().slot == id.slot

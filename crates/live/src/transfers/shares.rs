@@ -10,6 +10,10 @@
 //! A sender can order only what it sends itself. While it has nothing else for a peer, it would send a flood at its full
 //! grant, and take that peer's downlink from the other senders. So all senders together send blocks *in excess* no faster
 //! than the other blocks leave room for.
+//!
+//! Honest traffic is uneven, and nobody must suffer for using links that the others left idle. So that limit applies only
+//! to a downlink that cannot carry all blocks. And as in weighted fair queueing, all clocks start afresh whenever the
+//! *backlog* that the blocks leave on the slowest links is gone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,13 +25,18 @@ use super::quota::ALL_CHUNKS;
 use super::scheduler::pace;
 use super::{Env, FLOWING};
 use crate::bucket::Bucket;
+use crate::timing::OVERDUE;
 use crate::{BlockId, Membership, PeerId, PublicKey, Slot, Time};
 
 /// A proposer is *in excess* while its clock is ahead by over so many slots, and a trip round the world.
 const SAVED_SLOTS: u32 = 2;
 /// A block of over so many shares of its slot is in excess whatever the clock, which also runs between a proposer's turns.
 const MAX_SHARES: f64 = 1.5;
-/// Where a downlink cannot carry all blocks, those in excess fill it up to the first of these shares. They always have the second.
+/// A downlink is *overloaded* if all blocks, with their [`HEADROOM`], need over this many times its rate.
+const MAX_LOAD: f64 = 1.3;
+/// Otherwise blocks in excess may always take this share of it. They come in bursts, and a lower limit would let them pile up.
+const USUAL_EXCESS: f64 = 0.6;
+/// They fill an overloaded downlink up to the first of these shares, and always have the second.
 const EXCESS_FILL: f64 = 0.8;
 const LEAST_EXCESS: f64 = 0.1;
 /// If a greater share of the blocks is in excess, some are honest, and the links are too slow or not yet measured.
@@ -90,6 +99,8 @@ pub(super) struct Shares {
     clocks: FxHashMap<PublicKey, Time>,
     /// Whether each of the last blocks was in excess, with the newest in the lowest bit, and how many are recorded.
     history: (u64, u32),
+    /// When the backlog will be gone.
+    drained_at: Time,
     /// For each live slot, when its first block came, and the rate of the slowest links then.
     slots: BTreeMap<Slot, (Time, f64)>,
     /// The rates of the blocks that are not in excess, and of all.
@@ -100,6 +111,11 @@ pub(super) struct Shares {
 }
 
 impl Shares {
+    /// How long the slowest links still need for all blocks so far.
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.drained_at - now
+    }
+
     /// Charges a proposer for so many `bytes` of a block, where the slowest links have this `pace`.
     pub fn on_block(
         &mut self,
@@ -130,6 +146,9 @@ impl Shares {
     ) -> Position {
         let proposers = members.proposers_per_slot(id.slot).max(1) as u32;
         let takes = Duration::from_secs_f64(bytes / pace);
+        if proposers > 1 {
+            self.add_to_backlog(came_at, takes, members.slot_duration());
+        }
         let clock = self.clocks.entry(id.proposer).or_default();
         let begins_at = came_at.max(*clock);
         *clock = (begins_at + takes * proposers).min(came_at + LIVE_GIVE_UP);
@@ -145,6 +164,14 @@ impl Shares {
         }
         let is_flood = is_excess && self.is_flood();
         Position { is_excess, place: begins_at + takes * (proposers - 1), is_flood }
+    }
+
+    fn add_to_backlog(&mut self, came_at: Time, takes: Duration, slot: Duration) {
+        if came_at >= self.drained_at {
+            self.clocks.clear();
+        }
+        let backlog = (self.backlog(came_at) + takes).min(OVERDUE.max(SAVED_SLOTS * slot));
+        self.drained_at = came_at + backlog;
     }
 
     /// True if so few blocks are in excess that all of them may be liars'.
@@ -166,12 +193,16 @@ impl Shares {
         // A peer measures its uplink before its downlink.
         let uplink = Some(contacts.uplink(peer)).filter(|&it| it > 0.0).unwrap_or(f64::INFINITY);
         let downlink = contacts.claimed_downlink(peer).unwrap_or(uplink.min(pace(env))).max(1.0);
-        let fill = if total > EXCESS_FILL * downlink { EXCESS_FILL } else { 1.0 };
-        let free = fill * downlink - fair;
         // Every validator is an entry too, and the seeds of a flood keep to no limit.
         let seeds = ALL_CHUNKS * (total - fair) / epoch.roster().validators().len() as f64;
-        let is_flood = self.is_flood();
-        let room = (if is_flood { free - seeds } else { free }).max(LEAST_EXCESS * downlink);
+        let is_overloaded = total > MAX_LOAD * downlink;
+        let is_flood = is_overloaded && self.is_flood();
+        let room = if is_overloaded {
+            let taken = if is_flood { fair + seeds } else { fair };
+            (EXCESS_FILL * downlink - taken).max(LEAST_EXCESS * downlink)
+        } else {
+            (downlink - fair).max(USUAL_EXCESS * downlink)
+        };
         let part = contacts.my_lane().map_or(1.0, |lane| {
             // Any number of a lane's members may be its entries.
             let is_mate = epoch.lanes().lane_of(peer) == Some(lane);
