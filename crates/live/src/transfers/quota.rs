@@ -110,6 +110,8 @@ pub(super) struct Conditions {
     /// The time that the block, and others like it in its slot, take on the slowest links.
     pub slot_takes: Duration,
     pub slot: Duration,
+    /// With several proposers, the load of the fullest recent slot. A short block says little of the others in its slot.
+    pub peak_load: f64,
     pub lanes: usize,
     /// The share of packets that are lost.
     pub loss: f64,
@@ -174,6 +176,7 @@ impl LoadMeter {
     /// once the load has lasted, by which time withholders have shown themselves, or once they queue at their proposer.
     pub fn quota(&self, conditions: &Conditions, tuning: Tuning) -> Quota {
         let expected = conditions.slot_takes.div_duration_f64(conditions.slot);
+        let load = self.load.max(conditions.peak_load);
         let affordable = |load: f64, margin: f64| {
             Some((tuning.fill / load).max(1.0 + margin)).filter(|&times| times < ALL_CHUNKS)
         };
@@ -186,13 +189,13 @@ impl LoadMeter {
         let passed_on = if is_wary { 1.0 - tuning.withheld } else { 1.0 };
         let seed_margin = tuning.seed_margin_for(lanes) + tuning.seeds_per_loss * loss;
         let cannot_wait = conditions.is_uplink_behind && conditions.lanes >= MANY_LANES;
-        let seeds_load = if cannot_wait { self.load.max(expected) } else { self.load };
+        let seeds_load = if cannot_wait { load.max(expected) } else { load };
         let seeds = affordable(seeds_load, relay_margin)
             .map(|it| (it + seed_margin - relay_margin) / passed_on);
         // A receiver's own lane brings all of its seeds, so the other lanes need bring less.
         let own = (seed_margin - relay_margin) / (conditions.lanes.max(2) - 1) as f64;
         Quota {
-            relays: affordable(self.load.max(expected), relay_margin).map(|it| (it - own).max(1.0)),
+            relays: affordable(load.max(expected), relay_margin).map(|it| (it - own).max(1.0)),
             seeds: seeds
                 .filter(|&it| it < ALL_CHUNKS && (conditions.lanes >= MANY_LANES || !is_wary)),
             needed_seeds: Some(tuning.needed_seeds(loss) / passed_on),
@@ -214,6 +217,7 @@ mod tests {
             &Conditions {
                 slot_takes,
                 slot,
+                peak_load: 0.0,
                 lanes: 8,
                 loss,
                 has_withholders,

@@ -259,6 +259,7 @@ impl Transfers {
         let conditions = Conditions {
             slot_takes: takes * proposers(env),
             slot,
+            peak_load: self.shares.peak_load,
             lanes: transfer.epoch().map_or(1, |epoch| epoch.lanes().count()),
             loss: env.peers.capacity.usual_loss(),
             has_withholders: env.peers.scores.has_withholders(now),
@@ -302,7 +303,7 @@ impl Transfers {
         for id in Vec::from_iter(self.memory.iter().filter(is_early).map(Transfer::id)) {
             self.issue_ticket(now, id, env);
         }
-        self.shares.prune(now, &env.peers.members);
+        self.shares.on_slot(now, &env.peers.members);
     }
 
     /// Gives a slice its place among those of the slot's other proposers.

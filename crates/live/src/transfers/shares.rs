@@ -47,6 +47,8 @@ const HEADROOM: f64 = 1.2;
 const BLOCK_OVERHEAD: f64 = 20_000.0;
 /// Their rate is averaged over this long, or over two slots.
 const AVERAGING: Duration = Duration::from_secs(1);
+/// The share of the peak load that is left after each slot.
+const PEAK_DECAY: f64 = 0.9;
 /// A peer's room for blocks in excess is saved up for this long.
 const EXCESS_CREDIT: Duration = Duration::from_millis(25);
 
@@ -101,6 +103,8 @@ pub(super) struct Shares {
     history: (u64, u32),
     /// When the backlog will be gone.
     drained_at: Time,
+    /// The greatest backlog of late, as a share of a slot.
+    pub peak_load: f64,
     /// For each live slot, when its first block came, and the rate of the slowest links then.
     slots: BTreeMap<Slot, (Time, f64)>,
     /// The rates of the blocks that are not in excess, and of all.
@@ -172,6 +176,7 @@ impl Shares {
         }
         let backlog = (self.backlog(came_at) + takes).min(OVERDUE.max(SAVED_SLOTS * slot));
         self.drained_at = came_at + backlog;
+        self.peak_load = self.peak_load.max(backlog.div_duration_f64(slot).min(1.0));
     }
 
     /// True if so few blocks are in excess that all of them may be liars'.
@@ -216,8 +221,9 @@ impl Shares {
         bucket.spend(now, bytes);
     }
 
-    /// Forgets the clocks that have run out, and the slots that are no longer live.
-    pub fn prune(&mut self, now: Time, members: &Membership) {
+    /// A slot has begun. Forgets the clocks that have run out, and the slots that are no longer live.
+    pub fn on_slot(&mut self, now: Time, members: &Membership) {
+        self.peak_load *= PEAK_DECAY;
         self.clocks.retain(|_, clock| *clock + FLOWING > now);
         self.slots.retain(|slot, _| members.live_slots().contains(slot));
     }
