@@ -32,8 +32,9 @@ use crate::{BlockId, Membership, PeerId, PublicKey, Slot, Time};
 const SAVED_SLOTS: u32 = 2;
 /// A block of over so many shares of its slot is in excess whatever the clock, which also runs between a proposer's turns.
 const MAX_SHARES: f64 = 1.5;
-/// A downlink is *overloaded* if all blocks, with their [`HEADROOM`], need over this many times its rate.
+/// A downlink is *overloaded* if all blocks, with their [`HEADROOM`], need over so many times its rate: on average, or in one slot.
 const MAX_LOAD: f64 = 1.3;
+const MAX_SLOT_LOAD: f64 = 2.0;
 /// Otherwise blocks in excess may always take this share of it. They come in bursts, and a lower limit would let them pile up.
 const USUAL_EXCESS: f64 = 0.6;
 /// They fill an overloaded downlink up to the first of these shares, and always have the second.
@@ -200,7 +201,8 @@ impl Shares {
         let downlink = contacts.claimed_downlink(peer).unwrap_or(uplink.min(pace(env))).max(1.0);
         // Every validator is an entry too, and the seeds of a flood keep to no limit.
         let seeds = ALL_CHUNKS * (total - fair) / epoch.roster().validators().len() as f64;
-        let is_overloaded = total > MAX_LOAD * downlink;
+        let is_overloaded = total > MAX_SLOT_LOAD * downlink
+            || self.total_rate.average_at(now, members) > MAX_LOAD * downlink;
         let is_flood = is_overloaded && self.is_flood();
         let room = if is_overloaded {
             let taken = if is_flood { fair + seeds } else { fair };
