@@ -27,3 +27,21 @@ Two scenarios were within 3% of their limits, and a fresh seed broke each: 0.308
 | Half the margin for loss, and a longer wait before asking | 1.255, but 0.48 s in place of 0.36 s. Dropped |
 
 So the earlier guess was right: the time from Tokyo was two hops through far entries.
+
+## A stream that outran the links
+
+The independent audit found streams 6 to 7 s late at every validator, on idle links with 5% loss. Our scenarios all built their blocks more slowly than the links took them, so no tail was ever left.
+
+The first guess was that slices and resends had spent the cap. The proposer's trace showed that it had not: the allowance lasted for another 3.6 s. A stream's slices are paid for on trust,
+so with most of them unconfirmed, what was left could not cover the safest route for all of them. The seeder's margin was then negative, and was clamped to one chunk. The tail's parity trickled out under that limit.
+The margin is now at least a third of what is to go, which lets the entries hold it if it is spread evenly.
+
+1 MB over 0.75 s among 14 validators on 10 to 50 Mbps; the p99 of 20 blocks on each of two seeds:
+
+| | before | after | not streamed |
+|---|---|---|--:|
+| 5% loss | 6.6, 7.2 | 0.93, 0.80 | 1.2 |
+| two withhold | 5.4, 7.0 | 1.5, 1.9 | 1.3 |
+| a storm | 7.3, 7.1 | 1.2, 1.0 | 1.3 |
+
+Twelve variants on a fresh seed had other sizes, counts, rates and build times. Nine stayed under 1.3 s. With withholders, the first blocks of two took 2.6 and 2.7 s, and a storm with a stream of 0.2 s took 2.3 s.

@@ -125,9 +125,12 @@ impl Budget {
     }
 
     /// Items have `left` only so much of the allowance. Those that are confirmed need not go again.
+    ///
+    /// A stream is paid for on trust, so what is left may not cover the safest route. The entries can then still hold it, if it is spread evenly.
     pub fn after_items(&mut self, left: f64, confirmed_bytes: f64) {
         let to_go = (1.0 - confirmed_bytes / self.layout.block_bytes() as f64).max(0.0);
-        let margin = left - to_go * (self.allowance - self.margin);
+        let safest = to_go * (self.allowance - self.margin);
+        let margin = (left - safest).max(left.min(safest / SAFEST) / ONE_LIAR_IN);
         self.entries_bonus = if margin < self.margin { 0.0 } else { self.entries_bonus };
         self.margin = margin.clamp(chunk_cost(self.layout).min(self.margin), self.margin);
     }
