@@ -30,7 +30,7 @@ So the earlier guess was right: the time from Tokyo was two hops through far ent
 
 ## A stream that outran the links
 
-The independent audit found streams 6 to 7 s late at every validator, on idle links with 5% loss. Our scenarios all built their blocks more slowly than the links took them, so no tail was ever left.
+The independent audit found streams 6 to 7 s late at every validator, on idle links with 5% loss.
 
 The first guess was that slices and resends had spent the cap. The proposer's trace showed that it had not: the allowance lasted for another 3.6 s. A stream's slices are paid for on trust,
 so with most of them unconfirmed, what was left could not cover the safest route for all of them. The seeder's margin was then negative, and was clamped to one chunk. The tail's parity trickled out under that limit.
