@@ -11,7 +11,7 @@
 | no trials above 200 links outside the lane, and a smaller sample above 340 | 4,000 | **0.57** | **391** | 0 |
 
 The last three rows are one run each of seed 0, and the rules were chosen by looking at that seed. Each run costs 18 minutes of a core or more, so the changes of a row were not measured alone.
-**No rule enforces 400.** A node takes every link that a validator dials, so a popular core member that is also a hub and a proposer can have more.
+None of them enforced 400. [A limit](#a-limit-where-links-peak) came later.
 
 ## Who has the links
 
@@ -57,6 +57,37 @@ A model with 32 lanes and 400 validators did not show this: the cost grows with 
 **The bound of 400 was missed.** With seed 52011, three nodes had 442, 409 and 408 links. They were the proposers of the slots 12 to 16 s after the start, so they drew their samples while the start's trials were at their peak.
 
 **One certificate among 10,000 validators took 6.98 s** (seed 52010), and the other two were in time. That proposer had sent 2.39 blocks, so its credit was spent.
-We suspect the pacing: a collector now waits for acknowledgements, which that credit must pay for. This was not traced, and we have no run of that size without the pacing to compare.
+
+## A limit where links peak
+
+A node with 350 to 390 links had 200 to 290 contacts, up to 95 new links and up to 56 subscribers. Up to 120 were idle: peers kept them as standbys or former providers.
+Links peak in the first seconds, before a turn, and as a proposer's cap ends while its sample still lingers.
+
+At those times a new link now displaces a random idle one, once a node has more than a lane, a sample and 140 links, or 360 if that is more. If none is idle, a newcomer goes, unless the node's block is out.
+The displaced peer does not count that as a failure, or it would leave this node out of its samples.
+
+| the limit binds | seed | the most links | slowest pair, s |
+|---|--:|--:|--:|
+| never | 52011 | 442 | 0.59 |
+| before a turn | 52011 | 389 | 0.59 |
+| also for 20 s after the start, and until the sample lapses | 62001; 62002 | 362; 361 | 0.60; 0.63 |
+
+We rejected a limit that always binds, by reasoning alone. Attackers could dial every honest node to its limit and never close a link themselves, so in time they would be everybody's standby.
+Subscribers are never displaced either. So the limit holds among honest nodes, and attackers can pass it.
+Where turns come without warning, every node keeps a sample, and a core member has more links than the limit. There it only stops a proposer's count from growing.
+
+## Collectors behind the upkeep
+
+A capped proposer sends control first to the peers that it has sent least. A collector is usually an entry and a monitor, so it came last, behind the acknowledgements for hundreds of links.
+Those alone can take all that a spent credit releases. So the request to collect left late, and paced collectors then waited for acknowledgements until the cap ended.
+
+We reproduced that with 1,200 validators in four minutes of a core. The model had one receipt to a message, released 13 kB/s instead of 31, and gave back no unused allowance.
+
+| | three certificates, s |
+|---|---|
+| before | 7.12, 6.48, 6.70 |
+| a collector's count is forgotten when it is first asked, and falls by 32 bytes for each new receipt | 3.03, 2.76, 3.05 |
+
+The cause is read from the code and from this result; the two halves were not measured alone. The credit pays for every byte as before. A lying collector gains its place once, and keeps it only by bringing receipts.
 
 [Cheaper simulations](cheaper-simulations.md) has what these runs cost.

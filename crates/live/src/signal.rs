@@ -82,6 +82,8 @@ pub(crate) enum Signal {
     Repeated(BlockId),
     /// A peer has itself sent its receipt for this node's block.
     Signed(BlockId, PeerId),
+    /// So many of the bytes that this collector was lately sent no longer put its control behind others'.
+    Favour(PeerId, usize),
     /// Most of those who were asked have this node's own blob, whose items have this length.
     Confirmed(BlockId, u64),
     /// This node alone has another's block, and is sending it in its proposer's place. That needs so many more bytes.

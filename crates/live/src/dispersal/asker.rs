@@ -46,6 +46,10 @@ impl Asker {
         Self { asked, collectors, reminded, attempts: 0, ask_at }
     }
 
+    pub fn is_collector(&self, peer: PeerId) -> bool {
+        self.collectors.contains(peer.0)
+    }
+
     pub fn on_link_down(&mut self, peer: PeerId) {
         self.asked.remove(peer.0);
         self.collectors.remove(peer.0);
@@ -95,6 +99,10 @@ impl Asker {
                 self.collectors.insert(peer.0);
                 self.asked.insert(peer.0);
                 requests.push(Request { peer, lane: true });
+                if contacts.has_many_lanes() {
+                    // As an entry it has been sent much, and would wait behind the upkeep of hundreds of links.
+                    cx.raise(Signal::Favour(peer, usize::MAX));
+                }
             }
             if is_short && self.attempts > 0 {
                 let epoch = epoch.first_slot();

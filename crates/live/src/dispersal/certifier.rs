@@ -122,6 +122,15 @@ impl Certifier {
         self.asker.on_link_down(peer);
     }
 
+    /// How many receipts it has.
+    pub fn count(&self) -> usize {
+        self.receipts.len()
+    }
+
+    pub fn is_collector(&self, peer: PeerId) -> bool {
+        self.asker.is_collector(peer)
+    }
+
     /// Checks the receipts that are new and still of use. An honest collector has checked them too.
     pub fn on_receipts(
         &mut self,

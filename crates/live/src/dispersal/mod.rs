@@ -51,6 +51,9 @@ const MAX_ASKING: usize = 16;
 /// Among many lanes, a collector has only so many messages under way to the proposer, with the richest signers first.
 /// Thousands of receipts at once would pass the proposer's limit on messages, and their repeats would fill its downlink.
 const PACED_MESSAGES: usize = 4;
+/// A collector then waits for acknowledgements, which a proposer at its cap gives to modest peers first. So each
+/// new receipt makes up for so many bytes of them, which is two for a full message.
+const FAVOUR_BYTES: usize = 32;
 
 /// Others' interest in the receipts for one block.
 struct Requests {
@@ -75,9 +78,9 @@ impl Requests {
     fn pass_on(&mut self, cx: &mut Cx, overlays: &Overlays, peers: &Peers) {
         let (block, mut collected) = (self.header.id(), std::mem::take(&mut self.collected));
         let Some(proposer) = proposer_of(&self.header, peers) else { return };
-        if let Some(epoch) = peers.members.epoch_of(block.slot)
-            && let Some(link) = peers.links.get(proposer)
-            && overlays.of(epoch).contacts().has_many_lanes()
+        if let Some(link) = peers.links.get(proposer)
+            && is_paced(block.slot, overlays, peers)
+            && let Some(epoch) = peers.members.epoch_of(block.slot)
         {
             let room = PACED_MESSAGES.saturating_sub(link.live_backlog()) * Message::MAX_RECEIPTS;
             collected.sort_by_cached_key(|it| Reverse(certifier::stake_of(epoch, &it.signer)));
@@ -276,7 +279,11 @@ impl Dispersal {
         peers: &Peers,
     ) {
         if let Some(certifier) = self.own.get_mut(&id) {
+            let before = certifier.count();
             certifier.on_receipts(cx, peer, receipts, &config.chain, peers);
+            if certifier.is_collector(peer) && is_paced(id.slot, overlays, peers) {
+                cx.raise(Signal::Favour(peer, FAVOUR_BYTES * (certifier.count() - before)));
+            }
             certifier.review(cx, overlays, peers);
         } else if let Some(requests) = self.requests.get_mut(&id)
             && let [receipt] = &receipts[..]
@@ -343,6 +350,11 @@ impl Dispersal {
 /// request that came without the header.
 pub(crate) fn is_old(header: &Header, peers: &Peers) -> bool {
     header.slot < *peers.members.live_slots().start()
+}
+
+/// Whether the collectors of a slot's receipts keep to [`PACED_MESSAGES`].
+fn is_paced(slot: Slot, overlays: &Overlays, peers: &Peers) -> bool {
+    peers.members.epoch_of(slot).is_some_and(|epoch| overlays.of(epoch).contacts().has_many_lanes())
 }
 
 fn first_k(header: &Header) -> IndexSet {

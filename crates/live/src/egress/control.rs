@@ -240,6 +240,11 @@ impl Egress {
         self.control.link(now, peer).map_or(0, |link| link.control.1)
     }
 
+    /// Whether the link to a peer has lately carried anything about a block.
+    pub fn is_in_use(&self, now: Time, peer: PeerId) -> bool {
+        self.control.link(now, peer).is_some()
+    }
+
     /// How many handshakes may be under way, if the upload is capped at present.
     pub fn affordable_handshakes(&self, now: Time) -> Option<usize> {
         let reserve = if now < self.control.reserved_until { UNASKED_LEVEL } else { 0.0 };
@@ -287,6 +292,11 @@ impl Egress {
     /// A peer has sent a message about this subject, and so its acknowledgement is about that too.
     pub fn on_message(&mut self, now: Time, peer: PeerId, subject: Subject) {
         self.control.renew(now, peer, subject);
+    }
+
+    /// Forgets so many of the bytes that a peer was lately sent. Every limit still pays for all that it is sent.
+    pub fn favour(&mut self, peer: PeerId, bytes: usize) {
+        self.control.used.entry(peer).and_modify(|used| *used = used.saturating_sub(bytes));
     }
 
     /// Says whose doing it is, if anybody's, that prepayment is asked for from now on. Prepaid control

@@ -601,3 +601,16 @@ fn a_last_batch_that_is_split_for_a_narrow_path_keeps_the_cap() {
     }
     assert!((4_600_000..=4_800_000).contains(&rig.total()), "{}", rig.total());
 }
+
+#[test]
+fn a_favoured_peer_goes_before_the_greedy_and_the_cap_still_holds() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
+    rig.be_greedy();
+    let is_sent = |_: &u64| {
+        rig.egress.favour(PeerId(100), usize::MAX);
+        rig.try_control(PeerId(100), true, 100)
+    };
+    assert!((0..10_000).take_while(is_sent).count() > 0);
+    assert!(rig.total() as f64 <= BURST + 100.0);
+}

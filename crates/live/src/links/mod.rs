@@ -62,6 +62,8 @@ const REQUESTS_PER_S: f64 = 200.0;
 const REQUEST_BURST: Duration = Duration::from_secs(2);
 /// On a fast local network, fewer keys than this may together ask for as much as so many.
 const LOCAL_KEYS: usize = 32;
+/// A set with many lanes has more keys than this.
+const MANY_KEYS: usize = 1100;
 /// While this many messages wait to go to a peer, its further requests are not taken.
 const MAX_BACKLOG: usize = 64;
 /// Nor while their sets take so much. The rest of the queue has room for the answers to one window.
@@ -95,6 +97,7 @@ struct Session {
     announced: IndexSet,
     stale: IndexSet,
     began_at: Time,
+    is_ours: bool,
     we_keep: bool,
     they_keep: bool,
 }
@@ -180,6 +183,11 @@ impl Links {
         self.sessions.get(&peer).is_some_and(|session| session.they_keep)
     }
 
+    /// Whether a peer is connected because this node dialled it.
+    pub fn has_dialled(&self, peer: PeerId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.is_ours)
+    }
+
     /// What the messages that wait to go to a peer take in memory.
     pub fn backlog_bytes(&self, peer: PeerId) -> usize {
         self.get(peer).map_or(0, Link::backlog_bytes)
@@ -232,7 +240,8 @@ impl Links {
             && self.dials.get(&peer).is_none_or(|dial| !dial.is_under_way && now >= dial.retry_at)
     }
 
-    fn is_needed(&self, now: Time, peer: PeerId) -> bool {
+    /// Whether this node has a use for a link to the peer.
+    pub fn is_needed(&self, now: Time, peer: PeerId) -> bool {
         self.dials.get(&peer).is_some_and(|dial| now < dial.needed_until)
     }
 
@@ -298,6 +307,7 @@ impl Links {
     /// Starts a session. Any earlier one must have been [ended](Self::end_session).
     pub fn on_connected(&mut self, now: Time, peer: PeerId, packet_bytes: usize) {
         let is_scout = self.dials.get(&peer).is_some_and(|dial| dial.is_scout);
+        let is_ours = self.is_dialling(peer);
         self.end_dial(peer).failures = 0;
         self.keep(now, peer, if is_scout { SCOUT_LINGER } else { FIRST_LINGER });
         let mut session = Session {
@@ -310,6 +320,7 @@ impl Links {
             announced: IndexSet::EMPTY,
             stale: IndexSet::EMPTY,
             began_at: now,
+            is_ours,
             we_keep: true,
             they_keep: true,
         };
@@ -319,9 +330,15 @@ impl Links {
         self.linked.push(peer);
     }
 
-    /// A connection was lost, or a dial failed. A link that neither end needed is no failure.
+    /// A connection was lost, or a dial failed. A link that neither end needed is no failure. In a very
+    /// large set, nor is a working link that one end did not need, since a proposer may have displaced it.
     pub fn on_disconnected(&mut self, cx: &mut Cx, peer: PeerId) {
-        let was_idle = self.sessions.get(&peer).is_some_and(|s| !s.we_keep && !s.they_keep);
+        let was_idle =
+            self.sessions.get(&peer).is_some_and(|it| match (it.we_keep, it.they_keep) {
+                (false, false) => true,
+                (true, true) => false,
+                _ => self.keys > MANY_KEYS && it.link.silent_since().is_none(),
+            });
         self.end_session(cx, peer);
         let dial = self.end_dial(peer);
         let wait = (FIRST_REDIAL * (1 << dial.failures.min(8))).min(MAX_REDIAL);

@@ -37,6 +37,9 @@ const CROWDED_START: (usize, Duration) = (256, Duration::from_secs(10));
 /// add up to 60 while a block spreads, or as they visit a hub.
 /// Attackers that dial in can cost it that one draw, and no more.
 const MAX_PLANNED_LINKS: usize = 340;
+/// The [limit on links](Overlay::link_limit) is at least the first of these. It leaves the second for providers,
+/// their standbys, and the peers that have picked this node.
+const LINK_LIMIT: (usize, usize) = (360, 140);
 /// A contact that was heard from this lately needs no probe before a block.
 const JUST_HEARD: Duration = Duration::from_millis(100);
 /// The links that a node keeps to the members of an epoch that it is not in.
@@ -99,6 +102,11 @@ impl Overlays {
     pub fn is_chosen(&self, peer: PeerId, from: &Epoch) -> bool {
         let mut overlays = self.overlays.iter().filter(|o| o.first_slot() >= from.first_slot());
         self.of(from).contacts.my_lane().is_none() || overlays.any(|o| o.contacts.contains(peer))
+    }
+
+    /// Whether a peer subscribes to this node in any epoch.
+    pub fn is_subscriber(&self, peer: PeerId) -> bool {
+        self.overlays.iter().any(|overlay| overlay.subscribers.contains(peer))
     }
 
     /// The overlay of the epoch that a peer or a signal names, if it is known.
@@ -297,6 +305,21 @@ impl Overlay {
         self.providers.alternatives(now, lane, &self.contacts, view)
     }
 
+    /// Among many lanes, the number of links beyond which a new one may displace another. It has room for
+    /// a whole lane and a whole sample.
+    pub fn link_limit(&self) -> Option<usize> {
+        let lanes = self.contacts.epoch().lanes();
+        let needed = lanes.members(0).len() + self.full_sample_size() * (lanes.count() - 1);
+        self.contacts.has_many_lanes().then_some(LINK_LIMIT.0.max(needed + LINK_LIMIT.1))
+    }
+
+    /// Whether any contact of another lane is still kept as part of a sample.
+    pub fn has_sample(&self, now: Time) -> bool {
+        let mut others =
+            (0..self.contacts.lane_count()).filter(|&it| Some(it) != self.contacts.my_lane());
+        others.any(|lane| self.contacts.sample(now, lane).next().is_some())
+    }
+
     /// How many subscribers there are.
     pub fn subscriber_count(&self) -> usize {
         self.subscribers.len()
@@ -356,16 +379,20 @@ impl Overlay {
         self.subscribers.report(cx, turn == Turn::Next, &self.contacts, view);
     }
 
-    /// How many members of each other lane are drawn by lot.
-    fn sample_size(&self, now: Time, turn: Turn, view: &View) -> usize {
-        let Tuning { entries, sample_share, standing_sample, max_copies, .. } =
-            self.contacts.cost().tuning;
+    /// How many members of each other lane a proposer draws by lot.
+    fn full_sample_size(&self) -> usize {
+        let Tuning { entries, sample_share, max_copies, .. } = self.contacts.cost().tuning;
         let lanes = self.contacts.lane_count();
         // A lane's entries copy its share of the block to every member.
         let validators = self.contacts.epoch().roster().validators().len();
         let copies = validators as f64 / lanes.pow(2) as f64;
-        let full =
-            ((entries * sample_share) as usize / lanes).max((copies / max_copies).ceil() as usize);
+        ((entries * sample_share) as usize / lanes).max((copies / max_copies).ceil() as usize)
+    }
+
+    /// How many of those this node keeps now.
+    fn sample_size(&self, now: Time, turn: Turn, view: &View) -> usize {
+        let full = self.full_sample_size();
+        let standing_sample = self.contacts.cost().tuning.standing_sample;
         match turn {
             Turn::Far => 0,
             // A standing sample doubles a node's links, so it is kept only where it may be needed.

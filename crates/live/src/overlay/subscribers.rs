@@ -36,6 +36,10 @@ impl Subscribers {
         self.peers.len()
     }
 
+    pub fn contains(&self, peer: PeerId) -> bool {
+        self.peers.iter().any(|&(other, _)| other == peer)
+    }
+
     /// Every subscriber and the priority with which it is served, the highest first.
     ///
     /// While there is room and no flood, all are equal. Otherwise the seed decides. But a flood can

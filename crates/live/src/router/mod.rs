@@ -113,6 +113,7 @@ mod certifying;
 mod chain;
 mod commands;
 mod deputies;
+mod displacing;
 mod followers;
 mod headers;
 mod packets;
@@ -277,6 +278,7 @@ impl Live {
         self.peers.capacity.on_link_up(cx, peer);
         cx.report(Report::LinkUp(peer));
         self.ahead.awaited_from(peer).into_iter().for_each(|blob| self.ask_to_confirm(peer, blob));
+        self.displace_link();
     }
 
     /// Panics if any part has broken one of its own rules. Tests, the simulator and the fuzzers call

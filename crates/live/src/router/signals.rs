@@ -143,6 +143,7 @@ impl Live {
                 self.egress.draws.on_signed(block.root, peer);
                 self.transfers.on_signed(block, peer);
             }
+            Signal::Favour(peer, bytes) => self.egress.favour(peer, bytes),
             Signal::Repeated(block) => self.transfers.on_repeated(block),
             Signal::Spread(block) => {
                 if let Some(record) = self.catalog.get(block) {

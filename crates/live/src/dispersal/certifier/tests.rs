@@ -279,3 +279,17 @@ fn known_issue_w1_a_node_that_is_behind_certifies_with_over_half_of_the_stake() 
     let at_once = (1..=5).flat_map(|peer| certificates(&rig.sign(peer))).count();
     assert!(at_once + certificates(&rig.tend_at(PATIENCE)).len() == 1, "there is no certificate");
 }
+
+#[test]
+fn among_many_lanes_only_collectors_are_favoured_and_only_for_new_receipts() {
+    let favours = |it: &Effects| pick!(it.signals, Signal::Favour(peer, bytes) => (*peer, *bytes));
+    let mut rig = Rig::new(validators(0..1200), 400);
+    let effects = rig.tend_at(DUE);
+    let [collector] = asked(&effects, true)[..] else { panic!("only mates are contacts") };
+    assert_eq!(favours(&effects), [(collector, usize::MAX)]);
+
+    let receipts = Vec::from_iter((500..506).map(|peer| signed(PeerId(peer), &rig)));
+    assert_eq!(favours(&rig.hear(collector.0, receipts.clone())), [(collector, 192)]);
+    assert_eq!(favours(&rig.hear(collector.0, receipts)), [(collector, 0)]);
+    assert_eq!(favours(&rig.hear(collector.0 + 1, vec![signed(PeerId(600), &rig)])), []);
+}

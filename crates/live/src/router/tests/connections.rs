@@ -116,3 +116,49 @@ fn a_node_that_starts_on_a_running_chain_dials_a_hub_at_once() {
     };
     assert_eq!(diallers_of_a_hub(SLOT, hear_of_a_block), 16);
 }
+
+/// Validators 1 to 500 dial in, and each subscribes if its number is a multiple of five.
+fn crowd(node: &mut Scripted) -> Vec<PeerId> {
+    let seen = node.during(ms(0), |node| {
+        for peer in (1..=500).map(PeerId) {
+            node.connect(peer);
+            if peer.0 % 5 == 0 {
+                node.say(peer, Message::Subscribe { epoch: 0, limit: u16::MAX });
+            }
+        }
+    });
+    seen.closed()
+}
+
+#[test]
+fn among_many_lanes_links_have_a_limit_at_the_start_and_around_a_turn_only() {
+    for (size, slot, uptime_ms, links) in [
+        (4000, SLOT, 8000, 360),
+        (4000, SLOT, 20_000, 500),
+        (4000, MY_SLOT - 2, 20_000, 360),
+        (1000, MY_SLOT - 2, 8000, 500),
+    ] {
+        let mut node = Scripted::new(size, slot);
+        node.run(ms(uptime_ms));
+        crowd(&mut node);
+        assert_eq!(node.status().peers.len(), links, "among {size}, in slot {slot}");
+    }
+}
+
+#[test]
+fn a_new_link_displaces_an_idle_one_and_no_core_mate_subscriber_or_proposer() {
+    let mut node = Scripted::new(4000, SLOT);
+    node.run(ms(8000));
+    crowd(&mut node);
+    node.run(ms(3000));
+    let newcomers = (1000..1200).map(PeerId);
+    let closed = node.during(ms(0), |node| newcomers.for_each(|it| node.connect(it))).closed();
+    assert_eq!(closed.len(), 200);
+    for peer in closed {
+        let seat = node.epoch.lanes().seat(peer).unwrap();
+        // A mate's subscription is refused.
+        let is_kept = if seat.lane == node.my_lane() { seat.core } else { peer.0 % 5 == 0 };
+        assert!(peer.0 <= 500 && peer != PROPOSER && !is_kept, "{peer:?}");
+        assert!(!node.swarm().peers.links.seems_down(peer));
+    }
+}
