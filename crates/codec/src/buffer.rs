@@ -11,7 +11,7 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use rayon::prelude::*;
 
-const CACHE_LINE_BYTES: usize = 64;
+use crate::cache::CACHE_LINE_BYTES;
 
 const PAGE_BYTES: usize = 4096;
 

@@ -36,6 +36,7 @@
 //! ```
 
 mod buffer;
+mod cache;
 mod code;
 mod commitment;
 mod draft;
@@ -54,6 +55,7 @@ mod root;
 mod tree;
 
 pub use buffer::Buffer;
+pub use cache::{PREFETCH_DISTANCE, prefetch};
 pub use commitment::{Chunk, Commitment, Pieces, Proof, Rejected};
 pub use draft::{Draft, Holes};
 pub use early::Written;

@@ -18,18 +18,16 @@ use rayon::prelude::*;
 
 use super::{
     choice,
-    kernel::{Column, Kernel, MAX_PARTS, Term, prefetch},
+    kernel::{Column, Kernel, MAX_PARTS, Term},
     method::Method,
     transform::{Evaluation, Interpolation},
     upper::{Part, Place, UpperLevels},
 };
+use crate::cache::{PREFETCH_DISTANCE, prefetch};
 use crate::layout::COLUMN_BYTES;
 
 /// 180 kB, in blocks of up to 46 MB. Half as many make the second pass slower than they make the others faster.
 pub(crate) const BAND_CHUNKS: usize = 128;
-
-/// A copy asks for its memory so many chunks ahead, which is over a page.
-const PREFETCH_ROWS: usize = 3;
 
 /// A block up to this long stays on one thread. More saved a millisecond of waiting at most, and cost
 /// a third more processor time.
@@ -152,7 +150,7 @@ impl<T> Band<'_, T> {
                 for (row, chunk) in self.known.iter().enumerate() {
                     let Some(chunk) = chunk else { continue };
                     prefetch(
-                        place.chunks_exact(width).nth(row + PREFETCH_ROWS).unwrap_or_default(),
+                        place.chunks_exact(width).nth(row + PREFETCH_DISTANCE).unwrap_or_default(),
                     );
                     place[row * width..][..width].as_flattened_mut().copy_from_slice(chunk);
                 }

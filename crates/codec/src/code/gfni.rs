@@ -23,6 +23,7 @@ use super::{
     field::{self, Element},
     kernel::{self, Column, Kernel, Known, Missing, Term},
 };
+use crate::cache::prefetch_line;
 
 /// Four 8 x 8 matrices: low byte to low, high to high, high to low, and low to high.
 type Matrix = [u64; 4];
@@ -97,6 +98,10 @@ impl Gfni {
             }
             butterflies::<8, INVERSE, false>(&mut rows, &multipliers);
             for (row, part) in rows.iter().zip(&mut to) {
+                if INVERSE {
+                    // An interpolation writes the next eight rows next, which may be far from the cache.
+                    prefetch_line(part.as_ptr().wrapping_add(8 * len + column));
+                }
                 part[column] = cast(*row);
             }
         }

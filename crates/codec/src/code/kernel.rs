@@ -224,24 +224,6 @@ fn multiply(
     }
 }
 
-/// Hints that `columns` will be needed soon.
-#[cfg(target_arch = "x86_64")]
-#[expect(unsafe_code, reason = "stable Rust has no portable prefetch")]
-pub(super) fn prefetch(columns: &[Column]) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-
-    // A block that we did not allocate may be unaligned, and then reaches into one more line.
-    let is_aligned = columns.as_ptr().addr().is_multiple_of(COLUMN_BYTES);
-    let last = columns.as_flattened().last().filter(|_| !is_aligned);
-    for byte in columns.iter().map(|column| &column[0]).chain(last) {
-        // SAFETY: every x86-64 processor has the instruction, and it neither reads nor writes.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) }
-    }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-pub(super) fn prefetch(_columns: &[Column]) {}
-
 /// Replaces the coefficients in `work`, rows of `width` columns, with those of the formal derivative.
 ///
 /// In this basis, row `r` of the derivative is the sum of the rows whose numbers are `r` with one

@@ -8,7 +8,8 @@
 
 use std::ops::Range;
 
-use super::kernel::{Column, Kernel, Known, MAX_PARTS, Missing, Term, prefetch};
+use super::kernel::{Column, Kernel, Known, MAX_PARTS, Missing, Term};
+use crate::cache::prefetch;
 
 /// Chunks are too far apart for the processor to guess the next, so we ask for them this far ahead.
 const PREFETCH_CHUNKS: usize = 16;

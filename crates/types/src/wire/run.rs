@@ -3,7 +3,7 @@
 //! A run is not on the wire. It has the effect of its packets, and costs the bookkeeping of one.
 
 use bytes::Bytes;
-use swell_codec::Hashed;
+use swell_codec::{Hashed, PREFETCH_DISTANCE, prefetch};
 
 use super::{Packet, Piece, PieceId, Stamp};
 
@@ -50,6 +50,10 @@ impl RunDecoder {
                     && self.chunks.len() == usize::from(self.count) * bytes.len() => {}
             Some(_) => return false,
         }
+        let later = PREFETCH_DISTANCE * bytes.len();
+        prefetch(
+            self.chunks.spare_capacity_mut().get(later..later + bytes.len()).unwrap_or_default(),
+        );
         self.chunks.extend_from_slice(bytes);
         self.count += 1;
         true

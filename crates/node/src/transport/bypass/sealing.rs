@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use quinn_proto::Transmit;
+use swell_codec::prefetch;
 use swell_protocol::wire::{FRAMING_BYTES, Packet, Piece, PieceId};
 
 use super::cipher::{HEADER_BYTES, Header, Key, SendKeys, TAG_BYTES};
@@ -132,7 +133,12 @@ impl Batch {
         let mut whole = Vec::new();
         wire.buffer.clear();
         let mut writer = Writer { batch: &self, now, wire, segment_bytes: 0 };
-        for (packet, number, packet_bytes) in self.plan() {
+        let mut plan = self.plan().into_iter().peekable();
+        while let Some((packet, number, packet_bytes)) = plan.next() {
+            // The next piece comes from memory while this one is sealed.
+            if let Some((Packet { piece: Some(next), .. }, ..)) = plan.peek() {
+                prefetch(&next.bytes);
+            }
             let header = Header { asks: packet_bytes >= self.asking_bytes, padding: 0, number };
             let (count, each) = frames(packet_bytes, self.frame_bytes);
             if count == 1 {
@@ -176,6 +182,7 @@ impl Writer<'_> {
         buffer.extend_from_slice(&header.to_bytes());
         frame(buffer);
         buffer.resize(end, 0);
+        self.batch.key.seal(&mut buffer[end - datagram_bytes..]);
         if datagram_bytes < self.segment_bytes
             || end >= self.wire.burst_datagrams() * datagram_bytes
         {
@@ -188,7 +195,6 @@ impl Writer<'_> {
         if segment_bytes == 0 {
             return;
         }
-        self.wire.buffer.chunks_mut(segment_bytes).for_each(|it| self.batch.key.seal(it));
         let transmit = Transmit {
             destination: self.batch.route.remote,
             ecn: None,
