@@ -65,12 +65,7 @@ impl Commitment {
 
     /// Checks that `bytes` are the leaf hashes of `group` followed by its path to the top.
     pub fn check_proof(&self, group: u32, bytes: Bytes) -> Result<Proof, Rejected> {
-        if group >= self.layout.groups() {
-            return Err(Rejected::Index);
-        }
-        if bytes.len() != self.layout.proof_bytes_of(group) {
-            return Err(Rejected::Length);
-        }
+        self.check_shape(group, &bytes)?;
         #[cfg(feature = "pinning")]
         if let pinned @ Some(_) = Pinned::with_proof(self.root, group, &bytes) {
             let Self { root, layout, .. } = *self;
@@ -81,6 +76,25 @@ impl Commitment {
             return Err(Rejected::Hash);
         }
         Ok(self.trust(group, bytes))
+    }
+
+    /// Does as [`check_proof`](Self::check_proof), without hashing again if [`Hashed::proof`] has found the top.
+    pub fn check_hashed_proof(&self, group: u32, hashed: Hashed) -> Result<Proof, Rejected> {
+        self.check_shape(group, &hashed.bytes)?;
+        match hashed.leads_to(group, self.layout.chunks_of(group).len(), self.tree) {
+            true => Ok(self.trust(group, hashed.bytes)),
+            false => self.check_proof(group, hashed.bytes),
+        }
+    }
+
+    fn check_shape(&self, group: u32, bytes: &[u8]) -> Result<(), Rejected> {
+        if group >= self.layout.groups() {
+            return Err(Rejected::Index);
+        }
+        if bytes.len() != self.layout.proof_bytes_of(group) {
+            return Err(Rejected::Length);
+        }
+        Ok(())
     }
 
     /// The commitment to a tree that this node built, and all its proofs.
@@ -152,13 +166,13 @@ impl Proof {
         if self.0.pinned.is_some_and(|pinned| pinned.has_chunk(self.0.layout, index, &bytes)) {
             return Ok(self.trust(index, bytes));
         }
-        self.check_hashed(index, Hashed { leaf: hash::leaf(&bytes), bytes })
+        self.check_hashed(index, Hashed::chunk(bytes))
     }
 
     /// Checks that bytes which are already hashed are chunk `index` of the block.
     pub fn check_hashed(&self, index: u32, hashed: Hashed) -> Result<Chunk, Rejected> {
         self.check_shape(index, &hashed.bytes)?;
-        if hashed.leaf != *self.leaf(index) {
+        if !hashed.has_leaf(self.leaf(index)) {
             return Err(Rejected::Hash);
         }
         Ok(self.trust(index, hashed.bytes))

@@ -125,8 +125,11 @@ impl Verified {
         }
         match id {
             PieceId::Proof(_) => {
-                let proof = self.commitment.check_proof(group, bytes.clone()).or(Err(offence))?;
-                self.add_proof(proof);
+                let proof = match piece.hashed.as_deref() {
+                    Some(hashed) => self.commitment.check_hashed_proof(group, hashed.clone()),
+                    None => self.commitment.check_proof(group, bytes.clone()),
+                };
+                self.add_proof(proof.or(Err(offence))?);
             }
             PieceId::Chunk(_) => {
                 let Content::Partial { proofs, .. } = &self.content else { return Err(offence) };

@@ -73,6 +73,11 @@ impl Packet {
         datagram.first().is_some_and(|flags| flags & MESSAGES != 0)
     }
 
+    /// True if a datagram says that it has a proof, and no messages.
+    pub fn has_only_proof(datagram: &[u8]) -> bool {
+        datagram.first().is_some_and(|flags| flags & (PROOF | MESSAGES) == PROOF)
+    }
+
     /// Parses a datagram that has only a chunk, and asks for no prompt acknowledgement. The piece's bytes are given apart.
     pub(super) fn decode_bare_chunk(datagram: &[u8]) -> Option<(Stamp, Piece, &[u8])> {
         let ([flags, fields @ ..], bytes) = datagram.split_first_chunk::<9>()?;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use bytes::{Bytes, BytesMut};
 use quinn_proto::ConnectionHandle;
 use swell_codec::Hashed;
-use swell_protocol::wire::{MAX_PACKET_BYTES, Run, RunDecoder};
+use swell_protocol::wire::{MAX_PACKET_BYTES, Packet, PieceId, Run, RunDecoder};
 
 use super::cipher::{Header, Key, ReceiveKeys, Secret};
 use crate::socket::{Received, Route};
@@ -32,6 +32,8 @@ pub enum Arrival {
 pub enum Opened {
     /// Its chunks are hashed.
     Run(Run),
+    /// A packet with a proof, which is hashed if it is long.
+    Proof(Packet),
     Frame(Bytes),
     /// The peer asks for a confirmation.
     Question,
@@ -144,9 +146,23 @@ fn collect_runs(mut frames: &[&[u8]], mut add: impl FnMut(Opened)) {
                 run.take_hashes(&mut Hashed::all(chunks));
                 add(Opened::Run(run));
             }
-            None => used.iter().for_each(|it| add(Opened::Frame(Bytes::copy_from_slice(it)))),
+            None => used.iter().for_each(|it| add(lone_frame(it))),
         }
     }
+}
+
+/// What a frame holds that is not part of a run.
+fn lone_frame(frame: &[u8]) -> Opened {
+    let copy = || Bytes::copy_from_slice(frame);
+    if Packet::has_only_proof(frame)
+        && let Ok(mut packet) = Packet::decode(copy())
+        && let Some(piece) = &mut packet.piece
+        && let PieceId::Proof(group) = piece.id
+    {
+        piece.hashed = Hashed::proof(group, piece.bytes.clone()).map(Box::new);
+        return Opened::Proof(packet);
+    }
+    Opened::Frame(copy())
 }
 
 /// The packet with which these frames begin, and how many it takes. A split one is joined in `whole`.

@@ -76,6 +76,10 @@ impl Session {
                 self.earn(run.pieces().len() * run.wire_bytes_each());
                 inputs.push_back(Input::Run(peer, run));
             }
+            Opened::Proof(packet) => {
+                self.earn(packet.wire_bytes());
+                inputs.push_back(Input::Packet(peer, packet));
+            }
             Opened::Frame(bytes) => {
                 let packet = Frame::decode(bytes).and_then(|frame| match frame {
                     Frame::Packet(packet) => Ok(Some(packet)),
