@@ -171,11 +171,21 @@ impl Proof {
 
     /// Checks that bytes which are already hashed are chunk `index` of the block.
     pub fn check_hashed(&self, index: u32, hashed: Hashed) -> Result<Chunk, Rejected> {
-        self.check_shape(index, &hashed.bytes)?;
-        if !hashed.has_leaf(self.leaf(index)) {
-            return Err(Rejected::Hash);
-        }
+        self.compare(index, &hashed)?;
         Ok(self.trust(index, hashed.bytes))
+    }
+
+    /// Checks that all of these are chunks of the block, from the index `first` on.
+    pub fn check_run(&self, first: u32, chunks: Arc<[Hashed]>) -> Result<Vec<Chunk>, Rejected> {
+        let indexes = (first..=u32::MAX).take(chunks.len());
+        indexes.clone().zip(&*chunks).try_for_each(|(index, it)| self.compare(index, it))?;
+        let run = Arc::new(CheckedRun { first, chunks, proof: self.clone() });
+        Ok(indexes.map(|index| Chunk { index, owner: Owner::Run(run.clone()) }).collect())
+    }
+
+    fn compare(&self, index: u32, hashed: &Hashed) -> Result<(), Rejected> {
+        self.check_shape(index, &hashed.bytes)?;
+        if hashed.has_leaf(self.leaf(index)) { Ok(()) } else { Err(Rejected::Hash) }
     }
 
     /// Those of these chunks that [`check_chunk`](Self::check_chunk) would accept. They are hashed
@@ -198,7 +208,7 @@ impl Proof {
 
     /// Wraps a chunk that this node has already hashed into this proof.
     pub(crate) fn trust(&self, index: u32, bytes: Bytes) -> Chunk {
-        Chunk { index, bytes, proof: self.clone() }
+        Chunk { index, owner: Owner::Alone(bytes, self.clone()) }
     }
 
     fn leaf(&self, index: u32) -> &Hash {
@@ -213,12 +223,33 @@ impl fmt::Debug for Proof {
 }
 
 /// One chunk, known to belong to a root. Cloning it shares the bytes.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Chunk {
     index: u32,
-    bytes: Bytes,
+    owner: Owner,
+}
+
+/// What keeps a chunk's bytes and proof in memory.
+#[derive(Clone)]
+enum Owner {
+    Alone(Bytes, Proof),
+    /// One reference count serves for both, which halves the cost of cloning and dropping.
+    Run(Arc<CheckedRun>),
+}
+
+struct CheckedRun {
+    first: u32,
+    chunks: Arc<[Hashed]>,
     proof: Proof,
 }
+
+impl PartialEq for Chunk {
+    fn eq(&self, other: &Self) -> bool {
+        (self.index, self.proof(), self.bytes()) == (other.index, other.proof(), other.bytes())
+    }
+}
+
+impl Eq for Chunk {}
 
 impl Chunk {
     /// The chunk's place in the encoding, below `n`.
@@ -228,23 +259,29 @@ impl Chunk {
 
     /// The chunk as it is sent and stored.
     pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+        match &self.owner {
+            Owner::Alone(bytes, _) => bytes,
+            Owner::Run(run) => &run.chunks[(self.index - run.first) as usize].bytes,
+        }
     }
 
     /// The proof that checked this chunk.
     pub fn proof(&self) -> &Proof {
-        &self.proof
+        match &self.owner {
+            Owner::Alone(_, proof) => proof,
+            Owner::Run(run) => &run.proof,
+        }
     }
 
     /// The chunk's hash, which checking it has already paid for.
     pub(crate) fn leaf(&self) -> &Hash {
-        self.proof.leaf(self.index)
+        self.proof().leaf(self.index)
     }
 }
 
 impl fmt::Debug for Chunk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Chunk({:.12}, index {})", self.proof.root(), self.index)
+        write!(f, "Chunk({:.12}, index {})", self.proof().root(), self.index)
     }
 }
 
@@ -261,12 +298,12 @@ pub struct Pieces {
 impl FromIterator<Chunk> for Pieces {
     fn from_iter<I: IntoIterator<Item = Chunk>>(chunks: I) -> Self {
         let mut chunks = Vec::from_iter(chunks);
-        if !chunks.is_sorted_by(|a, b| a.index < b.index && a.proof.root() == b.proof.root()) {
-            chunks.sort_by_key(|chunk| (chunk.proof.root(), chunk.index));
-            chunks.dedup_by_key(|chunk| (chunk.proof.root(), chunk.index));
+        if !chunks.is_sorted_by(|a, b| a.index < b.index && a.proof().root() == b.proof().root()) {
+            chunks.sort_by_key(|chunk| (chunk.proof().root(), chunk.index));
+            chunks.dedup_by_key(|chunk| (chunk.proof().root(), chunk.index));
         }
-        let groups = chunks.chunk_by(|a, b| a.proof == b.proof);
-        Self { proofs: groups.map(|group| group[0].proof.clone()).collect(), chunks }
+        let groups = chunks.chunk_by(|a, b| a.proof() == b.proof());
+        Self { proofs: groups.map(|group| group[0].proof().clone()).collect(), chunks }
     }
 }
 

@@ -41,7 +41,7 @@ impl Transfers {
         if self.memory.of_root(transfer.id().root).nth(1).is_some() {
             return None;
         }
-        Some(CheckedRun { alias, new: transfer.held().check_run(run.pieces(), run.hashed())? })
+        Some(CheckedRun { alias, new: transfer.held().check_run(run)? })
     }
 
     /// Takes in a run that has just been checked, and returns what its bytes are to be counted as.

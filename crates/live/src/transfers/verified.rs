@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use swell_codec::{
-    Chunk, Commitment, Encoded, Evidence, Hashed, Layout, PACKET_CHUNK_BYTES, Pieces, Proof,
-    Verdict,
+    Chunk, Commitment, Encoded, Evidence, Layout, PACKET_CHUNK_BYTES, Pieces, Proof, Verdict,
 };
 
 use super::transfer::MAX_WHOLE_BYTES;
-use crate::wire::{Message, Piece, PieceId};
+use crate::wire::{Message, Piece, PieceId, Run};
 use crate::{BlockId, IndexSet, Offence};
 
 pub(crate) struct Verified {
@@ -134,25 +133,27 @@ impl Verified {
             PieceId::Chunk(_) => {
                 let Content::Partial { proofs, .. } = &self.content else { return Err(offence) };
                 let Some(proof) = &proofs[group as usize] else { return Ok(Checked::Uncheckable) };
-                self.add_chunk(check_chunk(proof, piece, piece.hashed.as_deref()).ok_or(offence)?);
+                self.add_chunk(check_chunk(proof, piece).ok_or(offence)?);
             }
         }
         Ok(Checked::New)
     }
 
     /// Checks chunks of one group, and gives those that are new. It gives `None` unless the proof is held, all are
-    /// good, and all are new or all held. The k-th chunk must be the last. They may have been `hashed`.
-    pub fn check_run(&self, pieces: &[Piece], hashed: &[Hashed]) -> Option<Vec<Chunk>> {
-        let group = self.group_of(pieces.first()?.id)?;
+    /// good, and all are new or all held. The k-th chunk must be the last.
+    pub fn check_run(&self, run: &Run) -> Option<Vec<Chunk>> {
+        let pieces = run.pieces();
+        let id @ PieceId::Chunk(first) = pieces.first()?.id else { return None };
+        let group = self.group_of(id)?;
         let proof = match &self.content {
             Content::Whole(encoded) => &encoded.proof(group),
             Content::Partial { proofs, .. } => proofs[group as usize].as_ref()?,
         };
-        let mut new = Vec::with_capacity(pieces.len());
-        for (nth, piece) in pieces.iter().enumerate() {
-            let chunk = check_chunk(proof, piece, hashed.get(nth))?;
-            new.extend(Some(chunk).filter(|it| !self.chunks.contains(it.index())));
-        }
+        let mut new = match run.hashed() {
+            Some(hashed) => proof.check_run(first.into(), hashed.clone()).ok()?,
+            None => pieces.iter().map(|piece| check_chunk(proof, piece)).collect::<Option<_>>()?,
+        };
+        new.retain(|chunk| !self.chunks.contains(chunk.index()));
         let passes_k = (self.count + 1..self.count + new.len() as u32).contains(&self.layout().k());
         (new.is_empty() || (new.len() == pieces.len() && !passes_k)).then_some(new)
     }
@@ -280,9 +281,9 @@ impl Verified {
     }
 }
 
-fn check_chunk(proof: &Proof, piece: &Piece, hashed: Option<&Hashed>) -> Option<Chunk> {
+fn check_chunk(proof: &Proof, piece: &Piece) -> Option<Chunk> {
     let PieceId::Chunk(index) = piece.id else { return None };
-    match hashed.cloned() {
+    match piece.hashed.as_deref().cloned() {
         Some(hashed) => proof.check_hashed(index.into(), hashed).ok(),
         None => proof.check_chunk(index.into(), piece.bytes.clone()).ok(),
     }

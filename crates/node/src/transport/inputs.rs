@@ -26,7 +26,7 @@ impl Entry {
     /// Its chunks that have yet to be hashed.
     fn unhashed(&self) -> &[Piece] {
         match self {
-            Self::Ready(Input::Run(_, run)) if run.hashed().is_empty() => run.pieces(),
+            Self::Ready(Input::Run(_, run)) if run.hashed().is_none() => run.pieces(),
             Self::Ready(Input::Packet(
                 _,
                 Packet { piece: Some(piece @ Piece { id: PieceId::Chunk(_), .. }), .. },

@@ -2,6 +2,8 @@
 //!
 //! A run is not on the wire. It has the effect of its packets, and costs the bookkeeping of one.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use swell_codec::{Hashed, PREFETCH_DISTANCE, prefetch};
 
@@ -15,7 +17,7 @@ pub struct Run {
     stamp: Stamp,
     pieces: Vec<Piece>,
     /// Each chunk with its hash, if the transport has computed those. The pieces' own are absent.
-    hashed: Vec<Hashed>,
+    hashed: Option<Arc<[Hashed]>>,
     /// True if the chunks lie in one allocation, all of which each keeps in memory.
     is_shared: bool,
 }
@@ -69,7 +71,7 @@ impl RunDecoder {
             let (id, bytes) = (PieceId::Chunk(index + nth), chunks.split_to(each));
             Piece { id, bytes, hashed: None, ..first }
         });
-        Some(Run { stamp, pieces: pieces.collect(), hashed: Vec::new(), is_shared: true })
+        Some(Run { stamp, pieces: pieces.collect(), hashed: None, is_shared: true })
     }
 }
 
@@ -83,7 +85,7 @@ impl Run {
             bare_chunk(first).filter(|&(stamp, piece, _)| follows(second, stamp, piece))?;
         let mut pieces = Vec::with_capacity(Self::MAX_CHUNKS);
         pieces.extend([first, second].into_iter().filter_map(|packet| packet.piece.take()));
-        Some(Self { stamp, pieces, hashed: Vec::new(), is_shared: false })
+        Some(Self { stamp, pieces, hashed: None, is_shared: false })
     }
 
     /// Takes a packet's chunk if that packet continues the run, and says whether it did.
@@ -99,14 +101,14 @@ impl Run {
         &self.pieces
     }
 
-    /// The chunks with their hashes, or none.
-    pub fn hashed(&self) -> &[Hashed] {
-        &self.hashed
+    /// The chunks with their hashes, if the transport has computed those.
+    pub fn hashed(&self) -> Option<&Arc<[Hashed]>> {
+        self.hashed.as_ref()
     }
 
     /// Takes the hash of each chunk in turn from `hashed`.
     pub fn take_hashes(&mut self, hashed: &mut impl Iterator<Item = Hashed>) {
-        self.hashed = hashed.take(self.pieces.len()).collect();
+        self.hashed = Some(hashed.take(self.pieces.len()).collect());
     }
 
     /// The packets' stamps, in order.
@@ -128,9 +130,9 @@ impl Run {
     /// The packets, in order. None keeps another's chunk in memory.
     pub fn into_packets(mut self) -> impl Iterator<Item = Packet> {
         let pieces = (0..).zip(std::mem::take(&mut self.pieces));
-        let mut hashed = std::mem::take(&mut self.hashed).into_iter();
         pieces.map(move |(nth, mut piece)| {
-            piece.hashed = hashed.next().map(Box::new);
+            piece.hashed =
+                self.hashed().and_then(|it| it.get(usize::from(nth))).cloned().map(Box::new);
             if self.is_shared {
                 let hashed = piece.hashed.as_deref_mut().map(Hashed::unshare);
                 piece.bytes = hashed.unwrap_or_else(|| Bytes::copy_from_slice(&piece.bytes));
