@@ -132,7 +132,8 @@ impl Helpers {
         let sender = match follows {
             true => self.last_senders.get(&handle).copied(),
             false if is_worth_waking => self.choose(Work::Send, wire),
-            false => None,
+            // A reader is awake already.
+            false => self.threads.iter().position(|it| it.jobs(Work::Read) > it.jobs(Work::Send)),
         };
         let Some(sender) = sender else { return batch.send(now.real, wire) };
         self.last_senders.insert(handle, sender);

@@ -4,7 +4,7 @@
 //! needs none of that state. So a burst goes as *sealed datagrams*, which any thread can write or read, much as SRTP
 //! travels beside DTLS (RFC 5764). journal/the-bypass.md has the measurements.
 //!
-//! QUIC still makes and ends connections, follows addresses, finds the MTU and carries all light traffic. It also
+//! QUIC still makes and ends connections, follows addresses, finds the MTU and carries the links that have no bursts. It also
 //! carries the bursts unless the peer keeps confirming that most sealed datagrams arrive, which this module decides.
 
 mod cipher;
@@ -24,7 +24,7 @@ pub use self::sealing::{Batch, Outbox};
 use super::fragments::Fragments;
 use crate::socket::Route;
 
-/// Fewer packets than this at one time go through QUIC.
+/// Fewer packets than this at one time go through QUIC, unless a confirmation is still good. They never ask for one.
 const MIN_PACKETS: usize = 8;
 /// A confirmation is good for this long. The next burst after that asks for another.
 const CONFIRMED_FOR: Duration = Duration::from_millis(200);
@@ -112,6 +112,7 @@ impl Bypass {
         }
         match self.state {
             _ if self.outbox.is_busy() => Way::Sealed,
+            State::Confirmed { at } if now - at < CONFIRMED_FOR => Way::Sealed,
             _ if packets < MIN_PACKETS => Way::Quic,
             State::Closed { trial_at, .. } if now < trial_at => Way::Quic,
             State::Closed { .. } => {
