@@ -99,6 +99,20 @@ impl Inbound {
         }
     }
 
+    /// Notes so many packets that directly follow the one with this `number`, if that is the newest, and says whether
+    /// it is. The packet after them must then be [received](Self::receive), which sets the timers.
+    pub fn receive_after(&mut self, number: u16, packets: usize, each_bytes: usize) -> bool {
+        let is_newest = self.end > 0 && number.wrapping_add(1) == self.end as u16;
+        if is_newest && packets > 0 {
+            self.shift(packets);
+            (0..packets).for_each(|bit| self.mark(bit));
+            self.end += packets as u64;
+            self.unreported += packets as u32;
+            self.unreported_bytes += packets * each_bytes;
+        }
+        is_newest
+    }
+
     pub fn ack_due(&self) -> Option<Time> {
         self.ack_due.into_iter().chain(self.gaps.map(|[first, _]| self.settles_at(first))).min()
     }

@@ -376,9 +376,16 @@ impl Link {
     /// Takes in the packets of a run, and returns what they show together.
     pub fn receive_run(&mut self, now: Time, run: &Run) -> Sample {
         self.heard_at = now;
-        let each = run.wire_bytes_each();
-        let samples = run.stamps().map(|stamp| self.inbound.receive(now, stamp, each));
-        samples.fold(Sample::default(), |sum, it| Sample {
+        let (each, mut stamps) = (run.wire_bytes_each(), run.stamps());
+        let Some(first) = stamps.next() else { return Sample::default() };
+        let mut sum = self.inbound.receive(now, first, each);
+        let between = run.pieces().len().saturating_sub(2);
+        let noted =
+            if self.inbound.receive_after(first.number, between, each) { between } else { 0 };
+        sum.bytes += noted * each;
+        sum.arrived += noted as u32;
+        let samples = stamps.skip(noted).map(|stamp| self.inbound.receive(now, stamp, each));
+        samples.fold(sum, |sum, it| Sample {
             bytes: sum.bytes + it.bytes,
             arrived: sum.arrived + it.arrived,
             lost: sum.lost + it.lost,

@@ -49,6 +49,8 @@ pub(super) struct Outbound {
     flight: VecDeque<Sent>,
     /// How many more datagrams than packets that is, since long chunks are split.
     extra_datagrams: usize,
+    /// How many of those packets are urgent.
+    urgent: usize,
     /// The latest packet given up for lost, in case it turns up.
     last_lost: Option<u64>,
     /// How late a packet of this path has been seen to come.
@@ -85,6 +87,7 @@ impl Outbound {
     pub fn push(&mut self, sent: Sent) {
         self.next = sent.number + 1;
         self.extra_datagrams += sent.extra_datagrams();
+        self.urgent += usize::from(sent.urgent);
         self.flight.push_back(sent);
     }
 
@@ -127,6 +130,7 @@ impl Outbound {
         let mut undecided = Vec::new();
         let mut settle = |sent: Sent, arrived| {
             self.extra_datagrams -= sent.extra_datagrams();
+            self.urgent -= usize::from(sent.urgent);
             settle(sent, arrived);
         };
         for sent in self.flight.drain(..covered) {
@@ -149,13 +153,14 @@ impl Outbound {
 
     /// Gives up on everything in flight.
     pub fn abandon(&mut self) -> impl Iterator<Item = Sent> {
-        self.extra_datagrams = 0;
+        (self.extra_datagrams, self.urgent) = (0, 0);
         self.flight.drain(..)
     }
 
     /// When the first acknowledgement that is owed becomes overdue.
     pub fn overdue_at(&self) -> Option<Time> {
-        let urgent = self.flight.iter().find(|sent| sent.urgent);
+        let urgent =
+            (self.urgent > 0).then(|| self.flight.iter().find(|sent| sent.urgent)).flatten();
         self.flight.front().into_iter().chain(urgent).map(|sent| self.overdue(sent)).min()
     }
 

@@ -24,8 +24,8 @@ pub(super) struct Monitors {
     holders: Vec<Holders>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Holders {
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Holders {
     in_lane: u16,
     all: u16,
 }
@@ -80,6 +80,11 @@ impl Monitors {
     /// Whether a monitor says that it holds any of these chunks.
     pub fn holds_any(&self, monitor: PeerId, mut chunks: Range<u32>) -> bool {
         self.reported.get(&monitor).is_some_and(|held| chunks.any(|index| held.contains(index)))
+    }
+
+    /// How many monitors hold a chunk, which is all that the questions below ask of it.
+    pub fn holders(&self, index: u16) -> Holders {
+        self.holders[usize::from(index)]
     }
 
     /// The share of its lane's monitors that lack a chunk. If there are none, all of them do.

@@ -3,6 +3,8 @@
 //! There is no verdict. An entry that withholds, is overloaded or has died is one whose seeds stay
 //! unconfirmed, and it costs more the longer they do. What it claims only decides whether it is tried.
 
+use std::cell::Cell;
+
 use tracing::debug;
 
 use super::entries::Seed;
@@ -32,14 +34,30 @@ impl Seeder {
         }
     }
 
+    /// Memoizes a `term` that depends only on a seed's time and holders. The seeds of a burst mostly share those.
+    fn by_burst<T: Copy>(&self, term: impl Fn(&Seed) -> T) -> impl Fn(&Seed) -> T {
+        let last = Cell::new(None);
+        move |seed| {
+            let key = (seed.given_at, self.monitors.holders(seed.index));
+            match last.get() {
+                Some((of, value)) if of == key => value,
+                _ => {
+                    let value = term(seed);
+                    last.set(Some((key, value)));
+                    value
+                }
+            }
+        }
+    }
+
     /// The chunks that an entry may have wasted. One that half of the monitors lack counts in full.
     /// One that a third lack counts for nothing, or silent liars would hold every honest entry at its limit.
     pub(super) fn at_risk(&self, now: Time, peer: PeerId, lane: usize) -> f64 {
-        let add = |sum, seed: &Seed| match self.monitors.may_all_honest_hold(seed.index) {
-            true => sum,
-            false => sum + (2.0 * self.lacking(now, seed, lane)).min(1.0),
-        };
-        let unconfirmed = self.entries.fold(now, peer, |sums| &sums.risk, add);
+        let risk = self.by_burst(|seed| match self.monitors.may_all_honest_hold(seed.index) {
+            true => 0.0,
+            false => (2.0 * self.lacking(now, seed, lane)).min(1.0),
+        });
+        let unconfirmed = self.entries.fold(now, peer, |sums| &sums.risk, |sum, it| sum + risk(it));
         self.entries.lost(peer) + self.penalty(peer) + unconfirmed
     }
 
@@ -58,9 +76,9 @@ impl Seeder {
         let overtaken = self.lanes[lane].confirmed_until + millis(self.tuning.overtaken_ms);
         let grace = millis(self.tuning.monitor_ms / 2.0 * contacts.cost().scarcity());
         let until = overtaken.clamp(now.before(grace), now);
-        let wait_ms = |seed: &Seed| {
+        let wait_ms = self.by_burst(|seed| {
             self.lacking(now, seed, lane).powi(3) * (until - seed.given_at).as_secs_f64() * 1e3
-        };
+        });
         let waits_ms =
             self.entries.fold(now, peer, |sums| &sums.waits_ms, |sum, it| sum + wait_ms(it));
         let lane_rate = contacts.cost().pace * self.share(lane, contacts);
@@ -71,7 +89,8 @@ impl Seeder {
 
     /// Whether most monitors have had any of its seeds.
     pub(super) fn is_proven(&self, now: Time, peer: PeerId, lane: usize) -> bool {
-        let add = |any, seed: &Seed| any || self.lacking(now, seed, lane) < 0.5;
+        let is_confirmed = self.by_burst(|seed| self.lacking(now, seed, lane) < 0.5);
+        let add = |any, seed: &Seed| any || is_confirmed(seed);
         self.earlier.is_good(peer) || self.entries.fold(now, peer, |sums| &sums.is_proven, add)
     }
 
