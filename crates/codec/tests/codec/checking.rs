@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use swell_codec::{BadRoot, Commitment, Encoded, Pieces, Rejected, Root, encode};
+use swell_codec::{BadRoot, Commitment, Encoded, Hashed, Pieces, Rejected, Root, encode};
 
 use crate::{all_chunks, awkward_len, flip_bit, random_block};
 
@@ -49,6 +49,51 @@ proptest! {
         for neighbour in group.filter(|&other| *sent.chunk(other).bytes() != bytes) {
             prop_assert_eq!(proof.check_chunk(neighbour, bytes.clone()), Err(Rejected::Hash));
         }
+    }
+
+    #[test]
+    fn a_run_passes_only_if_each_of_its_chunks_would(len in awkward_len(), at: u32, bit: usize) {
+        let sent = encode(random_block(len, 4)).unwrap();
+        let layout = sent.commitment().layout();
+        let first = at % layout.n();
+        let proof = sent.proof(layout.group_of(first));
+        let chunks = Vec::from_iter((first..layout.chunks_of(proof.group()).end).map(|it| sent.chunk(it)));
+        let check = |first, run: Vec<Bytes>| proof.check_run(first, Hashed::all(run).collect());
+        let mut run = Vec::from_iter(chunks.iter().map(|chunk| chunk.bytes().clone()));
+        prop_assert_eq!(check(first, run.clone()), Ok(chunks));
+
+        for moved in [first + 1, first + layout.group_size(), u32::MAX] {
+            prop_assert!(check(moved, run.clone()).is_err());
+        }
+        prop_assert_eq!(check(first, [&run[..], &run[..1]].concat()), Err(Rejected::Index));
+        let changed = bit % run.len();
+        run[changed] = flip_bit(&run[changed], bit);
+        prop_assert_eq!(check(first, run), Err(Rejected::Hash));
+    }
+}
+
+/// The block's last group has 30 chunks, so its proof is long enough to be hashed as a full one.
+#[test]
+fn a_proof_that_was_hashed_beforehand_has_the_outcome_of_its_bytes() {
+    let sent = encode(random_block(1039 * swell_codec::PACKET_CHUNK_BYTES, 5)).unwrap();
+    let (commitment, groups) = (sent.commitment(), sent.commitment().layout().groups());
+    for group in 0..groups {
+        let bytes = sent.proof(group).bytes().clone();
+        let longer = |by| Bytes::from([bytes.to_vec(), vec![0; by]].concat());
+        let variants =
+            [bytes.clone(), flip_bit(&bytes, 151 * group as usize), longer(1), longer(32)];
+        let numbers = [group, group ^ 1, group + groups.next_power_of_two()];
+        for bytes in variants {
+            for hashed in numbers.map(|it| Hashed::proof(it as u16, bytes.clone()).unwrap()) {
+                for number in numbers {
+                    let outcome = commitment.check_hashed_proof(number, hashed.clone());
+                    assert_eq!(outcome, commitment.check_proof(number, bytes.clone()));
+                }
+            }
+        }
+    }
+    for length in [0, 1023, 4096] {
+        assert_eq!(Hashed::proof(0, vec![0; length].into()), None);
     }
 }
 

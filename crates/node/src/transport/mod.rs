@@ -288,7 +288,7 @@ impl Transport {
         };
         if session.outgoing.len() == session.outgoing.capacity() {
             // Doubling would move a long batch several times.
-            session.outgoing.reserve((15 * session.outgoing.len()).clamp(8, 512));
+            session.outgoing.reserve(7 * session.outgoing.len());
         }
         session.outgoing.push(packet);
         self.activate(handle);

@@ -40,6 +40,31 @@ fn measured(rtt: Duration) -> Link {
 }
 
 #[test]
+fn a_run_is_acknowledged_as_its_packets_are_after_a_gap_a_repeat_or_a_wrap() {
+    let runs = [(u16::MAX, 5), (4, 2), (6, 32), (50, 31), (40, 20), (80, 9), (70, 3), (30_000, 9)];
+    let [mut singly, mut at_once] = [(); 2].map(|()| Link::new(START, PACKET_BYTES));
+    for (first, count) in runs.into_iter().chain([(60_000, 30), (65_530, 32)]) {
+        let mut packets = (0..count).map(|nth| {
+            let mut packet = carry(&mut Link::new(START, PACKET_BYTES), START, 100);
+            packet.stamp.as_mut().unwrap().number = first.wrapping_add(nth);
+            packet.piece.as_mut().unwrap().id = PieceId::Chunk(nth);
+            packet
+        });
+        let mut expected = (0, 0, 0);
+        for it in packets.clone() {
+            let (it, _) =
+                singly.receive(START, it.stamp.unwrap(), it.wire_bytes(), vec![]).unwrap();
+            expected = (expected.0 + it.bytes, expected.1 + it.arrived, expected.2 + it.lost);
+        }
+        let mut run = Run::of(&mut packets.next().unwrap(), &mut packets.next().unwrap()).unwrap();
+        assert!(packets.all(|mut packet| run.try_push(&mut packet)));
+        let Sample { bytes, arrived, lost, .. } = at_once.receive_run(START, &run);
+        assert_eq!(((bytes, arrived, lost), at_once.due()), (expected, singly.due()));
+        assert_eq!(poll(&mut at_once, START), poll(&mut singly, START));
+    }
+}
+
+#[test]
 fn pieces_go_at_the_granted_rate_which_has_a_floor() {
     for (grant_kb_per_s, rate) in [(100, 1e5), (0, MIN_GRANT)] {
         let mut link = Link::new(START, PACKET_BYTES);

@@ -154,6 +154,16 @@ fn a_bypass_that_works_stays_open_through_use_and_rest() {
     }
 }
 
+#[test]
+fn a_lone_packet_is_sealed_only_while_a_confirmation_is_good() {
+    let (mut network, packets) = (confirmed_pair(false), burst(1, CHUNK_BYTES));
+    for sealed in [1, 0, 0] {
+        assert_eq!(send(&mut network, &packets, false).len(), sealed);
+        network.run(ms(200));
+        assert!(network.take_heard(1) == heard(0, &packets));
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn readers_keep_the_order_of_a_real_socket() {
