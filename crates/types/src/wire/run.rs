@@ -23,15 +23,20 @@ pub struct Run {
 }
 
 /// Decodes datagrams straight into a run, whose chunks lie end to end in one allocation.
-#[derive(Default)]
 pub struct RunDecoder {
     /// The first packet's stamp, and its piece without the bytes.
     first: Option<(Stamp, Piece)>,
     count: u16,
+    datagrams: usize,
     chunks: Vec<u8>,
 }
 
 impl RunDecoder {
+    /// A decoder that will be offered no more than so many `datagrams`.
+    pub fn new(datagrams: usize) -> Self {
+        Self { first: None, count: 0, datagrams, chunks: Vec::new() }
+    }
+
     /// Copies a datagram's chunk if it begins or continues the run, and says whether it did.
     pub fn try_push(&mut self, datagram: &[u8]) -> bool {
         let Some((stamp, piece, bytes)) = Packet::decode_bare_chunk(datagram) else { return false };
@@ -43,7 +48,8 @@ impl RunDecoder {
             (stamp, Piece { id: PieceId::Chunk(index.wrapping_sub(self.count)), ..piece });
         match &self.first {
             None => {
-                self.chunks.reserve_exact((Run::MAX_CHUNKS - place) * bytes.len());
+                self.chunks
+                    .reserve_exact(self.datagrams.min(Run::MAX_CHUNKS - place) * bytes.len());
                 self.first = Some(implied);
             }
             Some(first)
@@ -188,7 +194,7 @@ mod tests {
     }
 
     fn decoded(packets: &[Packet]) -> Option<Run> {
-        let mut decoder = RunDecoder::default();
+        let mut decoder = RunDecoder::new(packets.len());
         let is_run = packets.iter().all(|packet| {
             let mut datagram = Vec::new();
             packet.encode(&mut datagram);

@@ -79,8 +79,8 @@ pub fn open(openers: &Openers, bursts: &mut [Received<'_>], arrivals: &mut Vec<A
     bursts.sort_by_key(|burst| burst.route.remote);
     for bursts in bursts.chunk_by_mut(|a, b| a.route == b.route) {
         let route = bursts[0].route;
+        let mut sealed = Vec::with_capacity(bursts.iter().map(Received::datagrams).sum());
         let datagrams = bursts.iter_mut().flat_map(|it| it.bytes.chunks_mut(it.segment_bytes));
-        let mut sealed = Vec::new();
         for datagram in datagrams {
             match Header::of(datagram).filter(|_| datagram.len() <= MAX_DATAGRAM_BYTES) {
                 Some(header) => sealed.push((header, datagram)),
@@ -132,8 +132,9 @@ fn open_sealed(
 fn collect_runs(mut frames: &[&[u8]], mut add: impl FnMut(Opened)) {
     let mut whole = Vec::new();
     while !frames.is_empty() {
-        let (mut decoder, mut taken) = (RunDecoder::default(), 0);
-        while let Some((packet, count)) = next_packet(&frames[taken..], &mut whole)
+        let (mut decoder, mut taken) = (RunDecoder::new(frames.len()), 0);
+        while frames.len() >= MIN_RUN_CHUNKS
+            && let Some((packet, count)) = next_packet(&frames[taken..], &mut whole)
             && decoder.try_push(packet)
         {
             taken += count;
