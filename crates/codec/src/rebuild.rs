@@ -39,11 +39,16 @@ pub struct TooFew {
     pub need: u32,
 }
 
+/// False for a short block, whose memory comes from the heap. [`prepare`] does no work for it.
+pub fn needs_preparing(layout: &Layout) -> bool {
+    layout.block_bytes() >= MIN_KEPT_BYTES as u64
+}
+
 /// Gets memory ready for rebuilding or encoding blocks of these layouts, one after another, on the
 /// current rayon pool. Then none need wait for the system to find it.
 pub fn prepare(layouts: &[Layout]) {
     crate::buffer::pass_over_spares();
-    let layouts = layouts.iter().copied().filter(|it| it.block_bytes() >= MIN_KEPT_BYTES as u64);
+    let layouts = layouts.iter().copied().filter(needs_preparing);
     let largest = layouts.clone().max_by_key(|layout| layout.block_bytes());
     let halves = Vec::from_iter(layouts.clone().chain(layouts).map(Chunks::half));
     drop((halves, largest.map(crate::draft::work_areas)));

@@ -5,7 +5,6 @@
 //! chunks. Orders for relays need no place among these: they are loans.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use swell_codec::Root;
@@ -37,6 +36,9 @@ impl Fetches {
         self.is_waiting_for_room = false;
         self.orders.values_mut().for_each(|order| order.is_queued = false);
         let waiting = self.waiting(transfers, env);
+        if waiting.is_empty() {
+            return;
+        }
         take_turns(cx, waiting.iter().copied().filter(|&root| self.is_requested(root)), env);
 
         let mut may_start = transfers.has_window_to_fetch();
@@ -83,11 +85,10 @@ impl Fetches {
 
     /// The roots that no transfer is bringing, in the order in which they may start.
     fn waiting(&self, transfers: &Transfers, env: &Env) -> Vec<Root> {
-        let is_coming = |id: &BlockId| transfers.is_under_way(*id, self.is_requested(id.root));
-        let coming = BTreeSet::from_iter(transfers.ids().filter(is_coming).map(|id| id.root));
+        let is_coming = |it: &Order| transfers.is_root_under_way(it.root(), it.since().is_some());
         let own =
             self.orders.values().filter(|it| !matches!(it.fetch.priority, Priority::Relay(_)));
-        let mut waiting = Vec::from_iter(own.filter(|order| !coming.contains(&order.root())));
+        let mut waiting = Vec::from_iter(own.filter(|order| !is_coming(order)));
         waiting.sort_by_cached_key(|order| {
             let (root, since, attempts) = (order.root(), order.since(), order.attempts);
             // A client's fetch that has failed goes to the end of the line, and moves up as any other.

@@ -114,10 +114,7 @@ impl Live {
         if fetch.holders.is_empty() {
             self.cx.raise(Signal::Seek(label.id(), Seek { is_urgent: false, is_short: true }));
         }
-        let is_coming = self
-            .transfers
-            .ids()
-            .any(|id| id.root == root && self.transfers.is_under_way(id, false));
+        let is_coming = self.transfers.is_root_under_way(root, false);
         let has_offer = self.holders.get(root).is_some_and(|lookup| !lookup.offered().is_empty());
         if has_offer && !is_coming && self.catalog.has_room() {
             let record = self.catalog.add_root(&mut self.cx, label).id();

@@ -367,7 +367,8 @@ impl Transfers {
     }
 
     pub fn on_window_open(&mut self, peer: PeerId) {
-        self.memory.iter_mut().for_each(|transfer| transfer.on_window_open(peer));
+        let may_wait = |transfer: &Transfer| transfer.is_own() || !transfer.is_idle();
+        self.memory.change_where(may_wait, |transfer| transfer.on_window_open(peer));
     }
 
     /// A peer has reserved its downlink for a block, or for none.

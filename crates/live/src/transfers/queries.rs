@@ -136,9 +136,14 @@ impl Transfers {
         })
     }
 
+    /// True if any block with this root [is under way](Self::is_under_way).
+    pub fn is_root_under_way(&self, root: Root, is_whole: bool) -> bool {
+        self.memory.of_root(root).any(|transfer| self.is_under_way(transfer.id(), is_whole))
+    }
+
     /// True if a fetch of this root waits for other blocks, for custody's read or for the codec.
     pub fn is_held_up(&self, root: Root) -> bool {
-        let mut transfers = self.memory.iter().filter(|transfer| transfer.id().root == root);
+        let mut transfers = self.memory.of_root(root);
         transfers.any(|it| {
             it.is_decoding() || it.is_reading() || it.fetcher().is_some_and(|it| it.is_paused())
         })

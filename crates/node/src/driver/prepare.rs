@@ -50,6 +50,9 @@ impl Driver {
         // A recipe is rebuilt before its block, and is still in memory then.
         let layouts =
             Vec::from_iter(swarm.live().recipe_layout(header.id()).into_iter().chain([layout]));
+        if !layouts.iter().any(swell_codec::needs_preparing) {
+            return self.workers.prepare(layouts);
+        }
         let least_s = layouts[0].block_bytes() as f64 / swarm.live().downlink();
         let at = self.at_random(Duration::from_secs_f64(least_s), 0.2..0.8);
         self.preparation.due[0] = Some((at, layouts));

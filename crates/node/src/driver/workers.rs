@@ -93,7 +93,11 @@ impl Workers {
 
     /// Gets memory ready for a block that is on its way, or that this node is about to publish.
     pub fn prepare(&self, layouts: Vec<Layout>) {
-        self.coding.spawn_fifo(move || swell_codec::prepare(&layouts));
+        match layouts.iter().any(swell_codec::needs_preparing) {
+            true => self.coding.spawn_fifo(move || swell_codec::prepare(&layouts)),
+            // This only ages the spare memory, which costs far less than waking the pool.
+            false => swell_codec::prepare(&layouts),
+        }
     }
 
     /// Signs a share, or checks a sum of shares. The protocol has three such jobs at most for each block.
