@@ -84,6 +84,11 @@ impl Control {
         self.outgoing.len()
     }
 
+    /// True once those take a quarter of the window.
+    pub fn is_filling(&self) -> bool {
+        4 * self.numbered() >= self.window()
+    }
+
     pub fn has_queued(&self, message: &Message) -> bool {
         self.outgoing.iter().any(|(queued, _)| queued == message)
     }

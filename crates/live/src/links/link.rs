@@ -48,6 +48,10 @@ const RUN_TIME: Duration = Duration::from_millis(2);
 const PROMPT_GAP: Duration = Duration::from_millis(20);
 /// Where blocks are many, routine messages are gathered for a quarter of the round trip, and this long at most.
 const MAX_GATHERING: Duration = Duration::from_millis(20);
+/// Their packets then ask for a prompt acknowledgement only this often, since the next packet shows a loss as well.
+const ROUTINE_PROMPT_GAP: Duration = Duration::from_millis(50);
+/// After a loss, all of them ask for one for this long.
+const LOSSY_FOR: Duration = Duration::from_secs(2);
 /// The most reports that wait to go. Beyond that the oldest is dropped, as the network might have done.
 const MAX_REPORTS: usize = 4;
 
@@ -71,6 +75,9 @@ pub(crate) struct Link {
     probe_at: Time,
     /// When a seed may next ask for a prompt acknowledgement.
     prompt_at: Time,
+    /// When a packet of routine messages next asks for one, and until when each does.
+    routine_prompt_at: Time,
+    lossy_until: Time,
     /// How many probes in a row are unanswered, and since when.
     unanswered: u32,
     unanswered_since: Time,
@@ -98,6 +105,8 @@ impl Link {
             heard_at: now,
             probe_at: Time::NEVER,
             prompt_at: now,
+            routine_prompt_at: now,
+            lossy_until: now,
             unanswered: 0,
             unanswered_since: now,
             silent: false,
@@ -145,7 +154,7 @@ impl Link {
     pub fn send(&mut self, message: Message) -> bool {
         match message {
             Message::Announce(alias, _) => self.announcing.push(alias),
-            Message::Stop(_) | Message::Receipts(..) | Message::Certify(_) => {}
+            _ if is_routine(&message) => {}
             _ => self.messages_at = Time::ZERO,
         }
         self.control.push(message)
@@ -232,11 +241,23 @@ impl Link {
                 }
                 self.gather_from(now);
             }
-            self.stamp(now, &mut packet, Cargo::Messages, true);
+            let urgent = probing || self.needs_prompt_ack(now, &packet);
+            if urgent {
+                self.routine_prompt_at = now + ROUTINE_PROMPT_GAP;
+            }
+            self.stamp(now, &mut packet, Cargo::Messages, urgent);
         } else {
             packet.messages.extend(self.reports.pop_front().map(|report| (0, report)));
         }
         Some(packet)
+    }
+
+    /// False if this packet of messages can be acknowledged with later ones. Answering each would double the packets.
+    fn needs_prompt_ack(&self, now: Time, packet: &Packet) -> bool {
+        self.control.scale == 1
+            || !(self.lossy_until..self.routine_prompt_at).contains(&now)
+            || self.control.is_filling()
+            || !packet.messages.iter().all(|(_, message)| is_routine(message))
     }
 
     /// A packet of messages has gone. If it took all that waited, the next ones are gathered.
@@ -443,6 +464,7 @@ impl Link {
                 settled.link_bytes = sent.link_bytes;
             } else {
                 settled.lost += 1;
+                self.lossy_until = now + LOSSY_FOR;
             }
             settled.has_pieces |= matches!(sent.cargo, Cargo::Piece(_));
             match sent.cargo {
@@ -491,6 +513,14 @@ impl Link {
         (self.control.has_room_for(&messages))
             .then(|| (self.inbound.receive(now, stamp, wire_bytes), self.control.receive(messages)))
     }
+}
+
+/// True for the messages that every block causes.
+fn is_routine(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Announce(..) | Message::Stop(_) | Message::Receipts(..) | Message::Certify(_)
+    )
 }
 
 #[cfg(test)]

@@ -89,6 +89,25 @@ fn a_repeated_packet_has_only_its_own_messages_and_delays_no_acknowledgement() {
 }
 
 #[test]
+fn where_blocks_are_many_routine_messages_share_an_acknowledgement_until_a_loss() {
+    let is_urgent = |link: &mut Link, at_ms, message| {
+        link.send(message);
+        poll(link, START + ms(at_ms)).unwrap().stamp.unwrap().urgent
+    };
+    let stop = || Message::Stop(crate::BlockId::of_root(swell_codec::Root::from_bytes([1; 32])));
+    for scale in [1, 4] {
+        let mut link = measured(ms(40));
+        link.set_scale(scale);
+        let urgent = [100, 120, 150].map(|at_ms| is_urgent(&mut link, at_ms, stop()));
+        assert_eq!(urgent, [true, scale == 1, true]);
+        assert!(is_urgent(&mut link, 160, Message::Keep(true)));
+        let only_the_last = Ack { newest: 4, earlier: vec![0], ..Ack::default() };
+        assert!(ack(&mut link, START + ms(200), only_the_last).0.lost > 0);
+        assert!(is_urgent(&mut link, 200, stop()));
+    }
+}
+
+#[test]
 fn a_link_takes_no_piece_whose_number_would_be_ambiguous() {
     let mut link = Link::new(START, PACKET_BYTES);
     assert_eq!(fill(&mut link, u32::MAX, ms(100)), MAX_IN_FLIGHT);
