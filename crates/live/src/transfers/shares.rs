@@ -11,8 +11,8 @@
 //! grant, and take that peer's downlink from the other senders. So all senders together send blocks *in excess* no faster
 //! than the other blocks leave room for.
 //!
-//! Honest traffic is uneven, and nobody must suffer for using links that the others left idle. So that limit applies only
-//! to a downlink that cannot carry all blocks. And as in weighted fair queueing, all clocks start afresh whenever the
+//! Honest traffic is uneven, and nobody must suffer for using links that the others left idle. So that limit is strict only
+//! at a downlink that cannot carry all blocks. And as in weighted fair queueing, all clocks start afresh whenever the
 //! *backlog* that the blocks leave on the slowest links is gone.
 
 use std::collections::BTreeMap;
@@ -35,10 +35,11 @@ const MAX_SHARES: f64 = 1.5;
 /// A downlink is *overloaded* if all blocks, with their [`HEADROOM`], need over so many times its rate: on average, or in one slot.
 const MAX_LOAD: f64 = 1.3;
 const MAX_SLOT_LOAD: f64 = 2.0;
-/// Otherwise blocks in excess may always take this share of it. They come in bursts, and a lower limit would let them pile up.
-const USUAL_EXCESS: f64 = 0.6;
-/// They fill an overloaded downlink up to the first of these shares, and always have the second.
+/// Blocks in excess fill a downlink up to this share.
 const EXCESS_FILL: f64 = 0.8;
+/// They may take the first of these shares in any case, or the second if it is overloaded. Honest ones come in bursts,
+/// and would pile up under a lower limit.
+const USUAL_EXCESS: f64 = 0.6;
 const LEAST_EXCESS: f64 = 0.1;
 /// If a greater share of the blocks is in excess, some are honest, and the links are too slow or not yet measured.
 const MAX_FLOOD_SHARE: f64 = 0.45;
@@ -204,12 +205,8 @@ impl Shares {
         let is_overloaded = total > MAX_SLOT_LOAD * downlink
             || self.total_rate.average_at(now, members) > MAX_LOAD * downlink;
         let is_flood = is_overloaded && self.is_flood();
-        let room = if is_overloaded {
-            let taken = if is_flood { fair + seeds } else { fair };
-            (EXCESS_FILL * downlink - taken).max(LEAST_EXCESS * downlink)
-        } else {
-            (downlink - fair).max(USUAL_EXCESS * downlink)
-        };
+        let free = EXCESS_FILL * downlink - if is_flood { fair + seeds } else { fair };
+        let room = free.max(downlink * if is_overloaded { LEAST_EXCESS } else { USUAL_EXCESS });
         let part = contacts.my_lane().map_or(1.0, |lane| {
             // Any number of a lane's members may be its entries.
             let is_mate = epoch.lanes().lane_of(peer) == Some(lane);
