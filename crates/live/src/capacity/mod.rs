@@ -14,6 +14,7 @@
 //! | `burst` | what a link carries that is faster than any paced train |
 //! | `trains` | the padding that goes out, and what peers may ask for |
 //! | `grants` | each peer's share of the downlink |
+//! | `queries` | what other parts are told: the estimates, the delays and the rate at which to send |
 //!
 //! This part owns both estimates and all grants. It knows other parts only by a [`View`].
 
@@ -24,13 +25,14 @@ mod grants;
 mod judge;
 mod meter;
 mod prober;
+mod queries;
 #[cfg(test)]
 mod tests;
 mod trains;
 
 use std::time::Duration;
 
-use self::controller::{Controller, Flow, State};
+use self::controller::{Controller, Flow};
 use self::gauge::Gauge;
 use self::grants::Grants;
 use self::prober::{MAX_HELPERS, Prober};
@@ -39,9 +41,9 @@ use self::trains::Trains;
 use crate::cx::Cx;
 use crate::rates::DownlinkCeiling;
 use crate::signal::Demand;
-use crate::tunable::{millis, tunable};
+use crate::tunable::tunable;
 use crate::wire::Message;
-use crate::{Confidence, Config, Dropped, LinkRates, PeerId, Time};
+use crate::{Confidence, Config, Dropped, PeerId, Time};
 
 tunable! {
     /// The rate of a link about which nothing is known. Too high a guess costs less than too low a one.
@@ -84,12 +86,6 @@ const PERIOD: Duration = Duration::from_millis(200);
 const MIN_PATHS: usize = 6;
 /// A queue this long is no accident of timing.
 const STANDING_QUEUE: Duration = Duration::from_millis(25);
-/// A queue in front of the uplink that is too long is drained in this time.
-const DRAINING_TIME: Duration = Duration::from_millis(800);
-/// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
-const MIN_GAIN: f64 = 0.85;
-/// A proposer that competes with other flows yields only to a queue that is longer than this.
-const COMPETING_QUEUE: Duration = Duration::from_millis(90);
 /// If a timer runs this late, the host stalled, and the queues and losses that this caused say
 /// nothing about the link.
 const STALL: Duration = Duration::from_millis(125);
@@ -97,8 +93,6 @@ const STALL: Duration = Duration::from_millis(125);
 const LONG_BLOCK_MS: f64 = 400.0;
 /// If every contact is this near, the network is local.
 const LOCAL_RTT: Duration = Duration::from_millis(5);
-/// A backlog that looks for more room goes by this many times the estimate. It takes nine tenths of that.
-const REACHING_GAIN: f64 = 1.4;
 /// A peer's allowance of trains is meant for a node that has this many peers or more.
 const USUAL_PEERS: f64 = 16.0;
 
@@ -199,7 +193,6 @@ pub(crate) struct Capacity {
     read_at: Time,
 }
 
-/// Questions that other parts ask. Rates are in bytes a second.
 impl Capacity {
     fn up(&self) -> &Gauge {
         &self.gauges[Direction::Up as usize]
@@ -209,138 +202,6 @@ impl Capacity {
         &self.gauges[Direction::Down as usize]
     }
 
-    /// What the uplink is believed to carry.
-    pub fn uplink(&self) -> f64 {
-        self.up().controller.rate()
-    }
-
-    /// True if every contact is near and the link is fast. The hosts' CPUs are then the limit, and not the paths.
-    pub fn is_fast_and_local(&self) -> bool {
-        self.is_local && self.uplink() >= FAST_LINK
-    }
-
-    /// The most that real traffic has had of the uplink in the last second.
-    pub fn uplink_load(&self) -> f64 {
-        self.up().controller.load()
-    }
-
-    /// What the scavenger takes it to carry.
-    pub fn scavengers_uplink(&self) -> f64 {
-        let gain = if self.is_reaching { REACHING_GAIN } else { 1.0 };
-        (gain * self.uplink()).min(self.up().controller.ceiling())
-    }
-
-    /// What the downlink is believed to carry.
-    pub fn downlink(&self) -> f64 {
-        self.down().controller.rate()
-    }
-
-    /// The most that it has ever had reason to believe of that.
-    pub fn best_downlink(&self) -> f64 {
-        self.down().controller.best()
-    }
-
-    /// All the wire bytes that have crossed the downlink.
-    pub fn received_bytes(&self) -> u64 {
-        self.received_bytes
-    }
-
-    /// The share of its packets that are lost while the uplink is not full.
-    pub fn usual_loss(&self) -> f64 {
-        self.up().controller.usual_loss()
-    }
-
-    /// The queue in front of the uplink, as far as all who are being sent to agree on it. They may lie, so
-    /// only work that can wait should yield to it.
-    pub fn uplink_delay(&self) -> Duration {
-        self.delays[Direction::Up as usize]
-    }
-
-    /// The same for the downlink, by the stamps of whoever is sending.
-    pub fn downlink_delay(&self) -> Duration {
-        self.delays[Direction::Down as usize]
-    }
-
-    /// When a peer's latest packet would have come had it met no queue, and the queue that it met.
-    pub fn delay_from(&self, peer: PeerId) -> Option<(Time, Duration)> {
-        self.down().meter.latest(peer)
-    }
-
-    /// How many of a peer's packets have come on its present link, and how many are known to be lost.
-    pub fn packets_from(&self, peer: PeerId) -> (i64, i64) {
-        self.down().meter.packets(peer)
-    }
-
-    /// Whether the downlink holds a block back, so that no sender could bring it sooner.
-    pub fn is_downlink_full(&self) -> bool {
-        self.down().queue > STANDING_QUEUE || self.down().is_dropping
-    }
-
-    /// True if another flow, such as TCP's, keeps the downlink's queue full.
-    pub fn is_downlink_shared(&self) -> bool {
-        self.down().controller.state() == State::Compete
-    }
-
-    /// When a peer last sent a piece that was of use.
-    pub fn useful_at(&self, peer: PeerId) -> Option<Time> {
-        self.grants.useful_at(peer)
-    }
-
-    pub fn up_confidence(&self) -> Confidence {
-        self.up().controller.confidence()
-    }
-
-    pub fn has_probed_uplink(&self) -> bool {
-        self.prober.has_probed(self.up())
-    }
-
-    pub fn down_confidence(&self) -> Confidence {
-        self.down().controller.confidence()
-    }
-
-    pub fn rates(&self) -> LinkRates {
-        LinkRates { up: self.uplink(), down: self.downlink() }
-    }
-
-    /// The rates to tell peers. A guess at the downlink is left out: proposers size what they risk by
-    /// their receivers' downlinks, and ours may be far slower.
-    pub fn advertised(&self) -> LinkRates {
-        let is_guess = self.down_confidence() == Confidence::Guess;
-        LinkRates { up: self.uplink(), down: if is_guess { 0.0 } else { self.downlink() } }
-    }
-
-    /// The rate at which to send now: the controller's offer, corrected to keep the queue short.
-    pub fn send_rate(&self) -> f64 {
-        let Gauge { controller, queue, .. } = self.up();
-        let is_competing = controller.state() == State::Compete;
-        let aim = if is_competing { COMPETING_QUEUE } else { millis(self.tuning.up_queue_ms) };
-        let gain = 1.0 + (aim.as_secs_f64() - queue.as_secs_f64()) / DRAINING_TIME.as_secs_f64();
-        (controller.offer() * gain).max(controller.rate() * MIN_GAIN).min(controller.ceiling())
-    }
-
-    /// The rate of which grants are shares.
-    pub fn downlink_offer(&self) -> f64 {
-        let controller = &self.down().controller;
-        controller.offer().max(self.grants.reach()).min(controller.ceiling())
-    }
-
-    pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
-        let grant = self.grants.grant(now, peer, self.downlink_offer()) * self.ceiling.scale(now);
-        Intake { grant, own_queue: self.grants.queue() }
-    }
-
-    /// When [`tick`](Self::tick) next has a train to read.
-    pub fn tick_at(&self) -> Time {
-        self.prober.deadline()
-    }
-
-    /// When [`next_padding`](Self::next_padding) next has a packet.
-    pub fn padding_at(&self) -> Time {
-        self.trains.deadline()
-    }
-}
-
-impl Capacity {
     pub fn new(cx: &mut Cx, config: &Config, tuning: Tuning) -> Self {
         let gauge = |direction, remembered, ceiling| {
             Gauge::new(cx.now, Controller::new(tuning, direction, remembered, ceiling))

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use crate::capacity::controller::{ROUTINE_GAIN, State};
 use crate::capacity::prober::{HELPER_RATE, MAX_HELPERS};
+use crate::capacity::queries::{DRAINING_TIME, MIN_GAIN};
 use crate::capacity::{Capacity, Contact, Direction, Sample, Tuning, View};
-use crate::capacity::{
-    DRAINING_TIME, LOCAL_RTT, MIN_GAIN, MIN_PATHS, PERIOD, STALL, STANDING_QUEUE,
-};
+use crate::capacity::{LOCAL_RTT, MIN_PATHS, PERIOD, STALL, STANDING_QUEUE};
 use crate::fixture::{ME, NANO, PROPOSER, World, assert_near, config, ms};
 use crate::signal::Demand;
 use crate::tunable::millis;

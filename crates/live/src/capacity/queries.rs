@@ -1,0 +1,150 @@
+//! What other parts ask about the link. Nothing here changes state. Rates are in bytes a second.
+
+use std::time::Duration;
+
+use super::controller::State;
+use super::gauge::Gauge;
+use super::{Capacity, Direction, FAST_LINK, Intake, STANDING_QUEUE};
+use crate::tunable::millis;
+use crate::{Confidence, LinkRates, PeerId, Time};
+
+/// A queue in front of the uplink that is too long is drained in this time.
+pub(super) const DRAINING_TIME: Duration = Duration::from_millis(800);
+/// If going slower does not drain a queue, it is another flow's, such as TCP's. We yield to this.
+pub(super) const MIN_GAIN: f64 = 0.85;
+/// A proposer that competes with other flows yields only to a queue that is longer than this.
+const COMPETING_QUEUE: Duration = Duration::from_millis(90);
+/// A backlog that looks for more room goes by this many times the estimate. It takes nine tenths of that.
+const REACHING_GAIN: f64 = 1.4;
+
+impl Capacity {
+    /// What the uplink is believed to carry.
+    pub fn uplink(&self) -> f64 {
+        self.up().controller.rate()
+    }
+
+    /// True if every contact is near and the link is fast. The hosts' CPUs are then the limit, and not the paths.
+    pub fn is_fast_and_local(&self) -> bool {
+        self.is_local && self.uplink() >= FAST_LINK
+    }
+
+    /// The most that real traffic has had of the uplink in the last second.
+    pub fn uplink_load(&self) -> f64 {
+        self.up().controller.load()
+    }
+
+    /// What the scavenger takes it to carry.
+    pub fn scavengers_uplink(&self) -> f64 {
+        let gain = if self.is_reaching { REACHING_GAIN } else { 1.0 };
+        (gain * self.uplink()).min(self.up().controller.ceiling())
+    }
+
+    /// What the downlink is believed to carry.
+    pub fn downlink(&self) -> f64 {
+        self.down().controller.rate()
+    }
+
+    /// The most that it has ever had reason to believe of that.
+    pub fn best_downlink(&self) -> f64 {
+        self.down().controller.best()
+    }
+
+    /// All the wire bytes that have crossed the downlink.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    /// The share of its packets that are lost while the uplink is not full.
+    pub fn usual_loss(&self) -> f64 {
+        self.up().controller.usual_loss()
+    }
+
+    /// The queue in front of the uplink, as far as all who are being sent to agree on it. They may lie, so
+    /// only work that can wait should yield to it.
+    pub fn uplink_delay(&self) -> Duration {
+        self.delays[Direction::Up as usize]
+    }
+
+    /// The same for the downlink, by the stamps of whoever is sending.
+    pub fn downlink_delay(&self) -> Duration {
+        self.delays[Direction::Down as usize]
+    }
+
+    /// When a peer's latest packet would have come had it met no queue, and the queue that it met.
+    pub fn delay_from(&self, peer: PeerId) -> Option<(Time, Duration)> {
+        self.down().meter.latest(peer)
+    }
+
+    /// How many of a peer's packets have come on its present link, and how many are known to be lost.
+    pub fn packets_from(&self, peer: PeerId) -> (i64, i64) {
+        self.down().meter.packets(peer)
+    }
+
+    /// Whether the downlink holds a block back, so that no sender could bring it sooner.
+    pub fn is_downlink_full(&self) -> bool {
+        self.down().queue > STANDING_QUEUE || self.down().is_dropping
+    }
+
+    /// True if another flow, such as TCP's, keeps the downlink's queue full.
+    pub fn is_downlink_shared(&self) -> bool {
+        self.down().controller.state() == State::Compete
+    }
+
+    /// When a peer last sent a piece that was of use.
+    pub fn useful_at(&self, peer: PeerId) -> Option<Time> {
+        self.grants.useful_at(peer)
+    }
+
+    pub fn up_confidence(&self) -> Confidence {
+        self.up().controller.confidence()
+    }
+
+    pub fn has_probed_uplink(&self) -> bool {
+        self.prober.has_probed(self.up())
+    }
+
+    pub fn down_confidence(&self) -> Confidence {
+        self.down().controller.confidence()
+    }
+
+    pub fn rates(&self) -> LinkRates {
+        LinkRates { up: self.uplink(), down: self.downlink() }
+    }
+
+    /// The rates to tell peers. A guess at the downlink is left out: proposers size what they risk by
+    /// their receivers' downlinks, and ours may be far slower.
+    pub fn advertised(&self) -> LinkRates {
+        let is_guess = self.down_confidence() == Confidence::Guess;
+        LinkRates { up: self.uplink(), down: if is_guess { 0.0 } else { self.downlink() } }
+    }
+
+    /// The rate at which to send now: the controller's offer, corrected to keep the queue short.
+    pub fn send_rate(&self) -> f64 {
+        let Gauge { controller, queue, .. } = self.up();
+        let is_competing = controller.state() == State::Compete;
+        let aim = if is_competing { COMPETING_QUEUE } else { millis(self.tuning.up_queue_ms) };
+        let gain = 1.0 + (aim.as_secs_f64() - queue.as_secs_f64()) / DRAINING_TIME.as_secs_f64();
+        (controller.offer() * gain).max(controller.rate() * MIN_GAIN).min(controller.ceiling())
+    }
+
+    /// The rate of which grants are shares.
+    pub fn downlink_offer(&self) -> f64 {
+        let controller = &self.down().controller;
+        controller.offer().max(self.grants.reach()).min(controller.ceiling())
+    }
+
+    pub fn intake(&self, now: Time, peer: PeerId) -> Intake {
+        let grant = self.grants.grant(now, peer, self.downlink_offer()) * self.ceiling.scale(now);
+        Intake { grant, own_queue: self.grants.queue() }
+    }
+
+    /// When [`tick`](Self::tick) next has a train to read.
+    pub fn tick_at(&self) -> Time {
+        self.prober.deadline()
+    }
+
+    /// When [`next_padding`](Self::next_padding) next has a packet.
+    pub fn padding_at(&self) -> Time {
+        self.trains.deadline()
+    }
+}
