@@ -75,6 +75,8 @@ impl Asker {
                 || (self.asked.contains(peer.0) && !signers.contains(peer.0))
         };
         let owing = links.live().filter(|peer| self.attempts > 1 && is_owing(peer));
+        // Repeats would keep a congested link so, since each block that they delay adds its own.
+        let owing = owing.filter(|&peer| !links.is_congested(peer));
         let owing = owing.choose_multiple(&mut cx.rng, REPEATS).into_iter();
         let mut requests = Vec::from_iter(
             owing.map(|peer| Request { peer, lane: self.collectors.contains(peer.0) }),
