@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Sample;
 use super::meter::median;
 use super::trains::PADDED_BYTES;
+use super::{Direction, Sample};
 use crate::{PeerId, Time};
 
 /// A burst's length. It fits in a receiver's socket buffer, and takes 29 ms at 1 Gbps.
@@ -26,6 +26,8 @@ const PEAK_SPAN: Duration = Duration::from_millis(16);
 
 /// What has arrived of one burst.
 pub(super) struct BurstMeter {
+    /// The earliest time at which the burst can reach the link. Padding before that belongs to other probes.
+    due_at: Time,
     /// When the first packet reached the link. A sender knows that from the start.
     began_at: Time,
     /// For each helper: when its last packet left the link, and its bytes.
@@ -33,13 +35,19 @@ pub(super) struct BurstMeter {
 }
 
 impl BurstMeter {
-    pub fn new(began_at: Time, helpers: &[PeerId]) -> Self {
-        Self { began_at, paths: helpers.iter().map(|&peer| (peer, (Time::ZERO, 0))).collect() }
+    pub fn new(due_at: Time, direction: Direction, helpers: &[PeerId]) -> Self {
+        let began_at = if direction == Direction::Up { due_at } else { Time::NEVER };
+        Self {
+            due_at,
+            began_at,
+            paths: helpers.iter().map(|&peer| (peer, (Time::ZERO, 0))).collect(),
+        }
     }
 
     pub fn observe(&mut self, peer: PeerId, sample: Sample) {
         if let Some((ended_at, bytes)) = self.paths.get_mut(&peer)
             && 2 * sample.bytes > PADDED_BYTES
+            && sample.sent_at + 2 * RESOLUTION >= self.due_at
         {
             self.began_at = self.began_at.min(sample.sent_at);
             *ended_at = (*ended_at).max(sample.sent_at + sample.queue);
@@ -107,6 +115,19 @@ mod tests {
         };
         let samples = (0..40).map(|at| sample(at, ms(queue_ms(at)))).chain([sample(1000, ms(0))]);
         samples.filter_map(|it| meter.observe(it)).fold(0.0, f64::max)
+    }
+
+    #[test]
+    fn padding_from_before_a_burst_does_not_lengthen_it() {
+        for direction in [Direction::Up, Direction::Down] {
+            let mut meter = BurstMeter::new(START + ms(200), direction, &[PeerId(1)]);
+            for (at, bytes) in [(0, PADDED_BYTES), (200, 1_000_000)] {
+                let sample =
+                    Sample { bytes, sent_at: START + ms(at), queue: ms(9), ..Sample::default() };
+                meter.observe(PeerId(1), sample);
+            }
+            assert_eq!(meter.rate(), Some(1e8));
+        }
     }
 
     #[test]

@@ -125,6 +125,10 @@ pub(super) struct Controller {
     /// Whether a short train has shown far more than a long one, as behind a policer.
     is_policed: bool,
     probe: Option<Probe>,
+    /// The most that the link had carried by the end of its last burst.
+    peak: Option<f64>,
+    /// True on a local network. A burst shows the speed of a CPU there, and not that of the link.
+    is_local: bool,
     /// The estimate after the last train.
     proven: Option<f64>,
     /// Whether trains refuted the last claim that they checked.
@@ -192,12 +196,19 @@ impl Controller {
             State::Startup { .. } if self.confidence == Confidence::Guess => {
                 self.rate * self.tuning.probe_gain
             }
-            State::Startup { .. } => self.rate * STARTUP_GAIN,
+            State::Startup { .. } => (self.rate * STARTUP_GAIN).min(self.startup_limit()),
             State::Steady { calm: CALM_READINGS } => self.rate * self.tuning.probe_gain,
             State::Confirm { .. } | State::Steady { .. } => self.rate,
             State::Compete => self.rate * self.tuning.compete_gain,
         };
         offer.min(self.ceiling)
+    }
+
+    /// A burst fills any link, so little more than its rate is offered until real traffic has exceeded that. At twice
+    /// the rate, a short block would overflow the router and be over before any reading.
+    fn startup_limit(&self) -> f64 {
+        let peak = self.peak.filter(|&peak| !self.is_local && self.rate < AGREEMENT * peak);
+        peak.map_or(f64::INFINITY, |peak| self.tuning.probe_gain * peak.max(self.rate))
     }
 
     /// The rate and the length of the next train, while a probe is under way.
@@ -238,6 +249,8 @@ impl Controller {
             judge: Judge::new(direction),
             is_policed: false,
             probe: None,
+            peak: None,
+            is_local: false,
             proven: None,
             is_misled: false,
             unheeded: None,
@@ -262,6 +275,7 @@ impl Controller {
     /// Without that word, a guess is no faster than a live block of this length needs. One that is
     /// shorter than a train overloads no link for long.
     pub fn on_block(&mut self, bytes: u64, is_local: bool) {
+        self.is_local = is_local;
         if self.is_bare && bytes as f64 > self.rate * self.tuning.train_ms / 1e3 {
             let gain = if is_local { LOCAL_GAIN } else { 1.0 };
             self.assume(gain * self.rate.min(bytes as f64 / COLD_BLOCK_S));
@@ -395,6 +409,10 @@ impl Controller {
     /// Takes in the least that a burst has shown the link to carry. That is rough, so it counts only if it is
     /// more than the link would be offered anyway.
     pub fn on_burst(&mut self, rate: f64) {
+        // A burst that was much slower than the paced trains was held up by something other than the link.
+        if ROUTINE_GAIN * rate > self.rate {
+            self.peak = Some(rate.max(self.rate).max(self.peak.unwrap_or(0.0)));
+        }
         if rate > self.offer().max(GROWTH * self.rate) {
             self.step(Event::TrainPassed(rate));
             self.proven = Some(self.rate);

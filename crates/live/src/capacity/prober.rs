@@ -283,8 +283,7 @@ impl Prober {
             }
         };
         gauge.meter.restart(start + span.mul_f64(UNREAD)..start + span);
-        let began_at = if direction == Direction::Up { start } else { Time::NEVER };
-        gauge.burst = is_burst.then(|| BurstMeter::new(began_at, &peers));
+        gauge.burst = is_burst.then(|| BurstMeter::new(start, direction, &peers));
         // A train at twice the link's rate leaves a queue as long as itself.
         let read_at = cx.now + farthest + 2 * span + SLACK;
         Some(Trial { direction, helpers: peers, bytes, is_fastest: rate < wanted, read_at })

@@ -35,6 +35,21 @@ fn lucky_reference_paths_do_not_overturn_a_measured_rate() {
 }
 
 #[test]
+fn after_a_burst_a_startup_doubles_only_if_traffic_exceeds_it_or_the_network_is_local() {
+    let gain = |burst: f64, carried: f64, is_local| {
+        let mut controller = controller(Direction::Up, Startup { best: RATE });
+        controller.on_block(0, is_local);
+        controller.on_burst(burst * RATE);
+        controller.step(Carried(carried * RATE));
+        controller.offer() / controller.rate()
+    };
+    assert_near(gain(0.9, 1.0, false), Tuning::default().probe_gain);
+    for (burst, carried, is_local) in [(0.9, 1.12, false), (0.9, 1.0, true), (0.2, 1.0, false)] {
+        assert_near(gain(burst, carried, is_local), STARTUP_GAIN);
+    }
+}
+
+#[test]
 fn a_check_that_finds_the_proven_rate_again_takes_one_train() {
     for (share, takes_more) in [(1.01, false), (0.85, true), (1.2, true)] {
         let mut controller = controller(Direction::Up, STEADY);
