@@ -217,6 +217,9 @@ impl Transfers {
             transfer.try_entries(cx, env);
             self.hand_on_findings(cx.now, record.id());
             self.enqueue(cx.now, record.id(), env);
+            if let Some(transfer) = self.memory.get_mut(record.id()) {
+                transfer.announce_to_subscribers(cx, env);
+            }
         }
     }
 

@@ -27,6 +27,10 @@ use crate::{Incident, PeerId, Time};
 const SPARE_CHUNKS: u32 = 2;
 /// Lanes may be quiet for one part in so many of the time that the block takes on the slowest links.
 const QUIET_PART: u32 = 5;
+/// A lane shows its rate once it has flowed for this share of that time.
+const RATE_SHARE: f64 = 0.6;
+/// A lane is done when it owes at most one part in so many. Nodes disagree by about that much on its share.
+const DONE_PART: u32 = 16;
 /// A provider withholds if it has sent no piece of any block for this long, while other lanes made a whole one.
 const SILENCE: Duration = Duration::from_millis(300);
 /// The other lanes soon make up for one mute lane in so many. So few may also be late by chance.
@@ -61,6 +65,8 @@ struct Account {
     extra: i32,
     /// When it last brought a chunk, or could first answer a request for more.
     due_at: Time,
+    /// When its first chunk came after the block began to flow freely.
+    flowing_since: Option<Time>,
     is_written_off: bool,
 }
 
@@ -96,6 +102,7 @@ impl Deficit {
         self.flowing_since.get_or_insert(now);
         let account = &mut self.lanes[lane];
         account.received += 1;
+        account.flowing_since.get_or_insert(now);
         account.due_at = account.due_at.max(now);
     }
 
@@ -111,7 +118,9 @@ impl Deficit {
         self.unblocked_at = now;
         self.flowing_since = self.flowing_since.and(Some(now));
         self.half_at = self.half_at.and(Some(now));
-        self.lanes.iter_mut().for_each(|account| account.earlier = account.received);
+        for account in &mut self.lanes {
+            (account.earlier, account.flowing_since) = (account.received, None);
+        }
     }
 
     /// True once the block has had the link for long enough to show which lanes are slow.
@@ -264,7 +273,7 @@ impl Deficit {
     }
 
     /// How many more chunks each lane will bring. In a long block, that is by about the time that the `deficit` takes
-    /// at the present rate.
+    /// at the present rate. In a short one whose other lanes are done, it is within the time that a lane may be quiet.
     fn expected(
         &mut self,
         now: Time,
@@ -276,20 +285,31 @@ impl Deficit {
         let span = now - self.flowing_since.unwrap_or(now);
         let gained: u32 = self.lanes.iter().map(|it| it.received - it.earlier).sum();
         let ahead = f64::from(deficit) / f64::from(gained.max(1)) + quiet.div_duration_f64(span);
+        let is_ending = self.lag.is_zero() && self.are_most_done(view);
         let lanes = (0..self.lanes.len()).map(|lane| {
             let (_, left) = self.owed(lane, view.share(lane));
             let account = &mut self.lanes[lane];
             account.is_written_off = now - account.due_at.max(half_at) > quiet;
-            let in_time = f64::from(account.received - account.earlier) * ahead;
+            let brought = f64::from(account.received - account.earlier);
+            let flowed = account.flowing_since.map_or(Duration::ZERO, |it| now - it);
             match account.is_written_off {
                 true => 0,
                 false if is_long => {
-                    left.min((in_time as u32).saturating_add_signed(account.extra.max(0)))
+                    left.min(((brought * ahead) as u32).saturating_add_signed(account.extra.max(0)))
+                }
+                false if is_ending && account.extra <= 0 && flowed > quiet.mul_f64(RATE_SHARE) => {
+                    left.min((brought * quiet.div_duration_f64(flowed)) as u32)
                 }
                 false => left,
             }
         });
         lanes.collect()
+    }
+
+    /// True if most lanes have brought nearly all that they owe. The downlink then has room, and they have chunks to spare.
+    fn are_most_done(&self, view: &View) -> bool {
+        let owed = (0..self.lanes.len()).map(|lane| self.owed(lane, view.share(lane)));
+        2 * owed.filter(|&(owed, left)| left <= owed / DONE_PART).count() > self.lanes.len()
     }
 
     /// The lanes that may be asked for more, each with its source and the round trip. Those that are furthest on

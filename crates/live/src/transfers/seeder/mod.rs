@@ -38,7 +38,6 @@ use self::entries::Entries;
 pub(super) use self::findings::Findings;
 use self::monitors::Monitors;
 use super::env::Env;
-use super::quota::MANY_LANES;
 use crate::cx::Cx;
 use crate::egress::WINDOW;
 use crate::label::Label;
@@ -114,6 +113,8 @@ tunable! {
 
 /// What a byte of a plain block costs when a third of the entries lie.
 pub(crate) const PLAIN_COST: f64 = 1.7;
+/// With fewer lanes, there are too few entries to prefer the near ones for a short block.
+const MIN_SHORT_LANES: u32 = 3;
 /// The longest burst to one entry. It leaves in one system call.
 const MAX_BURST: u32 = 12;
 /// A group of up to this many chunks goes whole to one entry, or they would mostly wait for its proof.
@@ -204,7 +205,7 @@ impl Seeder {
         }
         let takes_s = layout.block_bytes() as f64 / contacts.cost().pace;
         let is_short = (label.is_block() || label.is_slice())
-            && lanes as usize >= MANY_LANES
+            && lanes >= MIN_SHORT_LANES
             && takes_s < millis(tuning.monitor_ms).as_secs_f64();
         let mut seeder = Self {
             is_short,
@@ -292,7 +293,8 @@ impl Seeder {
 
     /// True once only the spare seeds of a slice, or of a short block with a quota, are left.
     pub fn has_only_spares(&self) -> bool {
-        (self.is_short || !self.is_block) && self.is_by_lane && self.placed() >= self.needed
+        let has_quota = self.is_by_lane || (self.is_block && self.needed > self.layout.k());
+        (self.is_short || !self.is_block) && has_quota && self.placed() >= self.needed
     }
 
     pub fn set_needed(&mut self, chunks: u32) {

@@ -32,6 +32,19 @@ impl Transfer {
         }
     }
 
+    /// Gives the header of this node's own block to its subscribers, if the block has a quota. A proposer relays nothing,
+    /// so each of them needs a round trip to a substitute.
+    pub fn announce_to_subscribers(&mut self, cx: &mut Cx, env: &Env) {
+        let Some(epoch) = self.epoch().filter(|_| self.has_quota() && !self.is_whole()) else {
+            return;
+        };
+        let subscribers =
+            env.overlays.of(epoch).subscribers_in_order(cx.now, &env.peers.for_overlay());
+        for (_, peer) in subscribers.into_iter().filter(|&(priority, _)| priority == 0) {
+            self.announce(cx, peer);
+        }
+    }
+
     pub fn on_link_up(&mut self, cx: &mut Cx, peer: PeerId) {
         let is_mate = |live: &Live| live.epoch.lanes().lane_of(peer) == Some(live.my_lane);
         if self.feeds.has_seeds() && self.live.as_ref().is_some_and(is_mate) {
@@ -258,7 +271,7 @@ impl Transfer {
         seeds.into_iter().chain(feeds.into_iter().flatten())
     }
 
-    /// The level with which this rank competes against other blocks.
+    /// The level of the feed of this rank that is served next.
     pub fn first_level(&self, rank: Rank) -> u32 {
         self.feeds.first_level(rank)
     }

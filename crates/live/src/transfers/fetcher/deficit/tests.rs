@@ -79,6 +79,15 @@ fn the_deficit_of_a_quiet_lane_is_asked_of_the_other_providers() {
 }
 
 #[test]
+fn a_lane_that_trickles_is_made_up_for_only_once_the_others_are_done() {
+    let mut rig = Rig::new();
+    assert_eq!(extras(&rig.run(4, [2, PER_TICK], false)), []);
+    let asked = extras(&rig.run(1, [2, PER_TICK], false));
+    assert!(asked.iter().map(|&(_, it)| it).sum::<i16>() > 60, "{asked:?}");
+    assert_ne!(asked[0].0, rig.world.provider(rig.lane));
+}
+
+#[test]
 fn no_lane_is_quiet_while_earlier_blocks_fill_the_link() {
     let mut rig = Rig::new();
     rig.run(3, [PER_TICK; 2], false);
