@@ -66,7 +66,17 @@ fn every_accepted_block_arrives_under_lasting_overload() {
     let outcome = on_thin_links(16, "blocks = { count = 40, size_mb = 0.4 }");
     let refused = refused(&outcome);
     assert!((10..30).contains(&refused.len()), "{refused:?}");
-    assert!(slowest_s(&outcome, |block| !refused.contains(&block)).is_finite());
+    let slowest_s = slowest_s(&outcome, |block| !refused.contains(&block));
+    assert!(slowest_s < 12.0, "{slowest_s} s");
+}
+
+#[test]
+fn blocks_that_slowly_outrun_the_links_are_refused_before_any_is_too_late() {
+    let outcome = on_thin_links(16, "blocks = { count = 30, size_mb = 0.275 }");
+    let refused = refused(&outcome);
+    assert!((3..12).contains(&refused.len()), "{refused:?}");
+    let slowest_s = slowest_s(&outcome, |block| !refused.contains(&block));
+    assert!(slowest_s < 12.0, "{slowest_s} s");
 }
 
 #[test]

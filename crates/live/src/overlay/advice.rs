@@ -6,14 +6,17 @@
 //!
 //! In a large set a node hears only its contacts. Those that chance has picked then stand for the set, and a figure needs
 //! most of them, by stake and by number.
+//!
+//! While the backlog is long enough for refusals, the network is *overloaded*. Every uplink is then full, so whatever
+//! waits for spare capacity waits until the overload ends. Blocks therefore stay live, and are sent strictly oldest first.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::{Contacts, View};
+use super::{Contacts, Overlays, View};
 use crate::quorum::{self, Weight};
 use crate::wire::Load;
-use crate::{PeerId, Time};
+use crate::{Epoch, PeerId, Time};
 
 /// The share of a link that blocks are advised to take. It leaves room for proofs, margins and loss.
 const ADVISED_LOAD: f64 = 0.75;
@@ -32,6 +35,8 @@ const BLOCK_WEIGHT: f64 = 2.0;
 const GROWTH_SPAN_S: f64 = 7.0;
 /// No block is refused for a shorter backlog, however long it is itself.
 const LEAST_BACKLOG: Duration = Duration::from_secs(2);
+/// An overload lasts this long after its last report. Refusals make the backlog come and go, while the links stay full.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(8);
 
 /// The network's state, as far as a third cannot fake it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,6 +64,20 @@ impl Advice {
         let growth_s = GROWTH_SPAN_S * (takes_s / slot.as_secs_f64() - 1.0).max(0.0);
         let delay_s = self.backlog.as_secs_f64() + growth_s + BLOCK_WEIGHT * takes_s;
         self.may_refuse() && delay_s > MAX_DELAY.as_secs_f64()
+    }
+}
+
+impl Overlays {
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Notes whether the reports of the current `epoch` show an overload.
+    pub fn review_overload(&mut self, now: Time, epoch: &Epoch, view: &View) {
+        let contacts = self.of(epoch).contacts();
+        if contacts.has_any_backlog() && contacts.advice(now, view).may_refuse() {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
     }
 }
 

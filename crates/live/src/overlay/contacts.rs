@@ -184,6 +184,11 @@ impl Contacts {
         self.loads.get(&peer).copied().unwrap_or_default()
     }
 
+    /// True if any connected member reports a backlog.
+    pub(super) fn has_any_backlog(&self) -> bool {
+        self.loads.values().any(|load| load.backlog_ms > 0)
+    }
+
     /// How many subscribers a member says that it has.
     pub fn subscribers(&self, peer: PeerId) -> u16 {
         self.loads.get(&peer).map_or(0, |load| load.subscribers)

@@ -76,6 +76,8 @@ pub(crate) struct Overlays {
     overlays: Vec<Overlay>,
     /// Each peer's last report for an epoch that this node has yet to be told of.
     early_loads: BTreeMap<PeerId, Load>,
+    /// Until when the network counts as [overloaded](advice).
+    overloaded_until: Time,
 }
 
 /// One epoch's routes.
@@ -88,7 +90,12 @@ pub(crate) struct Overlay {
 
 impl Overlays {
     pub fn new(tuning: Tuning) -> Self {
-        Self { tuning, overlays: Vec::new(), early_loads: BTreeMap::new() }
+        Self {
+            tuning,
+            overlays: Vec::new(),
+            early_loads: BTreeMap::new(),
+            overloaded_until: Time::ZERO,
+        }
     }
 
     /// The overlay of an epoch that the membership still has.

@@ -184,6 +184,7 @@ impl Live {
         };
         self.transfers.review_presence(now, env!(self));
         self.overlays.set_backlog(self.transfers.backlog(env!(self)));
+        self.overlays.review_overload(now, members.current_epoch(), &self.peers.for_overlay());
         self.overlays.tend(&mut self.cx, turn, self.transfers.takers(), &self.peers.for_overlay());
         self.evidence.tend(&mut self.cx, &self.peers);
         self.dispersal.tend(&mut self.cx, &self.overlays, &self.peers);

@@ -43,9 +43,13 @@ impl Agenda {
                 let standing = order.standing(transfer);
                 let ties = [serial, ((position + ticks) % count) as u64];
                 for rank in transfer.ready_ranks(order.now) {
-                    let level = transfer.first_level(rank);
+                    // Other levels count only within a block.
+                    let has_level =
+                        rank == Rank::Subscriber || (rank == Rank::Asker && order.is_overloaded);
+                    let level = if has_level { transfer.first_level(rank) } else { 0 };
+                    let candidate = Candidate::new(alias, standing, (rank, level), ties);
                     entry.ready[rank as usize] =
-                        Some(Candidate::new(alias, standing, (rank, level), ties));
+                        Some(if order.is_overloaded { candidate.in_overload() } else { candidate });
                 }
                 let wakes_at = Some(transfer.wakes_at(order.now)).filter(|&at| at < Time::NEVER);
                 entry.waking = wakes_at.map(|at| (at, alias));

@@ -24,6 +24,9 @@ const GROWTH: u32 = 2;
 const OWN_GROWTH: u32 = 3;
 /// A delay is believed once so many blocks in a row have had it.
 const WITNESSES: usize = 3;
+/// A backlog drains at the rate that blocks have gained in about this long, and at this share of the link's rate at least.
+const GOODPUT_SPAN: Duration = Duration::from_secs(2);
+const LEAST_GOODPUT: f64 = 0.6;
 
 /// How long live blocks take from header to verdict.
 #[derive(Default)]
@@ -33,8 +36,11 @@ pub(super) struct Delays {
     newest_at: Time,
     /// How long the blocks after that one have waited so far.
     waiting: Duration,
-    /// The bytes a second that live blocks have lately gained, and when that was worked out.
+    /// The same, if young blocks count as witnesses too. It shows a backlog sooner, and moves no timer.
+    suspected: Duration,
+    /// The bytes a second that live blocks have lately gained, the same over a longer time, and when those were worked out.
     rate: f64,
+    goodput: f64,
     measured_at: Time,
 }
 
@@ -44,21 +50,28 @@ impl Delays {
         self.last[0] = delay;
         self.newest_at = self.newest_at.max(now.before(delay));
         self.waiting = self.waiting.min(delay);
+        self.suspected = self.suspected.min(delay);
     }
 
     /// Takes in the `ages` of the blocks that have no verdict. Where each needs several slots, a queue grows
     /// long before any comes.
     fn review(&mut self, now: Time, usual: Duration, ages: impl Iterator<Item = Duration>) {
-        let late = ages.filter(|&age| usual < age && age < now - self.newest_at);
-        let (count, oldest) =
-            late.fold((0, Duration::ZERO), |(count, oldest), age| (count + 1, age.max(oldest)));
-        self.waiting = if count >= WITNESSES { oldest } else { Duration::ZERO };
+        let (mut count, mut late, mut oldest) = (0, 0, Duration::ZERO);
+        for age in ages.filter(|&age| age < now - self.newest_at) {
+            count += 1;
+            late += usize::from(age > usual);
+            oldest = oldest.max(age);
+        }
+        let came_late = self.last.iter().take_while(|&&delay| delay > usual).count();
+        self.waiting = if late >= WITNESSES { oldest } else { Duration::ZERO };
+        self.suspected = if count + came_late >= WITNESSES { oldest } else { Duration::ZERO };
     }
 
-    /// Adds the `latest` rate of all live blocks to an exponential moving average.
+    /// Adds the `latest` rate of all live blocks to the exponential moving averages.
     fn measure(&mut self, now: Time, latest: f64) {
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
         self.rate += (latest - self.rate) * elapsed.div_duration_f64(elapsed + USUAL_DELAY);
+        self.goodput += (latest - self.goodput) * elapsed.div_duration_f64(elapsed + GOODPUT_SPAN);
     }
 
     fn least(&self) -> Duration {
@@ -110,8 +123,10 @@ impl Transfers {
                 + old.map(|it| missing(it.held())).sum::<f64>());
         let rate = downlink
             .min(env.overlays.of(env.peers.members.current_epoch()).contacts().cost().mean_uplink);
-        let (needs, lag) = (Duration::from_secs_f64(bytes / rate.max(1.0)), self.lag(env));
-        // Full links carry less than their rates, which shows in the delay.
+        let rate = (WIRE_COST * self.delays.goodput).clamp(LEAST_GOODPUT * rate, rate);
+        let needs = Duration::from_secs_f64(bytes / rate.max(1.0));
+        let lag = self.lag(env).max(self.delays.suspected.saturating_sub(usual_delay(env)));
+        // Providers may be further behind than this link is, which shows in the delay.
         let backlog = needs.saturating_sub(usual_delay(env));
         backlog.max(lag.min(needs.max(GROWTH * backlog))).min(GROWTH * lag)
     }

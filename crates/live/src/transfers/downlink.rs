@@ -73,7 +73,7 @@ impl Transfers {
         let order = Order::at(now, env);
         let downlink = env.peers.capacity.downlink();
         let full = self.busy_rate(env);
-        let lag = self.lag(env).min(MAX_LAG);
+        let lag = if order.is_overloaded { MAX_LAG } else { self.lag(env).min(MAX_LAG) };
         let live = self.memory.iter_mut().filter(|it| it.is_live());
         let mut queue = Vec::from_iter(live.filter(|it| it.fetcher().is_some() || it.is_own()));
         queue.sort_by_key(|transfer| order.standing(transfer));

@@ -439,6 +439,7 @@ impl Memory {
     ///   when newer blocks have left its slot behind and it is neither coming nor queued, or after [`LIVE_GIVE_UP`].
     /// - **Live and complete.** After [`LIVE_FOR`] it stops being live as soon as it is idle, and
     ///   after a slot's time in any case. A block that is still being seeded, or is queued for a peer, stays for longer.
+    ///   So does any in an overload, since a peer may yet ask for it.
     /// - **A blob** leaves memory when it has been idle, and never becomes old. Until its block is signed it stays for
     ///   longer, since a peer that has stalled can get its bytes in no other way.
     /// - **Old.** A fetch that has stalled is stopped. The block leaves memory once it is idle,
@@ -471,13 +472,15 @@ impl Memory {
             !label.is_block() && now - transfer.used_at() > patience
         });
         let is_backlogged = self.iter().any(|it| it.is_owed() && now - it.used_at() < FLOWING);
+        let is_overloaded = env.overlays.is_overloaded(now);
         let blocks = self.entries.touch_all().iter_mut().filter(|e| e.transfer.label().is_block());
         for Entry { transfer, is_reported_late, .. } in blocks {
             let patience = if transfer.is_overdue() { OVERDUE_IDLE } else { IDLE };
             let is_stalled = now - transfer.gained_at() > patience;
             if transfer.is_live() && transfer.fetcher().is_some() {
-                let is_coming =
-                    transfer.may_outlast_slot() && !is_stalled && transfer.age(now) < MAX_QUEUED;
+                let is_coming = transfer.may_outlast_slot()
+                    && (is_overloaded || !is_stalled)
+                    && transfer.age(now) < MAX_QUEUED;
                 let is_over = (transfer.id().slot < first_live && !is_coming)
                     || (is_stalled && transfer.age(now) > LIVE_GIVE_UP);
                 if (is_over || transfer.age(now) > live_for)
@@ -490,7 +493,11 @@ impl Memory {
                 }
             } else if transfer.is_live() {
                 // A proposer that was cut off goes on trying, since nobody else has its block.
-                let stay = if transfer.is_spreading() { 2 * LIVE_GIVE_UP } else { LIVE_FOR };
+                let stay = match transfer.is_spreading() {
+                    true => 2 * LIVE_GIVE_UP,
+                    false if is_overloaded => LIVE_GIVE_UP,
+                    false => LIVE_FOR,
+                };
                 // Its feeds may be waiting behind earlier blocks.
                 let is_owed = transfer.is_owed() && is_backlogged && transfer.age(now) < MAX_QUEUED;
                 if !transfer.is_decoding()

@@ -40,7 +40,7 @@ tunable! {
 /// The wire bytes for each byte of a block, with its proofs, framing and control.
 pub(crate) const WIRE_COST: f64 = 1.11;
 /// With fewer lanes, seeds have only a part of their margin.
-pub(super) const MANY_LANES: usize = 4;
+const MANY_LANES: usize = 4;
 /// A downlink has a quota of its own if it is this many times slower than most slow ones, once so many blocks have come in a row.
 const SLOW_LINK: f64 = 1.1;
 const LASTING_BLOCKS: u32 = 4;
@@ -173,7 +173,7 @@ impl LoadMeter {
     /// The quota of the block that was counted last.
     ///
     /// Relays are limited from the second large block on, since a backlog takes long to drain. Seeds are limited only
-    /// once the load has lasted, by which time withholders have shown themselves, or once they queue at their proposer.
+    /// once the load has lasted, by which time withholders have shown themselves, or once they meet a queue.
     pub fn quota(&self, conditions: &Conditions, tuning: Tuning) -> Quota {
         let expected = conditions.slot_takes.div_duration_f64(conditions.slot);
         let load = self.load.max(conditions.peak_load);
@@ -188,7 +188,8 @@ impl LoadMeter {
         let is_wary = conditions.has_withholders && !conditions.is_backlogged;
         let passed_on = if is_wary { 1.0 - tuning.withheld } else { 1.0 };
         let seed_margin = tuning.seed_margin_for(lanes) + tuning.seeds_per_loss * loss;
-        let cannot_wait = conditions.is_uplink_behind && conditions.lanes >= MANY_LANES;
+        let cannot_wait = conditions.is_backlogged
+            || (conditions.is_uplink_behind && conditions.lanes >= MANY_LANES);
         let seeds_load = if cannot_wait { load.max(expected) } else { load };
         let seeds = affordable(seeds_load, relay_margin)
             .map(|it| (it + seed_margin - relay_margin) / passed_on);

@@ -8,6 +8,9 @@
 //! | 2 | the receiver's [`Rank`] | entry, lane-mate, subscriber, asker |
 //! | 3 | the transfer's [`Turn`] | by its [`Ticket`], and then those that are ahead of their slots |
 //!
+//! In an [overload](crate::overlay::Overlays::is_overloaded) the turn goes before the rank. Newer blocks would otherwise
+//! always have pieces of a higher rank, and the last receivers of older ones would starve.
+//!
 //! A peer of the spare rank waits with the old blocks, whatever the transfer's tier. Those who ask for
 //! old blocks take [turns](super::turns), and have a part of the scavenger's pace whatever else waits for it.
 //!
@@ -184,12 +187,18 @@ pub(super) struct Order {
     pub slot: Slot,
     first_live: Slot,
     pub now: Time,
+    pub is_overloaded: bool,
 }
 
 impl Order {
     pub fn at(now: Time, env: &Env) -> Self {
         let members = &env.peers.members;
-        Self { now, slot: members.slot(), first_live: *members.live_slots().start() }
+        Self {
+            now,
+            slot: members.slot(),
+            first_live: *members.live_slots().start(),
+            is_overloaded: env.overlays.is_overloaded(now),
+        }
     }
 
     pub fn standing(self, transfer: &Transfer) -> Standing {
@@ -242,7 +251,8 @@ pub(crate) struct Outgoing {
 impl Transfers {
     /// Gives a block that has just gone live its quota, and its place unless its slot has yet to begin.
     pub(super) fn enqueue(&mut self, now: Time, id: BlockId, env: &Env) {
-        let is_backlogged = !self.lag(env).is_zero();
+        let is_overloaded = env.overlays.is_overloaded(now);
+        let is_backlogged = is_overloaded || !self.lag(env).is_zero();
         let is_seeding_another = self
             .memory
             .iter()
@@ -254,7 +264,8 @@ impl Transfers {
             self.load.add(now, takes, slot, self.tuning.quota);
             false
         } else {
-            self.load.count(now, takes, slot, self.tuning.quota)
+            // Refusals leave gaps between blocks, which are no sign of idle links.
+            self.load.count(now, takes, slot, self.tuning.quota) && !is_overloaded
         };
         let conditions = Conditions {
             slot_takes: takes * proposers(env),
@@ -551,10 +562,12 @@ fn needs_link(
 pub(super) struct Candidate {
     tier: Tier,
     is_excess: bool,
-    rank: Rank,
+    /// The rank with which it competes against other transfers, and is paced.
+    precedence: Rank,
     /// Subscribers that draw more than their share of earlier blocks must not hold up those that do not.
     level: u32,
     turn: Turn,
+    rank: Rank,
     tie: u64,
     alias: Alias,
     is_old: bool,
@@ -571,11 +584,27 @@ impl Candidate {
         let Priority(tier, _) = Priority::of(own_tier, rank);
         let is_excess = matches!(turn, Turn::Queued(position, _) if position.is_excess);
         let tie = ties[usize::from(tier == Tier::Old)];
-        Self { tier, is_excess, rank, level, turn, tie, alias, is_old: own_tier == Tier::Old }
+        Self {
+            tier,
+            is_excess,
+            precedence: rank,
+            rank,
+            level,
+            turn,
+            tie,
+            alias,
+            is_old: own_tier == Tier::Old,
+        }
+    }
+
+    /// This candidate in an overload, where all ranks that a live block needs compete as one.
+    pub fn in_overload(self) -> Self {
+        let is_needed = self.tier == Tier::Live && self.rank <= Rank::Asker;
+        Self { precedence: if is_needed { Rank::Entry } else { self.rank }, ..self }
     }
 
     fn priority(&self) -> Priority {
-        Priority(self.tier, self.rank)
+        Priority(self.tier, self.precedence)
     }
 }
 

@@ -485,7 +485,9 @@ impl Transfer {
         if is_queued && self.limit.is_some() {
             self.queued_until = cx.now + FLOWING + time_at(self, pace(env));
         }
-        let is_waiting = cx.now < self.queued_until.max(self.started_at + self.lag * 3 / 2);
+        let patience =
+            if env.overlays.is_overloaded(cx.now) { 3 * self.lag } else { self.lag * 3 / 2 };
+        let is_waiting = cx.now < self.queued_until.max(self.started_at + patience);
         let window = window.filter(|_| !self.waits_for_driver(cx.now));
         if window.is_some() {
             self.ask_if_short(cx, env);

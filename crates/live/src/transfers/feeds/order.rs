@@ -98,10 +98,9 @@ impl Feeds {
         (if level < spare_level as u32 { rank } else { Rank::Spare }, level)
     }
 
-    /// The level of the subscriber that is served next. For other ranks, levels count only within a block.
+    /// The level of the feed of this rank that is served next.
     pub fn first_level(&self, rank: Rank) -> u32 {
-        let first = self.ready[rank as usize].front().filter(|_| rank == Rank::Subscriber);
-        first.map_or(0, |&(level, _)| level)
+        self.ready[rank as usize].front().map_or(0, |&(level, _)| level)
     }
 
     /// Sorts the ready feeds again, after a change that bears on all their levels.
