@@ -52,7 +52,8 @@ A chain that supplies each block before it votes would send 32 records in each s
   records of those roots to 32 keepers each, which delayed a live block to 7 s. An offered block now comes last, has one place until its
   peer has delivered, and has no record until it is saved.
 - **Every start waited for every missed block.** A node that had missed 144 MB on a 30 Mbps link was unready for over 40 s. We made a used disk stop waiting after 10 s
-  for newer blocks that two thirds of the stake have whole, and then took that back. A restored disk looks the same, and one was ready without ten blocks that it had confirmed.
+  for newer blocks that two thirds of the stake have whole. But a restored disk looks the same, and one was ready without ten blocks.
+  Peers now say in which slot they last saw the key. Only a disk that is as recent stops waiting, after 15 s, and only for later blocks. Above 128 validators, every start waits for all.
 - **A jump's age was read from the first block after it,** and that block could be deleted before it was old enough. With frequent restarts, the files
   before the jump then stayed for ever. A start now keeps that one claim too.
 

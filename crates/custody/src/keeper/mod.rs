@@ -11,12 +11,14 @@
 //! | `dating` | the slots of pins |
 //! | `repairing` | the repair loop, and when readiness may stop waiting for it |
 //! | `fetching` | what is owed minus what is held |
+//! | `downtime` | the blocks that a restarted node has never confirmed |
 //! | `lists` | answering and reading lists |
 //! | `supplies` | pins and their records |
 //! | `handover` | both sides of a drain |
 //! | `queries` | what others may ask |
 
 mod dating;
+mod downtime;
 mod expiry;
 mod fetching;
 mod handover;
@@ -37,6 +39,7 @@ use swell_types::wire::repair::Repair;
 use swell_types::{Config, Membership, PeerId, PublicKey, Slot, Time};
 
 use self::dating::Dating;
+use self::downtime::Downtime;
 use self::expiry::Expiry;
 use self::handover::Flag;
 pub use self::queries::{Facts, Listing};
@@ -64,6 +67,7 @@ pub struct Keeper {
     ledger: Ledger,
     expiry: Expiry,
     dating: Dating,
+    downtime: Downtime,
     saving: Saving,
     requests: BTreeMap<Root, Request>,
     candidates: Candidates,
@@ -94,6 +98,7 @@ impl Keeper {
             ledger: Ledger::new(Retention::new(config, members)),
             expiry: Expiry::new(config, members, now),
             dating: Dating::default(),
+            downtime: Downtime::new(config.has_run),
             saving: Saving::new(config),
             requests: BTreeMap::new(),
             candidates: Candidates::default(),
@@ -125,6 +130,7 @@ impl Keeper {
                 self.tick_expiry(cx);
                 self.tick_saving(cx);
                 self.tick_repair(cx);
+                self.tick_downtime(cx);
                 self.tick_pins(cx);
                 self.tick_drain(cx);
             }
@@ -176,7 +182,7 @@ impl Keeper {
                 }
             }
             Repair::Check { root } => self.on_check(cx, peer, *root),
-            Repair::Holds { root } => self.on_holds(cx, peer, *root),
+            Repair::Holds { root, seen_in } => self.on_holds(cx, peer, *root, *seen_in),
             Repair::Offer { nonce, blocks } => self.on_offer(cx, peer, *nonce, &blocks.0),
             Repair::Confirm { nonce, blocks, signature } => {
                 self.on_confirm(cx, peer, *nonce, &blocks.0, signature);
@@ -193,7 +199,10 @@ impl Keeper {
                     self.ledger.tombstones.insert(root, known.unwrap_or_default());
                 }
             }
-            DiskNews::Reached(slot) => self.expiry.reached = self.expiry.reached.max(slot),
+            DiskNews::Reached(slot) => {
+                self.expiry.reached = self.expiry.reached.max(slot);
+                self.downtime.left_in = self.downtime.left_in.and(Some(slot));
+            }
             DiskNews::Pins(records) => self.keep_records(cx, &records),
             DiskNews::Draining(state) => self.on_draining_synced(cx, state),
             DiskNews::Saved(id, result) => self.on_saved(cx, id, result.is_ok()),

@@ -203,6 +203,7 @@ impl Keeper {
             return;
         }
         self.follow_sets(cx);
+        self.downtime.on_link_up(cx, peer);
         self.outbox.doubt(cx.now, peer);
         self.send_records(cx, peer);
         self.jobs.on_link_up(cx.now, peer);

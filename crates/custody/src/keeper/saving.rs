@@ -8,7 +8,7 @@ use swell_types::seam::Command;
 use swell_types::wire::repair::Repair;
 use swell_types::{
     BlockId, Checked, Claim, ClaimKey, Config, DiskError, Dropped, Event, FollowerId, Incident,
-    IndexSet, PeerId, Restored, Save, Term, Timing,
+    IndexSet, PeerId, Restored, Save, Slot, Term, Timing,
 };
 
 use super::Keeper;
@@ -149,12 +149,14 @@ impl Keeper {
             entry.held().len() >= entry.k() && entry.is_owed(cx.now, &self.ledger.retention)
         });
         if is_kept && !self.drain.is_on() {
-            cx.answer(peer, Repair::Holds { root });
+            let seen_in = self.downtime.seen_before.get(&peer).copied();
+            cx.answer(peer, Repair::Holds { root, seen_in });
         }
     }
 
-    pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root) {
+    pub(super) fn on_holds(&mut self, cx: &mut Cx, peer: PeerId, root: Root, seen: Option<Slot>) {
         if FollowerId::of(peer).is_none() {
+            seen.inspect(|&slot| self.count_holder(cx, peer, root, slot));
             self.saving.buffer.on_holder(root, peer);
             self.release_verdicts(cx);
         }
@@ -462,6 +464,7 @@ impl Keeper {
         if !keys.is_empty() {
             // The whole directory may have gone, and the log of records with it.
             self.records.rewrite_by(cx.now);
+            self.downtime.left_in = None;
         }
         let is_gone = self.ledger.get(root).is_some_and(|entry| entry.held().is_empty());
         if (is_gone || !keys.is_empty()) && !cx.is_follower() {

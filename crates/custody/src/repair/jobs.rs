@@ -10,7 +10,7 @@ use std::time::Duration;
 use swell_codec::Root;
 use swell_types::seam::{Fetch, Priority, Progress};
 use swell_types::wire::lookup::Reply;
-use swell_types::{PeerId, Time};
+use swell_types::{IndexSet, PeerId, Time};
 
 use super::table::{Job, Need, Phase, Table, Wait};
 use crate::cx::Cx;
@@ -109,7 +109,7 @@ impl Jobs {
                 job.wake(now);
             }
             if is_awaited && (is_new || matches!(job.wait, Wait::Background | Wait::Offered(_))) {
-                (job.wait, job.stalled) = (Wait::Awaited, Duration::ZERO);
+                (job.wait, job.stalled, job.whole_at) = (Wait::Awaited, Duration::ZERO, None);
             }
         });
     }
@@ -128,6 +128,29 @@ impl Jobs {
     pub fn room_for_offers(&self, peer: PeerId) -> usize {
         let room = OFFERS_PER_PEER[usize::from(self.failed_offers.get(&peer) == Some(&0))];
         room.saturating_sub(self.all.with(Wait::Offered(peer)).count())
+    }
+
+    /// Gives the next awaited blocks whose holders have not been counted, and begins the counts.
+    pub fn begin_counts(&mut self, most: usize) -> Vec<Root> {
+        let is_due = |job: &Job| {
+            job.wait == Wait::Awaited && job.whole_at.is_none() && job.need.header.is_some()
+        };
+        let due = self.most_urgent().filter(|(_, job)| is_due(job)).take(most);
+        let roots = Vec::from_iter(due.map(|(root, _)| root));
+        for &root in &roots {
+            self.all.edit(root, |job| job.whole_at = Some(IndexSet::EMPTY));
+        }
+        roots
+    }
+
+    /// Counts a holder. With ample holders, the fetch makes way for those that readiness still waits for.
+    pub fn on_holder(&mut self, root: Root, peer: PeerId, are_ample: impl Fn(&IndexSet) -> bool) {
+        self.all.edit(root, |job| {
+            if job.whole_at.as_mut().is_some_and(|it| it.insert(peer.0) && are_ample(it)) {
+                (job.wait, job.phase) = (Wait::Background, Phase::Resting { until: Time::ZERO });
+                self.fetching.retain(|&other| other != root);
+            }
+        });
     }
 
     /// A peer is back, so the jobs that have waited for it rest no longer.
@@ -295,8 +318,11 @@ impl Jobs {
         let mut offerers = Vec::from_iter(self.running().filter_map(Job::offerer));
         let failures = |peer| self.failed_offers.get(&peer).copied();
         let arriving = BTreeSet::from_iter(&cx.links.arriving);
+        let is_awaiting = self.awaited().next().is_some();
         let due = self.most_urgent().filter(|(root, job)| {
+            let makes_way = is_awaiting && job.wait == Wait::Background && job.whole_at.is_some();
             matches!(job.phase, Phase::Resting { until } if cx.now >= until)
+                && !makes_way
                 && !arriving.contains(root)
                 && may_start(*root)
         });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use swell_codec::{Commitment, Root};
 use swell_types::seam::{Goal, Progress};
-use swell_types::{Header, PeerId, Slot, Time};
+use swell_types::{Header, IndexSet, PeerId, Slot, Time};
 
 /// What is missing of one root.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,13 +51,15 @@ pub struct Job {
     pub turns: u32,
     /// True if a relay has found a holder. It sends nothing until it has the whole block.
     pub is_relayed: bool,
+    /// Once they have been asked, the peers that have the whole block from this node's downtime.
+    pub whole_at: Option<IndexSet>,
 }
 
 impl Job {
     pub fn new(need: Need, wait: Wait, from: Time) -> Self {
-        let (listers, progress, best, stalled, turns, is_relayed) = Default::default();
+        let (listers, progress, best, stalled, turns, is_relayed, whole_at) = Default::default();
         let phase = Phase::Resting { until: from };
-        Self { need, phase, wait, listers, progress, best, stalled, turns, is_relayed }
+        Self { need, phase, wait, listers, progress, best, stalled, turns, is_relayed, whole_at }
     }
 
     /// True of a pin whose holder has not been found.

@@ -79,8 +79,8 @@ wire_enum! {
         3 => PinsKept { session: u32, upto: u64 },
         /// Asks if the receiver has synced k chunks of a root. The sender's own disk has not taken it.
         4 => Check { root: Root },
-        /// The answer to `Check`, if it is yes.
-        5 => Holds { root: Root },
+        /// The answer to `Check`, if it is yes. The asker's previous link was last live in slot `seen_in`.
+        5 => Holds { root: Root, seen_in: Option<Slot> },
         /// The sender is draining, and asks the receiver to keep these blocks for these terms.
         6 => Offer { nonce: [u8; 16], blocks: List<(Commitment, Term), ROOTS_PER_MESSAGE> },
         /// The sender has synced k chunks of each root, and a claim that covers the offered term.

@@ -68,7 +68,7 @@ fn repairs(header: Header) -> Vec<(&'static str, Control)> {
         ("Repair::Locate", Repair::Locate { id: 5, prefixes: List(vec![[3; 8]]) }),
         ("Repair::Located", Repair::Located { id: 5, positions: List(vec![0]) }),
         ("Repair::Check", Repair::Check { root }),
-        ("Repair::Holds", Repair::Holds { root }),
+        ("Repair::Holds", Repair::Holds { root, seen_in: Some(7) }),
         ("Repair::Offer", Repair::Offer { nonce, blocks: List(vec![(header.commitment, term)]) }),
         ("Repair::Confirm", Repair::Confirm { nonce, blocks: List(vec![(root, term)]), signature }),
     ])

@@ -383,6 +383,7 @@ fn a_restored_disk_is_not_ready_without_newer_blocks_that_all_others_hold() {
         net.advance(5);
         published(&mut net, 0..4)
     });
+    net.run(1);
     net.advance(10);
     [0, 2, 3].into_iter().for_each(|node| net.nodes[node].withholds = true);
     net.restart_with(1, backup);
@@ -392,6 +393,25 @@ fn a_restored_disk_is_not_ready_without_newer_blocks_that_all_others_hold() {
     }
     net.wait_until_ready(1);
     assert_eq!(net.nodes[1].disk.roots.len(), 4);
+}
+
+#[test]
+fn only_an_intact_disk_is_ready_before_it_has_the_blocks_of_its_downtime() {
+    for is_intact in [true, false] {
+        let mut net = Net::new(4, 0, |config| config.has_run = true);
+        let backup = net.nodes[1].disk.clone();
+        net.advance(10);
+        net.run(1);
+        net.stop(1);
+        net.advance(10);
+        let root = published(&mut net, [0, 2, 3]);
+        net.advance(10);
+        [0, 2, 3].into_iter().for_each(|node| net.nodes[node].withholds = true);
+        net.restart_with(1, if is_intact { net.nodes[1].disk.clone() } else { backup });
+        assert_eq!(net.run_until(30, |net| !net.keeper(1).status().refilling), is_intact);
+        net.nodes[0].serves.insert(root);
+        assert!(net.run_until(5, |net| net.hold([1], root)));
+    }
 }
 
 #[test]
