@@ -52,7 +52,11 @@ pub enum Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     match args {
         Args::Certificate { file, binary, two_thirds, roster } => {
-            let claims = (!binary).then(|| Claims::read(&file)).transpose()?;
+            let claims = (!binary).then(|| Claims::read(&file)).transpose();
+            let claims = claims.map_err(|error| match error.is::<serde_json::Error>() {
+                true => anyhow::anyhow!("{error:#}; for a binary certificate, add --binary"),
+                false => error,
+            })?;
             let certificate = match &claims {
                 Some(claims) => claims.part("certificate")?,
                 None => AnyCertificate::from_bytes(&read(&file)?)
