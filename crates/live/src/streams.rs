@@ -24,6 +24,8 @@ tunable! {
 /// byte costs some kB, so a slow stream could otherwise send none.
 const LEAST_BYTES: u64 = 64_000;
 const LEAST_BYTES_PER_S: f64 = 100_000.0;
+/// On loaded links a shorter stream is cut only for a flush. Its slices would cost twice their bytes, and save little time.
+const SHORT_STREAM_BYTES: u64 = 200_000;
 /// A driver that has not answered in this time is asked again.
 const DRIVER_TIME: Duration = Duration::from_secs(1);
 
@@ -38,6 +40,8 @@ pub(crate) struct Room {
     pub gap: Duration,
     /// True if all streams together have had too many slices of late.
     pub is_crowded: bool,
+    /// True if several proposers load the links.
+    pub is_loaded: bool,
 }
 
 struct Stream {
@@ -74,10 +78,12 @@ impl Stream {
         let (waiting, most) = (self.waiting(), room.affordable.min(MAX_SLICE_BYTES));
         let is_ripe = waiting as f64 >= tuning.slice_kb * 1e3
             || now - self.waiting_since >= millis(tuning.wait_ms);
+        let is_short = self.sent == 0 && waiting < SHORT_STREAM_BYTES;
         let bytes = match self.cut {
             Cut::Abandon => return (self.sent > 0 && most > 0).then_some(0),
             // The very last is kept for saying that the stream is abandoned.
             _ if self.slices + 1 == MAX_SLICES => 0,
+            Cut::WhenDue | Cut::Last if is_short && room.is_loaded => 0,
             // More would be in the way of the block's parity, which costs less.
             Cut::Last if waiting <= most.min(room.window) => waiting,
             Cut::Last | Cut::Never => 0,
@@ -203,5 +209,25 @@ impl Streams {
 
     pub fn retain(&mut self, is_wanted: impl Fn(Slot) -> bool) {
         self.own.retain(|&slot, _| is_wanted(slot));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{START, ms};
+
+    #[test]
+    fn on_loaded_links_a_short_stream_is_cut_only_for_a_flush() {
+        let is_cut = |bytes, cut, is_loaded| {
+            let mut streams = Streams::new(Tuning::default());
+            streams.on_written(START, 1, bytes, cut);
+            let room = Room { affordable: bytes, window: bytes, is_loaded, ..Room::default() };
+            streams.own[&1].due(START + ms(200), room, streams.tuning) == Some(bytes)
+        };
+        for cut in [Cut::WhenDue, Cut::Soon, Cut::Last] {
+            assert!(is_cut(50_000, cut, false) && is_cut(SHORT_STREAM_BYTES, cut, true));
+            assert_eq!(is_cut(50_000, cut, true), cut == Cut::Soon);
+        }
     }
 }

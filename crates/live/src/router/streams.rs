@@ -88,6 +88,8 @@ impl Live {
             // Each of several proposers has a share of its own, which the others cannot take.
             is_crowded: !members.has_several_proposers(slot)
                 && self.catalog.recent_slices(now).count() >= ALL_SLICES_PER_S,
+            is_loaded: members.has_several_proposers(slot)
+                && self.transfers.is_loaded(now, env!(self)),
         }
     }
 
