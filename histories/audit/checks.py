@@ -35,7 +35,8 @@ def bytes_are_right(f: Facts) -> Cases:
         if block := f.confirmed.get(get["root"]):
             yield get["digest"] == block["digest"], get
         elif header := f.headers.get(get["root"]):
-            if attempts := f.attempts.get((header["slot"], header["proposer"])):
+            attempts = f.attempts.get((header["slot"], header["proposer"]))
+            if attempts:
                 yield any(it["digest"] == get["digest"] for it in attempts), get
 
 

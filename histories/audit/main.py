@@ -103,7 +103,7 @@ def main() -> int:
     options = parser.parse_args()
     options.out = (options.out or Path(f"runs/audit-{options.seed}")).resolve()
     if options.check:
-        return int(not all([judge(folder, options.plant) for folder in options.check]))
+        return max(int(not judge(folder, options.plant)) for folder in options.check)
     if options.inside:
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -116,7 +116,7 @@ def main() -> int:
         flags = ["--inside", name, "--seed", str(seed), "--out", str(options.out)]
         command = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
         command += [sys.executable, "-B", *sys.argv, *flags]
-        done = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+        done = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
         print(done.stdout, flush=True)
         return done.returncode
 

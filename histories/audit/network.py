@@ -55,7 +55,7 @@ def address(index: int) -> str:
 
 def run(*command: object, stdin: str = "") -> None:
     words = [str(word) for word in command]
-    done = subprocess.run(words, input=stdin, text=True, capture_output=True)
+    done = subprocess.run(words, input=stdin, text=True, capture_output=True, check=False)
     assert done.returncode == 0, f"{words}: {done.stderr}"
 
 

@@ -187,8 +187,18 @@ async def full_load(faults: Faults, trial: Trial, seconds: float, only: list[str
     net, chain = faults.net, faults.chain
     chain.passive = [net.hosts[3], net.hosts[4]]
     decks = [
-        "kill kill_proposer term kill_all pause partition partition loss storm".split(),
-        "wipe drain restore rot".split(),
+        [
+            "kill",
+            "kill_proposer",
+            "term",
+            "kill_all",
+            "pause",
+            "partition",
+            "partition",
+            "loss",
+            "storm",
+        ],
+        ["wipe", "drain", "restore", "rot"],
         ["fail_over"],
         ["change_set"],
     ]
@@ -197,11 +207,11 @@ async def full_load(faults: Faults, trial: Trial, seconds: float, only: list[str
     elif "--told-slots" in trial.flags:
         decks[0].append("lag")
     elif "--schedule" in trial.flags:
-        decks = ["kill pause partition loss storm".split()]
+        decks = [["kill", "pause", "partition", "loss", "storm"]]
         faults.reserved.append(net.hosts[1])
         net.background(count_upload(net, net.hosts[1], seconds))
     elif trial.one_at_a_time:
-        decks = ["kill kill_proposer term pause loss".split()]
+        decks = [["kill", "kill_proposer", "term", "pause", "loss"]]
     decks = [deck.split(",") for deck in only] if only is not None else decks
     if any(name in ("fail_over", "split_twins") for deck in decks for name in deck):
         faults.twins = [net.hosts[1], await net.add_spare(net.hosts[1])]
