@@ -64,7 +64,9 @@ pub use encoder::Encoder;
 pub use evidence::{BadEvidence, Evidence};
 pub use hashed::Hashed;
 pub use layout::{Layout, MAX_BLOCK_BYTES, PACKET_CHUNK_BYTES, TooLarge};
-pub use rebuild::{Rebuilder, TooFew, Verdict, needs_preparing, prepare, rebuild, rebuild_from};
+pub use rebuild::{
+    Rebuilder, TooFew, Verdict, needs_preparing, prepare, prepare_for_draft, rebuild, rebuild_from,
+};
 pub use root::{BadRoot, Root};
 
 /// The least data worth handing to another thread. Splitting a 2 MB block any finer saved a

@@ -12,7 +12,7 @@ use rayon::ThreadPool;
 
 use crate::{
     Chunk, Commitment, Encoded, Evidence, Layout, Pieces,
-    buffer::MIN_KEPT_BYTES,
+    buffer::{Buffer, MIN_KEPT_BYTES},
     code::bands::Codeword,
     commitment::distinct,
     early::FirstPass,
@@ -47,11 +47,19 @@ pub fn needs_preparing(layout: &Layout) -> bool {
 /// Gets memory ready for rebuilding or encoding blocks of these layouts, one after another, on the
 /// current rayon pool. Then none need wait for the system to find it.
 pub fn prepare(layouts: &[Layout]) {
+    drop(halves(layouts));
+}
+
+/// Does as [`prepare`], and adds the work areas for mending a [`Draft`](crate::Draft), which take 4 MB a thread.
+pub fn prepare_for_draft(layouts: &[Layout]) {
+    let largest = layouts.iter().copied().max_by_key(|layout| layout.block_bytes());
+    drop((halves(layouts), largest.filter(needs_preparing).map(crate::draft::work_areas)));
+}
+
+fn halves(layouts: &[Layout]) -> Vec<Buffer> {
     crate::buffer::pass_over_spares();
     let layouts = layouts.iter().copied().filter(needs_preparing);
-    let largest = layouts.clone().max_by_key(|layout| layout.block_bytes());
-    let halves = Vec::from_iter(layouts.clone().chain(layouts).map(Chunks::half));
-    drop((halves, largest.map(crate::draft::work_areas)));
+    layouts.clone().chain(layouts).map(Chunks::half).collect()
 }
 
 /// Reaches the verdict on a block from `k` or more of its chunks, on the current rayon pool.

@@ -10,6 +10,7 @@ use swell_codec::Layout;
 use swell_protocol::{BYTES_PER_MBIT, Config, Header, Slot};
 
 use super::Driver;
+use super::workers::Need;
 
 /// A block that takes longer than this to cross a link cannot arrive in 2 s.
 const TIME_ON_LINK_S: f64 = 1.6;
@@ -22,7 +23,7 @@ pub struct Preparation {
     /// The length of the last block that was announced.
     last_block_bytes: Option<u64>,
     /// When to get memory ready for the block that is arriving, and for the next one.
-    due: [Option<(Instant, Vec<Layout>)>; 2],
+    due: [Option<(Instant, Need)>; 2],
 }
 
 impl Preparation {
@@ -48,14 +49,15 @@ impl Driver {
             return self.workers.early.on_announced(header);
         }
         // A recipe is rebuilt before its block, and is still in memory then.
-        let layouts =
-            Vec::from_iter(swarm.live().recipe_layout(header.id()).into_iter().chain([layout]));
-        if !layouts.iter().any(swell_codec::needs_preparing) {
-            return self.workers.prepare(layouts);
+        let recipe = swarm.live().recipe_layout(header.id());
+        let layouts = Vec::from_iter(recipe.into_iter().chain([layout]));
+        let need = Need { layouts, may_draft: recipe.is_some() };
+        if !need.layouts.iter().any(swell_codec::needs_preparing) {
+            return self.workers.prepare(need);
         }
-        let least_s = layouts[0].block_bytes() as f64 / swarm.live().downlink();
+        let least_s = need.layouts[0].block_bytes() as f64 / swarm.live().downlink();
         let at = self.at_random(Duration::from_secs_f64(least_s), 0.2..0.8);
-        self.preparation.due[0] = Some((at, layouts));
+        self.preparation.due[0] = Some((at, need));
         self.next_chores = self.next_chores.min(at);
     }
 
@@ -69,8 +71,8 @@ impl Driver {
     pub(super) fn prepare(&mut self) {
         self.expect_next();
         for due in &mut self.preparation.due {
-            if let Some((_, layouts)) = due.take_if(|(at, _)| *at <= self.now.real) {
-                self.workers.prepare(layouts);
+            if let Some((_, need)) = due.take_if(|(at, _)| *at <= self.now.real) {
+                self.workers.prepare(need);
             } else if let Some((at, _)) = due {
                 self.next_chores = self.next_chores.min(*at);
             }
@@ -110,6 +112,7 @@ impl Driver {
             self.at_random(self.preparation.slot_duration, 0.3..0.6)
         };
         let layout = Layout::of(bytes.min(self.preparation.max_block_bytes));
-        self.preparation.due[1] = layout.ok().map(|layout| (at, vec![layout]));
+        let need = |layout| Need { layouts: vec![layout], may_draft: has_parts };
+        self.preparation.due[1] = layout.ok().map(|layout| (at, need(layout)));
     }
 }

@@ -65,6 +65,13 @@ impl Rebuilds {
     }
 }
 
+/// The coding for which memory is to be got ready.
+pub struct Need {
+    pub layouts: Vec<Layout>,
+    /// True if the block may come from a recipe.
+    pub may_draft: bool,
+}
+
 pub struct Workers {
     mailer: Mailer,
     coding: Arc<ThreadPool>,
@@ -92,11 +99,12 @@ impl Workers {
     }
 
     /// Gets memory ready for a block that is on its way, or that this node is about to publish.
-    pub fn prepare(&self, layouts: Vec<Layout>) {
+    pub fn prepare(&self, Need { layouts, may_draft }: Need) {
+        let prepare = if may_draft { swell_codec::prepare_for_draft } else { swell_codec::prepare };
         match layouts.iter().any(swell_codec::needs_preparing) {
-            true => self.coding.spawn_fifo(move || swell_codec::prepare(&layouts)),
+            true => self.coding.spawn_fifo(move || prepare(&layouts)),
             // This only ages the spare memory, which costs far less than waking the pool.
-            false => swell_codec::prepare(&layouts),
+            false => prepare(&layouts),
         }
     }
 
