@@ -50,6 +50,8 @@ struct Spare {
     start: usize,
     /// How many bytes from there on may not be zero.
     dirty: usize,
+    /// How many were faulted in when it was mapped, which may have been a guess.
+    prepared: usize,
     passed_over: u32,
 }
 
@@ -73,6 +75,11 @@ impl Spare {
         spare
     }
 
+    /// True if it has been used, and its length has proved to be far too high a guess.
+    fn is_oversized(&self) -> bool {
+        self.dirty > 0 && self.dirty + MIN_HUGE_BYTES < self.prepared
+    }
+
     fn map(len: usize) -> Option<Self> {
         let huge_bytes =
             if len < MIN_HUGE_BYTES { 0 } else { len / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES };
@@ -89,7 +96,7 @@ impl Spare {
             .iter_mut()
             .step_by(PAGE_BYTES)
             .for_each(|byte| *byte = 0);
-        Some(Self { map, start, dirty: 0, passed_over: 0 })
+        Some(Self { map, start, dirty: 0, prepared: len, passed_over: 0 })
     }
 }
 
@@ -127,6 +134,7 @@ impl Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         if let Memory::Mapped(spare) = std::mem::replace(&mut self.memory, Memory::Heap(Vec::new()))
+            && !spare.is_oversized()
         {
             let mut spares = SPARES.lock().unwrap_or_else(PoisonError::into_inner);
             let is_short = |spare: &Spare| spare.map.len() <= MIN_HUGE_BYTES + HUGE_PAGE_BYTES;
@@ -181,6 +189,15 @@ mod tests {
             drop(buffer);
             Buffer::for_overwriting(len - 50).fill(0xff);
         }
+    }
+
+    #[test]
+    fn memory_that_was_prepared_for_far_too_long_a_block_is_used_only_once() {
+        const GUESS: usize = 40_000_000;
+        let spare = Spare::map(GUESS).unwrap();
+        let used = spare.start..spare.start + GUESS / 2;
+        Buffer { memory: Memory::Mapped(spare), used }.fill(1);
+        assert!(SPARES.lock().unwrap().iter().all(|spare| spare.prepared != GUESS));
     }
 
     #[test]
