@@ -193,6 +193,11 @@ impl Grants {
         Some(self.shares.get(&peer)?.flows_until.before(FLOWS_FOR))
     }
 
+    /// True if a whole piece from this peer has yet to be repaid.
+    pub fn is_in_debt(&self, peer: PeerId) -> bool {
+        self.debts.get(&peer).is_some_and(|&debt| debt >= 1.0)
+    }
+
     pub fn forgive(&mut self, peer: PeerId) {
         self.debts.remove(&peer);
     }

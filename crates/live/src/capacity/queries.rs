@@ -95,6 +95,11 @@ impl Capacity {
         self.grants.useful_at(peer)
     }
 
+    /// True if a peer has lately sent pieces that have not proved to be of use.
+    pub fn is_in_debt(&self, peer: PeerId) -> bool {
+        self.grants.is_in_debt(peer)
+    }
+
     pub fn up_confidence(&self) -> Confidence {
         self.up().controller.confidence()
     }

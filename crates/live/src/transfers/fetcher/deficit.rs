@@ -33,6 +33,8 @@ const RATE_SHARE: f64 = 0.6;
 const DONE_PART: u32 = 16;
 /// A provider withholds if it has sent no piece of any block for this long, while other lanes made a whole one.
 const SILENCE: Duration = Duration::from_millis(300);
+/// Where more than this share of packets is lost, both copies of a header sometimes are.
+const LOSSY: f64 = 0.01;
 /// The other lanes soon make up for one mute lane in so many. So few may also be late by chance.
 const MUTE_PART: usize = 4;
 /// So many lanes show that a block is being relayed. One alone may be this node's own, which has a hop less.
@@ -334,7 +336,12 @@ impl Deficit {
             if self.has_delivered(lane, view) {
                 cx.raise(Signal::Service(peer, Service::Delivered));
             } else if account.is_written_off && self.is_mute(cx.now, lane, peer, view) {
-                cx.raise(Signal::Service(peer, Service::Withheld));
+                // Its pieces may have come without their header or their proofs. One false charge of
+                // withholding makes this node seed a quarter more of its own blocks for a minute.
+                let is_excused =
+                    view.capacity.usual_loss() > LOSSY && view.capacity.is_in_debt(peer);
+                let service = if is_excused { Service::Late } else { Service::Withheld };
+                cx.raise(Signal::Service(peer, service));
             }
         }
     }
