@@ -42,6 +42,8 @@ const WAVES_TIME: Duration = Duration::from_secs(1);
 /// Once a client has waited this long, a twentieth of the validators are dialled at each tick.
 const OVERDUE: Duration = Duration::from_millis(1500);
 const DIAL_ROUNDS: usize = 20;
+/// So many incomplete live blocks are a backlog. One proposer's turn can cause only two.
+const BACKLOG_BLOCKS: usize = 3;
 /// A link is kept for this long after it was dialled, or its peer was last of use.
 const LINK_TIME: Duration = Duration::from_secs(3);
 /// A question passes through this many followers at most. That also ends it in a ring of followers.
@@ -113,7 +115,7 @@ impl Pacer {
             self.ask_relays(cx, *root, query, &strangers);
             self.ask_links(cx, *root, query);
         }
-        let wide = open.iter().filter(|it| is_wide(it.1));
+        let wide = open.iter().filter(|it| is_wide(it.1) && !is_in_backlog(cx, it.0, it.1));
         let counts =
             wide.map(|(root, query)| self.dial_count(cx, query, wanted.is_common(cx, *root)));
         self.dial(cx, counts.max().unwrap_or(0), &strangers);
@@ -250,6 +252,15 @@ fn is_open(cx: &Cx, root: Root, query: &Query) -> bool {
     let is_overdue = cx.now - query.began_at >= 2 * OVERDUE;
     (query.urgent_since.is_some() || is_overdue || !is_with_live_path)
         && (query.needs_holders(cx) || is_in_first_waves(cx, query))
+}
+
+/// True if a large set's live block is in a backlog, where it gains chunks or waits its turn. Strangers cannot
+/// help it. In an overload every node has such blocks, and each would dial the whole set.
+fn is_in_backlog(cx: &Cx, root: Root, query: &Query) -> bool {
+    quorum::is_large(cx.members.current_epoch())
+        && cx.links.arriving.len() >= BACKLOG_BLOCKS
+        && cx.links.arriving.contains(&root)
+        && query.is_moving(cx.now)
 }
 
 /// True if the search has just begun to ask its links, and none of them has offered the whole block.

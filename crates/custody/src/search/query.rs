@@ -143,6 +143,11 @@ impl Query {
         self.progress = progress;
     }
 
+    /// True if the fetch has just gained a chunk, or waits for this node itself.
+    pub fn is_moving(&self, now: Time) -> bool {
+        self.progress.is_queued || self.gained_at.is_some_and(|at| now - at < STALL_TIME)
+    }
+
     /// The peers whose last reply passes a test.
     pub fn replied(&self, test: impl Fn(Reply) -> bool) -> impl Iterator<Item = PeerId> {
         let exchanges = self.exchanges.iter();

@@ -40,6 +40,8 @@ pub struct Network {
     /// Unless this is set, repair's messages are dropped, so that only searches move blocks.
     pub repairs: bool,
     pub dial_budget: usize,
+    /// The roots that the lanes are bringing to every node.
+    pub arriving: Vec<Root>,
     reports: VecDeque<(usize, Report)>,
 }
 
@@ -113,6 +115,7 @@ impl Network {
             tamper: Box::new(|_, _, _| true),
             repairs: false,
             dial_budget: 16,
+            arriving: Vec::new(),
             reports: VecDeque::new(),
         };
         let lane =
@@ -286,7 +289,12 @@ impl Network {
             all.sort_by_key(|link| link.peer);
             self.report(
                 at,
-                Report::Tick(Links { all, dial_budget: self.dial_budget, ..Links::default() }),
+                Report::Tick(Links {
+                    all,
+                    dial_budget: self.dial_budget,
+                    arriving: self.arriving.clone(),
+                    ..Links::default()
+                }),
             );
         }
     }

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use swell_codec::Root;
 use swell_custody::{DiskNews, Input};
-use swell_types::seam::Report;
+use swell_types::seam::{Progress, Report};
 use swell_types::wire::lookup::{Lookup, Reply};
 use swell_types::{Absence, Certificate, Checked, Header, Receipt};
 
@@ -33,6 +33,26 @@ fn a_lone_holder_is_found_among_links_among_strangers_and_behind_nat() {
             assert_eq!(net.get(asker, root, None, 12.0), Ok(()), "{asker} of {count}");
         }
     }
+}
+
+#[test]
+fn no_stranger_is_dialled_for_a_block_in_a_backlog_until_it_stalls() {
+    let mut net = Network::of(150);
+    net.repairs = true;
+    net.run(8.0);
+    net.arriving = vec![root(0), root(1), root(2)];
+    net.handle(0, Input::Fetch(root(0), net.now + Duration::from_secs(60)));
+    let asked = |net: &Network| net.nodes.iter().filter(|it| it.wanted.contains(&root(0))).count();
+    // It waits behind other blocks for 10 s, and then gains chunks for 10 s.
+    for tick in 0..80u32 {
+        let checked = tick.saturating_sub(40);
+        let progress = Progress { checked, offered: checked, is_queued: tick < 40 };
+        net.report(0, Report::Progress(root(0), progress));
+        net.run(0.25);
+    }
+    assert!(asked(&net) < 100, "{} were asked", asked(&net));
+    net.run(8.0);
+    assert_eq!(asked(&net), 149);
 }
 
 #[test]
