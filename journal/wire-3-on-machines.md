@@ -10,3 +10,4 @@ One machine of 32 cores is saturated by about 250 validators, or by 12 at `fast-
 | Does `full-links` hold at 1,000 validators, also with a crash at its peak? | the same |
 | At what size do `fast-chain` and `sixteen` hold? | the 12, once we know what their network carries; and one quiet machine of 32 cores |
 | Does a real power cut lose anything confirmed, or cause a second signature, in disk format 4? | five small machines, and one for the clients |
+| Added after the first full-size run: does an overloaded large set recover sooner if it dials nobody for its backlog? The simulator charges nothing for handshakes | 400 validators on 36 machines of 8 cores |
