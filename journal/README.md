@@ -49,7 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [In the field](in-the-field.md): where entries are checked, TLS on a second address, and events that resume.
 - [What a real chain needed](chain-api.md), [rounds and old blocks](rounds-and-history.md), and [a chain on CometBFT](cometbft.md).
 - [Several proposers in a slot](several-proposers.md), and [aggregate certificates](aggregate-certificates.md).
-- [Many blocks at once](many-blocks-at-once.md): one order, floods, and small blocks that travel whole. [What such a block costs](the-cost-of-a-small-block.md).
+- [Many blocks at once](many-blocks-at-once.md): one order, floods, and small blocks that travel whole. [What such a block costs](the-cost-of-a-small-block.md). [Uneven blocks](uneven-proposers.md).
 - [The links of a large set](links-in-a-large-set.md): hubs, contacts on trial, and a flood of receipts.
 - [Followers](followers.md): full nodes that get what validators can spare.
 - [Explaining a block](explaining-a-block.md) on a live node, and [clients that take too much](clients-that-take-too-much.md).

@@ -24,12 +24,32 @@
 **What is left.** Signatures are a third of the engine's CPU. One receipt for many blocks would save part of that, but each certificate would then carry a Merkle path for each signer.
 The disk holds each proof twice, and a manifest fills a page. Both need a new format.
 
+### A second profile
+
+It is of ten release processes with clients over HTTP, on a busy host. No one part is large.
+
+| part of a 2 kB block's CPU | share |
+|---|--:|
+| QUIC and the socket | 15% |
+| signatures | 14% |
+| waking the coding pool, mostly to prepare memory that so short a block does not use | 8% |
+| the disk's thread | 7% |
+| encoding | 4% |
+| planning fetches, which looked at every block in memory | 2% |
+
+The pool is no longer woken for that, which halved its part, and the plan looks only at its orders.
+Packets of routine messages now share acknowledgements. That cut a node's sends from 6.5 to 5.0 a block, and from 22 to 18 at 100 kB.
+All together they saved about 3% of the CPU in two alternating pairs of runs, which is within the noise.
+
+Blocks of 100 kB and of 1 MB have profiles as flat. In `proposers/sixteen` on emulated links, the network thread has over half of a node's CPU.
+Nearly half of that is reading, sealing and sending. After 32,000 retained blocks, no function whose cost grows with them had 2%.
+
 ## Blocks just too large to travel whole
 
 In `proposers/everybody`, a block has so few chunks that every lane's rounding and spare counted. With many proposers each lane now gets the least quota, and a receiver asks for what it lacks.
 The download of eight slots fell from 1.68 to 1.30, and their time rose from 0.25 s to 0.27 s. Blocks travel whole up to 66 kB, and no longer 43 kB.
 
-The slowest pair of a whole run rose from 1.1 s to 6.1 s on one seed. We have not traced whether that comes from the quota or from the tighter limit on floods below.
+The slowest pair of a whole run rose from 1.1 s to 6.1 s on one seed. That came from [the limit on floods](uneven-proposers.md), and not from the quota.
 
 ## Floods again
 
