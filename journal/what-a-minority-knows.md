@@ -11,7 +11,7 @@ A node only stopped certifying when it was *outvoted*, which takes more stake th
 Now over a third is enough to stop certificates in the slots of the unknown set, and to stop *expired* that rests on the old set's denials. Readiness and signing still go by the majority, so a
 mistaken set at two of five validators does not stop blocks.
 
-A third or less cannot count. Liars could send the same messages, and would then stop every certificate.
+A third or less cannot count. Liars could send the same messages, and would then stop every certificate. Above 128 validators a node whose contacts mostly agree with it asks one stranger a second, so it can take minutes to hear a third.
 
 ## The slot of a pin
 
