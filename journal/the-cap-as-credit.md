@@ -83,3 +83,9 @@ Telling a crash from a power cut by the kernel's boot id would have saved most s
 A proposer of 100 kB among 400 sent 472,662 bytes of an allowed 470,400 (simulated). The promise counts from the client's first call, but the cap began 2 ms later, when the cache had taken the items.
 Only trains waited in between, and 15 dials for the signer's inquiry left unpaid: 18.6 kB. The gap was old. It showed once a block's unused allowance could be spent on upkeep.
 The call itself now begins the advance.
+
+## A later block's headers
+
+In a simulated overload (260 validators, 118% for 15 s), one proposer of 100 sent 834,882 bytes of an allowed 824,160. Its credit was spent, so its requests for receipts waited on every link.
+It then published another block. The first control packet to each entry goes at once, at the cost of the new allowance, and it took the waiting requests along. The earlier credit ended 28 kB in debt.
+Such a packet now waits while the credit of any other block that it names is in debt.

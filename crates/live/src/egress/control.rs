@@ -199,8 +199,18 @@ impl Egress {
             limits.map(|limit| limit.reaches(level)).fold(Time::ZERO, Time::max)
         });
         let header_of = self.control.links.get(&packet.peer).and_then(|link| link.header_of);
-        let header_at = header_of.map_or(Time::NEVER, |block| self.allowed_at(now, block));
+        let header_at = header_of.map_or(Time::NEVER, |it| self.header_allowed_at(now, it, packet));
         paced_at.max(capped_at).min(header_at)
+    }
+
+    /// When a packet may go at the cost of this block's allowance. Messages about this node's other blocks
+    /// go with it, so their credits must not be in debt.
+    fn header_allowed_at(&self, now: Time, block: Alias, packet: &ControlPacket) -> Time {
+        let paid = self.debtors(now, &[Subject::Transfer(block)]);
+        let mut others = self.debtors(now, packet.subjects.as_deref().unwrap_or_default());
+        others.retain(|other| !paid.contains(other));
+        let spares = others.into_iter().filter_map(|other| self.cap.credit(other)?.spare(now));
+        spares.map(|spare| spare.reaches(0.0)).fold(self.allowed_at(now, block), Time::max)
     }
 
     /// True if the length and the subjects of a control packet to this peer can change when it may go.

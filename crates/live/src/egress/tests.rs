@@ -614,3 +614,18 @@ fn a_favoured_peer_goes_before_the_greedy_and_the_cap_still_holds() {
     assert!((0..10_000).take_while(is_sent).count() > 0);
     assert!(rig.total() as f64 <= BURST + 100.0);
 }
+
+#[test]
+fn a_later_blocks_headers_take_no_messages_past_an_earlier_blocks_credit() {
+    let mut rig = Rig::new(FAST);
+    rig.publish(0);
+    rig.egress.on_publish(START, MY_SLOT + 1, OTHER, 2_000_000);
+    let is_sent = |&peer: &PeerId| {
+        let subjects = Some(vec![Subject::Transfer(OWN), Subject::Transfer(OTHER)]);
+        let packet = ControlPacket { peer, bytes: 1000, subjects };
+        rig.egress.pay_for_header(START, peer, OTHER);
+        let is_allowed = rig.egress.control_allowed_at(START, &packet, true) <= START;
+        is_allowed.then(|| rig.egress.charge_control(&mut rig.world.cx, &packet)).is_some()
+    };
+    assert_eq!((100..200).map(PeerId).filter(is_sent).count(), BURST as usize / 1000 + 1);
+}
