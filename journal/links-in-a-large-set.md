@@ -88,6 +88,7 @@ We reproduced that with 1,200 validators in four minutes of a core. The model ha
 | before | 7.12, 6.48, 6.70 |
 | a collector's count is forgotten when it is first asked, and falls by 32 bytes for each new receipt | 3.03, 2.76, 3.05 |
 
+With that change `ten-thousand` had its three certificates after 3.03, 3.05 and 3.33 s on seed 52010, where the second proposer again sent 2.39 blocks.
 The cause is read from the code and from this result; the two halves were not measured alone. The credit pays for every byte as before. A lying collector gains its place once, and keeps it only by bringing receipts.
 
 [Cheaper simulations](cheaper-simulations.md) has what these runs cost.
