@@ -12,7 +12,6 @@ use rayon::ThreadPool;
 use crate::{
     Chunk, Encoded, Layout,
     buffer::Buffer,
-    cache::{PREFETCH_DISTANCE, prefetch},
     code::bands::{self, BAND_CHUNKS, Codeword},
     encoded::{Chunks, hash_run},
     hash::Hash,
@@ -89,8 +88,11 @@ impl FirstPass {
                 .chunks_mut(BAND_CHUNKS * chunk_bytes))
             .zip(parity.chunks_mut(BAND_CHUNKS * chunk_bytes))
             .zip(indexes.clone().step_by(BAND_CHUNKS).zip(leaves.chunks_mut(BAND_CHUNKS)));
+            let mut uncopied = checked.iter();
             for ((band, parity), (first, leaves)) in bands {
-                copy(checked.get(first - indexes.start..).unwrap_or_default(), band, chunk_bytes);
+                for (place, chunk) in band.chunks_mut(chunk_bytes).zip(&mut uncopied) {
+                    place.copy_from_slice(chunk.bytes());
+                }
                 let known = Vec::from_iter(band.chunks(chunk_bytes).map(Some));
                 bands::begin_encoding(k, first, &known, parity, leaves, |first, run, leaves| {
                     hash_run(first, run, leaves, &checked)
@@ -114,16 +116,6 @@ impl FirstPass {
                     originals.freeze().slice(..layout.k() as usize * layout.chunk_bytes());
                 then(Written { layout, originals, parity, leaves });
             }));
-    }
-}
-
-/// Fills `band` with the first of these chunks, if there are any.
-fn copy(chunks: &[Chunk], band: &mut [u8], chunk_bytes: usize) {
-    for (nth, chunk) in chunks.iter().take(band.len() / chunk_bytes).enumerate() {
-        let later = nth + PREFETCH_DISTANCE;
-        prefetch(chunks.get(later).map_or(&[][..], |chunk| chunk.bytes()));
-        prefetch(band.chunks(chunk_bytes).nth(later).unwrap_or_default());
-        band[nth * chunk_bytes..][..chunk_bytes].copy_from_slice(chunk.bytes());
     }
 }
 

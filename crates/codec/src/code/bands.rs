@@ -326,8 +326,6 @@ impl Coder {
         let term = |(point, _)| Term { point, factor: self.method.factor_out(point), columns: () };
         let missing = &mut Vec::from_iter(points.map(term));
         if matches!(self.method, Method::Decode(_)) && !missing.is_empty() {
-            // The band has left the cache, and the processor cannot guess the order in which the shear reads it.
-            prefetch(slot.rows);
             self.shear(kernel, slot.rows);
         }
         Evaluation { kernel, missing, columns: 0..self.width }
