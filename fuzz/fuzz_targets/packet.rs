@@ -5,7 +5,7 @@ use bytes::Bytes;
 use swell_protocol::wire::{MAX_PACKET_BYTES, Packet, PieceId, RunDecoder};
 
 libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
-    let mut decoder = RunDecoder::default();
+    let mut decoder = RunDecoder::new(2);
     let begins_run = decoder.try_push(datagram);
     let Ok(packet) = Packet::decode(Bytes::copy_from_slice(datagram)) else {
         return assert!(!begins_run);
