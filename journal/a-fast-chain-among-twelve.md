@@ -43,3 +43,8 @@ The blaming node seeded a quarter more for a minute, and had two turns in a row 
 
 The slowest pairs are in Singapore or Sydney, in a set where some lane has no member in Asia, or only a slow one. Their chunks cross an ocean twice, after 0.15 s on a slow proposer's uplink.
 The first four blocks of a run have no limit on their seeds, and made the one miss.
+
+On the final code, nine of ten more seeds gave 0.41 to 0.48 s, and one 0.51.
+
+**A colluding third at half load became slower,** which we found only in the final figures: 1.36, 1.63 and 2.07 s, against 0.93, 1.24 and 1.36 on the same seeds before. The limit is 2.0.
+One traced receiver asked for deficits twice as often, and heard no honest backlog over 0.8 s. So we suspect the rule for trickling lanes, which adds requests where every honest uplink is full. We have not tested that.

@@ -54,3 +54,6 @@ One link's queue of messages grew without end. Each uncertified block repeats it
 
 No report can show a backlog before three blocks wait, or one liar's block could have honest ones refused. So the first three slots are always accepted. At 320% they are 12 to 15 s of work.
 A short overload can be a little slower than before: 5.4 s at 147% among 260 took 8.6 s, not 7.8, on one seed and with other changes between the builds.
+
+On the final code and fresh seeds, 320% took 13.1 to 17.5 s. Four proposers took 10 to 13 s on seven seeds, and 24 s on one, which we have not traced.
+**The limit for refusals was tuned on 16 validators, and is too high for 260 with slots of 150 ms.** At 118% the first refusal came after 90 slots, and blocks took over 12 s from about the 70th on.
