@@ -41,7 +41,7 @@ feed draw its whole portion at once. Attackers of high priority then asked for p
 In step 7 the pause alone gave 3.35 and 3.61, and a trial at one share 3.06 and 2.70. We had thought that the old sources sent the junk.
 It was mostly the challengers, each of which was granted two shares on its claim alone.
 
-[performance.md](../docs/performance.md#under-attack) has the figures after all the steps.
+[performance.md](figures-of-wire-version-2.md#under-attack) has the figures after all the steps.
 
 ## What honest networks paid
 

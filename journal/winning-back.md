@@ -36,7 +36,7 @@ The review left four trial patches, which had met none of the lab's tests.
 
 With the first three, the review could not explain 110 ms among liars and 120 ms in a crash. The third row and the last account for about 110 ms in a crash, and the
 trust with proofs and the last row for about as much among liars. The rows were measured one after another and mostly on small scenarios, so they
-need not add up. [docs/performance.md](../docs/performance.md#simulated) has the sum at full size.
+need not add up. [docs/performance.md](figures-of-wire-version-2.md#simulated) has the sum at full size.
 
 ## Reordering
 
