@@ -56,9 +56,63 @@ so their figures lack its four validators and two blocks, and `swell check` coul
 
 The same cores do better as 250 machines than as 125, which halves each tunnel's load. But the processors differed too, so these runs do not separate the two.
 
+## The final code
+
+These are all the timed runs of cc0907cd, a release build, with seeds from 62001. All clusters together took 570 core-hours.
+
+| scenario | validators | machines × cores | p50, s | p99, s | its thirds | slowest | download | CPU-ms a block |
+|---|--:|--:|--:|--:|---|--:|--:|--:|
+| tidewater | 1,000 | 250 × 4 | 1.47 | **1.77** | 1.74, 1.79, 1.73 | 2.39 | 1.26 | 365 |
+| | 1,000 | 250 × 4 | 1.52 | 1.74 | 1.70, 1.76, 1.77 | 2.30 | 1.25 | 362 |
+| tidewater-storm | 1,000 | 250 × 4 | 1.57 | **1.83** | 1.80, 1.76, 1.86 | 2.12 | 1.27 | 416 |
+| | 1,000 | 250 × 4 | 1.57 | **1.83** | 1.84, 1.84, 1.82 | **never** | 1.28 | 438 |
+| full-links | 1,000 | 250 × 4 | 0.37 | 0.63 | **0.66, 0.62, 0.54** | 2.68 | **just over 1.20** | 30 |
+| | 100 | 25 × 8 | 0.23 | 0.35 | 0.34, 0.36, 0.34 | 0.41 | 1.16 | 26 |
+| a-crash-at-peak | 1,000 | 250 × 4 | 0.36 | 0.77; later **0.58** | 0.77, 0.81, 0.59 | **2.30** | 1.23 | 36 |
+| | 100 | 25 × 8 | 0.25 | 0.55; later 0.36 | 0.53, 0.60, 0.36 | 0.89 | 1.18 | 32 |
+| fast-chain | 12 | 12 × 8 | 0.30 | 0.45 | **0.45**, 0.42, 0.43 | 0.45 | 1.20 | 156 |
+| | 25 | 25 × 8 | 0.40 | 1.08 | **0.67, 1.13, 0.66** | 1.27 | 1.18 | 177 |
+| sixteen | 16 | 16 × 8 | 0.27 | 6.9 | **6.1, 6.9, 7.2** | 7.7 | 1.19 | 18 |
+| | 25 | 25 × 8 | 0.56 | 6.7 | **2.5, 7.2, 6.4** | 7.9 | **1.32** | 21 |
+| sixteen, with data in memory | 16 | 1 × 32 | 0.18 | 0.34 | 0.36, 0.31, 0.30 | 0.46 | 1.11 | 16 |
+| | 16 | 1 × 32 | 0.18 | 0.30 | 0.30, 0.31, 0.30 | 0.43 | 1.11 | 15 |
+| | 20 | 1 × 32 | 0.20 | 0.32 | 0.28, 0.29, 0.33 | 0.44 | 1.12 | 15 |
+| | 24 | 1 × 32 | 0.18 | 0.31 | 0.29, 0.31, 0.32 | 0.44 | 1.13 | 14 |
+
+**The full size is bound by proposers at 100 Mbps.** Their blocks have a p50 of 1.61 to 1.74 s in the calm, and 1.68 to 1.78 s in a storm. So the storm's miss is not that of a few starved machines: the median machine's own p99 is 1.78 to 1.80 s.
+The first chunk takes 0.1 s. A rebuild takes 25 ms, and 120 to 160 ms at p99; a machine's four validators often rebuild together.
+
+**Two pairs were undelivered,** both of the second storm's last block. Their machine had over 80% steal from then until the run ended, 7 s later. Both nodes answered "overloaded", which the checker counts against promise 2.
+
+**`full-links` at 1,000 builds no backlog, and misses its limit.** Six machines with 27 to 41% steal had two thirds of the slowest hundredth of pairs. But the best machine's p99 was still 0.49 s, with the median machine 62% busy.
+The simulator gives 0.37 s. We did not try more cores, so the machines' share of that difference is not known.
+
+**`fast-chain` is at the tunnels' limit.** At 25 validators the median tunnel dropped 1% of its packets, and the worst 11%. These machines cannot say at what size it holds.
+
+**`sixteen` looks like Swell's own limit.** The median tunnel dropped nothing, and at 25 every node used 0.9 to 1.3 of its machine's 8 cores. We take that for a full network thread, and did not profile it.
+In a testnet that thread also emulates the link and has no helpers. A node with steal falls seconds behind, and at 16 one certificate took 6.4 s. On one machine, where packets cost less, the scenario holds at 24, which is the most that we tried.
+
+## Real power cuts
+
+Six production validators ran on six machines, with three proposers in each slot of 500 ms. A seventh machine ran [bench/power_cuts.py](../bench/power_cuts.py), which publishes, streams and supplies, and keeps offering other bytes for recent turns.
+A cut kills the processes and drops unsynced writes. After some cuts, and at the end, nodes started with no peer, and were asked for all that they had confirmed.
+This kind of cut keeps direct writes, so half of the validators were refused `O_DIRECT`, and all of them in the last run. The control is a network whose `fsync` and `fdatasync` do nothing.
+
+| code | cuts of a machine | | confirmations | lost | signed turns | signed twice | the control |
+|---|--:|---|--:|--:|--:|--:|---|
+| d69a5111 | 49 | of one, two, three or all; twice with slow disks | 9,991 | 0 | 1,051 | 0 | 52 reads failed |
+| e2337307 | 111 | at random, every 6 s | 6,636 | 0 | 622 | 0 | 128 failed |
+| cc0907cd | 49 | as in the first run | 11,362 | 0 | 1,214 | 0 | 5 failed |
+| cc0907cd | 30 | of all, five times | 2,174 | 0 | 233 | 0 | all 3,738 failed, and 18 turns were signed twice |
+
+**The first three runs were weak.** Each had three networks on the same disks: one by the clock, one with told slots, and the control. One network's syncs probably saved the others' data, since the control lost so little.
+The last run therefore had one network, and its control ran afterwards. That control was stopped before it had been read to the end.
+
+In the first run, a race in our script left some nodes down until the next cut. The disks are virtual, and tear no page.
+
 ## An overload made every node dial the whole set
 
-The 125 machines carried less than `full-links` offers, so a backlog grew from the first second. Swell then made it worse. The median node went from 149 links to 629, and handshakes and other QUIC traffic took 9.5% of all bytes.
+The 125 machines carried less than `full-links` offers, so a backlog grew from the first second. Swell then made it worse. The median node had up to 629 links, where it had 149 in `tidewater`, and handshakes and other QUIC traffic took 9.5% of all bytes.
 63% of the pairs were undelivered when the run ended. Six of 120 proposers were measured at 2.40 to 2.44 blocks. We suspect upkeep that a starved node sent after the harness's call and before its own publish began, and did not trace it.
 
 A client's search opens for a live block after 3 s, in case only a stranger holds it. In a backlog no link has the block whole, so the search dials a twentieth of the set at each tick.
