@@ -2,7 +2,7 @@
 
 **The problem.** After [the bypass](the-bypass.md), a node moved 4.1 to 4.5 Gbit/s at 5.4 to 5.9 CPU-ms a MB on an idle Xeon. The goal is 5 and 5.
 `fast-chain` and `full-blocks` were [over their limits on CPU](cpu-on-capped-links.md) too. These are the local changes that the profiles suggested.
-**They save 5 to 8% of the CPU time on loopback, and a sixth of the network thread's. That is not enough for those goals.**
+**On loopback they save 5 to 8% of the CPU time on a Xeon, and none on an EPYC. `fast-chain` takes 4 to 10% less, and `full-blocks` the same.**
 
 **The measure** is `perf` on eight cores of a busy Xeon, with the workload of `bench/throughput/run.py` and 100 blocks. Four nodes fill eight cores, so the rate means little there.
 Other load moved the totals by a tenth. So each profile is scaled by its samples in BLAKE3's batch kernel, which no change touched, and d69a5111 is 100.
@@ -28,7 +28,7 @@ Two later pairs of runs gave 4.95 to 4.57, and 4.92 to 4.52 CPU-ms a MB.
 | change | the functions that it touched |
 |---|---|
 | the first pass prefetches the parity's memory between its butterflies, with GFNI | 6.1 to 4.1 |
-| the early rebuild's copy prefetches both its sides | 4.2 to 3.5 |
+| the early rebuild's copy prefetches both its sides | 4.2 to 3.5. It is in the figures above, but was [taken out again](#on-the-epyc) |
 | a sender seals each datagram as it writes it, while the next chunk is prefetched | 7.1 to 6.3 |
 | a reader prefetches the memory of its run | 7.7 to 6.9 |
 | readers hash proofs | 0.9 moves off the network thread |
@@ -39,6 +39,23 @@ Two later pairs of runs gave 4.95 to 4.57, and 4.92 to 4.52 CPU-ms a MB.
 | a run's allocation is no longer than the datagrams that have come | not measured by itself |
 
 On capped links, sealing lone packets took quinn from 8.9% to 7.0% of `full-blocks`, and from 9.7% to 7.6% of `full-links`. Five simulations gave the same results, byte for byte.
+
+## On the EPYC
+
+d69a5111 and 0e102522 took turns on a quiet instance with 32 cores (Zen 3, AVX2).
+
+| | before | after |
+|---|---|---|
+| loopback, five runs: Gbit/s | 2.64 to 2.87 | 2.67 to 2.93 |
+| CPU-ms a MB | 5.69 to 6.31 | 5.75 to 5.95 |
+| of that, the network thread; coding (medians) | 0.91; 2.33 | 0.81; 2.44 |
+| `fast-chain`, two seeds: worst third, s | 0.60, 0.42 | 0.495, 0.46 |
+| CPU-ms a node and block; MB | 151, 155; 262, 256 | 145, 140; 233, 229 |
+| `full-blocks`, 32 validators: CPU-ms | 283 | 290 |
+| a rebuild from 95% of the originals, three runs, ms | 30.7 to 32.7 | 31.6 to 34.5 |
+
+Other work on the protocol lies between those two commits too. Coding had become about 4% slower, so two prefetches were taken out: that of the early copy, and one of a whole band before a decoding's last pass.
+`bench/experiments/coding/bulk-prefetches.patch` has them. The second had gained nothing on the Xeon either. Their removal was not timed by itself.
 
 ## Memory
 
@@ -60,7 +77,8 @@ Two seeds went from 249 and 256 MB to 220 and 256, stretched twice. The second h
 
 ## What bounds it now
 
-- **On loopback, the network thread bounds the rate.** About a hundred steps each take 10 ns for each chunk, and none has a twenty-fifth of the thread. Only a run that stays one value would remove them.
+- **On loopback, we take the network thread to bound the rate.** It takes about 1 µs for each chunk, and no function has a twenty-fifth of that. Only a run that stays one value would remove it.
+  On the EPYC a tenth less did not show in the rate.
   The last two passes of coding take 2 ms on eight threads, and the tree 0.4, so little is left there.
 - **Threads cost CPU.** The coding pool spends 4 units looking for work, and the allocator 4 on memory that another thread frees.
 - **In `full-blocks` a node wakes 750 times for a block, and makes 1,900 sends.** Over half of those wake-ups come between blocks, at 90 µs each. The emulated link causes one for each lone packet, and the packet's arrival another.
