@@ -60,7 +60,12 @@ Four validators, 40 blocks of 16 MB, two at a time. A cell has Gbit/s a node, an
 |---|--:|--:|--:|
 | EPYC, old | 0.52; 16.8 | 0.57; 17.1 | 0.76; 12.4 |
 | EPYC, new; 10 s were stolen in the third | 2.54; 6.38 | 2.73; 5.74 | 1.91; 6.92 |
+| a nearly idle Xeon of 32 cores, old | 1.03; 9.06 | 1.05; 9.01 | 1.04; 8.94 |
+| the same, new | 7.61; 3.29 | 7.46; 3.30 | 7.54; 3.31 |
 | eight cores of a shared Xeon, old | 0.93; 9.69 | 0.93; 9.45 | 0.97; 9.48 |
 | the same, new | 3.83; 3.24 | 4.05; 3.19 | 4.17; 3.15 |
+
+The whole Xeon meets the goal of 5 and 5, but mostly because the machine itself was faster than [when it missed them](the-bypass.md#results), we assume through a quieter host.
+The old build moved 0.6 Gbit/s then, and the new code's lead is about sevenfold both times.
 
 Those eight cores gave about 2.8 Gbit/s at 4.5 CPU-ms for nearly the same code while the rest of their machine was full. So only figures that took turns compare.
