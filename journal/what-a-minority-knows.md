@@ -45,3 +45,21 @@ One more case is a limit of the messages. A poll gives a validator's highest slo
 
 A node that is cut off, or has left, may be replaying: its chain tells it the same slots in both cases, and no peer says which it is. Any rule that empties its disk loses a confirmed block
 in the replay of a halted chain. We chose the block. The room for supplies bounds the disk.
+
+## Histories afterwards
+
+The release build of `cc0907cd` played 300 fresh strict histories (seeds from 9820000 and 9830000), with rolls, backups, replays, NAT, copies, twins, swaps, drains and streams. 237 were clean.
+
+| histories | failure | cause |
+|---|---|---|
+| 50 | only timed checks | the whole machine stood still for 25 to 54 s, five times. Every record shows a gap, and an idle timer saw the last two |
+| 7 | old blocks are not deleted | a node outside the set hears no quorum |
+| 9820056 | **a key signs twice** | a set's only validator had a twin, and no peer through which to find it |
+| 9830011 | ***expired*, and 0.1 s later the block** | the bytes were published again while both other validators were down, and those two are a quorum |
+| 9830038 | **an older header of a root, after a newer one** | the node was given sets up to 28 s late, and by its own set the newer header was out of turn. We did not find why its peers had not outvoted it |
+| 9830061 | **a fetched block leaves `/custody` at least 7 heights early**; its chunks were still served | no validator had been told the height, which is the first row of the table above |
+| 9820074 | a follower's drain does not end | its pin got a slot some heights after the supply, and the chain halted before that expired |
+| 9830022 | a supply is refused | rightly: 109 had been accepted or were under way, and the checker counts only those that have returned |
+
+The checker also excused 53 reads of pins whose height no reachable validator had been told. Eight histories with several proposers were clean.
+Three soaks of eight validators (1,407 blocks of up to 500 kB, 145 faults) lost nothing and gave no wrong answer. In two, seven gets overran their timeouts while the machine stood still.
