@@ -91,17 +91,23 @@ class Case:
         return path
 
 
-def figures(blocks: Times) -> Json:
-    """A time of None is infinite. The worst third shows a growing backlog."""
-    times = [took for block in blocks for took in block]
+def figures(blocks: Times, excused_share: float = 0) -> Json:
+    """A time of None is infinite. The worst third shows a growing backlog.
+
+    Undelivered pairs are left out of the times if they are at most `excused_share` of all.
+    """
+    pairs = [took for block in blocks for took in block]
+    undelivered = pairs.count(math.inf)
+    is_excused = undelivered <= excused_share * len(pairs)
+    times = list(filter(math.isfinite, pairs)) if is_excused else pairs
     thirds = [times[len(times) * at // 3 : len(times) * (at + 1) // 3] for at in range(3)]
     by_third = [percentile(third, 0.99) for third in thirds]
     return {
         "p50_s": percentile(times, 0.5),
         "p99_s": percentile(times, 0.99),
         "worst_third_s": None if None in by_third else max(by_third),
-        "pairs": len(times),
-        "undelivered": times.count(math.inf),
+        "pairs": len(pairs),
+        "undelivered": undelivered,
     }
 
 
@@ -140,10 +146,12 @@ async def play(run: Run, slots: list[list[int]], size_bytes: int) -> Times:
 
 
 async def measure_peer(case: Case, settings: Json) -> Json:
+    settings = dict(settings)
+    excused_share = settings.pop("excused_share", 0)
     with tempfile.TemporaryDirectory(prefix="swell-peers-", dir="/dev/shm") as directory:
         run = Run(Path(directory), GIVE_UP_S)
         try:
-            await run.start([case.write_scenario(run.directory)], dict(settings))
+            await run.start([case.write_scenario(run.directory)], settings)
             size_bytes = run.plan["blocks"][0]["size_bytes"]
 
             def in_slots(proposers: list[int]) -> list[list[int]]:
@@ -152,11 +160,15 @@ async def measure_peer(case: Case, settings: Json) -> Json:
 
             # Every host first proposes off the clock, which opens TCP's windows on every path.
             await play(run, in_slots(list(range(case.network.hosts)) * case.proposers), size_bytes)
-            await run.until_quiet()
+            before = await run.until_quiet()
             run.forget()
             await run.ask_links("delay")
             slots = in_slots([block["proposer"] for block in run.plan["blocks"]])
-            return figures(await play(run, slots, size_bytes)) | {
+            row = figures(await play(run, slots, size_bytes), excused_share)
+            after = await run.traffic()
+            received = sum(new[1] - old[1] for old, new in zip(before, after, strict=True))
+            return row | {
+                "download_mean": received / (row["pairs"] * size_bytes),
                 "host_cpu_max": max(run.cpu.shares, default=0),
                 "delay_line": await run.ask_links("delay"),
             }
@@ -179,5 +191,5 @@ def measure_swell(case: Case) -> Json:
         row = compare.measure_swell([scenario], Path(directory))
         if wrong := [check for check in row["broken"] if check.startswith("P1")]:
             raise RuntimeError(f"Swell returned other bytes than were published: {wrong}")
-        kept = {name: row[name] for name in ["host_cpu_max", "delay_line", "broken"]}
-        return figures(swell_times(case, out / "pairs.csv")) | kept
+        kept = ["download_mean", "host_cpu_max", "delay_line", "broken"]
+        return figures(swell_times(case, out / "pairs.csv")) | {name: row[name] for name in kept}
