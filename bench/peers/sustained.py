@@ -22,8 +22,8 @@ from harness import SWELL
 from sustained_results import PEERS, RECORDED, WORKLOADS, is_carried, read_rows, tables
 from sustained_run import Case, Json, Network, measure_peer, measure_swell
 
-# Turbine sends 2.6 times the block, so its shreds begin to overflow a link between 35 and 40%.
-LOADS = [20, 35, 40, 50, 72, 80]
+# Turbine sends 2.6 times the block, so its shreds overflow a link from 38%. Its parity hides that at first.
+LOADS = [20, 35, 40, 45, 50, 60, 72, 80, 90]
 
 
 @dataclass(frozen=True)

@@ -45,8 +45,9 @@ def axes(title: str) -> Iterator[str]:
 
 
 def lines(curves: Curves) -> Iterator[str]:
-    for system, curve in curves.items():
-        stroke = f'stroke="{COLOURS[system]}" stroke-width="1.8"'
+    # Swell's line is drawn last, so that it lies on top.
+    for system, curve in reversed(curves.items()):
+        stroke = f'stroke="{COLOURS[system]}" stroke-width="{3 if system == "swell" else 1.6}"'
         points = [(x_px(load), y_px(p99_s(row)), row) for load, row in curve.items()]
         path = " ".join(f"{x},{y}" for x, y, _ in points)
         yield f'<polyline points="{path}" fill="none" {stroke}/>'
@@ -58,8 +59,9 @@ def lines(curves: Curves) -> Iterator[str]:
 def notes(rows: list[Json]) -> Iterator[str]:
     network = rows[0]["network"]
     mbps = network["slowest_mbps"]
-    yield "p99 against load, which is block bytes as a share of the slowest link."
+    yield "p99 time to deliver a block, against load: block bytes as a share of the slowest link."
     yield "Each peer has its best settings at each load. Swell has its defaults."
+    yield "Turbine runs without its repair protocol, so it may miss 5% of deliveries."
     yield (
         f"{network['hosts']} real processes on {mbps:g} to {5 * mbps:g} Mbps"
         f" with the world's delays, in slots of {SLOT_S} s for {network['slots'] * SLOT_S:g} s."

@@ -65,6 +65,12 @@ class ResultsTest(unittest.TestCase):
             found = sustained_run.figures(sustained_run.swell_times(CASE, pairs))
         self.assertEqual((found["pairs"], found["undelivered"]), (30, 29))
 
+    def test_only_a_few_undelivered_pairs_are_excused(self):
+        few = sustained_run.figures([[0.5] * 95 + [math.inf] * 5], excused_share=0.05)
+        self.assertEqual((few["p99_s"], few["worst_third_s"], few["undelivered"]), (0.5, 0.5, 5))
+        many = sustained_run.figures([[0.5] * 94 + [math.inf] * 6], excused_share=0.05)
+        self.assertEqual((many["p99_s"], many["worst_third_s"]), (None, None))
+
     def test_a_peer_is_shown_with_its_best_variant_at_each_load(self):
         rows = [
             row("turbine", "fast", 20, [0.3] * 3),
