@@ -4,7 +4,7 @@
 
 A win over a peer on its default settings says nothing. So each peer got the best settings that we
 could find for each network, on the links that Swell's testnet uses, and every doubt in the measure
-went its way. [bench/peers/README.md](../bench/peers/README.md) describes the method, and `bench/peers/run table` prints the latest figures.
+went its way. [bench/peers/README.md](../bench/peers/README.md) describes the method. These figures are of earlier builds.
 
 [The first comparison](#the-first-comparison-without-delay) mixed runs and machines, and had no delay and no coded peer. Now every system gets
 [the world's delays](the-delay-line.md), and all were tuned again. The goal was half the best peer's time on brief's links, no slower anywhere, and a third with sending ahead.
