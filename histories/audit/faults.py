@@ -135,7 +135,9 @@ class Faults:
         with self.net.fault("loss", []), self.net.dropping(LOSS):
             await self.outage("storm", hosts, 7)
 
-    async def change_disk(self, what: str, host: Host, change: Callable[[], object]) -> None:
+    async def change_disk(
+        self, what: str, host: Host, change: Callable[[], object], away_s: float = 0
+    ) -> None:
         """Reads the node's custody back as soon as it says that it is ready."""
         self.reserved.append(host)
         with self.net.fault(what, [host]):
@@ -144,7 +146,11 @@ class Faults:
             await asyncio.to_thread(change)
             host.disk, host.debts = host.disk + 1, []
             self.net.record.add("disk", host=host.index, disk=host.disk, what=what)
+            await asyncio.sleep(away_s)
             await self.revive([host])
+            if away_s and self.random.random() < 0.5:
+                await self.rest(1, 6)
+                await self.outage("kill", [host], 0)
         if await until(lambda: host.is_ready, 150):
             for block in blocks:
                 if self.chain.is_retained(block["slot"]):
@@ -181,9 +187,9 @@ class Faults:
         self.net.background(fetch_pins())
         await self.change_disk("drained", host, lambda: shutil.rmtree(host.home / "data"))
 
-    async def restore(self) -> None:
+    async def restore(self, host: Host | None = None, gap_s: float = 0) -> None:
         """A snapshot of a running node's disk is put back just after the node has signed again."""
-        host = await self.fresh_proposer()
+        host = host or await self.fresh_proposer()
         data, backup = host.home / "data", host.home / "backup"
         assert host.process
         self.reserved.append(host)
@@ -192,7 +198,7 @@ class Faults:
             await asyncio.sleep(0.2)
             await asyncio.to_thread(shutil.copytree, data, backup)
             host.process.send_signal(signal.SIGCONT)
-        await self.rest(2, 4)
+        await self.rest(2, 4 + 2 * gap_s)
         seen = len(self.chain.certified)
         await until(lambda: any(e["host"] == host.index for e in self.chain.certified[seen:]), 8)
         self.reserved.remove(host)
@@ -201,7 +207,11 @@ class Faults:
             shutil.rmtree(data)
             backup.rename(data)
 
-        await self.change_disk("restore", host, put_back)
+        await self.change_disk("restore", host, put_back, gap_s)
+
+    async def slow_restore(self) -> None:
+        """The slowest node also misses so much that its refill is long."""
+        await self.restore(min(self.free(), key=lambda it: it.mbps), 7)
 
     async def rot(self) -> None:
         host = await self.fresh_proposer()

@@ -198,7 +198,7 @@ async def full_load(faults: Faults, trial: Trial, seconds: float, only: list[str
             "loss",
             "storm",
         ],
-        ["wipe", "drain", "restore", "rot"],
+        ["wipe", "drain", "restore", "slow_restore", "rot"],
         ["fail_over"],
         ["change_set"],
     ]
