@@ -91,6 +91,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Comparing builds on paired seeds](comparing-builds.md), and [testing the connections between parts](testing-the-connections.md).
 - [A black-box conformance suite](conformance.md), and [checking the checks](checking-the-checks.md).
 - [An audit of the new core](audit-of-the-new-core.md), [of items, rounds and followers](audit-of-items-rounds-and-followers.md), and [of the ledger and signing](audit-of-the-ledger.md), on real processes.
+- [The final audit](the-final-audit.md): each promise, on capped links at 70% load.
 - [Aborts and stale answers](aborts.md), and why the fuzzer had missed them.
 - [Attackers that collude](attackers.md), and what each attack did to the first version.
 - [Relays and receivers under attack](relays-under-attack.md): levels, challengers, and grants that junk takes away.
