@@ -24,19 +24,22 @@
 //!
 //! Nothing is chosen before it can leave. `egress` says when that is, for each [`Pace`].
 
+mod picking;
+mod quotas;
+mod tickets;
+
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::quota::{ALL_CHUNKS, Conditions, Quota, WIRE_COST};
+pub(crate) use self::picking::Outgoing;
+use super::Env;
+use super::quota::WIRE_COST;
 use super::shares::Position;
 use super::transfer::Transfer;
-use super::{Env, FLOWING, Transfers};
-use crate::cx::Cx;
 use crate::egress::Pace;
 use crate::signal::Alias;
 use crate::tunable::{millis, tunable};
-use crate::wire::{FRAMING_BYTES, Hop, Piece, PieceId};
-use crate::{BlockId, PeerId, Purpose, Slot, Time};
+use crate::{Slot, Time};
 
 tunable! {
     /// A live block waits for an earlier one, if it can then still be in this long after its header.
@@ -63,14 +66,6 @@ impl Tuning {
     }
 }
 
-/// Transfers of one priority open together, but for the few that have caps. So only so many are asked when.
-const MAX_LOOKS: usize = 16;
-/// Two blocks' ways to a node differ by about this much at most, so neither waits longer for the other.
-const MAX_OVERLAP: Duration = Duration::from_millis(150);
-/// The surplus of a shorter block costs a local network less than a millisecond.
-const LOCAL_QUOTA_BYTES: u64 = 50_000;
-/// From this [scale](crate::Membership::scale) on, packets cost more than links do, so idle links are not filled with margins.
-const CROWDED_SCALE: usize = 4;
 /// A live block is late after this long.
 pub(super) const DEADLINE: Duration = Duration::from_secs(2);
 
@@ -237,324 +232,6 @@ pub(super) fn pace(env: &Env) -> f64 {
 /// How many proposers share a slot.
 pub(super) fn proposers(env: &Env) -> u32 {
     env.peers.members.proposers_per_slot(env.peers.members.slot()).max(1) as u32
-}
-
-/// A piece to send now.
-#[derive(Clone)]
-pub(crate) struct Outgoing {
-    pub peer: PeerId,
-    pub piece: Piece,
-    pub purpose: Purpose,
-    pub pace: Pace,
-}
-
-impl Transfers {
-    /// Gives a block that has just gone live its quota, and its place unless its slot has yet to begin.
-    pub(super) fn enqueue(&mut self, now: Time, id: BlockId, env: &Env) {
-        let is_overloaded = env.overlays.is_overloaded(now);
-        let is_backlogged = is_overloaded || !self.lag(env).is_zero();
-        let is_seeding_another = self
-            .memory
-            .iter()
-            .any(|it| it.id().slot != id.slot && it.is_seeding() && it.label().is_block());
-        let Some(transfer) = self.memory.get_mut(id) else { return };
-        let (takes, slot) = (time_at(transfer, pace(env)), env.peers.members.slot_duration());
-        // Among several proposers it is usual for a block to be far longer than the one before.
-        let is_exception = if env.peers.members.has_several_proposers(id.slot) {
-            self.load.add(now, takes, slot, self.tuning.quota);
-            false
-        } else {
-            // Refusals leave gaps between blocks, which are no sign of idle links.
-            self.load.count(now, takes, slot, self.tuning.quota) && !is_overloaded
-        };
-        let conditions = Conditions {
-            slot_takes: takes * proposers(env),
-            slot,
-            peak_load: self.shares.peak_load,
-            lanes: transfer.epoch().map_or(1, |epoch| epoch.lanes().count()),
-            loss: env.peers.capacity.usual_loss(),
-            has_withholders: env.peers.scores.has_withholders(now),
-            is_backlogged,
-            is_uplink_behind: transfer.is_own() && is_seeding_another,
-        };
-        let is_long = transfer.held().layout().block_bytes() >= LOCAL_QUOTA_BYTES;
-        let quota =
-            if is_long && env.peers.capacity.is_fast_and_local() && !conditions.has_withholders {
-                Quota::when_local(&conditions, self.tuning.quota)
-            } else if is_exception {
-                Quota::default()
-            } else if env.peers.members.scale() >= CROWDED_SCALE && !conditions.has_withholders {
-                self.load.quota(&conditions, super::QuotaTuning { fill: 0.0, ..self.tuning.quota })
-            } else {
-                self.load.quota(&conditions, self.tuning.quota)
-            };
-        transfer.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
-        let pace = pace(env);
-        let quota_of = |rate: f64| {
-            self.load.slow_quota(pace / rate, quota, self.tuning.quota).filter(|_| !is_exception)
-        };
-        transfer.limit_slow_links(quota_of, self.tuning.quota, env);
-        if id.slot <= env.peers.members.slot() {
-            self.issue_ticket(now, id, env);
-        }
-    }
-
-    /// True while live blocks take so much of the slowest links that they have quotas.
-    pub fn is_loaded(&self, now: Time, env: &Env) -> bool {
-        self.load.has_lasted()
-            && self.load.load(now, env.peers.members.slot_duration(), self.tuning.quota)
-                > self.tuning.quota.fill / ALL_CHUNKS
-    }
-
-    /// A slot has begun, and the blocks that came ahead of it join the queue. So they have gained nothing.
-    pub fn on_slot(&mut self, now: Time, env: &Env) {
-        let is_early = |it: &&Transfer| {
-            it.id().slot == env.peers.members.slot() && it.is_live() && it.label().is_block()
-        };
-        for id in Vec::from_iter(self.memory.iter().filter(is_early).map(Transfer::id)) {
-            self.issue_ticket(now, id, env);
-        }
-        self.shares.on_slot(now, &env.peers.members);
-    }
-
-    /// Gives a slice its place among those of the slot's other proposers.
-    pub(super) fn enqueue_slice(&mut self, now: Time, id: BlockId, env: &Env) {
-        let members = &env.peers.members;
-        if let Some(slice) =
-            self.memory.get_mut(id).filter(|_| members.has_several_proposers(id.slot))
-        {
-            let bytes = WIRE_COST * slice.held().layout().block_bytes() as f64;
-            let position = self.shares.charge(now, (id, bytes), pace(env), members);
-            slice.set_ticket(Ticket { position, ..Ticket::at(now) });
-        }
-    }
-
-    fn issue_ticket(&mut self, now: Time, id: BlockId, env: &Env) {
-        let Some(transfer) = self.memory.get(id) else { return };
-        let (takes, proposer) = (time_at(transfer, pace(env)), transfer.proposer());
-        let members = &env.peers.members;
-        let is_shared = members.has_several_proposers(id.slot);
-        // Where a slot has several proposers, each slice has been charged as it came.
-        let streamed = env.catalog.streamed_bytes(id) * u64::from(is_shared);
-        let bytes = transfer.held().layout().block_bytes().saturating_sub(streamed);
-        let position =
-            self.shares.on_block(now, (id, WIRE_COST * bytes as f64), pace(env), members);
-        let debt =
-            (position.place - (now + takes * (proposers(env) - 1))) * position.is_excess.into();
-        let last = self.last_queued.replace(transfer.alias()).filter(|&it| it != transfer.alias());
-        let after = last.or(transfer.ticket().and_then(|it| it.after));
-        let ticket = Ticket {
-            position,
-            through_at: now + takes,
-            debt: debt.min(self.shares.backlog(now)),
-            after,
-            is_oversized: takes > DEADLINE,
-        };
-
-        let patience = self.tuning.scheduler.patience(takes);
-        // Blocks of one length that will be late anyway gain nothing by passing each other.
-        let could_be_on_time = !ticket.is_oversized && self.lag(env).is_zero();
-        let is_in_the_way = |it: &Transfer| {
-            it.ticket().is_some_and(|it| it.position <= position && it.through_at > now + patience)
-                && (could_be_on_time || time_at(it, pace(env)) > 2 * takes)
-        };
-        let is_its_own = |it: &Transfer| {
-            it.proposer() == proposer
-                && it.id().slot == id.slot
-                && !(is_shared && it.label().is_slice())
-        };
-        let behind = Position { place: position.place + Duration::from_nanos(1), ..position };
-        self.memory.change_where(
-            |it| is_its_own(it) || is_in_the_way(it),
-            |it| match it.ticket().filter(|_| !is_its_own(it)) {
-                Some(theirs) => it.set_ticket(Ticket { position: behind, ..theirs }),
-                None => it.set_ticket(ticket),
-            },
-        );
-        self.long.retain(|&it| self.memory.get(it).is_some_and(Transfer::is_live) && it != id);
-        // Whatever still comes of an earlier block after its last chunk would hold this one up.
-        let quota = Quota::when_followed(env.peers.capacity.usual_loss(), self.tuning.quota);
-        let is_long = takes >= millis(self.tuning.scheduler.long_block_ms);
-        for &long in self.long.iter().filter(|_| is_long) {
-            if let Some(long) = self.memory.get_mut(long)
-                && long.ticket().is_some_and(|it| {
-                    it.position < position && now < it.through_at + takes.saturating_sub(DEADLINE)
-                })
-            {
-                long.limit_to_quota(quota, (self.tuning.quota, self.tuning.limit));
-            }
-        }
-        if is_long {
-            self.long.push(id);
-        }
-    }
-
-    /// When a piece may next be sent, if each transfer and priority may send from `open_at` on.
-    pub fn deadline(&self, open_at: impl Fn(Alias, Pace) -> Time) -> Time {
-        let deadline_of = |transfer: &Transfer| {
-            let pending = transfer.deadlines().into_iter().filter(|&(due, _)| due < Time::NEVER);
-            pending.map(|(due, priority)| due.max(open_at(transfer.alias(), priority.pace()))).min()
-        };
-        let classes = self.agenda.ready.chunk_by(|a, b| a.priority() == b.priority());
-        let ready = classes.flat_map(|class| class.iter().take(MAX_LOOKS));
-        let ready = ready.map(|it| open_at(it.alias, it.priority().pace()));
-        let waking = self.agenda.waking.first().map(|&(at, _)| at);
-        let changed = self.memory.changed().filter_map(deadline_of);
-        ready.chain(waking).chain(changed).min().unwrap_or(Time::NEVER)
-    }
-
-    /// True for a live block that takes the slowest links little longer than a far round trip, which a loss would add.
-    pub fn is_hurried(&self, alias: Alias, env: &Env) -> bool {
-        let long = millis(self.tuning.scheduler.long_block_ms);
-        self.memory
-            .by_alias(alias)
-            .is_some_and(|it| it.has_quota() && time_at(it, pace(env)) < long)
-    }
-
-    /// The next piece, of the transfers and priorities that are open.
-    pub fn next(
-        &mut self,
-        cx: &mut Cx,
-        is_open: impl Fn(Alias, Priority) -> bool,
-        env: &Env,
-    ) -> Option<Outgoing> {
-        if let Some((at, proof)) = self.repeat.take()
-            && at == cx.now
-            && env.peers.links.is_live(proof.peer)
-            && is_open(proof.piece.alias, Priority(Tier::Live, Rank::Entry))
-        {
-            return Some(proof);
-        }
-        let next = self.first_in_order(cx, is_open, env)?;
-        if next.purpose == Purpose::Proof
-            && next.piece.hop != Hop::Relay
-            && env.peers.is_worth_repeating(next.peer)
-            && self.is_hurried(next.piece.alias, env)
-        {
-            self.repeat = Some((cx.now, next.clone()));
-        }
-        Some(next)
-    }
-
-    fn first_in_order(
-        &mut self,
-        cx: &mut Cx,
-        is_open: impl Fn(Alias, Priority) -> bool,
-        env: &Env,
-    ) -> Option<Outgoing> {
-        let order = Order::at(cx.now, env);
-        self.agenda.update(&mut self.memory, order, self.ticks);
-        let ready = &self.agenda.ready;
-        let is_ready = |it: &&Candidate| is_open(it.alias, it.priority());
-        let scavengers = &ready[ready.partition_point(|it| it.tier == Tier::Live)..];
-        let has_old = scavengers.iter().filter(|it| it.is_old).any(|it| is_ready(&it));
-        let chosen = has_old.then(|| self.turns.choose(cx.now, &mut self.memory, env)).flatten();
-        // The old block whose turn it is goes before those that it passes.
-        let turn = chosen.and_then(|alias| scavengers.iter().find(|it| it.alias == alias));
-        let is_passed = |it: &Candidate| {
-            (it.tier, it.turn) == (Tier::Old, Turn::Any)
-                || (self.turns.is_due() && it.tier != Tier::Live)
-        };
-        let first = turn.and_then(|_| ready.iter().position(is_passed));
-        let (earlier, later) = ready.split_at(first.unwrap_or(ready.len()));
-        let candidates =
-            earlier.iter().chain(turn).chain(later.iter().filter(|&it| Some(it) != turn));
-        let next = candidates.filter(is_ready).find_map(|candidate| {
-            let (&Candidate { tier, is_excess, rank, turn, alias, .. }, priority) =
-                (candidate, candidate.priority());
-            let (transfer, others) = self.memory.split_at(self.memory.position(alias)?);
-            let is_before = |other: &&Transfer| order.standing(other) < Standing(tier, turn);
-            let before = || {
-                let before = self.agenda.busy.iter().take_while(|it| it.0 < Standing(tier, turn));
-                before.filter_map(|&(_, alias)| others.by_alias(alias))
-            };
-            let (now, long) = (cx.now, millis(self.tuning.scheduler.long_block_ms));
-            let slot = transfer.id().slot;
-            let (age, bytes) = (transfer.age(now), transfer.held().layout().block_bytes() as f64);
-            let previous = transfer
-                .ticket()
-                .filter(|_| age < MAX_OVERLAP)
-                .and_then(|it| others.get(env.catalog.id_of(it.after?)?));
-            let previous = previous.filter(|it| it.awaits_quota() && is_before(it));
-            let must_wait = |peer| {
-                let share = self.tuning.scheduler.overlap_wait;
-                if previous.is_some_and(|it| age < overlap_wait(it, peer, share * bytes, env)) {
-                    return true;
-                }
-                if is_excess && !self.shares.has_room_for_excess(now, peer) {
-                    return true;
-                }
-                // A twin that its root's cap has shut would hold this one back for as long.
-                let is_shut = |other: &Transfer| {
-                    !is_open(other.alias(), priority)
-                        && env.catalog.with_root(other.id().root).nth(1).is_some()
-                };
-                if let Some(reserved) = self.reservations.of(peer) {
-                    if reserved.slot == slot && tier == Tier::Live {
-                        let mut same_slot = before().filter(|it| it.id().slot == slot);
-                        return same_slot.any(|it| it.has_pieces_for(peer) && !is_shut(it));
-                    }
-                    let takes = Duration::from_secs_f64(WIRE_COST * bytes / pace(env));
-                    let may_wait =
-                        tier != Tier::Live || age < self.tuning.scheduler.patience(takes);
-                    if let Some(other) =
-                        others.get(reserved).filter(|it| it.tier() == Tier::Live && !is_shut(it))
-                        && (other.has_pieces_for(peer) || (may_wait && is_before(&other)))
-                    {
-                        return true;
-                    }
-                }
-                let mut long_blocks =
-                    self.long.iter().filter_map(|&id| others.get(id)).filter(is_before);
-                before().any(|it| it.has_pieces_for(peer) && !is_shut(it))
-                    || long_blocks.any(|it| {
-                        needs_link(now, it, peer, (long, self.tuning.scheduler.hold), env)
-                    })
-            };
-            let (pick, piece) = transfer.next(cx, rank, must_wait, env)?;
-            if chosen.is_some() && priority.pace() == Pace::Scavenger {
-                self.turns.on_sent(!transfer.is_live());
-            }
-            if is_excess && pick.hop != Hop::Seed {
-                self.shares.on_excess(now, pick.peer, piece.bytes.len() + FRAMING_BYTES, env);
-            }
-            let is_proof = matches!(pick.id, PieceId::Proof(_));
-            let purpose = if is_proof { Purpose::Proof } else { pick.purpose };
-            Some(Outgoing { peer: pick.peer, piece, purpose, pace: priority.pace() })
-        });
-        if next.is_none() {
-            self.agenda.update(&mut self.memory, order, self.ticks);
-        }
-        next
-    }
-}
-
-/// How long the next block waits for the `previous` one's quota to reach a peer, which is the time of so many `bytes` on its
-/// downlink. A near proposer's block arrives with the end of a far one's, and would queue in front of it at the peer's router.
-fn overlap_wait(previous: &Transfer, peer: PeerId, bytes: f64, env: &Env) -> Duration {
-    let epoch = previous.epoch().filter(|_| previous.owes_quota(peer));
-    let rate = epoch.and_then(|epoch| env.overlays.of(epoch).contacts().claimed_downlink(peer));
-    rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(WIRE_COST * bytes / rate))
-}
-
-/// True if a block that is flowing needs all of a peer's downlink for now. It comes in bursts, and later blocks that
-/// filled its gaps here would take the time of its other lanes, which a slow link never makes up.
-fn needs_link(
-    now: Time,
-    block: &Transfer,
-    peer: PeerId,
-    (long, hold): (Duration, f64),
-    env: &Env,
-) -> bool {
-    let Some(epoch) = block.epoch().filter(|_| block.tier() == Tier::Live) else { return false };
-    let claimed = env.overlays.of(epoch).contacts().claimed_downlink(peer);
-    let takes = time_at(block, claimed.unwrap_or(pace(env)));
-    let is_complete = block.fetcher().is_none();
-    takes >= long
-        && block.has_quota()
-        && block.age(now) < takes.mul_f64(hold).min(DEADLINE)
-        && (is_complete || now - block.gained_at() < FLOWING)
-        && !(block.has_recipe() || block.is_proposer(peer) || block.has_been_stopped_by(peer))
 }
 
 /// A transfer that may have a piece for a peer of some rank. The fields are in the order of their weight.

@@ -1,11 +1,11 @@
 use std::time::Duration;
 
 use super::*;
-use crate::Header;
 use crate::fixture::*;
 use crate::signal::Goal;
 use crate::transfers::tests::{OLD, Rig};
 use crate::wire::Hop;
+use crate::{Header, PeerId};
 
 /// The bytes a second at which the slowest downlinks are taken to bring a block.
 fn pace(rig: &Rig) -> f64 {
