@@ -33,7 +33,7 @@ Its `cap-liars` published nothing, since the driver and the nodes disagreed on t
 
 - **(a) is the checker's error.** Those readers were told *expired* after a standstill had outlasted the retention, which is true.
 - **(b)** The checker estimates a backlog's time from a download of 1.25 times the blocks. That is stricter than the promised 8% of the link, so not every case breaks the promise. The second round has 32.
-- **(c) is not explained.** Among six liars of 20, a proposer of 2 MB sent 5.03 MB in 6 s, against a cap of 4.8. No other count was over 0.97 of its cap.
+- **(c) is [probably other blocks](#the-count-over-the-cap).** Among six liars of 20, a proposer of 2 MB sent 5.03 MB in 6 s, against a cap of 4.8. No other count was over 0.97 of its cap.
   The kernel also counts what the node sends of other proposers' blocks, which the promise leaves out. The record cannot tell the two apart.
 - **(d) is no loss.** All concern a validator that had left the set over a retention earlier. It answers `catching_up` for newer blocks.
   It also still accepts a supply, and gives it to its own clients, but every other node calls that block *missing*.
@@ -56,6 +56,21 @@ These are the second round's p99, in seconds, from a block's last byte until a l
 | `sole` | 67% | 1.62 | **33** | 87 |
 
 With streams, a validator downloads about 1.4 times the blocks, so 70% fills the slowest link. In the runs that were traced, the late pairs were at such a link, which does not catch up while the load lasts.
+
+## The count over the cap
+
+We added the node's own counters to the record, and played `cap-liars` on the same build, three or four networks at a time on three cores. They were saturated, so some counts ran for up to 9 s instead of 6.
+
+| runs | counts | over the cap | highest, as a share of the cap |
+|---|--:|--:|--:|
+| as it is | 156 | 74 | 3.2 |
+| slots of 20 s, so that honest nodes have every earlier block | 80 | 25 | 1.9 |
+| one block in each new network (`--seconds 6.2`) | 24 | 0 | 0.99 |
+
+Our first guess was a late honest node, and the second row refutes it. In the one such run whose totals we read, each honest node sent 7 to 42 MB of repair, and none received any. So it all went to the liars.
+A proposer of under 1 kB sent 780 kB of repair in its 6 s. With no earlier block to ask for, no proposer sent over 12 kB of it. In the second row, the counts that are too high even without repair had run past the cap's end.
+
+So the trial counts earlier blocks that liars draw, which the promise leaves out. The first record had no such counters, so for its one case this is an inference. The check is unchanged, and can still raise this alarm.
 
 ## What it found in d69a5111
 

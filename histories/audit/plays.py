@@ -5,6 +5,7 @@ import json
 import os
 import time
 import tomllib
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -162,9 +163,16 @@ async def borrow(net: Network, trial: Trial, seconds: float) -> Faults:
 
 
 async def count_upload(net: Network, host: Host, seconds: float) -> None:
-    began, before = time.time(), host.sent_bytes()
+    """Only the kernel's count is judged. The node's own counters say what the bytes were for."""
+
+    async def counters() -> Counter[str]:
+        status = await net.call(host, "", "/v1/status", None, json.loads)
+        return Counter(status["counters"]["sent_bytes"] if status["status"] == 200 else {})
+
+    began, before, earlier = time.time(), host.sent_bytes(), net.background(counters())
     await asyncio.sleep(seconds)
     net.record.add("upload", t=began, host=host.index, bytes=host.sent_bytes() - before)
+    net.record.add("purposes", t=began, host=host.index, bytes=await counters() - await earlier)
 
 
 async def spaced_blocks(faults: Faults, trial: Trial, seconds: float, victims: int = 0) -> None:
