@@ -144,7 +144,9 @@ pub(super) struct Seeder {
     needed: u32,
     /// True if each lane stops at its share of that, so that every provider can fill its quota.
     is_by_lane: bool,
-    /// They go out in about so many rounds of the lanes.
+    /// True once many receivers have been left short, so that no seed is spare.
+    is_lifted: bool,
+    /// Seeds go out in about so many rounds of the lanes.
     rounds: u32,
     budget: Budget,
     burst_chunks: u32,
@@ -219,6 +221,7 @@ impl Seeder {
             limit: layout.n(),
             needed: layout.k(),
             is_by_lane: false,
+            is_lifted: false,
             burst_chunks: 1,
             copyable,
             lanes: (0..lanes).map(|_| Lane::default()).collect(),
@@ -294,7 +297,14 @@ impl Seeder {
     /// True once only the spare seeds of a slice, or of a short block with a quota, are left.
     pub fn has_only_spares(&self) -> bool {
         let has_quota = self.is_by_lane || (self.is_block && self.needed > self.layout.k());
-        (self.is_short || !self.is_block) && has_quota && self.placed() >= self.needed
+        let has_spares = (self.is_short || !self.is_block) && has_quota && !self.is_lifted;
+        has_spares && self.placed() >= self.needed
+    }
+
+    /// Many receivers have been left short. All chunks may now go, and none waits for room in the uplink as a spare does.
+    pub fn lift_limit(&mut self) {
+        self.limit_to(self.layout.n());
+        self.is_lifted = true;
     }
 
     pub fn set_needed(&mut self, chunks: u32) {

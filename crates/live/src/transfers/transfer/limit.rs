@@ -246,7 +246,7 @@ impl Transfer {
     pub fn lift_limit(&mut self) {
         self.limit.iter_mut().for_each(|limit| limit.short_since = None);
         if let State::Publishing(seeder) = &mut self.state {
-            seeder.limit_to(self.held.layout().n());
+            seeder.lift_limit();
         }
     }
 

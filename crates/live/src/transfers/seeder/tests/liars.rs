@@ -258,3 +258,17 @@ fn seeds_that_only_a_silent_third_lack_are_not_at_risk() {
         assert_eq!(at_risk > 0.0, is_at_risk);
     }
 }
+
+#[test]
+fn no_seed_is_spare_once_many_receivers_have_been_left_short() {
+    for limit in [K + K / 2, 2 * K] {
+        let mut rig = Rig::new();
+        (rig.confirms, rig.seeder.is_short) = (true, true);
+        rig.seeder.limit_lanes_to(limit as u32);
+        rig.seeder.set_needed(K as u32 + 1);
+        rig.send(K + 1);
+        assert!(rig.seeder.has_only_spares());
+        rig.seeder.lift_limit();
+        assert!(rig.seeder.has_work() && !rig.seeder.has_only_spares());
+    }
+}
