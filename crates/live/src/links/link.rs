@@ -153,7 +153,11 @@ impl Link {
     /// Queues a control message. `false` means that the queue is full.
     pub fn send(&mut self, message: Message) -> bool {
         match message {
-            Message::Announce(alias, _) => self.announcing.push(alias),
+            Message::Announce(alias, _) => {
+                // Only one packet may pass the proposer's cap for a header. Copies that still wait would be that packet.
+                self.copies.clear();
+                self.announcing.push(alias);
+            }
             _ if is_routine(&message) => {}
             _ => self.messages_at = Time::ZERO,
         }

@@ -89,6 +89,17 @@ fn a_repeated_packet_has_only_its_own_messages_and_delays_no_acknowledgement() {
 }
 
 #[test]
+fn a_header_waits_behind_no_copy_of_an_earlier_one() {
+    let mut link = Link::new(START, PACKET_BYTES);
+    for alias in 0..2 {
+        let announce = Message::Announce(alias, Box::new(header(alias.into())));
+        link.repeat_next();
+        link.send(announce.clone());
+        assert_eq!(poll(&mut link, START).unwrap().messages, [(alias, announce)]);
+    }
+}
+
+#[test]
 fn where_blocks_are_many_routine_messages_share_an_acknowledgement_until_a_loss() {
     let is_urgent = |link: &mut Link, at_ms, message| {
         link.send(message);
