@@ -30,6 +30,8 @@ const MAX_DELAY: Duration = Duration::from_millis(9500);
 /// A block counts for this many times its bare bytes. Full links carry less than their rate, and the block
 /// before it may not be in the reports yet.
 const BLOCK_WEIGHT: f64 = 2.0;
+/// In shorter slots than this, a block stands for all those of so long a time, since none of them is in the reports yet.
+const UNREPORTED: Duration = Duration::from_secs(1);
 /// Where blocks outrun the links, so many seconds of the backlog's growth are added to it. Reports trail by about
 /// half of this, and the slowest receivers wait twice as long as most.
 const GROWTH_SPAN_S: f64 = 7.0;
@@ -60,8 +62,9 @@ impl Advice {
 
     /// True if blocks of so many bytes in all, in one `slot`, would be too late behind the backlog.
     pub fn refuses(&self, slot_bytes: u64, slot: Duration) -> bool {
-        let takes_s = slot_bytes as f64 / self.rate;
-        let growth_s = GROWTH_SPAN_S * (takes_s / slot.as_secs_f64() - 1.0).max(0.0);
+        let load = slot_bytes as f64 / self.rate / slot.as_secs_f64();
+        let takes_s = load * slot.max(UNREPORTED).as_secs_f64();
+        let growth_s = GROWTH_SPAN_S * (load - 1.0).max(0.0);
         let delay_s = self.backlog.as_secs_f64() + growth_s + BLOCK_WEIGHT * takes_s;
         self.may_refuse() && delay_s > MAX_DELAY.as_secs_f64()
     }
@@ -155,5 +158,13 @@ mod tests {
     fn blocks_that_outrun_the_links_are_refused_sooner() {
         let refuses = |slot_ms| with_backlog(6000).refuses(1_000_000, ms(slot_ms));
         assert!(!refuses(1000) && refuses(500));
+    }
+
+    #[test]
+    fn a_load_is_refused_as_soon_in_short_slots_as_in_slots_of_a_second() {
+        for slot_ms in [50, 150, 1000] {
+            let refuses = |it| with_backlog(it).refuses(1200 * slot_ms, ms(slot_ms));
+            assert!(!refuses(5500) && refuses(6000), "{slot_ms}");
+        }
     }
 }
