@@ -47,4 +47,4 @@ The first four blocks of a run have no limit on their seeds, and made the one mi
 On the final code, nine of ten more seeds gave 0.41 to 0.48 s, and one 0.51.
 
 **A colluding third at half load became slower,** which we found only in the final figures: 1.36, 1.63 and 2.07 s, against 0.93, 1.24 and 1.36 on the same seeds before. The limit is 2.0.
-One traced receiver asked for deficits twice as often, and heard no honest backlog over 0.8 s. So we suspect the rule for trickling lanes, which adds requests where every honest uplink is full. We have not tested that.
+One traced receiver asked for deficits twice as often, and heard no honest backlog over 0.8 s. So we suspected the rule for trickling lanes, which adds requests where every honest uplink is full. [That guess was wrong](seeds-that-waited.md), and the cause is mended.
