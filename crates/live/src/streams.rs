@@ -38,6 +38,9 @@ pub(crate) struct Room {
     pub window: u64,
     /// Slices begin at least this far apart. The gap doubles with each quarter of the slices that a stream may have.
     pub gap: Duration,
+    /// Bytes wait at least this long for a slice, unless they are flushed. Full links can afford only so many slices,
+    /// and a stream that ends sooner goes as a plain block.
+    pub wait: Duration,
     /// True if all streams together have had too many slices of late.
     pub is_crowded: bool,
     /// True if several proposers load the links.
@@ -79,11 +82,14 @@ impl Stream {
         let is_ripe = waiting as f64 >= tuning.slice_kb * 1e3
             || now - self.waiting_since >= millis(tuning.wait_ms);
         let is_short = self.sent == 0 && waiting < SHORT_STREAM_BYTES;
+        let is_early = now - self.waiting_since < room.wait;
         let bytes = match self.cut {
             Cut::Abandon => return (self.sent > 0 && most > 0).then_some(0),
             // The very last is kept for saying that the stream is abandoned.
             _ if self.slices + 1 == MAX_SLICES => 0,
             Cut::WhenDue | Cut::Last if is_short && room.is_loaded => 0,
+            Cut::WhenDue if is_early => 0,
+            Cut::Last if is_early && self.sent == 0 => 0,
             // More would be in the way of the block's parity, which costs less.
             Cut::Last if waiting <= most.min(room.window) => waiting,
             Cut::Last | Cut::Never => 0,

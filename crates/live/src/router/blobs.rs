@@ -197,7 +197,7 @@ impl Live {
         let record = self.catalog.blob(header.id()).expect("it has just been added");
         if !self.is_follower() {
             self.transfers.open_blob(&mut self.cx, record, own, env!(self));
-            self.transfers.tie_to_block(self.cx.now, header);
+            self.transfers.tie_to_block(self.cx.now, header, env!(self));
         }
         if header.content().slice().is_some() {
             for follower in Vec::from_iter(self.serving.ids()) {

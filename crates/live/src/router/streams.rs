@@ -17,7 +17,10 @@ use crate::streams::Room;
 use crate::{BlobHeader, BlockId, Checked, Offence, Output, PeerId, Slice, Slot};
 
 /// A slice is not cut while the slowest downlinks need this long for those that are unconfirmed.
+/// Where slices wait long to be cut, there is room for two of them.
 const WINDOW_S: f64 = 0.6;
+/// However full the links are, bytes wait no longer than this for more to share their slice.
+const MAX_WAIT_S: f64 = 1.0;
 /// Entries that begin to withhold waste about so many slices before the monitors show it.
 const INSURED_SLICES: u64 = 5;
 /// A slice is priced as if it were this much longer, since even the shortest has 32 chunks and as many proofs.
@@ -81,9 +84,13 @@ impl Live {
         let now = self.cx.now;
         let pace = self.overlays.of(self.peers.members.current_epoch()).contacts().cost().pace;
         let members = &self.peers.members;
+        let fixed_costs = (FIXED_COST_BYTES * members.proposers_per_slot(slot) as u64) as f64;
+        let wait_s = self.transfers.rate_for_slices(now, env!(self)).map(|it| fixed_costs / it);
+        let wait_s = wait_s.unwrap_or(0.0).min(MAX_WAIT_S);
         Room {
+            wait: Duration::from_secs_f64(wait_s),
             affordable: self.egress.room_for_items(slot).saturating_sub(FIXED_COST_BYTES),
-            window: self.ahead.window(now, slot, (pace * WINDOW_S) as u64),
+            window: self.ahead.window(now, slot, (pace * WINDOW_S.max(2.0 * wait_s)) as u64),
             gap: Duration::from_secs(1) / slices_per_s(slot, members) as u32,
             // Each of several proposers has a share of its own, which the others cannot take.
             is_crowded: !members.has_several_proposers(slot)

@@ -9,15 +9,15 @@ use std::time::Duration;
 use swell_codec::Encoded;
 
 use super::memory::{IDLE, Use};
-use super::quota::Quota;
-use super::scheduler::{DEADLINE, Tier};
+use super::quota::{Headroom, Quota};
+use super::scheduler::{DEADLINE, Tier, pace};
 use super::seeder::{Findings, Seeder};
 use super::transfer::Transfer;
 use super::{Env, Transfers};
 use crate::catalog::BlobRecord;
 use crate::cx::Cx;
 use crate::label::Label;
-use crate::{BlobHeader, BlockId, Content, IndexSet, Membership, PeerId, Slot, Time};
+use crate::{BlobHeader, BlockId, Content, Header, IndexSet, Membership, PeerId, Slot, Time};
 
 impl Transfers {
     /// Starts to receive a blob whose header is new, or to seed it if it is this node's `own`.
@@ -103,17 +103,35 @@ impl Transfers {
         }
     }
 
+    fn headroom(&self, now: Time, env: &Env) -> Option<Headroom> {
+        self.load.headroom(now, env.peers.members.slot_duration(), self.tuning.quota)
+    }
+
+    /// The bytes a second that the fixed costs of all streams' slices may take, if the load bounds them.
+    pub fn rate_for_slices(&self, now: Time, env: &Env) -> Option<f64> {
+        self.headroom(now, env).map(|it| it.for_slices * pace(env))
+    }
+
+    /// Gives the last slices of a block as many spare chunks as the slowest links have room for.
+    fn hurry_slices(&mut self, now: Time, block: &Header, env: &Env) {
+        let turn = block.id().same_turn();
+        let is_its_slice = |it: &Transfer| it.label().is_slice() && turn.contains(&it.id());
+        let slices = self.memory.iter().filter(|it| is_its_slice(it));
+        let wanted: f64 = slices.filter_map(|it| Some(it.last_spares(now)?.relays)).sum();
+        let k = f64::from(block.commitment.layout().k());
+        let room = self.headroom(now, env).map_or(f64::INFINITY, |it| it.for_spares * k);
+        let share = (room / wanted.max(1.0)).min(1.0);
+        self.memory.iter_mut().filter(|it| is_its_slice(it)).for_each(|it| it.hurry(now, share));
+    }
+
     /// Has a recipe's block wait for it, and take only the parity that it names.
-    pub fn tie_to_block(&mut self, now: Time, recipe: &BlobHeader) {
+    pub fn tie_to_block(&mut self, now: Time, recipe: &BlobHeader, env: &Env) {
         let Content::Recipe { block, parity } = recipe.content() else { return };
         let ticket = self.memory.get(block.id()).and_then(Transfer::ticket);
         if let Some((recipe, ticket)) = self.memory.get_mut(recipe.id()).zip(ticket) {
             recipe.set_ticket(ticket);
         }
-        let turn = block.id().same_turn();
-        let slices =
-            self.memory.iter_mut().filter(|it| it.label().is_slice() && turn.contains(&it.id()));
-        slices.for_each(|it| it.hurry(now));
+        self.hurry_slices(now, block, env);
         let Some(transfer) = self.memory.get_mut(block.id()).filter(|it| !it.is_whole()) else {
             return;
         };

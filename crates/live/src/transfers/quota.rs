@@ -35,6 +35,10 @@ tunable! {
     /// A lane that flows slowly is raced, or has its quota cut, only once the block has flowed for this long. Lanes come
     /// in bursts and over paths of different lengths, so their rates say nothing sooner.
     rate_span_ms = 400.0, at least 1.0;
+    /// Streams spend more than plain blocks only as far as that fills this share of the slowest links.
+    stream_fill = 0.8;
+    /// The fixed costs of slices may take this share of those links at any load, so that long streams go on.
+    least_slice_share = 0.01, at least 0.001;
 }
 
 /// The wire bytes for each byte of a block, with its proofs, framing and control.
@@ -44,6 +48,8 @@ const MANY_LANES: usize = 4;
 /// A downlink has a quota of its own if it is this many times slower than most slow ones, once so many blocks have come in a row.
 const SLOW_LINK: f64 = 1.1;
 const LASTING_BLOCKS: u32 = 4;
+/// The mean load is taken over so many slots, since one block of uneven size says little of the next.
+const MEAN_SLOTS: u32 = 6;
 /// A block is far longer than another by this factor.
 const EXCEPTION: u32 = 4;
 /// A block has this many times k chunks.
@@ -105,6 +111,15 @@ impl Quota {
     }
 }
 
+/// The room that the mean load leaves to streams. Half of it is for each of their two extra costs.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Headroom {
+    /// The share of the slowest links for the fixed costs of slices.
+    pub for_slices: f64,
+    /// The spare chunks of a stream's last slices, as a share of its block.
+    pub for_spares: f64,
+}
+
 /// What a node knows of the network as a block begins.
 pub(super) struct Conditions {
     /// The time that the block, and others like it in its slot, take on the slowest links.
@@ -130,11 +145,16 @@ pub(super) struct LoadMeter {
     /// How many blocks have come with no long pause between them.
     streak: u32,
     last_takes: Duration,
+    /// The time that blocks have taken and the time that has passed, in seconds. Both decay exponentially.
+    busy_s: f64,
+    passed_s: f64,
 }
 
 impl LoadMeter {
     /// Counts a block that `takes` so long.
     pub fn add(&mut self, now: Time, takes: Duration, slot: Duration, tuning: Tuning) {
+        (self.busy_s, self.passed_s) = self.decayed(now - self.counted_at, slot, tuning);
+        self.busy_s += takes.as_secs_f64();
         let span = millis(tuning.averaging_ms).max(slot);
         let elapsed = now - std::mem::replace(&mut self.counted_at, now);
         let kept = (1.0 - elapsed.div_duration_f64(span)).max(0.0);
@@ -150,6 +170,29 @@ impl LoadMeter {
         let stands_out = load > 0.0 && load < tuning.fill / ALL_CHUNKS && takes > EXCEPTION * last;
         self.add(now, if stands_out { last } else { takes }, slot, tuning);
         (load == 0.0 && takes > slot.min(millis(tuning.rate_span_ms))) || stands_out
+    }
+
+    /// The busy time and the passed time after a `pause` with no block. The first block stands for one slot.
+    fn decayed(&self, pause: Duration, slot: Duration, tuning: Tuning) -> (f64, f64) {
+        if self.streak == 0 {
+            return (0.0, slot.as_secs_f64());
+        }
+        let span = millis(tuning.averaging_ms).max(MEAN_SLOTS * slot);
+        let kept = span.div_duration_f64(span + pause);
+        (kept * self.busy_s, kept * self.passed_s + pause.min(span).as_secs_f64())
+    }
+
+    /// What streams may spend beyond the cost of plain blocks. There is no bound while links have room for all chunks.
+    pub fn headroom(&self, now: Time, slot: Duration, tuning: Tuning) -> Option<Headroom> {
+        // The block that is being written is not counted yet, so neither is its slot.
+        let pause = (now - self.counted_at).saturating_sub(slot);
+        let (busy_s, passed_s) = self.decayed(pause, slot, tuning);
+        let load = busy_s / passed_s;
+        let half = (tuning.stream_fill - load).max(0.0) / 2.0;
+        (load > tuning.fill / ALL_CHUNKS).then(|| Headroom {
+            for_slices: half.max(tuning.least_slice_share),
+            for_spares: half / load,
+        })
     }
 
     pub fn has_lasted(&self) -> bool {

@@ -66,6 +66,8 @@ pub(super) struct Limit {
     tuning: Tuning,
     /// How many chunks come unasked.
     chunks: u32,
+    /// How many of those all lanes together relay. A quota has more seeds than that.
+    relays: f64,
     /// Whether this node has said More.
     has_asked: bool,
     /// The peers of its random sample that have said More, if this node is the proposer.
@@ -76,10 +78,24 @@ pub(super) struct Limit {
     is_quota: bool,
 }
 
+/// Chunks beyond a slice's quotas.
+pub(in crate::transfers) struct Spares {
+    seeds: f64,
+    pub relays: f64,
+}
+
 impl Limit {
     fn new(chunks: u32, tuning: Tuning) -> Self {
-        let askers = IndexSet::EMPTY;
-        Self { tuning, chunks, has_asked: false, askers, short_since: None, is_quota: false }
+        let (askers, relays) = (IndexSet::EMPTY, f64::from(chunks));
+        Self {
+            tuning,
+            chunks,
+            relays,
+            has_asked: false,
+            askers,
+            short_since: None,
+            is_quota: false,
+        }
     }
 }
 
@@ -108,19 +124,28 @@ impl Transfer {
         self.awaits_quota() || self.limit.as_ref().is_some_and(|limit| limit.is_quota)
     }
 
-    /// Raises the limit of a slice whose stream has ended. A client now waits for it.
-    pub fn hurry(&mut self, now: Time) {
-        let is_last = |it: &&mut Limit| now - self.started_at < millis(it.tuning.last_slices_ms);
-        let Some((limit, live)) = self.limit.as_mut().filter(is_last).zip(self.live.as_ref())
+    /// The most that a slice's quotas may rise by, if it is among the last of a stream that ends now.
+    pub fn last_spares(&self, now: Time) -> Option<Spares> {
+        let is_last = |it: &&Limit| now - self.started_at < millis(it.tuning.last_slices_ms);
+        let limit = self.limit.as_ref().filter(is_last)?;
+        let seeds = limit.tuning.last_spare * f64::from(self.held.layout().k());
+        let seeds = seeds.min(limit.tuning.max_spare).floor();
+        Some(Spares { seeds, relays: f64::from(limit.chunks) + seeds - limit.relays })
+    }
+
+    /// Gives a slice this `share` of its [last spares](Self::last_spares). A client now waits for it.
+    pub fn hurry(&mut self, now: Time, share: f64) {
+        let (Some(spares), Some(limit), Some(live)) =
+            (self.last_spares(now), &mut self.limit, &self.live)
         else {
             return;
         };
-        let spare = limit.tuning.last_spare * f64::from(self.held.layout().k());
-        let spare = spare.min(limit.tuning.max_spare) as u32;
-        limit.chunks += spare;
-        self.feeds.limit_relays((f64::from(limit.chunks) * live.share).ceil() as u32);
+        let seeds = (share * spares.seeds) as u32;
+        limit.chunks += seeds;
+        limit.relays += share * spares.relays;
+        self.feeds.limit_relays((limit.relays * live.share).ceil() as u32);
         if let State::Publishing(seeder) = &mut self.state {
-            seeder.add_spares(spare);
+            seeder.add_spares(seeds);
         }
     }
 
@@ -141,7 +166,8 @@ impl Transfer {
             }
             _ => {}
         }
-        self.limit = Some(Limit { is_quota: true, ..Limit::new(seeds, tunings.1) });
+        self.limit =
+            Some(Limit { is_quota: true, relays: relays * k, ..Limit::new(seeds, tunings.1) });
     }
 
     /// Limits a plain live block on the links that are too slow for its common quota. `quota_of` gives the multiple of k for
