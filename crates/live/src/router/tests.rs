@@ -30,6 +30,7 @@ mod runs;
 mod scripted;
 mod seam;
 mod seeking;
+mod slices;
 mod twins;
 
 use std::time::Duration;

@@ -78,7 +78,7 @@ impl Transfers {
         let mut queue = Vec::from_iter(live.filter(|it| it.fetcher().is_some() || it.is_own()));
         queue.sort_by_key(|transfer| order.standing(transfer));
         let (mut held_up, mut rate, mut latest_rate) = (IndexSet::EMPTY, 0.0, 0.0);
-        let mut newest = 0;
+        let (mut newest, mut coming_slices) = (0, Vec::new());
         for transfer in queue {
             transfer.measure_inflow(now);
             transfer.set_lag(lag);
@@ -93,8 +93,14 @@ impl Transfers {
                 true => trickle(transfer.held().layout().block_bytes() as f64, downlink),
                 false => full / 2.0,
             };
-            if rate > least && !transfer.is_own() {
+            // Parity for slices that are only queued would bring their bytes twice.
+            let stream = (transfer.id().slot, transfer.proposer());
+            let awaits_slices = transfer.label().is_block() && coming_slices.contains(&stream);
+            if (rate > least || awaits_slices) && !transfer.is_own() {
                 held_up.insert(transfer.alias().into());
+            }
+            if transfer.label().is_slice() && transfer.inflow().is_coming(downlink) {
+                coming_slices.push(stream);
             }
             rate += transfer.inflow().rate;
             latest_rate += transfer.inflow().latest_rate;
@@ -152,6 +158,7 @@ impl Transfers {
     ) {
         let now = cx.now;
         let downlink = env.peers.capacity.downlink();
+        self.stop_old_slices(cx, env);
         let mut held_up = self.review_queue(now, env);
         let order = Order::at(now, env);
         for alias in self.reservations.review(cx, &self.memory, order, self.tuning.scheduler, env) {

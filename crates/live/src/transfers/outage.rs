@@ -66,4 +66,17 @@ impl Transfers {
             self.memory.change_where(|it| is_awaited(it) && is_missed(it), |it| it.retire(cx));
         }
     }
+
+    /// Stops the slices of the blocks that are fetched as old ones. Those slices would bring the same bytes again,
+    /// and ahead of every new block.
+    pub(super) fn stop_old_slices(&mut self, cx: &mut Cx, env: &Env) {
+        let old = self.memory.iter().filter(|it| !it.is_live() && it.fetcher().is_some());
+        let turns = Vec::from_iter(old.map(|it| it.id().same_turn()));
+        let is_old_slice = |it: &Transfer| {
+            it.label().is_slice()
+                && it.fetcher().is_some()
+                && turns.iter().any(|turn| turn.contains(&it.id()))
+        };
+        self.memory.change_where(is_old_slice, |it| it.stop_fetching(cx, env));
+    }
 }

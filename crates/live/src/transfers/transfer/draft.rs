@@ -53,7 +53,11 @@ impl Transfer {
             self.begin_ration(env);
         }
         self.mend_if_ready(cx);
-        self.ask_if_short(cx, env);
+        // The holes of a stream that is held up are likely to be slices in the queue. Its next free tick asks.
+        let is_held_up = self.fetcher().is_some_and(|it| it.is_paused());
+        if !(is_held_up && need.is_some() && env.catalog.streamed_bytes(self.id()) > 0) {
+            self.ask_if_short(cx, env);
+        }
     }
 
     pub(super) fn waits_for_driver(&self, now: Time) -> bool {
