@@ -154,7 +154,7 @@ impl Custody {
         let (keeper, view) = (self.keeper(), self.view());
         let facts = keeper.facts(root, members);
         let is_superseded = facts.latest_slot > facts.header.map(|header| header.slot);
-        if is_superseded && (now < self.sets_settle_at || !view.is_caught_up(members)) {
+        if is_superseded && (now < self.sets_settle_at || !view.is_sure_of_set(members)) {
             return Err(Absence::CatchingUp);
         } else if facts.header.is_some() {
             return Ok(facts.header);

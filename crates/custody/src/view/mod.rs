@@ -85,6 +85,8 @@ pub struct View {
     /// How the peers' validator sets and settings compare with this node's.
     pub rosters: RosterStatus,
     confirmed_epoch: Option<Slot>,
+    /// True if a validator has named another set, and no quorum has named this node's.
+    is_set_contested: bool,
     /// From this slot on, over a third of the stake has a validator set that this node was not given.
     pub unknown_set_from: Option<Slot>,
     /// The latest poll that a quorum (or a large set's sample, or a follower's upstream) has answered.
@@ -103,6 +105,12 @@ impl View {
     /// True if validators with over a third of the stake, or all connected upstreams, are beyond the live slots.
     pub fn is_behind(&self, members: &Membership) -> bool {
         self.latest > *members.live_slots().end()
+    }
+
+    /// True if the peers that would know of a later validator set are within reach, and have this node's.
+    /// Having caught up is less: it outlasts a partition, and a tie.
+    pub fn is_sure_of_set(&self, members: &Membership) -> bool {
+        self.is_caught_up(members) && !self.is_partitioned && !self.is_set_contested
     }
 
     fn is_outvoted(&self) -> bool {

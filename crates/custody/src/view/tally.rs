@@ -103,6 +103,7 @@ impl Tally<'_> {
             aged: self.aged_slot(local),
             rosters,
             confirmed_epoch: self.confirmed_epoch(),
+            is_set_contested: rosters.differing > 0 && !self.has_quorum_for_set(),
             unknown_set_from: self.unknown_set_from(),
             poll: if self.has_started && !rosters.outvoted { self.poll(local) } else { None },
         }
@@ -333,6 +334,15 @@ impl Tally<'_> {
         let is_complete = !quorum::is_large(epoch) || self.has_surveyed || against.is_majority();
         let wins = against.includes_honest() && against.exceeds(self.with_own(epoch, &ayes));
         (against, wins && is_complete)
+    }
+
+    /// True if a quorum has named this node's set. In a large set, two thirds of the contacts will do.
+    fn has_quorum_for_set(&self) -> bool {
+        let epoch = self.epoch();
+        let ayes = self.those(epoch, |it| it.setup.is_some() && !self.has_other_set(it));
+        self.are_quorum(epoch, &ayes)
+            || (quorum::is_large(epoch)
+                && self.share_of_contacts(|peer| ayes.binary_search(peer).is_ok()).is_quorum())
     }
 
     /// The current set's first slot, if over two thirds of the stake are still in that set. This node may

@@ -7,6 +7,7 @@ mod model;
 mod pins;
 mod proposers;
 mod rig;
+mod sets;
 
 use std::sync::Arc;
 
