@@ -141,7 +141,15 @@ class Handover(Model):
     def on_supply(self, record: Record, node: Node) -> None:
         if record["status"] == 200 and self.is_draining(record["node"], record["t0"]):
             self.fail(record, "a draining node confirms a block", "supply")
-        if record.get("error") != "draining" or "drains" not in self.features:
+        if record.get("error") == "left_set":
+            self.counts["judged refusals by leavers"] += 1
+            number, since = record["node"], record["t0"]
+            is_told = self.knows_set(node, self.height_at(since) * self.rounds, since)
+            is_member = self.is_member(number, since) and self.is_member(number, record["t"])
+            # A clock that is far ahead may put a member beyond a later set that lacks it.
+            if self.is_follower(number) or is_told and is_member and "clocks" not in self.features:
+                self.fail(record, "a node that has not left refuses a supply")
+        elif record.get("error") != "draining" or "drains" not in self.features:
             super().on_supply(record, node)
 
     def on_status(self, record: Record, node: Node) -> None:

@@ -36,6 +36,13 @@ pub enum Error {
     /// The node is draining, so it does not keep a block that the chain hands over.
     #[error("this node is draining, and confirms nothing; use another node, or cancel the drain")]
     Draining,
+    /// The node left the validator set over a retention ago, so it does not keep a block that the chain hands over.
+    /// It is transient, since the node may only lack a later set that has its key.
+    #[error(
+        "this node left the validator set over a retention ago, so no validator could fetch the \
+         block; supply it at a validator, or give this node a set that has its key"
+    )]
+    LeftSet,
     /// A drain has not ended in time, and still waits for these roots. The node goes on draining.
     #[error("{}", not_drained(.0))]
     NotDrained(Vec<Root>),
@@ -153,6 +160,7 @@ impl Error {
             || matches!(
                 self,
                 Self::CatchingUp
+                    | Self::LeftSet
                     | Self::OverLimit { .. }
                     | Self::Refused(
                         PublishError::CatchingUp

@@ -41,6 +41,15 @@ pub enum SupplyError {
     Draining,
     /// The process is on standby, so no peer could record the pin.
     Standby,
+    /// Every validator set that had this node has expired, so no validator could fetch the block.
+    LeftSet,
+}
+
+/// True if validators no longer admit this node. After a restart its sets are gone, and only its
+/// signing record tells it from a node that has yet to join.
+fn has_left(cx: &Cx) -> bool {
+    let is_forgotten = cx.members.me().is_none() && cx.config.last_recorded.is_some();
+    !cx.is_follower() && (cx.view.has_left || is_forgotten)
 }
 
 fn supplied_room(cx: &Cx) -> u64 {
@@ -70,6 +79,8 @@ impl Keeper {
         let is_new = takes_room && !self.supplied.contains_key(&root);
         if self.drain.is_on() {
             self.refuse_supply(cx, supply, SupplyError::Draining);
+        } else if has_left(cx) && supply.askers.is_empty() {
+            self.refuse_supply(cx, supply, SupplyError::LeftSet);
         } else if is_new && !self.has_room(cx, &supply.askers) {
             self.refuse_supply(cx, supply, SupplyError::NoRoom);
         } else {

@@ -343,6 +343,7 @@ impl Driver {
             SupplyError::NoRoom => Error::TooManySupplied,
             SupplyError::NotSaved => Error::NotSaved(self.disk_fault()),
             SupplyError::Draining => Error::Draining,
+            SupplyError::LeftSet => Error::LeftSet,
             SupplyError::Standby => PublishError::Standby.into(),
         });
         let Some((supplier, _permit)) = self.clients.supplier.take() else { return };

@@ -90,6 +90,7 @@ impl From<Error> for Failure {
             Error::NotProposer(_) => (StatusCode::CONFLICT, "wrong_proposer"),
             Error::TooManySupplied => (StatusCode::CONFLICT, "too_many_supplied"),
             Error::Refused(Standby) => (StatusCode::SERVICE_UNAVAILABLE, "standby"),
+            Error::LeftSet => (StatusCode::SERVICE_UNAVAILABLE, "left_set"),
             Error::Draining | Error::Refused(PublishError::Draining) => {
                 (StatusCode::CONFLICT, "draining")
             }

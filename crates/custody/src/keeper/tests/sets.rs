@@ -61,3 +61,42 @@ fn a_late_set_that_a_quorum_has_voids_a_header_whatever_one_validator_says() {
         assert_eq!(slot_of_header(&net, 1, root), Ok(Some(1)), "{count}");
     }
 }
+
+/// Node 3 leaves the set in slot 10. The chain is then within the retention of that slot.
+fn with_a_leaver(configure: fn(&mut Config)) -> Net {
+    let mut net = Net::new(4, 0, configure);
+    net.replace_sets(&[(0, 0..4), (10, 0..3)], false);
+    net.advance(50);
+    net.run(3);
+    net
+}
+
+#[test]
+fn a_leaver_takes_supplies_only_while_validators_admit_it() {
+    let mut net = with_a_leaver(only_slots_count);
+    let (early, late) = (net.block(100), net.block(100));
+    assert_eq!(net.supply(3, early), Ok(()));
+    net.advance(100);
+    assert_eq!(net.supply(3, late), Err(SupplyError::LeftSet));
+    assert!(net.hold([3], early) && !net.hold([3], late));
+
+    let roster = net.sets[0].roster().clone();
+    let rejoined = Arc::new(net.sets[1].next(200, roster, [1; 32], Arc::new(Listed(vec![0]))));
+    net.call(3, |custody, now, members| {
+        members.add_epoch(&rejoined);
+        custody.on_chain(now, members);
+    });
+    assert_eq!(net.supply(3, late), Ok(()));
+}
+
+#[test]
+fn a_leaver_that_restarts_without_its_set_refuses_supplies_and_a_joiner_takes_them() {
+    let has_signed: fn(&mut Config) = |config| config.last_recorded = Some(5);
+    for (configure, answer) in [(has_signed, Err(SupplyError::LeftSet)), (by_default, Ok(()))] {
+        let mut net = with_a_leaver(configure);
+        net.sets.remove(0);
+        (0..4).for_each(|node| net.restart(node));
+        let root = net.block(100);
+        assert_eq!(net.supply(3, root), answer);
+    }
+}
