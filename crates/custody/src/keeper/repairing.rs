@@ -94,7 +94,7 @@ pub(super) struct Repairing {
     is_behind: bool,
     /// True if peers list a block that too few of them vouch for.
     is_in_doubt: bool,
-    /// When this round had read a quorum's lists.
+    /// When this round had read a quorum's lists, or a follower's first.
     quorum_at: Option<Time>,
     /// The validator that was last dialled for a routine comparison.
     visiting: Option<PeerId>,
@@ -153,9 +153,11 @@ impl Repairing {
     }
 
     /// True if a follower has read one upstream's list, and has waited long enough for the others'.
-    fn has_read_upstreams(&self, cx: &Cx) -> bool {
+    fn has_read_upstreams(&mut self, cx: &Cx) -> bool {
         let read = self.blocks.completed();
-        read.values().min().is_some_and(|&first_at| {
+        // Routine comparisons renew the times in `read`.
+        self.quorum_at = self.quorum_at.or(read.values().min().copied());
+        self.quorum_at.is_some_and(|first_at| {
             cx.now - first_at >= LIST_PATIENCE || cx.live_peers().all(|it| read.contains_key(&it))
         })
     }

@@ -240,3 +240,19 @@ fn a_node_with_two_thirds_of_the_stake_gives_the_others_time_to_answer_its_poll(
         assert_eq!(poll.map(|poll| poll.reached), Some(if are_others_back { 900 } else { 0 }));
     }
 }
+
+#[test]
+fn a_follower_stops_waiting_for_an_upstream_whose_list_never_ends() {
+    let mut upstreams = [&[0, 4][..]; 17];
+    upstreams[0] = &[0];
+    let mut net = Network::new(validators(4, 4), &upstreams, |_, _| {});
+    net.repairs = true;
+    net.handle(4, Input::Disk(DiskNews::Unread(true)));
+    let refilling = |net: &Network| {
+        net.nodes[5..].iter().filter(|it| it.custody.keeper().status().refilling).count()
+    };
+    net.run(4.0);
+    assert_eq!(refilling(&net), 16);
+    net.run(12.0);
+    assert_eq!(refilling(&net), 0, "each comparison with the sound upstream renews the wait");
+}
