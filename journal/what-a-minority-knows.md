@@ -56,7 +56,7 @@ The release build of `cc0907cd` played 300 fresh strict histories (seeds from 98
 | 7 | old blocks are not deleted | a node outside the set hears no quorum |
 | 9820056 | **a key signs twice** | a set's only validator had a twin, and no peer through which to find it |
 | 9830011 | ***expired*, and 0.1 s later the block** | the bytes were published again while both other validators were down, and those two are a quorum |
-| 9830038 | **an older header of a root, after a newer one** | the node was given sets up to 28 s late, and by its own set the newer header was out of turn. We did not find why its peers had not outvoted it |
+| 9830038 | **an older header of a root, after a newer one** | the node was given sets up to 28 s late, and by its own set the newer header was out of turn. [Only a third could dissent](leavers-late-sets-and-lone-twins.md) |
 | 9830061 | **a fetched block leaves `/custody` at least 7 heights early**; its chunks were still served | no validator had been told the height, which is the first row of the table above |
 | 9820074 | a follower's drain does not end | its pin got a slot some heights after the supply, and the chain halted before that expired |
 | 9830022 | a supply is refused | rightly: 109 had been accepted or were under way, and the checker counts only those that have returned |
