@@ -19,7 +19,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Chunks and proofs](chunks-and-proofs.md), and [chunk size and bursts](chunk-size-and-bursts.md).
 - [The coding engine and the hash](coding-engine-and-hash.md), and [coding in bands](coding-in-bands.md).
 - [Recipes](recipes.md): not sending what a validator already has. [Blobs](blobs.md): how they travel.
-- [Streams of slices](streams-of-slices.md), which end as a plain block, and [slices that stall](slices-that-stall.md).
+- [Streams of slices](streams-of-slices.md), which end as a plain block, [slices that stall](slices-that-stall.md), and [streams on full links](streams-on-full-links.md).
+- [Seeds and headers that waited](seeds-that-waited.md), and late refusals in short slots.
+- [Leavers, late sets and lone twins](leavers-late-sets-and-lone-twins.md).
 - [Keeping the proposer under its cap](the-upload-cap.md), [that cap as a credit](the-cap-as-credit.md), and [a first hop that corrects itself](the-first-hop.md).
 - [Liars that withhold](withholding.md), [a third that colludes](colluders.md), and [seeds that must be confirmed](confirmed-seeds.md).
 - [What each tuning value is worth](ablations.md).

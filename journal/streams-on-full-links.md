@@ -36,6 +36,11 @@ Simulated, with 14 to 20 validators and uneven blocks, on two fresh seeds. In a 
 The parts were timed apart only on the seeds of the work. The first alone took the p99 at 80% from 15.3 s to 1.87 s.
 The third took the worst p99 of twelve runs with a cut from 6.6 s to 3.2 s. The second is the least sure. Three of those twelve moved by over 0.1 s: 4.7 to 1.6, 4.1 to 3.0, and 2.1 to 3.2.
 
+## A stream in a storm
+
+With all three changes, `built-over-2-s-storm` misses its 0.50 s on both fresh seeds: 0.65 s (1540446) and 0.57 s (8115337). The build before them takes 0.58 s on the first, though it had taken 0.40 s on others.
+We suspect that the second change makes it worse, and have not traced that.
+
 ## Real nodes
 
 In the audit's `sole` with no faults, the slowest links' download fell from 1.37 to 1.27, without the padding that measures links. Plain blocks took 1.22.

@@ -92,6 +92,29 @@ The control, which does not sync, fails all 3,744 reads and signs 18 turns twice
   That for cut-off twins hides 17 of 18,423 second signatures, in one history; the older one for lost witnesses hides 863.
 - Each test that changed between d69a5111 and cc0907cd was read, and is as strict. So are two earlier changes to the proposers' tests: joined slices, and 67 kB for a block in chunks.
 
+## After the last fixes
+
+Another model that wrote none of Swell ran the ten trials on d36a130b (seed 255345), on 16 cores that were up to 72% busy at the median. They had 217 faults, 2,999 certified blocks and 87,172 gets.
+**It found no loss, wrong answer or second signature. Seven trials miss the deadline.** All 254 planted faults were caught.
+
+| trial | calm | all | slowest pair |
+|---|--:|--:|--:|
+| `wide` | 1.57 | **21.8** | 71 |
+| `sole` | 1.18 | **4.44** | 65 |
+| `liars` | 2.33 | **3.97** | 27 |
+| `several` | 1.08 | **2.78** | 13 |
+| `told` | 0.69 | **2.54** | 3.7 |
+| `far` | 1.49 | **2.53** | 10 |
+| `cap` | 1.67 | **2.01** | 2.0 |
+| `cap-liars` | 2.15 | 2.15 | 2.4 |
+| `mild` | 0.67 | 0.78 | 1.6 |
+| `local` | 0.13 | 0.15 | 0.3 |
+
+In `told`, a restored node asked for three blocks for about 40 s, until they expired, though five others had them. That is not traced. Elsewhere 28 gets, 13 verdicts and one reader were late.
+Two of 39 upload counts were over the cap, at 1.25 and 1.08 of it, or 0.51 and 0.93 without repair.
+
+The trials did not exercise [the three fixes to custody](leavers-late-sets-and-lone-twins.md), which were only read. The changes to the checkers are as strict. The new `on-full-links.toml` is looser than its first draft, and was accepted as a correction.
+
 ## Not judged
 
 Over 40 validators, the default retention, heights and rounds, items, NAT, wrong clocks, full or slow disks, equivocating or colluding proposers, evidence files, upgrades, and the limits on clients.
