@@ -38,8 +38,8 @@ The third took the worst p99 of twelve runs with a cut from 6.6 s to 3.2 s. The 
 
 ## A stream in a storm
 
-With all three changes, `built-over-2-s-storm` misses its 0.50 s on both fresh seeds: 0.65 s (1540446) and 0.57 s (8115337). The build before them takes 0.58 s on the first, though it had taken 0.40 s on others.
-We suspect that the second change makes it worse, and have not traced that.
+With all three changes, `built-over-2-s-storm` misses its 0.50 s on both fresh seeds: 0.65 s (1540446) and 0.57 s (8115337). cc0907cd takes 0.58 and 0.49 s on them, so this is a regression.
+We suspected the second change, but the times are the same without it. The cause is not traced, and may be in [the changes to seeding](seeds-that-waited.md).
 
 ## Real nodes
 
