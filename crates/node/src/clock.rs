@@ -1,5 +1,8 @@
 //! The node's two clocks: a monotonic one for the protocol, and the wall clock for slots.
 //!
+//! The protocol's clock goes on while the host is suspended, which [`Instant`] does not. Every part that looks for
+//! a pause of the process therefore sees a suspend too.
+//!
 //! Both can be made to run slow, and the wall clock can be set wrong, so that a network can be
 //! rehearsed on a machine too small for it, or with validators that disagree about the time.
 
@@ -7,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use rustix::time::{ClockId, clock_gettime};
 use swell_protocol::{Slot, Time};
 
 /// A longer timeout is cut to these ten years, so that no deadline overflows.
@@ -16,6 +20,7 @@ pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 360
 #[derive(Clone, Debug)]
 pub struct Clock {
     origin: Instant,
+    origin_since_boot: Duration,
     stretch: f64,
     skew_ms: Arc<AtomicI64>,
     skipped_ms: Arc<AtomicU64>,
@@ -33,6 +38,7 @@ impl Clock {
     pub fn stretched(stretch: f64) -> Self {
         Self {
             origin: Instant::now(),
+            origin_since_boot: since_boot(),
             stretch,
             skew_ms: Arc::default(),
             skipped_ms: Arc::default(),
@@ -52,13 +58,14 @@ impl Clock {
 
     pub(crate) fn now(&self) -> Now {
         let real = Instant::now();
-        Now { real, time: self.time_at(real) }
+        Now { real, time: self.time_at(real, since_boot()) }
     }
 
-    /// The protocol's time at a real instant.
-    pub(crate) fn time_at(&self, instant: Instant) -> Time {
+    /// The protocol's time at these readings of the system's two monotonic clocks.
+    fn time_at(&self, instant: Instant, since_boot: Duration) -> Time {
         let skipped = Duration::from_millis(self.skipped_ms.load(Ordering::Relaxed));
-        let real = instant.saturating_duration_since(self.origin) + skipped;
+        let awake = instant.saturating_duration_since(self.origin);
+        let real = awake.max(since_boot.saturating_sub(self.origin_since_boot)) + skipped;
         Time::from_nanos((real.as_nanos() as f64 / self.stretch) as u64)
     }
 
@@ -87,6 +94,11 @@ impl Clock {
 pub(crate) struct Now {
     pub real: Instant,
     pub time: Time,
+}
+
+/// The time since the host started, including the time for which it was suspended.
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 /// The system's wall clock.
@@ -135,6 +147,14 @@ mod tests {
         assert_eq!(timetable.slot(), 4);
         clock.set_skew_ms(-2 * HOUR_MS as i64);
         assert_eq!(timetable.slot(), 3);
-        assert_eq!(clock.time_at(clock.origin + 2 * HOUR), Time::ZERO + HOUR);
+        let time = clock.time_at(clock.origin + 2 * HOUR, clock.origin_since_boot + 2 * HOUR);
+        assert_eq!(time, Time::ZERO + HOUR);
+    }
+
+    #[test]
+    fn the_protocols_time_includes_a_suspend() {
+        let clock = Clock::default();
+        let time = clock.time_at(clock.origin + HOUR, clock.origin_since_boot + 3 * HOUR);
+        assert_eq!(time, Time::ZERO + 3 * HOUR);
     }
 }
